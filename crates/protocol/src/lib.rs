@@ -1,0 +1,1 @@
+//! The manifest, the signed objects, the wire messages and their canonical encoding.
