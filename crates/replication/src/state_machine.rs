@@ -1,0 +1,49 @@
+//! The interface between the replicated log and the state that it is applied to.
+
+use std::io::{self, Read, Write};
+
+use bytes::Bytes;
+
+/// The last log entry that a state machine contains.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct AppliedPosition {
+    /// Index of the log entry.
+    pub index: u64,
+    /// Log id and membership. The state machine stores these bytes and does not interpret them.
+    pub metadata: Vec<u8>,
+}
+
+/// Deterministic state that every replica derives from the same sequence of commands.
+///
+/// All methods may block. An error from any of them stops the replica.
+pub trait StateMachine: Send + 'static {
+    /// A point-in-time view of the state.
+    type Snapshot: SnapshotSource;
+
+    /// Returns the position of the last `apply` or `install_snapshot`, or `None` for empty state.
+    fn get_applied_position(&self) -> io::Result<Option<AppliedPosition>>;
+
+    /// Applies `commands` and records `position` in one atomic write, which need not be fsynced.
+    ///
+    /// Returns one response per command. `commands` may be empty. A command may be committed more
+    /// than once, so commands must be idempotent.
+    fn apply(&mut self, commands: &[Bytes], position: AppliedPosition) -> io::Result<Vec<Bytes>>;
+
+    /// Returns a view of the current state in constant time.
+    fn create_snapshot(&mut self) -> io::Result<Self::Snapshot>;
+
+    /// Replaces all state with the output of [`SnapshotSource::write_to`].
+    ///
+    /// The new state is durable on return. After a crash or an error from `reader`, the state is
+    /// either the previous one or the new one.
+    fn install_snapshot(&mut self, reader: &mut dyn Read) -> io::Result<()>;
+}
+
+/// A point-in-time view of a [`StateMachine`].
+pub trait SnapshotSource: Send + Sync + 'static {
+    /// Fsyncs the applied state up to this view. Called before the log is purged.
+    fn persist(&self) -> io::Result<()>;
+
+    /// Streams the view, including its [`AppliedPosition`]. Called only when a peer needs it.
+    fn write_to(&self, writer: &mut dyn Write) -> io::Result<()>;
+}
