@@ -1,0 +1,22 @@
+//! FROST(Ed25519, SHA-512) of RFC 9591, tuned for CPU per signature.
+//!
+//! This crate owns the signing path: nonces, rounds, shares, aggregation and strict Ed25519
+//! verification. It does no I/O and depends on no other crate of the workspace, so points, scalars
+//! and identifiers cross its API as byte arrays. It never decides guilt: the evidence crate does
+//! that with the reference library.
+
+mod commitment;
+mod error;
+mod hash;
+mod key_share;
+mod lagrange;
+mod nonce;
+mod round;
+mod signature;
+
+pub use commitment::{Commitment, WireCommitment};
+pub use error::{Error, Result};
+pub use key_share::KeyShare;
+pub use nonce::{Nonce, NonceGenerator};
+pub use round::{MAX_PARTICIPANT_COUNT, Round};
+pub use signature::SignatureVerifier;

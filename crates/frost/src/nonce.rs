@@ -1,0 +1,73 @@
+//! Single-use nonces: round one of RFC 9591, section 5.1, and invariant N1.
+
+use curve25519_dalek::{EdwardsPoint, Scalar};
+use rand::CryptoRng;
+use sha2::{Digest, Sha512};
+use zeroize::Zeroizing;
+
+use crate::key_share::decode_scalar;
+use crate::{Result, WireCommitment, hash};
+
+/// A hiding and a binding nonce. Signing consumes it.
+///
+/// N1: it has no `Clone`, `Debug` or serialization. The scalars are on the heap, so that a move
+/// copies only the pointer, and are zeroized on drop.
+pub struct Nonce {
+    pub(crate) scalars: Box<Zeroizing<[Scalar; 2]>>,
+    commitment: WireCommitment,
+}
+
+impl Nonce {
+    /// Returns the commitment in wire form.
+    pub fn get_commitment(&self) -> WireCommitment {
+        self.commitment
+    }
+}
+
+/// Generates nonces that are not yet bound to a group.
+pub struct NonceGenerator {
+    secret: Box<Zeroizing<Scalar>>,
+}
+
+impl NonceGenerator {
+    /// Derives the `secret` input of `nonce_generate` from the operator key.
+    pub fn new(operator_secret: &[u8; 32]) -> Self {
+        let hash = Sha512::new()
+            .chain_update(b"frostproof/nonce-secret/v1")
+            .chain_update(operator_secret);
+        let digest = Zeroizing::new(<[u8; 64]>::from(hash.finalize()));
+        let secret = Box::new(Zeroizing::new(Scalar::from_bytes_mod_order_wide(&digest)));
+        Self { secret }
+    }
+
+    /// Uses a secret share as the `secret` input, as RFC 9591 and its test vectors do.
+    pub fn from_secret_share(secret_share: &[u8; 32]) -> Result<Self> {
+        let secret = Box::new(Zeroizing::new(decode_scalar(secret_share, "secret_share")?));
+        Ok(Self { secret })
+    }
+
+    /// Generates `count` nonces, which share one field inversion.
+    pub fn generate(&self, count: usize, rng: &mut impl CryptoRng) -> Vec<Nonce> {
+        let mut random_bytes = Zeroizing::new(vec![[[0; 32]; 2]; count]);
+        rng.fill_bytes(random_bytes.as_flattened_mut().as_flattened_mut());
+        let mut points = Vec::with_capacity(2 * count);
+        let mut nonces = Vec::with_capacity(count);
+        for random_pair in random_bytes.iter() {
+            let mut scalars = Box::new(Zeroizing::new([Scalar::ZERO; 2]));
+            for (scalar, random) in scalars.iter_mut().zip(random_pair) {
+                *scalar = hash::derive_nonce(random, &self.secret);
+                let quotient = Zeroizing::new(scalar.div_by_2().div_by_2().div_by_2());
+                points.push(EdwardsPoint::mul_base(&quotient));
+            }
+            nonces.push(Nonce {
+                scalars,
+                commitment: WireCommitment::default(),
+            });
+        }
+        let encodings = EdwardsPoint::compress_batch_alloc(&points);
+        for (nonce, pair) in nonces.iter_mut().zip(encodings.chunks_exact(2)) {
+            nonce.commitment = [pair[0].0, pair[1].0];
+        }
+        nonces
+    }
+}
