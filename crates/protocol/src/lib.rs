@@ -1,1 +1,36 @@
 //! The manifest, the signed objects, the wire messages and their canonical encoding.
+//!
+//! Curve points are opaque bytes here. This crate does no I/O and depends on no other frostproof crate.
+
+mod blame;
+mod bytes_types;
+mod descriptor;
+mod encoding;
+pub mod json;
+mod manifest;
+mod names;
+mod request;
+mod round;
+mod signed;
+pub mod wire;
+
+pub use blame::{
+    Accusation, Case, EquivocationProof, Evidence, ExclusionBundle, InvalidShareProof, Transcript,
+};
+pub use bytes_types::{
+    BootId, Hash, Identifier, Point, PublicKey, RequestId, ScalarBytes, Signature,
+};
+pub use descriptor::{Enrollment, GroupDescriptor, MAX_MEMBER_COUNT, Member, MemberIndex};
+pub use ed25519_dalek::SigningKey;
+pub use encoding::{Canonical, DecodeError};
+pub use manifest::{
+    CoordinatorEntry, GatewayEntry, Group, GroupEntry, MANIFEST_VERSION, Manifest,
+    ManifestDocument, ManifestError, MemberEntry, Peer, RequesterEntry, Role, SignerEntry,
+};
+pub use names::{Name, NameError};
+pub use request::{
+    Authorization, DigestAlgorithm, Format, MAX_PAYLOAD_BYTES, PolicyDecline, PolicyReason,
+    Priority, RequesterSignature, Statement,
+};
+pub use round::{CommitmentPackage, PackageCommitment, RoundHeader, RoundId, ShareEnvelope};
+pub use signed::{SignatureError, Signed, get_public_key, sign_message, verify_signature};

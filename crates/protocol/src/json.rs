@@ -1,0 +1,45 @@
+//! JSON helpers for the files and bodies that users supply.
+
+use serde::de::DeserializeOwned;
+
+#[derive(Debug, thiserror::Error)]
+#[error("{path}: {source}")]
+pub struct JsonError {
+    /// The path of the offending field, such as `groups[3].threshold`.
+    pub path: String,
+    pub source: serde_json::Error,
+}
+
+/// Parses one JSON document, ignoring a UTF-8 byte order mark (RFC 8259, section 8.1).
+pub fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, JsonError> {
+    const ROOT_PATH: &str = "JSON document";
+    let bytes = bytes.strip_prefix(b"\xef\xbb\xbf").unwrap_or(bytes);
+    // Tracking the path allocates for each field, so only a failed parse pays for it.
+    serde_json::from_slice(bytes).map_err(|source| {
+        let mut deserializer = serde_json::Deserializer::from_slice(bytes);
+        let path = serde_path_to_error::deserialize::<_, T>(&mut deserializer)
+            .err()
+            .map(|error| error.path().to_string())
+            .filter(|path| path != "." && path != "?")
+            .unwrap_or_else(|| ROOT_PATH.to_owned());
+        JsonError { path, source }
+    })
+}
+
+/// Serde adapter for standard padded base64.
+pub mod base64_bytes {
+    use base64::{Engine, display::Base64Display, engine::general_purpose::STANDARD};
+    use bytes::Bytes;
+    use serde::{Deserialize, Deserializer, Serializer, de};
+
+    pub fn serialize<S: Serializer>(bytes: &Bytes, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(&Base64Display::new(bytes, &STANDARD))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bytes, D::Error> {
+        STANDARD
+            .decode(String::deserialize(deserializer)?)
+            .map(Bytes::from)
+            .map_err(|error| de::Error::custom(format_args!("invalid base64: {error}")))
+    }
+}

@@ -1,0 +1,89 @@
+//! The manifest as it is written in JSON. An extract has the same form with fewer entries.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Enrollment, Format, Identifier, Name, Point, PublicKey, Signed};
+
+pub const MANIFEST_VERSION: u32 = 1;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ManifestDocument {
+    pub version: u32,
+    pub deployment_id: Name,
+    /// Grows with each edition.
+    pub serial: u64,
+    /// The order is the Raft membership, which is fixed.
+    pub gateways: Vec<GatewayEntry>,
+    pub coordinators: Vec<CoordinatorEntry>,
+    pub requesters: Vec<RequesterEntry>,
+    pub signers: Vec<SignerEntry>,
+    pub groups: Vec<GroupEntry>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GatewayEntry {
+    pub name: Name,
+    pub key: PublicKey,
+    /// The `host:port` that signers and coordinators dial.
+    pub address: String,
+    /// The `host:port` that the other gateways dial.
+    pub replication_address: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CoordinatorEntry {
+    pub name: Name,
+    pub key: PublicKey,
+    /// The `host:port` that signers dial.
+    pub address: String,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub retired: bool,
+}
+
+/// A key that may authorize statements. A gateway's node key is listed here to serve token clients.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RequesterEntry {
+    pub name: Name,
+    pub key: PublicKey,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub retired: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SignerEntry {
+    pub name: Name,
+    pub organization: String,
+    pub key: PublicKey,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub enrollment: Option<Signed<Enrollment>>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub retired: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GroupEntry {
+    pub id: Name,
+    pub threshold: u8,
+    pub group_key: PublicKey,
+    pub formats: Vec<Format>,
+    /// Names of the requesters that may authorize statements in this group.
+    pub requesters: Vec<Name>,
+    /// In any order.
+    pub members: Vec<MemberEntry>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub retired: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MemberEntry {
+    pub signer: Name,
+    pub identifier: Identifier,
+    pub verifying_share: Point,
+}

@@ -1,0 +1,107 @@
+//! One group of the manifest, with its names resolved.
+
+use std::collections::{HashMap, HashSet};
+
+use super::{GroupEntry, RequesterEntry, SignerEntry};
+use crate::{Canonical, Format, GroupDescriptor, Hash, MAX_MEMBER_COUNT, Member, Name, PublicKey};
+
+#[derive(Debug)]
+pub struct Group {
+    pub descriptor: GroupDescriptor,
+    pub descriptor_hash: Hash,
+    /// The signer name of each member, by member index.
+    pub member_names: Vec<Name>,
+    pub formats: Vec<Format>,
+    /// The keys of the group's requesters that are not retired.
+    pub requester_keys: Vec<PublicKey>,
+    pub retired: bool,
+}
+
+impl Group {
+    pub fn get_id(&self) -> &Name {
+        &self.descriptor.group_id
+    }
+
+    pub(super) fn resolve(
+        entry: &GroupEntry,
+        deployment_id: &Name,
+        signers: &HashMap<&Name, &SignerEntry>,
+        requesters: &HashMap<&Name, &RequesterEntry>,
+    ) -> Result<Self, String> {
+        check_size(usize::from(entry.threshold), entry.members.len())?;
+        if entry.formats.is_empty() {
+            return Err("formats is empty".to_owned());
+        }
+        if entry.formats.contains(&Format::Raw)
+            && entry.formats.iter().any(|format| *format != Format::Raw)
+        {
+            return Err("formats lists raw beside another format, but a raw signature can pass as any format".to_owned());
+        }
+
+        let mut sorted_entries: Vec<_> = entry.members.iter().collect();
+        sorted_entries.sort_by_key(|member| member.identifier.get_sort_key());
+        let mut organizations = HashSet::with_capacity(sorted_entries.len());
+        let mut members: Vec<Member> = Vec::with_capacity(sorted_entries.len());
+        let mut member_names = Vec::with_capacity(sorted_entries.len());
+        for member in sorted_entries {
+            let signer = signers
+                .get(&member.signer)
+                .ok_or_else(|| format!("member {} is not listed in signers", member.signer))?;
+            if !organizations.insert(&signer.organization) {
+                return Err(format!(
+                    "organization {:?} has more than one member",
+                    signer.organization
+                ));
+            }
+            if members
+                .last()
+                .is_some_and(|previous| previous.identifier == member.identifier)
+            {
+                return Err(format!("identifier {} is repeated", member.identifier));
+            }
+            member_names.push(signer.name.clone());
+            members.push(Member {
+                identifier: member.identifier,
+                organization: signer.organization.clone(),
+                operator_key: signer.key,
+                verifying_share: member.verifying_share,
+            });
+        }
+
+        let mut requester_keys = Vec::with_capacity(entry.requesters.len());
+        for name in &entry.requesters {
+            let requester = requesters
+                .get(name)
+                .ok_or_else(|| format!("requester {name} is not listed in requesters"))?;
+            if !requester.retired {
+                requester_keys.push(requester.key);
+            }
+        }
+
+        let descriptor = GroupDescriptor {
+            deployment_id: deployment_id.clone(),
+            group_id: entry.id.clone(),
+            threshold: entry.threshold,
+            group_key: entry.group_key,
+            members,
+        };
+        Ok(Self {
+            descriptor_hash: descriptor.compute_hash(),
+            descriptor,
+            member_names,
+            formats: entry.formats.clone(),
+            requester_keys,
+            retired: entry.retired,
+        })
+    }
+}
+
+fn check_size(threshold: usize, member_count: usize) -> Result<(), String> {
+    if 2 * threshold > member_count && threshold < member_count && member_count <= MAX_MEMBER_COUNT
+    {
+        return Ok(());
+    }
+    Err(format!(
+        "threshold t = {threshold} with n = {member_count} members: expected 2t > n, t < n and n <= {MAX_MEMBER_COUNT}"
+    ))
+}

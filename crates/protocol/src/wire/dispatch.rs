@@ -1,0 +1,115 @@
+//! Between a gateway and a coordinator. Only the gateway leader sends; a coordinator answers on
+//! the link with the highest announced term.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Hash, MemberIndex, PolicyDecline, Priority, PublicKey, RequestId, RequesterSignature,
+    Signature, Signed, Statement, Transcript,
+};
+
+/// How often a coordinator sends [`CoordinatorToGateway::Heartbeat`] to the leader.
+pub const COORDINATOR_HEARTBEAT_INTERVAL_MS: u64 = 100;
+
+/// The most attempts that one [`CoordinatorToGateway::Signed`] describes.
+pub const MAX_ATTEMPT_SUMMARY_COUNT: usize = 16;
+
+/// The most signers in one [`CoordinatorToGateway::SlowSigners`].
+pub const MAX_SLOW_SIGNER_COUNT: usize = 256;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum GatewayToCoordinator {
+    /// Starts a term or a link. The coordinator drops the requests and open cases of earlier
+    /// announcements and resends its unacknowledged transcripts. All bans, exclusions and open
+    /// cases follow, and then dispatches.
+    Leader {
+        term: u64,
+    },
+    /// Idempotent. A repeat lets the coordinator resend a result or ask declining members again.
+    Dispatch(Box<Dispatch>),
+    /// The request is finished. Shares of its started attempts are still checked.
+    Cancel {
+        request_id: RequestId,
+    },
+    /// The accused is a proven cheater. New attempts of `request_id` wait for the outcome (P4).
+    CaseOpened {
+        case_id: Hash,
+        descriptor_hash: Hash,
+        accused: MemberIndex,
+        request_id: RequestId,
+    },
+    CaseClosed {
+        case_id: Hash,
+    },
+    Excluded {
+        descriptor_hash: Hash,
+        member: MemberIndex,
+    },
+    Banned {
+        coordinator_key: PublicKey,
+    },
+    /// The transcript needs no resending. Follows the `CaseOpened` of each case that it opened; if
+    /// there was none, no case will be decided for it.
+    TranscriptAcknowledged {
+        package_hash: Hash,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Dispatch {
+    pub request_id: RequestId,
+    pub descriptor_hash: Hash,
+    pub statement: Statement,
+    pub authorization: RequesterSignature,
+    pub priority: Priority,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum CoordinatorToGateway {
+    Signed {
+        request_id: RequestId,
+        signature: Signature,
+        attempt_count: u32,
+        attempts: Vec<AttemptSummary>,
+    },
+    /// Sent once policy declines and exclusions together leave fewer than t members.
+    PolicyDeclined {
+        request_id: RequestId,
+        declines: Vec<(MemberIndex, Signed<PolicyDecline>)>,
+    },
+    /// A hint that fewer than t members are usable here, or that the queue is full. The gateway
+    /// tries the next coordinator without waiting for its timeout.
+    Unable {
+        request_id: RequestId,
+    },
+    /// Resent until acknowledged.
+    Transcript(Box<Transcript>),
+    Heartbeat {
+        ready_signer_count: u32,
+    },
+    /// The currently demoted signers, for display only.
+    SlowSigners(Vec<SlowSigner>),
+}
+
+/// A coordinator's unverified account of one attempt, for display only. Bit i of each mask is
+/// member index i.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct AttemptSummary {
+    /// Milliseconds from the coordinator's receipt of the dispatch.
+    pub start_offset_ms: u32,
+    pub selected_mask: u64,
+    /// Members that had not answered when the request finished.
+    pub silent_mask: u64,
+    pub declined_mask: u64,
+    pub invalid_mask: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SlowSigner {
+    pub operator_key: PublicKey,
+    pub round_trip_ms: u32,
+    pub failure_count: u32,
+}

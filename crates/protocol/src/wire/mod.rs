@@ -1,0 +1,30 @@
+//! The messages on the three kinds of link. Each frame holds one Borsh-encoded message.
+
+mod dispatch;
+mod observation;
+mod signing;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+pub use dispatch::*;
+pub use observation::*;
+pub use signing::*;
+
+use crate::{DecodeError, MAX_PAYLOAD_BYTES};
+
+/// Holds one payload with a package, a header and the signatures of the largest group.
+pub const MAX_FRAME_BYTES: usize = MAX_PAYLOAD_BYTES + (64 << 10);
+
+pub fn encode_message(message: &impl BorshSerialize) -> Bytes {
+    borsh::to_vec(message)
+        .expect("no field reaches 4 GiB")
+        .into()
+}
+
+pub fn decode_message<T: BorshDeserialize>(frame: &[u8]) -> Result<T, DecodeError> {
+    borsh::from_slice(frame).map_err(|source| DecodeError::Body {
+        name: std::any::type_name::<T>(),
+        source,
+    })
+}

@@ -1,0 +1,48 @@
+//! Between a gateway and a signer. Only the gateway leader sends; a signer answers on the link
+//! with the highest announced term.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Accusation, Case, EquivocationProof, Evidence, Hash, RoundHeader, Signed, Transcript};
+
+/// The most headers in one [`SignerToGateway::Headers`].
+pub const MAX_HEADER_BATCH_SIZE: usize = 1024;
+
+/// The most ids in one [`SignerToGateway::FetchEvidence`].
+pub const MAX_EVIDENCE_FETCH_COUNT: usize = 4;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum GatewayToSigner {
+    /// Starts a term or a link, and lists all bans and the exclusions of the signer's groups. The
+    /// signer fetches those that it lacks, and resends its recent headers and any equivocation
+    /// proofs, because a new leader holds none of them. Open cases follow.
+    Leader { term: u64, evidence_ids: Vec<Hash> },
+    /// A fetched or newly committed exclusion or ban.
+    Evidence(Evidence),
+    /// Resent until the signer answers or the case is closed.
+    Case(Box<Case>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum SignerToGateway {
+    FetchEvidence {
+        evidence_ids: Vec<Hash>,
+    },
+    /// Headers that the signer verified. Sent within a second, and never empty.
+    Headers(Vec<Signed<RoundHeader>>),
+    CaseAnswer {
+        case_id: Hash,
+        answer: CaseAnswer,
+    },
+    /// Two conflicting headers that one signer received.
+    Equivocation(Box<EquivocationProof>),
+    Transcript(Box<Transcript>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum CaseAnswer {
+    Accuse(Box<Signed<Accusation>>),
+    Equivocation(Box<EquivocationProof>),
+    /// The signer is the accused, or its verdict was not "invalid".
+    Abstain,
+}

@@ -1,0 +1,84 @@
+//! Between a coordinator and a signer.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    Hash, MemberIndex, PolicyDecline, RequestId, RequesterSignature, RoundId, ScalarBytes,
+    ShareEnvelope, Signature, Signed, Statement,
+};
+
+/// The hiding and the binding commitment, each divided by the cofactor.
+pub type WireCommitment = [[u8; 32]; 2];
+
+/// The most unused nonces that a signer holds for one link.
+pub const MAX_POOL_SIZE: usize = 1024;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum CoordinatorToSigner {
+    /// Grows the pool of this link. The signer stops at [`MAX_POOL_SIZE`].
+    RequestCommitments {
+        count: u16,
+    },
+    Sign(Box<SignRequest>),
+    Ping {
+        token: u64,
+    },
+}
+
+/// The inputs from which a signer rebuilds the commitment package and the round header.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignRequest {
+    pub descriptor_hash: Hash,
+    pub round_id: RoundId,
+    pub request_id: RequestId,
+    pub statement: Statement,
+    pub authorization: RequesterSignature,
+    /// Exactly t entries, in ascending member index.
+    pub commitments: Vec<(MemberIndex, WireCommitment)>,
+    pub challenge: ScalarBytes,
+    pub header_signature: Signature,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum SignerToCoordinator {
+    /// Sent unasked once the signer is ready to sign on this link, and on request. With
+    /// `replaces_pool`, the signer has dropped all earlier nonces of this link.
+    Commitments {
+        commitments: Vec<WireCommitment>,
+        replaces_pool: bool,
+    },
+    /// Exactly one for each [`SignRequest`]. `replacement` is set when a nonce was consumed, which
+    /// happens for a declined request too.
+    Reply {
+        round_counter: u64,
+        outcome: RoundOutcome,
+        replacement: Option<WireCommitment>,
+    },
+    Pong {
+        token: u64,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum RoundOutcome {
+    Share(Signed<ShareEnvelope>),
+    PolicyDecline(Signed<PolicyDecline>),
+    Decline(DeclineReason),
+}
+
+/// Why a signer sent no share. None of these is evidence against anyone (S1).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum DeclineReason {
+    NotReady,
+    UnknownGroup,
+    UnknownCommitment,
+    MalformedPackage,
+    InvalidHeader,
+    Unauthorized,
+    BannedCoordinator,
+    ExcludedMember,
+    RateLimited,
+    HookUnavailable,
+    AuditLogUnavailable,
+    SelfCheckFailed,
+}
