@@ -43,7 +43,7 @@ macro_rules! define_bytes_type {
 
         impl<'de> Deserialize<'de> for $name {
             fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-                String::deserialize(deserializer)?.parse().map_err(de::Error::custom)
+                <String as Deserialize>::deserialize(deserializer)?.parse().map_err(de::Error::custom)
             }
         }
     };
