@@ -40,6 +40,10 @@ pub struct SignRequest {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[expect(
+    clippy::large_enum_variant,
+    reason = "the large variant is the common one"
+)]
 pub enum SignerToCoordinator {
     /// Sent unasked once the signer is ready to sign on this link, and on request. With
     /// `replaces_pool`, the signer has dropped all earlier nonces of this link.
