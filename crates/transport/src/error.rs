@@ -1,0 +1,28 @@
+//! Why a link ended or could not be established.
+
+use std::{io, time::Duration};
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum LinkError {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("TLS error: {0}")]
+    Tls(#[from] rustls::Error),
+    #[error("the handshake did not finish within handshake_timeout ({0:?})")]
+    HandshakeTimeout(Duration),
+    #[error("the hello frame does not start with the frostproof tag")]
+    InvalidHello,
+    #[error("the peer uses link version {actual}, expected {expected}")]
+    UnsupportedVersion { actual: u16, expected: u16 },
+    #[error("received a frame of {frame_bytes} bytes, over max_frame_bytes ({max_frame_bytes})")]
+    FrameTooLarge {
+        frame_bytes: usize,
+        max_frame_bytes: usize,
+    },
+    #[error("nothing received within idle_timeout ({0:?})")]
+    IdleTimeout(Duration),
+    #[error("closed by the peer")]
+    ClosedByPeer,
+    #[error("closed locally")]
+    ClosedLocally,
+}

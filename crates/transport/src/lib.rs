@@ -1,0 +1,32 @@
+//! Links between nodes: TLS 1.3 with both raw Ed25519 keys pinned, carrying bounded frames.
+//!
+//! This crate owns authentication of peers, framing, send queues, reconnection and the detection
+//! of dead connections. Frames are opaque to it, and it depends on no other frostproof crate.
+//!
+//! Within one [`Link`], frames arrive in order and at most once. Frames that are queued or in
+//! flight when a link ends are lost; a reconnection is a new link with a new [`LinkId`].
+
+mod connection;
+mod dialer;
+mod error;
+mod frame;
+mod handshake;
+mod link;
+mod listener;
+mod options;
+mod stream;
+mod task;
+#[cfg(test)]
+mod tests;
+mod tls;
+
+pub use dialer::spawn_dialer;
+pub use link::{Link, LinkEvent, LinkId, SendError};
+pub use listener::{Authorizer, ListenerGuard, spawn_listener, spawn_listener_with_acceptor};
+pub use options::LinkOptions;
+pub use stream::{
+    Acceptor, BoxedStream, ByteStream, Connector, StreamFuture, TcpAcceptor, TcpConnector,
+    bind_tcp_listener,
+};
+pub use task::TaskGuard;
+pub use tls::{Identity, PeerKey};

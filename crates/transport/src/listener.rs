@@ -1,0 +1,210 @@
+//! Accepts links from authorized keys, with bounds on handshakes and on links per key.
+
+use std::{
+    collections::HashMap,
+    fmt, io,
+    net::SocketAddr,
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
+
+use rustls::ServerConfig;
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc},
+    time::Instant,
+};
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    Acceptor, BoxedStream, Identity, Link, LinkEvent, LinkOptions, PeerKey, TaskGuard, TcpAcceptor,
+    connection::Connection, error::LinkError, handshake,
+};
+
+/// `accept` fails without blocking while the process has no free file descriptor.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// Anyone can cause a handshake failure, so their log lines are rate-limited.
+const HANDSHAKE_WARNING_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Decides whether a key may connect. It is called during each handshake and must not block.
+pub type Authorizer = Arc<dyn Fn(&PeerKey) -> bool + Send + Sync>;
+
+/// Dropping the guard stops the listener and closes its links.
+#[must_use = "dropping the guard stops the listener"]
+pub struct ListenerGuard {
+    task: TaskGuard,
+    local_address: SocketAddr,
+    listener: Arc<Listener>,
+}
+
+impl ListenerGuard {
+    pub fn get_local_address(&self) -> SocketAddr {
+        self.local_address
+    }
+
+    /// Closes the links whose keys are no longer authorized, as after a manifest reload.
+    pub fn close_unauthorized_links(&self) {
+        let links: Vec<Link> = self
+            .listener
+            .lock_links()
+            .values()
+            .flatten()
+            .cloned()
+            .collect();
+        for link in links {
+            self.listener.close_if_unauthorized(&link);
+        }
+    }
+
+    /// Like dropping the guard, but returns only once the address can be bound again.
+    pub async fn stop_and_wait(self) {
+        self.task.stop_and_wait().await;
+    }
+}
+
+impl fmt::Debug for ListenerGuard {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "ListenerGuard({})", self.local_address)
+    }
+}
+
+/// Listens for TCP connections on `listen`.
+pub async fn spawn_listener(
+    identity: Identity,
+    listen: SocketAddr,
+    is_authorized: Authorizer,
+    options: LinkOptions,
+    events: mpsc::Sender<LinkEvent>,
+) -> io::Result<ListenerGuard> {
+    let acceptor = TcpAcceptor::bind(listen)?;
+    spawn_listener_with_acceptor(identity, acceptor, is_authorized, options, events)
+}
+
+/// Like [`spawn_listener`], over any source of streams.
+pub fn spawn_listener_with_acceptor(
+    identity: Identity,
+    acceptor: impl Acceptor,
+    is_authorized: Authorizer,
+    options: LinkOptions,
+    events: mpsc::Sender<LinkEvent>,
+) -> io::Result<ListenerGuard> {
+    let local_address = acceptor.get_local_address()?;
+    let listener = Arc::new(Listener {
+        config: identity.build_server_config(is_authorized.clone()),
+        is_authorized,
+        options,
+        events,
+        links: Mutex::default(),
+        next_warning_at: Mutex::new(Instant::now()),
+    });
+    let task_listener = listener.clone();
+    let task = TaskGuard::spawn(|cancellation| async move {
+        let accept_loop = task_listener.accept_streams(acceptor, &cancellation);
+        cancellation.run_until_cancelled(accept_loop).await;
+    });
+    Ok(ListenerGuard {
+        task,
+        local_address,
+        listener,
+    })
+}
+
+struct Listener {
+    config: Arc<ServerConfig>,
+    is_authorized: Authorizer,
+    options: LinkOptions,
+    events: mpsc::Sender<LinkEvent>,
+    /// Each key's links, oldest first.
+    links: Mutex<HashMap<PeerKey, Vec<Link>>>,
+    next_warning_at: Mutex<Instant>,
+}
+
+impl Listener {
+    async fn accept_streams(
+        self: Arc<Self>,
+        mut acceptor: impl Acceptor,
+        cancellation: &CancellationToken,
+    ) {
+        let handshakes = Arc::new(Semaphore::new(self.options.max_pending_handshakes));
+        while let Ok(permit) = handshakes.clone().acquire_owned().await {
+            match acceptor.accept().await {
+                Ok((stream, address)) => {
+                    let cancellation = cancellation.child_token();
+                    tokio::spawn(
+                        self.clone()
+                            .serve_stream(stream, address, permit, cancellation),
+                    );
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                }
+            }
+        }
+    }
+
+    async fn serve_stream(
+        self: Arc<Self>,
+        stream: BoxedStream,
+        address: SocketAddr,
+        handshake_permit: OwnedSemaphorePermit,
+        cancellation: CancellationToken,
+    ) {
+        let handshake = handshake::limit_duration(
+            &self.options,
+            handshake::accept_session(stream, self.config.clone(), &self.options),
+        );
+        let connection = match cancellation.run_until_cancelled(handshake).await {
+            Some(Ok(session)) => Connection::new(session, &self.options),
+            Some(Err(error)) => return self.log_handshake_failure(address, &error),
+            None => return,
+        };
+        drop(handshake_permit);
+        let link = connection.get_link().clone();
+        self.insert_link(&link);
+        // The key may have been revoked between the handshake and the insertion.
+        self.close_if_unauthorized(&link);
+        let reason = connection.run(&self.events, &cancellation).await;
+        tracing::debug!(%address, ?link, %reason, "link ended");
+        self.remove_link(&link);
+    }
+
+    fn insert_link(&self, link: &Link) {
+        let mut links = self.lock_links();
+        let peer_links = links.entry(link.get_peer_key()).or_default();
+        peer_links.push(link.clone());
+        if peer_links.len() > self.options.max_links_per_peer {
+            peer_links.remove(0).close();
+        }
+    }
+
+    fn remove_link(&self, link: &Link) {
+        let mut links = self.lock_links();
+        if let Some(peer_links) = links.get_mut(&link.get_peer_key()) {
+            peer_links.retain(|other| other.get_id() != link.get_id());
+            if peer_links.is_empty() {
+                links.remove(&link.get_peer_key());
+            }
+        }
+    }
+
+    fn close_if_unauthorized(&self, link: &Link) {
+        if !(self.is_authorized)(&link.get_peer_key()) {
+            link.close();
+        }
+    }
+
+    fn log_handshake_failure(&self, address: SocketAddr, error: &LinkError) {
+        let now = Instant::now();
+        let mut next_warning_at = self.next_warning_at.lock().expect("log lock is poisoned");
+        if now >= *next_warning_at {
+            *next_warning_at = now + HANDSHAKE_WARNING_INTERVAL;
+            tracing::warn!(%address, %error, "rejected a connection");
+        } else {
+            tracing::debug!(%address, %error, "rejected a connection");
+        }
+    }
+
+    fn lock_links(&self) -> MutexGuard<'_, HashMap<PeerKey, Vec<Link>>> {
+        self.links.lock().expect("link table lock is poisoned")
+    }
+}

@@ -1,0 +1,103 @@
+//! The byte streams under TLS. Production uses TCP; tests substitute delayed or simulated streams.
+
+use std::{io, net::SocketAddr, pin::Pin, time::Duration};
+
+use socket2::{SockRef, TcpKeepalive};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::{TcpListener, TcpSocket, TcpStream},
+};
+
+/// The kernel lowers this to `net.core.somaxconn`.
+const LISTEN_BACKLOG: u32 = 8192;
+const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(5);
+const KEEPALIVE_RETRY_INTERVAL: Duration = Duration::from_secs(2);
+/// Replaces a connection before TCP's retransmission backoff makes it slow to recover.
+#[cfg(target_os = "linux")]
+const UNACKNOWLEDGED_DATA_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// A reliable, ordered stream of bytes.
+pub trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin + 'static> ByteStream for T {}
+
+pub type BoxedStream = Box<dyn ByteStream>;
+
+pub type StreamFuture<'a> = Pin<Box<dyn Future<Output = io::Result<BoxedStream>> + Send + 'a>>;
+
+/// Opens outgoing streams.
+pub trait Connector: Send + Sync + 'static {
+    /// Resolves `address` (`host:port`) and connects to it.
+    fn connect<'a>(&'a self, address: &'a str) -> StreamFuture<'a>;
+}
+
+/// Accepts incoming streams.
+pub trait Acceptor: Send + 'static {
+    /// Returns the next stream and its remote address.
+    fn accept(&mut self) -> impl Future<Output = io::Result<(BoxedStream, SocketAddr)>> + Send;
+
+    fn get_local_address(&self) -> io::Result<SocketAddr>;
+}
+
+/// The production [`Connector`].
+#[derive(Clone, Copy, Debug, Default)]
+pub struct TcpConnector;
+
+impl Connector for TcpConnector {
+    fn connect<'a>(&'a self, address: &'a str) -> StreamFuture<'a> {
+        Box::pin(async move {
+            let stream = TcpStream::connect(address).await?;
+            // Only the dialer can repair a link, so only it probes. Keepalive wakes no process.
+            let keepalive = TcpKeepalive::new()
+                .with_time(KEEPALIVE_IDLE_TIME)
+                .with_interval(KEEPALIVE_RETRY_INTERVAL);
+            SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
+            configure_stream(stream)
+        })
+    }
+}
+
+/// The production [`Acceptor`].
+#[derive(Debug)]
+pub struct TcpAcceptor(TcpListener);
+
+impl TcpAcceptor {
+    pub fn bind(listen: SocketAddr) -> io::Result<Self> {
+        bind_tcp_listener(listen).map(Self)
+    }
+}
+
+impl Acceptor for TcpAcceptor {
+    async fn accept(&mut self) -> io::Result<(BoxedStream, SocketAddr)> {
+        let (stream, remote_address) = self.0.accept().await?;
+        Ok((configure_stream(stream)?, remote_address))
+    }
+
+    fn get_local_address(&self) -> io::Result<SocketAddr> {
+        self.0.local_addr()
+    }
+}
+
+/// Binds with `SO_REUSEADDR` and a backlog that holds every peer reconnecting at once.
+/// The error names the address.
+pub fn bind_tcp_listener(listen: SocketAddr) -> io::Result<TcpListener> {
+    let bind = || {
+        let socket = match listen {
+            SocketAddr::V4(_) => TcpSocket::new_v4()?,
+            SocketAddr::V6(_) => TcpSocket::new_v6()?,
+        };
+        socket.set_reuseaddr(true)?;
+        socket.bind(listen)?;
+        socket.listen(LISTEN_BACKLOG)
+    };
+    bind().map_err(|error| {
+        io::Error::new(error.kind(), format!("cannot listen on {listen}: {error}"))
+    })
+}
+
+fn configure_stream(stream: TcpStream) -> io::Result<BoxedStream> {
+    stream.set_nodelay(true)?;
+    #[cfg(target_os = "linux")]
+    SockRef::from(&stream).set_tcp_user_timeout(Some(UNACKNOWLEDGED_DATA_TIMEOUT))?;
+    Ok(Box::new(stream))
+}

@@ -1,0 +1,425 @@
+//! Real dialers and listeners joined by in-memory streams, on a paused clock.
+
+use std::{
+    io,
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use ed25519_dalek::SigningKey;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt, duplex},
+    sync::{Notify, mpsc},
+    time::{Instant, sleep, timeout},
+};
+
+use crate::{handshake::connect_session, *};
+
+const EVENT_TIMEOUT: Duration = Duration::from_secs(600);
+const CLIENT_SEED: u8 = 1;
+const SERVER_SEED: u8 = 2;
+const OTHER_SEED: u8 = 3;
+
+fn create_identity(seed: u8) -> Identity {
+    Identity::new(&SigningKey::from_bytes(&[seed; 32]))
+}
+
+fn get_key(seed: u8) -> PeerKey {
+    create_identity(seed).get_public_key()
+}
+
+struct MemoryNetwork {
+    incoming: mpsc::UnboundedSender<BoxedStream>,
+    /// Makes the existing streams half-open: they stay open and deliver nothing.
+    partition: Arc<Notify>,
+}
+
+impl Connector for MemoryNetwork {
+    fn connect<'a>(&'a self, _address: &'a str) -> StreamFuture<'a> {
+        let (client, mut client_relay) = duplex(4096);
+        let (server, mut server_relay) = duplex(4096);
+        let partition = self.partition.clone();
+        tokio::spawn(async move {
+            tokio::select! {
+                _ = tokio::io::copy_bidirectional(&mut client_relay, &mut server_relay) => {}
+                () = partition.notified() => std::future::pending().await,
+            }
+        });
+        let result = self.incoming.send(Box::new(server));
+        Box::pin(async move {
+            result.map_err(|_| io::ErrorKind::ConnectionRefused)?;
+            Ok(Box::new(client) as BoxedStream)
+        })
+    }
+}
+
+impl Acceptor for mpsc::UnboundedReceiver<BoxedStream> {
+    async fn accept(&mut self) -> io::Result<(BoxedStream, SocketAddr)> {
+        let stream = self.recv().await.ok_or(io::ErrorKind::BrokenPipe)?;
+        Ok((stream, self.get_local_address()?))
+    }
+
+    fn get_local_address(&self) -> io::Result<SocketAddr> {
+        Ok(([127, 0, 0, 1], 0).into())
+    }
+}
+
+struct Events(mpsc::Receiver<LinkEvent>);
+
+impl Events {
+    fn create_channel() -> (mpsc::Sender<LinkEvent>, Self) {
+        let (sender, receiver) = mpsc::channel(4);
+        (sender, Self(receiver))
+    }
+
+    async fn receive_event(&mut self) -> Option<LinkEvent> {
+        timeout(EVENT_TIMEOUT, self.0.recv()).await.ok().flatten()
+    }
+
+    async fn expect_connected(&mut self) -> Link {
+        match self.receive_event().await {
+            Some(LinkEvent::Connected(link)) => link,
+            other => panic!("expected Connected, got {other:?}"),
+        }
+    }
+
+    async fn expect_frame(&mut self) -> Bytes {
+        match self.receive_event().await {
+            Some(LinkEvent::Frame(_, frame)) => frame,
+            other => panic!("expected Frame, got {other:?}"),
+        }
+    }
+
+    async fn expect_disconnected(&mut self, link: &Link) {
+        match self.receive_event().await {
+            Some(LinkEvent::Disconnected(link_id)) => assert_eq!(link_id, link.get_id()),
+            other => panic!("expected Disconnected, got {other:?}"),
+        }
+        assert_eq!(link.send(Bytes::new()), Err(SendError::Closed));
+    }
+
+    async fn expect_no_event(&mut self) {
+        let event = self.receive_event().await;
+        assert!(event.is_none(), "expected no event, got {event:?}");
+    }
+}
+
+struct Server {
+    network: Arc<MemoryNetwork>,
+    events: Events,
+    guard: ListenerGuard,
+    is_revoked: Arc<AtomicBool>,
+}
+
+impl Server {
+    fn start(options: LinkOptions) -> Self {
+        let (incoming, acceptor) = mpsc::unbounded_channel();
+        let (sender, events) = Events::create_channel();
+        let is_revoked = Arc::new(AtomicBool::new(false));
+        let (client_key, revocation) = (get_key(CLIENT_SEED), is_revoked.clone());
+        let is_authorized: Authorizer =
+            Arc::new(move |key| *key == client_key && !revocation.load(Ordering::Relaxed));
+        let identity = create_identity(SERVER_SEED);
+        let partition = Arc::default();
+        Self {
+            network: Arc::new(MemoryNetwork {
+                incoming,
+                partition,
+            }),
+            events,
+            guard: spawn_listener_with_acceptor(identity, acceptor, is_authorized, options, sender)
+                .unwrap(),
+            is_revoked,
+        }
+    }
+
+    fn dial(&self, identity: Identity, key: PeerKey, options: LinkOptions) -> (TaskGuard, Events) {
+        let (sender, events) = Events::create_channel();
+        let network = self.network.clone();
+        let guard = spawn_dialer(identity, "memory".into(), key, options, network, sender);
+        (guard, events)
+    }
+
+    async fn connect_client(&mut self, options: LinkOptions) -> Client {
+        let (guard, mut events) =
+            self.dial(create_identity(CLIENT_SEED), get_key(SERVER_SEED), options);
+        Client {
+            link: events.expect_connected().await,
+            server_link: self.events.expect_connected().await,
+            events,
+            guard,
+        }
+    }
+
+    async fn open_stream(&self) -> BoxedStream {
+        self.network.connect("memory").await.unwrap()
+    }
+
+    /// Completes the TLS handshake as the authorized client and writes `plaintext`.
+    async fn write_plaintext(&self, plaintext: &[u8]) -> impl ByteStream {
+        let config = create_identity(CLIENT_SEED).build_client_config(get_key(SERVER_SEED));
+        let mut stream = tokio_rustls::TlsConnector::from(config)
+            .connect("memory".try_into().unwrap(), self.open_stream().await)
+            .await
+            .unwrap();
+        stream.write_all(plaintext).await.unwrap();
+        stream
+    }
+}
+
+struct Client {
+    link: Link,
+    server_link: Link,
+    events: Events,
+    guard: TaskGuard,
+}
+
+async fn connect_pair(options: LinkOptions) -> (Server, Client) {
+    let mut server = Server::start(options.clone());
+    let client = server.connect_client(options).await;
+    (server, client)
+}
+
+/// Version 1, frames up to 256 bytes, idle timeout 65,536 ms.
+const HELLO: &[u8] = b"frostproof\0\x01\0\0\x01\0\0\x01\0\0";
+
+#[tokio::test]
+async fn exchanges_frames_over_tcp_and_reconnects_after_listener_restart() {
+    let (server_sender, mut server_events) = Events::create_channel();
+    let listen = |address| {
+        let (identity, options) = (create_identity(SERVER_SEED), LinkOptions::default());
+        spawn_listener(
+            identity,
+            address,
+            Arc::new(|_| true),
+            options,
+            server_sender.clone(),
+        )
+    };
+    let mut listener = listen(([127, 0, 0, 1], 0).into()).await.unwrap();
+    let address = listener.get_local_address();
+    let (client_sender, mut client_events) = Events::create_channel();
+    let _dialer = spawn_dialer(
+        create_identity(CLIENT_SEED),
+        address.to_string(),
+        get_key(SERVER_SEED),
+        LinkOptions::default(),
+        Arc::new(TcpConnector),
+        client_sender,
+    );
+    for _ in 0..2 {
+        let client = client_events.expect_connected().await;
+        let server = server_events.expect_connected().await;
+        assert_eq!(client.get_peer_key(), get_key(SERVER_SEED));
+        assert_eq!(server.get_peer_key(), get_key(CLIENT_SEED));
+        let frames = [0, 1, 4 << 20, 16_384, 65_532].map(|length| {
+            (0..length)
+                .map(|index| (index % 251) as u8)
+                .collect::<Bytes>()
+        });
+        for frame in &frames {
+            client.send(frame.clone()).unwrap();
+            server.send(frame.clone()).unwrap();
+        }
+        for frame in &frames {
+            assert!(server_events.expect_frame().await == frame);
+            assert!(client_events.expect_frame().await == frame);
+        }
+        listener.stop_and_wait().await;
+        listener = listen(address).await.unwrap();
+        server_events.expect_disconnected(&server).await;
+        client_events.expect_disconnected(&client).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rejects_wrong_key_in_either_direction() {
+    let impostor = Identity::from_parts(get_key(CLIENT_SEED), &SigningKey::from_bytes(&[9; 32]));
+    for (identity, server_key) in [
+        (create_identity(OTHER_SEED), get_key(SERVER_SEED)),
+        (create_identity(CLIENT_SEED), get_key(OTHER_SEED)),
+        (impostor, get_key(SERVER_SEED)),
+    ] {
+        let mut server = Server::start(LinkOptions::default());
+        let (_guard, mut events) = server.dial(identity, server_key, LinkOptions::default());
+        tokio::join!(events.expect_no_event(), server.events.expect_no_event());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn names_the_unexpected_key() {
+    let server = Server::start(LinkOptions::default());
+    let config = create_identity(CLIENT_SEED).build_client_config(get_key(OTHER_SEED));
+    let result = connect_session(server.open_stream().await, config, &LinkOptions::default()).await;
+    let message = result.err().unwrap().to_string();
+    assert!(
+        message.contains(&hex::encode(get_key(SERVER_SEED))),
+        "{message}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn rejects_garbage_and_unknown_hello() {
+    let mut server = Server::start(LinkOptions::default());
+    let mut stream = server.open_stream().await;
+    stream.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+    stream.read_to_end(&mut Vec::new()).await.unwrap();
+    for index in [0, 11] {
+        let mut hello = HELLO.to_vec();
+        hello[index] += 1;
+        let _stream = server.write_plaintext(&hello).await;
+        server.events.expect_no_event().await;
+    }
+    server.connect_client(LinkOptions::default()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn delivers_frame_sent_with_hello_and_closes_on_oversized_frame() {
+    let mut server = Server::start(LinkOptions::default());
+    let mut stream = server
+        .write_plaintext(&[HELLO, b"\0\0\0\x02hi"].concat())
+        .await;
+    let link = server.events.expect_connected().await;
+    assert_eq!(server.events.expect_frame().await, "hi");
+    let expected = SendError::FrameTooLarge {
+        frame_bytes: 257,
+        max_frame_bytes: 256,
+    };
+    assert_eq!(link.send(vec![0; 257].into()), Err(expected));
+    assert!(!link.is_closed());
+
+    let sent_at = Instant::now();
+    stream.write_u32((4 << 20) + 1).await.unwrap();
+    server.events.expect_disconnected(&link).await;
+    assert!(sent_at.elapsed() < LinkOptions::default().idle_timeout);
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_idle_link_open_when_timeouts_differ() {
+    let mut server = Server::start(LinkOptions::default());
+    let options = LinkOptions {
+        idle_timeout: Duration::from_secs(1),
+        ..Default::default()
+    };
+    let mut client = server.connect_client(options).await;
+    tokio::join!(
+        client.events.expect_no_event(),
+        server.events.expect_no_event()
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn replaces_half_open_connection() {
+    let (server, mut client) = connect_pair(LinkOptions::default()).await;
+    server.network.partition.notify_waiters();
+    client.events.expect_disconnected(&client.link).await;
+    assert!(client.events.expect_connected().await.get_id() > client.link.get_id());
+    sleep(LinkOptions::default().idle_timeout).await;
+    assert!(client.server_link.is_closed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn closes_link_to_slow_reader() {
+    let options = LinkOptions {
+        max_queued_bytes: 10_000,
+        ..Default::default()
+    };
+    let (_server, mut client) = connect_pair(options).await;
+    let mut result = Ok(());
+    for _ in 0..1000 {
+        result = result.and_then(|()| client.link.send(vec![0; 1000].into()));
+        sleep(Duration::from_millis(1)).await;
+    }
+    assert_eq!(
+        result,
+        Err(SendError::QueueFull {
+            max_queued_bytes: 10_000
+        })
+    );
+    client.events.expect_disconnected(&client.link).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn backpressure_pauses_reads_but_not_writes_or_other_links() {
+    const FRAME_COUNT: usize = 1000;
+    let options = LinkOptions {
+        max_queued_bytes: 10_000,
+        ..Default::default()
+    };
+    let (mut server, mut flooder) = connect_pair(options.clone()).await;
+    let other = server.connect_client(options).await;
+    let link = flooder.link.clone();
+    let flood = tokio::spawn(async move {
+        for _ in 0..FRAME_COUNT {
+            link.send_with_backpressure(vec![0; 1000].into())
+                .await
+                .unwrap();
+        }
+    });
+    flooder.events.expect_no_event().await;
+    assert!(!flood.is_finished());
+    flooder.server_link.send("reply".into()).unwrap();
+    assert_eq!(flooder.events.expect_frame().await, "reply");
+
+    other.link.send("other".into()).unwrap();
+    sleep(Duration::from_millis(1)).await;
+    let mut frames = Vec::new();
+    for _ in 0..=FRAME_COUNT {
+        frames.push(server.events.expect_frame().await);
+    }
+    // The channel holds four frames, and one of the next four permits goes to the other link.
+    assert!(frames[..8].contains(&"other".into()));
+    flood.await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn bounds_unauthenticated_connections() {
+    let options = LinkOptions {
+        max_pending_handshakes: 1,
+        ..Default::default()
+    };
+    let mut server = Server::start(options.clone());
+    let started_at = Instant::now();
+    let mut silent_stream = server.open_stream().await;
+    let _stream = server.write_plaintext(HELLO).await;
+    server.events.expect_connected().await;
+    assert!(started_at.elapsed() >= options.handshake_timeout);
+    assert_eq!(silent_stream.read(&mut [0]).await.unwrap(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn closes_oldest_link_of_a_key_over_its_limit() {
+    let options = LinkOptions {
+        max_links_per_peer: 1,
+        ..Default::default()
+    };
+    let mut server = Server::start(options);
+    let _first_stream = server.write_plaintext(HELLO).await;
+    let first = server.events.expect_connected().await;
+    let _second_stream = server.write_plaintext(HELLO).await;
+    let second = server.events.expect_connected().await;
+    assert!(first.is_closed() && !second.is_closed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn closes_link_of_revoked_key() {
+    let (mut server, client) = connect_pair(LinkOptions::default()).await;
+    server.is_revoked.store(true, Ordering::Relaxed);
+    server.guard.close_unauthorized_links();
+    server.events.expect_disconnected(&client.server_link).await;
+    server.events.expect_no_event().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn dropping_guard_stops_dialer() {
+    let (mut server, mut client) = connect_pair(LinkOptions::default()).await;
+    drop(client.guard);
+    client.events.expect_disconnected(&client.link).await;
+    server.events.expect_disconnected(&client.server_link).await;
+    server.events.expect_no_event().await;
+}
