@@ -1,0 +1,39 @@
+//! Exclusive use of a data directory.
+
+use std::{
+    fs::{DirBuilder, File, TryLockError},
+    io,
+    os::unix::fs::DirBuilderExt,
+    path::Path,
+};
+
+/// The kernel releases the lock when this is dropped or the process ends, so nothing needs to be
+/// cleaned up after SIGKILL.
+#[derive(Debug)]
+#[must_use = "dropping the lock releases it"]
+pub struct DataDirectoryLock {
+    _directory: File,
+}
+
+/// Creates `path` with mode 0700 if it is missing, and locks the directory itself: no file is
+/// written, so this also works on a full disk.
+pub fn lock_data_directory(path: &Path) -> io::Result<DataDirectoryLock> {
+    let lock = || {
+        DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+        let directory = File::open(path)?;
+        match directory.try_lock() {
+            Ok(()) => Ok(DataDirectoryLock {
+                _directory: directory,
+            }),
+            Err(TryLockError::WouldBlock) => Err(io::Error::new(
+                io::ErrorKind::ResourceBusy,
+                "another process is using it",
+            )),
+            Err(TryLockError::Error(error)) => Err(error),
+        }
+    };
+    lock().map_err(|error| {
+        let message = format!("cannot lock data directory {}: {error}", path.display());
+        io::Error::new(error.kind(), message)
+    })
+}

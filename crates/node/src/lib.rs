@@ -1,0 +1,16 @@
+//! What the gateway, the coordinator and the signer share as processes: configuration files,
+//! logging, the metrics endpoint, signals, resource limits and the data directory lock.
+//!
+//! It knows nothing about signing, and depends on no frostproof crate except the transport.
+
+mod config;
+mod data_directory;
+mod logging;
+mod metrics;
+mod process;
+
+pub use config::{ConfigError, load_config, resolve_path};
+pub use data_directory::{DataDirectoryLock, lock_data_directory};
+pub use logging::{LogConfig, LogFormat, LogLevel, init_logging};
+pub use metrics::{METRICS_CONTENT_TYPE, MetricsServer, encode_metrics, serve_metrics};
+pub use process::{ReloadSignal, disable_core_dumps, raise_open_file_limit, wait_for_shutdown};

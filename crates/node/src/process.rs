@@ -1,0 +1,56 @@
+//! Signals and resource limits.
+
+use std::io;
+
+use tokio::signal::unix::{Signal, SignalKind, signal};
+
+/// Installs handlers for SIGTERM and SIGINT at once, and returns a future that completes on either.
+///
+/// # Panics
+///
+/// Outside a tokio runtime.
+pub fn wait_for_shutdown() -> impl Future<Output = ()> + Send + 'static {
+    let mut terminate = install_handler(SignalKind::terminate());
+    let mut interrupt = install_handler(SignalKind::interrupt());
+    async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    }
+}
+
+/// The stream of SIGHUP signals. Install it early: until then SIGHUP terminates the process.
+#[derive(Debug)]
+pub struct ReloadSignal(Signal);
+
+impl ReloadSignal {
+    /// # Panics
+    ///
+    /// Outside a tokio runtime.
+    pub fn install() -> Self {
+        Self(install_handler(SignalKind::hangup()))
+    }
+
+    /// Completes if a signal has arrived since the last call completed. Cancel safe.
+    pub async fn wait_for_reload(&mut self) {
+        self.0.recv().await;
+    }
+}
+
+fn install_handler(kind: SignalKind) -> Signal {
+    signal(kind).expect("SIGTERM, SIGINT and SIGHUP can be handled")
+}
+
+/// Keeps nonces and key shares out of core dumps (N1).
+pub fn disable_core_dumps() -> io::Result<()> {
+    // Linux ignores RLIMIT_CORE when `core_pattern` is a pipe, as it is with systemd-coredump.
+    #[cfg(target_os = "linux")]
+    rustix::process::set_dumpable_behavior(rustix::process::DumpableBehavior::NotDumpable)?;
+    rlimit::Resource::CORE.set(0, 0)
+}
+
+/// Raises the soft limit on open files to the hard limit, and returns the new limit.
+pub fn raise_open_file_limit() -> io::Result<u64> {
+    rlimit::increase_nofile_limit(u64::MAX)
+}
