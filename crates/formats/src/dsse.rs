@@ -1,0 +1,75 @@
+//! The Dead Simple Signing Envelope, version 1.
+
+use base64::{
+    Engine, alphabet,
+    engine::{DecodePaddingMode, GeneralPurpose, GeneralPurposeConfig},
+};
+use bytes::Bytes;
+use frostproof_protocol::{PublicKey, Signature, json::base64_bytes};
+use serde::{Deserialize, Deserializer, Serialize, de};
+
+use crate::compute_key_id;
+
+/// The specification requires readers to ignore unknown fields.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DsseEnvelope {
+    #[serde(rename = "payloadType")]
+    pub payload_type: String,
+    #[serde(
+        serialize_with = "base64_bytes::serialize",
+        deserialize_with = "deserialize_base64"
+    )]
+    pub payload: Bytes,
+    pub signatures: Vec<DsseSignature>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DsseSignature {
+    /// An unauthenticated hint. Never empty in our output, since securesystemslib rejects that.
+    #[serde(default)]
+    pub keyid: String,
+    #[serde(
+        serialize_with = "base64_bytes::serialize",
+        deserialize_with = "deserialize_base64"
+    )]
+    pub sig: Bytes,
+}
+
+pub fn build_dsse_envelope(
+    payload_type: &str,
+    payload: &[u8],
+    group_key: &PublicKey,
+    signature: &Signature,
+) -> DsseEnvelope {
+    DsseEnvelope {
+        payload_type: payload_type.to_owned(),
+        payload: Bytes::copy_from_slice(payload),
+        signatures: vec![DsseSignature {
+            keyid: compute_key_id(group_key),
+            sig: Bytes::copy_from_slice(&signature.0),
+        }],
+    }
+}
+
+/// Returns the pre-authentication encoding, which is the signed message.
+pub(crate) fn encode_message(payload_type: &str, payload: &[u8]) -> Vec<u8> {
+    let prefix = format!(
+        "DSSEv1 {} {payload_type} {} ",
+        payload_type.len(),
+        payload.len()
+    );
+    [prefix.as_bytes(), payload].concat()
+}
+
+/// The specification requires readers to accept both the standard and the URL-safe alphabet.
+fn deserialize_base64<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bytes, D::Error> {
+    const ENGINE: GeneralPurpose = GeneralPurpose::new(
+        &alphabet::STANDARD,
+        GeneralPurposeConfig::new().with_decode_padding_mode(DecodePaddingMode::Indifferent),
+    );
+    let text = String::deserialize(deserializer)?;
+    ENGINE
+        .decode(text.replace('-', "+").replace('_', "/"))
+        .map(Bytes::from)
+        .map_err(|error| de::Error::custom(format_args!("invalid base64: {error}")))
+}

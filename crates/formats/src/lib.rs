@@ -1,0 +1,25 @@
+//! Signature formats: a typed statement becomes message bytes, and a signature becomes a file.
+//!
+//! This crate depends only on `protocol`. It opens no file: callers pass readers.
+
+mod dsse;
+mod in_toto;
+mod public_key;
+mod signature_file;
+mod sshsig;
+mod statement;
+
+pub use dsse::{DsseEnvelope, DsseSignature, build_dsse_envelope};
+pub use in_toto::{IN_TOTO_PAYLOAD_TYPE, RELEASE_PREDICATE_TYPE};
+pub use public_key::{
+    KeyFormat, PublicKeyError, compute_key_id, encode_public_key, parse_public_key,
+};
+pub use signature_file::{
+    MAX_SIGNATURE_FILE_BYTES, SignatureFile, SignatureFileError, encode_signature_file,
+    get_signature_extension,
+};
+pub use sshsig::FILE_NAMESPACE;
+pub use statement::{
+    MAX_LABEL_BYTES, StatementError, build_message, create_statement, get_subject_names,
+    validate_statement,
+};

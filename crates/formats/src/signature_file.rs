@@ -1,0 +1,214 @@
+//! The detached signature file of each format: writing, parsing and verification.
+
+use std::io::{self, Read};
+
+use frostproof_protocol::{
+    DigestAlgorithm, Format, MAX_PAYLOAD_BYTES, PublicKey, Signature, SignatureError, Statement,
+    json::{JsonError, parse_json},
+    verify_signature,
+};
+
+use crate::{
+    DsseEnvelope, build_dsse_envelope, build_message, compute_key_id, create_statement, dsse,
+    in_toto,
+    sshsig::{self, ARMOR_HEADER, ArmoredSignature},
+    statement::compute_digest,
+};
+
+/// Room for the largest payload in base64.
+pub const MAX_SIGNATURE_FILE_BYTES: usize = 2 * MAX_PAYLOAD_BYTES;
+
+const MAX_DSSE_SIGNATURE_COUNT: usize = 64;
+
+#[derive(Debug, thiserror::Error)]
+pub enum SignatureFileError {
+    #[error("the signature file is larger than the limit of {MAX_SIGNATURE_FILE_BYTES} bytes")]
+    TooLarge,
+    #[error("expected a DSSE envelope, an SSH signature or a raw signature of 64 bytes")]
+    UnknownFormat,
+    #[error("invalid DSSE envelope: {0}")]
+    Dsse(#[from] JsonError),
+    #[error("the DSSE envelope has {0} signatures: expected 1 to {MAX_DSSE_SIGNATURE_COUNT}")]
+    SignatureCount(usize),
+    #[error("invalid SSH signature: {0}")]
+    Sshsig(String),
+    #[error("the signature names the key {actual}, expected {expected}")]
+    Key { actual: String, expected: String },
+    #[error("the signature has the namespace {actual:?}, expected {expected:?}")]
+    Namespace { actual: String, expected: String },
+    #[error(transparent)]
+    Signature(#[from] SignatureError),
+    #[error("the signed payload, of type {0:?}, is not a well-formed in-toto statement")]
+    NotInToto(String),
+    #[error("no signed subject has the name {0:?}")]
+    SubjectName(String),
+    #[error("the file's SHA-256 digest is {digest}, which is not the signed digest of {name:?}")]
+    SubjectDigest { name: String, digest: String },
+    #[error("cannot read the signed file: {0}")]
+    Read(#[from] io::Error),
+}
+
+/// Returns the extension, without a leading dot, that is appended to the signed file's name.
+pub fn get_signature_extension(format: Format) -> &'static str {
+    match format {
+        Format::Dsse => "dsse.json",
+        Format::Sshsig | Format::Raw => "sig",
+    }
+}
+
+/// Returns the file that the format's stock verifiers read.
+///
+/// # Panics
+/// If an `sshsig` statement has an empty namespace, which `validate_statement` rejects.
+pub fn encode_signature_file(
+    statement: &Statement,
+    group_key: &PublicKey,
+    signature: &Signature,
+) -> Vec<u8> {
+    match statement {
+        Statement::Dsse {
+            payload_type,
+            payload,
+        } => {
+            let envelope = build_dsse_envelope(payload_type, payload, group_key, signature);
+            let mut bytes = serde_json::to_vec(&envelope).expect("an envelope holds only strings");
+            bytes.push(b'\n');
+            bytes
+        }
+        Statement::Sshsig {
+            namespace,
+            hash_algorithm,
+            ..
+        } => ArmoredSignature {
+            key: *group_key,
+            namespace: namespace.clone(),
+            hash_algorithm: *hash_algorithm,
+            signature: *signature,
+        }
+        .encode()
+        .expect("a validated statement has a namespace")
+        .into_bytes(),
+        Statement::Raw { .. } => signature.0.to_vec(),
+    }
+}
+
+/// A parsed signature file that is not yet verified.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SignatureFile(Content);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+enum Content {
+    Dsse(DsseEnvelope),
+    Sshsig(ArmoredSignature),
+    Raw(Signature),
+}
+
+impl SignatureFile {
+    /// Takes the format from the content. A signed envelope or an armored file exceeds 64 bytes.
+    pub fn parse(bytes: &[u8]) -> Result<Self, SignatureFileError> {
+        if bytes.len() > MAX_SIGNATURE_FILE_BYTES {
+            return Err(SignatureFileError::TooLarge);
+        }
+        if let Ok(signature) = bytes.try_into() {
+            return Ok(Self(Content::Raw(Signature(signature))));
+        }
+        let text = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes);
+        let text = text.trim_ascii();
+        if text.starts_with(ARMOR_HEADER) {
+            let signature = ArmoredSignature::parse(text).map_err(SignatureFileError::Sshsig)?;
+            Ok(Self(Content::Sshsig(signature)))
+        } else if text.starts_with(b"{") {
+            let envelope: DsseEnvelope = parse_json(text)?;
+            match envelope.signatures.len() {
+                1..=MAX_DSSE_SIGNATURE_COUNT => Ok(Self(Content::Dsse(envelope))),
+                count => Err(SignatureFileError::SignatureCount(count)),
+            }
+        } else {
+            Err(SignatureFileError::UnknownFormat)
+        }
+    }
+
+    pub fn get_format(&self) -> Format {
+        match self.0 {
+            Content::Dsse(_) => Format::Dsse,
+            Content::Sshsig(_) => Format::Sshsig,
+            Content::Raw(_) => Format::Raw,
+        }
+    }
+
+    /// Succeeds if `group_key` signed `content`: under `file_name` for `dsse`, in `namespace` for `sshsig`.
+    pub fn verify(
+        &self,
+        group_key: &PublicKey,
+        file_name: &str,
+        namespace: &str,
+        content: impl Read,
+    ) -> Result<(), SignatureFileError> {
+        match &self.0 {
+            Content::Dsse(envelope) => verify_dsse(envelope, group_key, file_name, content),
+            Content::Sshsig(signature) => verify_sshsig(signature, group_key, namespace, content),
+            Content::Raw(signature) => {
+                let statement = create_statement(Format::Raw, file_name, namespace, content)?;
+                let message = build_message(&statement);
+                Ok(verify_signature(group_key, &message, signature)?)
+            }
+        }
+    }
+}
+
+fn verify_dsse(
+    envelope: &DsseEnvelope,
+    group_key: &PublicKey,
+    file_name: &str,
+    content: impl Read,
+) -> Result<(), SignatureFileError> {
+    let message = dsse::encode_message(&envelope.payload_type, &envelope.payload);
+    let is_signed = envelope
+        .signatures
+        .iter()
+        .filter_map(|entry| entry.sig[..].try_into().ok())
+        .any(|bytes| verify_signature(group_key, &message, &Signature(bytes)).is_ok());
+    if !is_signed {
+        return Err(SignatureError(*group_key).into());
+    }
+
+    let mut subjects = in_toto::parse_subjects(&envelope.payload_type, &envelope.payload)
+        .ok_or_else(|| SignatureFileError::NotInToto(envelope.payload_type.clone()))?;
+    subjects.retain(|subject| subject.name == file_name);
+    if subjects.is_empty() {
+        return Err(SignatureFileError::SubjectName(file_name.to_owned()));
+    }
+    let digest = hex::encode(compute_digest(DigestAlgorithm::Sha256, content)?);
+    let has_digest = subjects
+        .iter()
+        .filter_map(|subject| subject.digest.get("sha256")?.as_str())
+        .any(|signed_digest| signed_digest.eq_ignore_ascii_case(&digest));
+    if !has_digest {
+        let name = file_name.to_owned();
+        return Err(SignatureFileError::SubjectDigest { name, digest });
+    }
+    Ok(())
+}
+
+fn verify_sshsig(
+    signature: &ArmoredSignature,
+    group_key: &PublicKey,
+    namespace: &str,
+    content: impl Read,
+) -> Result<(), SignatureFileError> {
+    if signature.key != *group_key {
+        return Err(SignatureFileError::Key {
+            actual: compute_key_id(&signature.key),
+            expected: compute_key_id(group_key),
+        });
+    }
+    if signature.namespace != namespace {
+        return Err(SignatureFileError::Namespace {
+            actual: signature.namespace.clone(),
+            expected: namespace.to_owned(),
+        });
+    }
+    let digest = compute_digest(signature.hash_algorithm, content)?;
+    let message = sshsig::encode_message(namespace, signature.hash_algorithm, &digest);
+    Ok(verify_signature(group_key, &message, &signature.signature)?)
+}
