@@ -1,0 +1,284 @@
+//! What each command does to the stored state.
+
+use std::{io, sync::Arc};
+
+use frostproof_protocol::{
+    Canonical, EquivocationProof, Evidence, ExclusionBundle, Hash, Name, RequestId,
+};
+
+use crate::{
+    BanRecord, CaseKey, CaseRecord, Command, ExclusionRecord, Outcome, Request, RequestHeader,
+    RequestResult, Response, StoreEvent, TokenRecord, Totals,
+    keys::{Key, Table, append_sequence},
+    transaction::Transaction,
+};
+
+const MAX_PRUNE_COUNT: usize = 1000;
+
+pub(crate) struct Applier<'a> {
+    pub(crate) transaction: Transaction<'a>,
+    pub(crate) totals: Totals,
+    pub(crate) events: Vec<StoreEvent>,
+}
+
+impl Applier<'_> {
+    pub(crate) fn apply(&mut self, command: Command) -> io::Result<Response> {
+        let is_changed = match command {
+            Command::Submit(request) => return self.submit_request(request),
+            Command::Finish {
+                request_id,
+                outcome,
+            } => self.finish_request(request_id, outcome)?,
+            Command::OpenCase(record) => self.open_case(record)?,
+            Command::DismissCase { key } => {
+                self.close_cases(Table::Case.build_key(&key), |_| true)?
+            }
+            Command::Exclude {
+                key,
+                group,
+                member,
+                bundle,
+                unix_ms,
+            } => self.exclude_member(key, group, member, bundle, unix_ms)?,
+            Command::Ban {
+                coordinator,
+                proof,
+                unix_ms,
+            } => self.ban_coordinator(coordinator, proof, unix_ms)?,
+            Command::AddToken(record) => self.add_token(record)?,
+            Command::RevokeToken { token_hash } => self.revoke_token(token_hash)?,
+            Command::Prune {
+                finished_before_unix_ms,
+            } => self.prune_requests(finished_before_unix_ms)?,
+        };
+        Ok(if is_changed {
+            Response::Applied
+        } else {
+            Response::Unchanged
+        })
+    }
+
+    fn submit_request(&mut self, request: Arc<Request>) -> io::Result<Response> {
+        let header = &request.header;
+        let id_key = Table::RequestId.build_key(&header.id);
+        if let Some(sequence) = self.transaction.read(&id_key)? {
+            let stored: RequestHeader = self
+                .transaction
+                .read_required(&Table::Header.build_sequence_key(sequence))?;
+            let is_same =
+                stored.statement_hash == header.statement_hash && stored.group == header.group;
+            return Ok(if is_same {
+                Response::Unchanged
+            } else {
+                Response::Conflict
+            });
+        }
+        let sequence = self.totals.accepted_count;
+        self.totals.accepted_count += 1;
+        self.transaction.put(id_key, &sequence);
+        self.transaction
+            .put(Table::Header.build_sequence_key(sequence), header);
+        self.transaction.put(
+            Table::Statement.build_sequence_key(sequence),
+            &request.statement,
+        );
+        self.transaction
+            .put(Table::Pending.build_sequence_key(sequence), &());
+        for key in build_label_keys(header, sequence) {
+            self.transaction.put(key, &());
+        }
+        self.events.push(StoreEvent::Accepted { sequence, request });
+        Ok(Response::Applied)
+    }
+
+    fn finish_request(&mut self, request_id: RequestId, outcome: Outcome) -> io::Result<bool> {
+        let Some(sequence) = self
+            .transaction
+            .read(&Table::RequestId.build_key(&request_id))?
+        else {
+            return Ok(false);
+        };
+        let pending_key = Table::Pending.build_sequence_key(sequence);
+        if !self.transaction.contains(&pending_key)? {
+            return Ok(false);
+        }
+        self.transaction.delete(pending_key);
+        self.transaction
+            .put(Table::Outcome.build_sequence_key(sequence), &outcome);
+        match outcome.result {
+            RequestResult::Signed { .. } => self.totals.signed_count += 1,
+            RequestResult::Refused { .. } => {
+                self.totals.refused_count += 1;
+                self.transaction
+                    .put(Table::Refused.build_sequence_key(sequence), &());
+            }
+        }
+        self.events.push(StoreEvent::Finished {
+            request_id,
+            outcome: Arc::new(outcome),
+        });
+        Ok(true)
+    }
+
+    fn prune_requests(&mut self, finished_before_unix_ms: u64) -> io::Result<bool> {
+        let first_sequence = self.totals.pruned_count;
+        for sequence in (first_sequence..self.totals.accepted_count).take(MAX_PRUNE_COUNT) {
+            let outcome: Option<Outcome> = self
+                .transaction
+                .read(&Table::Outcome.build_sequence_key(sequence))?;
+            if outcome.is_none_or(|outcome| outcome.finished_at_unix_ms >= finished_before_unix_ms)
+            {
+                break;
+            }
+            let header: RequestHeader = self
+                .transaction
+                .read_required(&Table::Header.build_sequence_key(sequence))?;
+            self.transaction
+                .delete(Table::RequestId.build_key(&header.id));
+            let keys = [
+                Table::Header,
+                Table::Statement,
+                Table::Outcome,
+                Table::Refused,
+            ]
+            .map(|table| table.build_sequence_key(sequence));
+            for key in keys.into_iter().chain(build_label_keys(&header, sequence)) {
+                self.transaction.delete(key);
+            }
+            self.totals.pruned_count += 1;
+        }
+        Ok(self.totals.pruned_count > first_sequence)
+    }
+
+    fn open_case(&mut self, record: Arc<CaseRecord>) -> io::Result<bool> {
+        let case_key = Table::Case.build_key(&record.key);
+        if self.transaction.contains(&case_key)?
+            || self
+                .transaction
+                .contains(&Table::Exclusion.build_key(&record.key.accused))?
+            || self
+                .transaction
+                .contains(&Table::Ban.build_key(&record.key.coordinator_key))?
+        {
+            return Ok(false);
+        }
+        self.totals.evidence_bytes += self.transaction.put(case_key, &record);
+        self.events.push(StoreEvent::CaseOpened(record));
+        Ok(true)
+    }
+
+    fn close_cases(
+        &mut self,
+        prefix: Key,
+        is_selected: impl Fn(&CaseRecord) -> bool,
+    ) -> io::Result<bool> {
+        let mut records: Vec<CaseRecord> = self.transaction.read_prefix(prefix)?;
+        records.retain(is_selected);
+        for record in &records {
+            self.transaction.delete(Table::Case.build_key(&record.key));
+            self.totals.evidence_bytes -= borsh::object_length(record)? as u64;
+            self.events.push(StoreEvent::CaseClosed(record.key));
+        }
+        Ok(!records.is_empty())
+    }
+
+    fn exclude_member(
+        &mut self,
+        key: CaseKey,
+        group: Name,
+        member: Name,
+        bundle: Box<ExclusionBundle>,
+        unix_ms: u64,
+    ) -> io::Result<bool> {
+        let record: Option<CaseRecord> = self.transaction.read(&Table::Case.build_key(&key))?;
+        if record.is_none_or(|record| record.case.proof != bundle.proof) {
+            return Ok(false);
+        }
+        let (ordinal, evidence_id) = self.store_evidence(&Evidence::Exclusion(bundle));
+        let record = ExclusionRecord {
+            key: key.accused,
+            group,
+            member,
+            evidence_id,
+            excluded_at_unix_ms: unix_ms,
+        };
+        self.transaction.put(
+            Table::Exclusion.build_key(&key.accused),
+            &(ordinal, &record),
+        );
+        self.events.push(StoreEvent::Excluded(record));
+        self.close_cases(Table::Case.build_key(&key.accused), |_| true)
+    }
+
+    fn ban_coordinator(
+        &mut self,
+        coordinator: Name,
+        proof: Box<EquivocationProof>,
+        unix_ms: u64,
+    ) -> io::Result<bool> {
+        let round_id = proof.first.body.round_id;
+        let ban_key = Table::Ban.build_key(&round_id.coordinator_key);
+        let is_new = !self.transaction.contains(&ban_key)?;
+        if is_new {
+            let (ordinal, evidence_id) = self.store_evidence(&Evidence::Equivocation(proof));
+            let record = BanRecord {
+                coordinator_key: round_id.coordinator_key,
+                coordinator,
+                evidence_id,
+                banned_at_unix_ms: unix_ms,
+            };
+            self.transaction.put(ban_key, &(ordinal, &record));
+            self.events.push(StoreEvent::Banned(record));
+        }
+        let has_closed = self.close_cases(Table::Case.get_prefix(), |record| {
+            record.case.header.body.round_id == round_id
+        })?;
+        Ok(is_new || has_closed)
+    }
+
+    fn store_evidence(&mut self, evidence: &Evidence) -> (u64, Hash) {
+        let evidence_id = evidence.compute_hash();
+        self.totals.evidence_bytes += self
+            .transaction
+            .put(Table::Evidence.build_key(&evidence_id), evidence);
+        self.totals.evidence_count += 1;
+        (self.totals.evidence_count, evidence_id)
+    }
+
+    fn add_token(&mut self, record: TokenRecord) -> io::Result<bool> {
+        let key = Table::Token.build_key(&record.token_hash);
+        if self.transaction.contains(&key)? {
+            return Ok(false);
+        }
+        self.transaction.put(key, &Some(&record));
+        self.events.push(StoreEvent::TokenAdded(Arc::new(record)));
+        Ok(true)
+    }
+
+    fn revoke_token(&mut self, token_hash: Hash) -> io::Result<bool> {
+        let key = Table::Token.build_key(&token_hash);
+        if self
+            .transaction
+            .read::<Option<TokenRecord>>(&key)?
+            .flatten()
+            .is_none()
+        {
+            return Ok(false);
+        }
+        // The entry stays, so that a late duplicate of `AddToken` cannot restore the token.
+        self.transaction.put(key, &None::<TokenRecord>);
+        self.events.push(StoreEvent::TokenRevoked(token_hash));
+        Ok(true)
+    }
+}
+
+fn build_label_keys(header: &RequestHeader, sequence: u64) -> impl Iterator<Item = Key> {
+    let release = header
+        .release
+        .as_deref()
+        .map(|release| (Table::ByRelease, release));
+    [(Table::ByGroup, &*header.group)]
+        .into_iter()
+        .chain(release)
+        .map(move |(table, label)| append_sequence(&table.build_label_prefix(label), sequence))
+}

@@ -1,0 +1,231 @@
+//! The fjall backend. A snapshot is installed into a new generation directory, which becomes
+//! current when the `CURRENT` file is replaced.
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    ops::Range,
+    path::{Path, PathBuf},
+    sync::{
+        Arc, RwLock,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+use bytes::Bytes;
+use fjall::{CompressionType, Database, Keyspace, KeyspaceCreateOptions, PersistMode, Readable};
+
+use super::{Backend, Entries, WriteBatch, create_corruption_error};
+use crate::keys::Key;
+
+const CURRENT_FILE_NAME: &str = "CURRENT";
+const FORMAT_TAG: &str = "frostproof-store-v1";
+const GENERATION_PREFIX: &str = "generation-";
+const BLOCK_CACHE_BYTES: u64 = 256 << 20;
+const MEMTABLE_BYTES: u64 = 32 << 20;
+
+pub struct DiskBackend {
+    directory: PathBuf,
+    current: RwLock<Arc<Generation>>,
+}
+
+struct Generation {
+    number: u64,
+    keyspace: Keyspace,
+    database: Database,
+    // Declared last, so that the database closes before its files are removed.
+    directory: GenerationDirectory,
+}
+
+struct GenerationDirectory {
+    path: PathBuf,
+    is_current: AtomicBool,
+}
+
+/// A point-in-time view of a [`DiskBackend`].
+pub(crate) struct DiskView {
+    snapshot: fjall::Snapshot,
+    generation: Arc<Generation>,
+}
+
+impl DiskBackend {
+    pub(crate) fn open(directory: &Path) -> io::Result<Self> {
+        fs::create_dir_all(directory)?;
+        let number = read_current_number(directory)?;
+        let current_name = number.map(get_generation_name);
+        for entry in fs::read_dir(directory)? {
+            let entry = entry?;
+            let name = entry.file_name().to_string_lossy().into_owned();
+            if name.starts_with(GENERATION_PREFIX) && Some(&name) != current_name.as_ref() {
+                fs::remove_dir_all(entry.path())?;
+            }
+        }
+        let generation = Generation::open(directory, number.unwrap_or(0))?;
+        generation.make_current(directory)?;
+        Ok(Self {
+            directory: directory.to_owned(),
+            current: RwLock::new(Arc::new(generation)),
+        })
+    }
+
+    pub(crate) fn create_view(&self) -> DiskView {
+        let generation = self.get_generation();
+        DiskView {
+            snapshot: generation.database.snapshot(),
+            generation,
+        }
+    }
+
+    /// Replaces all content with `entries`, which are in ascending key order.
+    pub(crate) fn replace(
+        &self,
+        entries: impl Iterator<Item = io::Result<(Key, Vec<u8>)>>,
+    ) -> io::Result<()> {
+        let previous = self.get_generation();
+        let generation = Generation::open(&self.directory, previous.number + 1)?;
+        let mut ingestion = generation
+            .keyspace
+            .start_ingestion()
+            .map_err(io::Error::other)?;
+        for entry in entries {
+            let (key, value) = entry?;
+            ingestion.write(key, value).map_err(io::Error::other)?;
+        }
+        ingestion.finish().map_err(io::Error::other)?;
+        generation.make_current(&self.directory)?;
+        previous
+            .directory
+            .is_current
+            .store(false, Ordering::Release);
+        *self.current.write().expect("lock is not poisoned") = Arc::new(generation);
+        Ok(())
+    }
+
+    fn get_generation(&self) -> Arc<Generation> {
+        self.current.read().expect("lock is not poisoned").clone()
+    }
+}
+
+impl Backend for DiskBackend {
+    fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
+        let value = self
+            .get_generation()
+            .keyspace
+            .get(key)
+            .map_err(io::Error::other)?;
+        Ok(value.map(Bytes::from_owner))
+    }
+
+    fn scan(&self, range: Range<Key>) -> Entries {
+        Box::new(self.get_generation().keyspace.range(range).map(|guard| {
+            let (key, value) = guard.into_inner().map_err(io::Error::other)?;
+            Ok((key.to_vec(), Bytes::from_owner(value)))
+        }))
+    }
+
+    fn write(&self, writes: WriteBatch) -> io::Result<()> {
+        let generation = self.get_generation();
+        let mut batch = generation.database.batch();
+        for (key, value) in writes {
+            match value {
+                Some(value) => batch.insert(&generation.keyspace, key, &*value),
+                None => batch.remove(&generation.keyspace, key),
+            }
+        }
+        batch.commit().map_err(io::Error::other)
+    }
+}
+
+impl DiskView {
+    pub(crate) fn persist(&self) -> io::Result<()> {
+        self.generation.persist()
+    }
+
+    pub(crate) fn visit_entries(
+        &self,
+        mut visit: impl FnMut(&[u8], &[u8]) -> io::Result<()>,
+    ) -> io::Result<()> {
+        self.snapshot
+            .iter(&self.generation.keyspace)
+            .try_for_each(|guard| {
+                let (key, value) = guard.into_inner().map_err(io::Error::other)?;
+                visit(&key, &value)
+            })
+    }
+}
+
+impl Generation {
+    fn open(directory: &Path, number: u64) -> io::Result<Self> {
+        let path = directory.join(get_generation_name(number));
+        let database = Database::builder(&path)
+            .cache_size(BLOCK_CACHE_BYTES)
+            .journal_compression(CompressionType::None)
+            // The replicated log holds every write until `persist`, so a write needs no system call.
+            .manual_journal_persist(true)
+            .open()
+            .map_err(io::Error::other)?;
+        let keyspace = database
+            .keyspace("state", || {
+                KeyspaceCreateOptions::default().max_memtable_size(MEMTABLE_BYTES)
+            })
+            .map_err(io::Error::other)?;
+        // A directory that failed to open is left for the operator to inspect.
+        let directory = GenerationDirectory {
+            path,
+            is_current: AtomicBool::new(read_current_number(directory)? == Some(number)),
+        };
+        Ok(Self {
+            number,
+            keyspace,
+            database,
+            directory,
+        })
+    }
+
+    fn persist(&self) -> io::Result<()> {
+        self.database
+            .persist(PersistMode::SyncAll)
+            .map_err(io::Error::other)
+    }
+
+    fn make_current(&self, directory: &Path) -> io::Result<()> {
+        self.persist()?;
+        let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        writeln!(file, "{FORMAT_TAG} {}", self.number)?;
+        file.as_file().sync_all()?;
+        file.persist(directory.join(CURRENT_FILE_NAME))?;
+        self.directory.is_current.store(true, Ordering::Release);
+        File::open(directory)?.sync_all()
+    }
+}
+
+impl Drop for GenerationDirectory {
+    fn drop(&mut self) {
+        if !self.is_current.load(Ordering::Acquire) {
+            // The next start removes whatever remains.
+            let _ = fs::remove_dir_all(&self.path);
+        }
+    }
+}
+
+fn get_generation_name(number: u64) -> String {
+    format!("{GENERATION_PREFIX}{number}")
+}
+
+fn read_current_number(directory: &Path) -> io::Result<Option<u64>> {
+    let path = directory.join(CURRENT_FILE_NAME);
+    let bytes = match fs::read(&path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        result => result?,
+    };
+    let text = String::from_utf8_lossy(&bytes);
+    let number = text
+        .strip_prefix(FORMAT_TAG)
+        .and_then(|rest| rest.strip_prefix(' ')?.trim().parse().ok());
+    number.map(Some).ok_or_else(|| {
+        create_corruption_error(format_args!(
+            "{} holds {text:?}, expected \"{FORMAT_TAG} NUMBER\"",
+            path.display()
+        ))
+    })
+}

@@ -1,0 +1,70 @@
+//! The commands of the replicated log. Each is idempotent, because one may be committed twice.
+
+use std::{io, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use frostproof_protocol::{EquivocationProof, ExclusionBundle, Hash, Name, RequestId};
+
+use crate::{CaseKey, CaseRecord, Outcome, Request, TokenRecord, keys::encode_value};
+
+/// The variant index is the format version of a log entry: add variants, never change one.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Command {
+    Submit(Arc<Request>),
+    /// The first outcome of a request wins.
+    Finish {
+        request_id: RequestId,
+        outcome: Outcome,
+    },
+    /// Ignored if the accused is excluded, the coordinator is banned or the key has a case.
+    OpenCase(Arc<CaseRecord>),
+    /// Closes a case whose round is known to be equivocated (P6).
+    DismissCase {
+        key: CaseKey,
+    },
+    /// Ignored unless the case is still open. Closes all cases of the accused in that group.
+    Exclude {
+        key: CaseKey,
+        group: Name,
+        member: Name,
+        bundle: Box<ExclusionBundle>,
+        unix_ms: u64,
+    },
+    /// Keeps the first proof for each coordinator, and dismisses the cases of the proof's round.
+    Ban {
+        coordinator: Name,
+        proof: Box<EquivocationProof>,
+        unix_ms: u64,
+    },
+    /// Ignored if that token was ever added.
+    AddToken(TokenRecord),
+    RevokeToken {
+        token_hash: Hash,
+    },
+    /// Deletes a bounded number of the oldest requests, while they finished before the cutoff.
+    Prune {
+        finished_before_unix_ms: u64,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Response {
+    Applied,
+    /// The command changed nothing. For `Submit`, the same request is already stored.
+    Unchanged,
+    /// The request id of a `Submit` is stored with another statement.
+    Conflict,
+}
+
+impl Command {
+    pub fn encode(&self) -> Bytes {
+        encode_value(self)
+    }
+}
+
+impl Response {
+    pub fn decode(bytes: &[u8]) -> io::Result<Self> {
+        borsh::from_slice(bytes)
+    }
+}

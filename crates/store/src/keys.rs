@@ -1,0 +1,88 @@
+//! The key layout. All tables share one ordered key space, so any crash leaves a prefix of the log.
+
+use std::ops::Range;
+
+use borsh::BorshSerialize;
+use bytes::Bytes;
+use frostproof_protocol::Hash;
+
+pub(crate) type Key = Vec<u8>;
+
+pub(crate) const MAX_KEY_BYTES: usize = 128;
+
+/// The first byte of each key.
+#[derive(Clone, Copy)]
+#[repr(u8)]
+pub(crate) enum Table {
+    /// Log index to checkpoint. Holds exactly one entry.
+    Checkpoint = 1,
+    /// Request id to sequence.
+    RequestId = 2,
+    /// Sequence to `RequestHeader`.
+    Header = 3,
+    /// Sequence to `Statement`.
+    Statement = 4,
+    /// Sequence to `Outcome`.
+    Outcome = 5,
+    /// Index by sequence.
+    Pending = 6,
+    /// Index by sequence.
+    Refused = 7,
+    /// Index by label hash and sequence.
+    ByGroup = 8,
+    /// Index by label hash and sequence.
+    ByRelease = 9,
+    /// `CaseKey` to `CaseRecord`.
+    Case = 10,
+    /// `MemberKey` to ordinal and `ExclusionRecord`.
+    Exclusion = 11,
+    /// Coordinator key to ordinal and `BanRecord`.
+    Ban = 12,
+    /// Evidence id to `Evidence`.
+    Evidence = 13,
+    /// Token hash to `Option<TokenRecord>`, which is `None` once revoked.
+    Token = 14,
+}
+
+impl Table {
+    pub(crate) fn get_prefix(self) -> Key {
+        vec![self as u8]
+    }
+
+    pub(crate) fn build_key(self, suffix: &impl BorshSerialize) -> Key {
+        let mut key = Vec::with_capacity(40);
+        key.push(self as u8);
+        suffix
+            .serialize(&mut key)
+            .expect("writing to a vector does not fail");
+        key
+    }
+
+    pub(crate) fn build_sequence_key(self, sequence: u64) -> Key {
+        self.build_key(&sequence.to_be_bytes())
+    }
+
+    /// A truncated hash keeps index keys short. Readers compare the label itself.
+    pub(crate) fn build_label_prefix(self, label: &str) -> Key {
+        [&[self as u8], &Hash::digest(label.as_bytes()).0[..12]].concat()
+    }
+}
+
+pub(crate) fn append_sequence(prefix: &[u8], sequence: u64) -> Key {
+    [prefix, &sequence.to_be_bytes()].concat()
+}
+
+pub(crate) fn parse_sequence(key: &[u8]) -> u64 {
+    u64::from_be_bytes(*key.last_chunk().expect("a sequence key ends in 8 bytes"))
+}
+
+/// Returns a range that holds every key with this prefix.
+pub(crate) fn get_prefix_range(prefix: Key) -> Range<Key> {
+    let mut end = prefix.clone();
+    end.resize(MAX_KEY_BYTES, u8::MAX);
+    prefix..end
+}
+
+pub(crate) fn encode_value(value: &impl BorshSerialize) -> Bytes {
+    borsh::to_vec(value).expect("no field reaches 4 GiB").into()
+}

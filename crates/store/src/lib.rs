@@ -1,0 +1,28 @@
+//! The gateway's applied state and its snapshots.
+//!
+//! [`Store`] applies committed [`Command`]s. It reads neither the manifest nor a clock and verifies
+//! no signature, so all replicas reach the same state; the proposer does those checks.
+//! [`StoreReader`] serves look-ups. This crate depends on the protocol and replication crates.
+
+mod apply;
+mod backend;
+mod cluster_view;
+mod command;
+mod keys;
+mod listing;
+mod reader;
+mod records;
+mod snapshot;
+mod store;
+mod transaction;
+mod working_set;
+
+pub use backend::{DiskBackend, MemoryBackend};
+pub use cluster_view::{ClusterView, CoordinatorView, SlowSignerView};
+pub use command::{Command, Response};
+pub use listing::{Page, RequestFilter, RequestState};
+pub use reader::StoreReader;
+pub use records::*;
+pub use snapshot::Snapshot;
+pub use store::Store;
+pub use working_set::{PendingLoad, StoreEvent, Subscription};

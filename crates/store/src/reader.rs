@@ -1,0 +1,169 @@
+//! Look-ups in the local applied state. A caller that needs the latest state passes a read barrier first.
+
+use std::{
+    io,
+    sync::{Arc, Mutex, MutexGuard},
+};
+
+use frostproof_protocol::{Evidence, Hash, Name, RequestId, Statement};
+use tokio::sync::watch;
+
+use crate::{
+    BanRecord, ExclusionRecord, PendingLoad, RequestStatus, Subscription, TokenRecord, Totals,
+    backend::Backend, keys::Table, working_set::WorkingSet,
+};
+
+/// Methods that return `io::Result` may read the disk; the others use memory only.
+#[derive(Clone)]
+pub struct StoreReader {
+    pub(crate) backend: Arc<dyn Backend>,
+    working_set: Arc<Mutex<WorkingSet>>,
+}
+
+impl StoreReader {
+    pub(crate) fn new(backend: Arc<dyn Backend>) -> Self {
+        Self {
+            backend,
+            working_set: Arc::default(),
+        }
+    }
+
+    pub(crate) fn lock(&self) -> MutexGuard<'_, WorkingSet> {
+        self.working_set.lock().expect("lock is not poisoned")
+    }
+
+    pub fn get_request(&self, id: &RequestId) -> io::Result<Option<RequestStatus>> {
+        match self.backend.read(&Table::RequestId.build_key(id))? {
+            Some(sequence) => self.get_request_by_sequence(sequence),
+            None => Ok(None),
+        }
+    }
+
+    pub(crate) fn get_request_by_sequence(
+        &self,
+        sequence: u64,
+    ) -> io::Result<Option<RequestStatus>> {
+        // The outcome is read first: retention between the two reads then yields no request
+        // instead of a pending one.
+        let outcome = self
+            .backend
+            .read(&Table::Outcome.build_sequence_key(sequence))?;
+        let header = self
+            .backend
+            .read(&Table::Header.build_sequence_key(sequence))?;
+        Ok(header.map(|header| RequestStatus {
+            sequence,
+            header,
+            outcome,
+        }))
+    }
+
+    pub fn get_statement(&self, sequence: u64) -> io::Result<Option<Statement>> {
+        self.backend
+            .read(&Table::Statement.build_sequence_key(sequence))
+    }
+
+    /// Returns once the request is not pending, or `None` if it is not stored. Cancel-safe.
+    pub async fn wait_for_request(&self, id: &RequestId) -> io::Result<Option<RequestStatus>> {
+        loop {
+            let subscription = self.lock().pending.get_mut(id).map(|pending| {
+                let sender = pending
+                    .outcome_sender
+                    .get_or_insert_with(|| watch::Sender::new(None));
+                (
+                    pending.sequence,
+                    pending.request.clone(),
+                    sender.subscribe(),
+                )
+            });
+            let Some((sequence, request, mut receiver)) = subscription else {
+                match self.get_request(id)? {
+                    // The write is committed and its event is about to reach the working set.
+                    Some(RequestStatus { outcome: None, .. }) => tokio::task::yield_now().await,
+                    status => return Ok(status),
+                }
+                continue;
+            };
+            // An error means that a snapshot replaced the working set.
+            if let Ok(outcome) = receiver.wait_for(Option::is_some).await {
+                let outcome = outcome.as_deref().cloned();
+                return Ok(Some(RequestStatus {
+                    sequence,
+                    header: request.header.clone(),
+                    outcome,
+                }));
+            }
+        }
+    }
+
+    /// Returns the load of all groups together, and that of `group`.
+    pub fn get_pending_loads(&self, group: &Name) -> (PendingLoad, PendingLoad) {
+        let working_set = self.lock();
+        (
+            working_set.total_load,
+            working_set
+                .group_loads
+                .get(group)
+                .copied()
+                .unwrap_or_default(),
+        )
+    }
+
+    pub fn get_total_pending_load(&self) -> PendingLoad {
+        self.lock().total_load
+    }
+
+    pub fn get_oldest_pending_unix_ms(&self) -> Option<u64> {
+        let working_set = self.lock();
+        let id = working_set.pending_order.values().next()?;
+        Some(working_set.pending[id].request.header.accepted_at_unix_ms)
+    }
+
+    pub fn get_totals(&self) -> Totals {
+        self.lock().totals
+    }
+
+    pub fn get_open_case_count(&self) -> usize {
+        self.lock().cases.len()
+    }
+
+    /// Bit i is set if member index i is excluded.
+    pub fn get_excluded_mask(&self, descriptor_hash: &Hash) -> u64 {
+        self.lock()
+            .excluded_masks
+            .get(descriptor_hash)
+            .copied()
+            .unwrap_or(0)
+    }
+
+    /// Calls `read` with all exclusions in commit order. The list only grows, so an index is a cursor.
+    pub fn read_exclusions<T>(&self, read: impl FnOnce(&[ExclusionRecord]) -> T) -> T {
+        read(&self.lock().exclusions)
+    }
+
+    /// Returns all bans in commit order.
+    pub fn list_bans(&self) -> Vec<BanRecord> {
+        self.lock().bans.clone()
+    }
+
+    pub fn get_evidence(&self, evidence_id: &Hash) -> io::Result<Option<Evidence>> {
+        self.backend.read(&Table::Evidence.build_key(evidence_id))
+    }
+
+    /// Returns `None` for an unknown or revoked token.
+    pub fn get_token(&self, token_hash: &Hash) -> Option<Arc<TokenRecord>> {
+        self.lock().tokens.get(token_hash).cloned()
+    }
+
+    /// Returns the tokens that are not revoked, oldest first.
+    pub fn list_tokens(&self) -> Vec<Arc<TokenRecord>> {
+        let mut tokens: Vec<_> = self.lock().tokens.values().cloned().collect();
+        tokens.sort_by_key(|token| (token.created_at_unix_ms, token.token_hash));
+        tokens
+    }
+
+    /// Starts the event stream of the gateway leader, and ends any earlier one.
+    pub fn subscribe(&self) -> Subscription {
+        self.lock().subscribe()
+    }
+}

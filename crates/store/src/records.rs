@@ -1,0 +1,167 @@
+//! The stored records. A change to any of them needs a new format version and a migration.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use frostproof_protocol::{
+    Case, Hash, MemberIndex, Name, Priority, PublicKey, RequestId, RequesterSignature, Signature,
+    Statement, wire::AttemptSummary,
+};
+
+/// Derives the id from the idempotency key, so that the key needs no index of its own (P7).
+pub fn derive_request_id(group: &Name, idempotency_key: &str) -> RequestId {
+    let input = borsh::to_vec(&("frostproof/v1/request-id", group, idempotency_key))
+        .expect("no field reaches 4 GiB");
+    let mut id = [0; 16];
+    id.copy_from_slice(&Hash::digest(&input).0[..16]);
+    RequestId(id)
+}
+
+/// The immutable fields of a request, without its statement.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RequestHeader {
+    pub id: RequestId,
+    pub group: Name,
+    pub idempotency_key: Option<String>,
+    pub release: Option<String>,
+    pub priority: Priority,
+    pub statement_hash: Hash,
+    pub authorization: RequesterSignature,
+    pub accepted_at_unix_ms: u64,
+    pub deadline_unix_ms: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Request {
+    pub header: RequestHeader,
+    pub statement: Statement,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Outcome {
+    pub finished_at_unix_ms: u64,
+    pub result: RequestResult,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum RequestResult {
+    Signed {
+        signature: Signature,
+        coordinator: Name,
+        /// As the coordinator that produced the signature reported it.
+        attempt_count: u32,
+        attempts: Vec<AttemptSummary>,
+    },
+    Refused {
+        code: RefusalCode,
+        detail: String,
+    },
+}
+
+/// The causes that the gateway can verify itself (S3).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum RefusalCode {
+    GroupBelowThreshold,
+    PolicyDeclined,
+    DeadlineExceeded,
+}
+
+impl RefusalCode {
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::GroupBelowThreshold => "group_below_threshold",
+            Self::PolicyDeclined => "policy_declined",
+            Self::DeadlineExceeded => "deadline_exceeded",
+        }
+    }
+}
+
+/// A stored request. `outcome` is `None` while it is pending.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RequestStatus {
+    /// The position in the order of acceptance.
+    pub sequence: u64,
+    pub header: RequestHeader,
+    pub outcome: Option<Outcome>,
+}
+
+/// One member of one group.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct MemberKey {
+    pub descriptor_hash: Hash,
+    pub member: MemberIndex,
+}
+
+/// Includes the coordinator, so that a decoy made with one coordinator displaces no other proof.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct CaseKey {
+    pub accused: MemberKey,
+    pub coordinator_key: PublicKey,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CaseRecord {
+    pub key: CaseKey,
+    pub case_id: Hash,
+    pub case: Case,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ExclusionRecord {
+    pub key: MemberKey,
+    pub group: Name,
+    pub member: Name,
+    pub evidence_id: Hash,
+    pub excluded_at_unix_ms: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BanRecord {
+    pub coordinator_key: PublicKey,
+    pub coordinator: Name,
+    pub evidence_id: Hash,
+    pub banned_at_unix_ms: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TokenRecord {
+    /// The SHA-256 digest of the token, which is not stored.
+    pub token_hash: Hash,
+    pub id: String,
+    pub name: String,
+    pub scope: TokenScope,
+    pub created_at_unix_ms: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum TokenScope {
+    Admin,
+    AllGroups,
+    Groups(Vec<Name>),
+}
+
+impl TokenScope {
+    pub fn includes(&self, group: &Name) -> bool {
+        match self {
+            Self::Admin | Self::AllGroups => true,
+            Self::Groups(groups) => groups.contains(group),
+        }
+    }
+}
+
+/// Totals over the whole history.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Totals {
+    /// Also the sequence of the next request.
+    pub accepted_count: u64,
+    pub signed_count: u64,
+    pub refused_count: u64,
+    /// Requests with a lower sequence were deleted by retention.
+    pub pruned_count: u64,
+    /// Exclusions and bans together.
+    pub evidence_count: u64,
+    /// The stored size of all bundles and open cases.
+    pub evidence_bytes: u64,
+}

@@ -1,0 +1,79 @@
+//! The snapshot stream: a format tag, length-prefixed keys and values in key order, an empty key,
+//! and the SHA-256 digest of all keys and values with their lengths.
+
+use std::io::{self, BufReader, BufWriter, Read, Write};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use frostproof_replication::SnapshotSource;
+use sha2::{Digest, Sha256};
+
+use crate::{backend::DiskView, keys::Key};
+
+const FORMAT_TAG: [u8; 23] = *b"frostproof-snapshot-v1\n";
+const BUFFER_BYTES: usize = 256 << 10;
+
+/// A point-in-time view of the store.
+pub struct Snapshot(pub(crate) DiskView);
+
+impl SnapshotSource for Snapshot {
+    fn persist(&self) -> io::Result<()> {
+        self.0.persist()
+    }
+
+    fn write_to(&self, writer: &mut dyn Write) -> io::Result<()> {
+        let mut writer = BufWriter::with_capacity(BUFFER_BYTES, writer);
+        let mut hasher = Sha256::new();
+        writer.write_all(&FORMAT_TAG)?;
+        self.0.visit_entries(|key, value| {
+            hash_entry(&mut hasher, key, value);
+            (key, value).serialize(&mut writer)
+        })?;
+        (Key::new(), <[u8; 32]>::from(hasher.finalize())).serialize(&mut writer)?;
+        writer.flush()
+    }
+}
+
+/// The iterator yields an error if the stream is truncated, out of order or fails its digest.
+pub(crate) fn read_entries(
+    reader: &mut dyn Read,
+) -> io::Result<impl Iterator<Item = io::Result<(Key, Vec<u8>)>>> {
+    let mut reader = BufReader::with_capacity(BUFFER_BYTES, reader);
+    if <[u8; FORMAT_TAG.len()]>::deserialize_reader(&mut reader)? != FORMAT_TAG {
+        return Err(create_format_error(
+            "it does not start with the version 1 tag",
+        ));
+    }
+    let mut hasher = Sha256::new();
+    let mut previous_key = Key::new();
+    let mut read_entry = move || {
+        let key = Key::deserialize_reader(&mut reader)?;
+        if key.is_empty() {
+            if <[u8; 32]>::deserialize_reader(&mut reader)? != *hasher.finalize_reset() {
+                return Err(create_format_error("its digest does not match its content"));
+            }
+            return Ok(None);
+        }
+        if key <= previous_key || key.len() > crate::keys::MAX_KEY_BYTES {
+            return Err(create_format_error("a key is out of order or too long"));
+        }
+        previous_key.clone_from(&key);
+        let value = Vec::<u8>::deserialize_reader(&mut reader)?;
+        hash_entry(&mut hasher, &key, &value);
+        Ok(Some((key, value)))
+    };
+    Ok(std::iter::from_fn(move || read_entry().transpose()))
+}
+
+fn hash_entry(hasher: &mut Sha256, key: &[u8], value: &[u8]) {
+    for part in [key, value] {
+        hasher.update((part.len() as u32).to_le_bytes());
+        hasher.update(part);
+    }
+}
+
+fn create_format_error(cause: &str) -> io::Error {
+    io::Error::new(
+        io::ErrorKind::InvalidData,
+        format!("malformed snapshot: {cause}"),
+    )
+}

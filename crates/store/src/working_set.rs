@@ -1,0 +1,214 @@
+//! The part of the stored state that is kept in memory. Its size does not depend on the number of
+//! finished requests (D3).
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    io,
+    sync::Arc,
+};
+
+use frostproof_protocol::{Hash, Name, RequestId};
+use tokio::sync::{mpsc, watch};
+
+use crate::{
+    BanRecord, CaseKey, CaseRecord, ExclusionRecord, Outcome, Request, TokenRecord, Totals,
+    backend::Backend,
+    keys::{Table, parse_sequence},
+    transaction::Transaction,
+};
+
+/// One change of the stored state, in log order.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum StoreEvent {
+    Accepted {
+        sequence: u64,
+        request: Arc<Request>,
+    },
+    Finished {
+        request_id: RequestId,
+        outcome: Arc<Outcome>,
+    },
+    CaseOpened(Arc<CaseRecord>),
+    CaseClosed(CaseKey),
+    Excluded(ExclusionRecord),
+    Banned(BanRecord),
+    TokenAdded(Arc<TokenRecord>),
+    TokenRevoked(Hash),
+}
+
+/// The current state as events, and every later event.
+pub struct Subscription {
+    /// Bans, exclusions, open cases and pending requests, in that order.
+    pub initial_events: Vec<StoreEvent>,
+    /// Closes when a snapshot replaces the state. Admission control bounds its length: a request
+    /// stays pending until the subscriber has handled its `Accepted` event.
+    pub events: mpsc::UnboundedReceiver<StoreEvent>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PendingLoad {
+    pub request_count: usize,
+    pub size_bytes: usize,
+}
+
+pub(crate) struct PendingRequest {
+    pub(crate) sequence: u64,
+    pub(crate) request: Arc<Request>,
+    /// Created for the first waiter, so that requests of other gateways' clients cost nothing.
+    pub(crate) outcome_sender: Option<watch::Sender<Option<Arc<Outcome>>>>,
+}
+
+#[derive(Default)]
+pub(crate) struct WorkingSet {
+    pub(crate) totals: Totals,
+    pub(crate) pending: HashMap<RequestId, PendingRequest>,
+    pub(crate) pending_order: BTreeMap<u64, RequestId>,
+    pub(crate) total_load: PendingLoad,
+    pub(crate) group_loads: HashMap<Name, PendingLoad>,
+    pub(crate) cases: BTreeMap<CaseKey, Arc<CaseRecord>>,
+    pub(crate) exclusions: Vec<ExclusionRecord>,
+    pub(crate) excluded_masks: HashMap<Hash, u64>,
+    pub(crate) bans: Vec<BanRecord>,
+    pub(crate) tokens: HashMap<Hash, Arc<TokenRecord>>,
+    subscriber: Option<mpsc::UnboundedSender<StoreEvent>>,
+}
+
+impl WorkingSet {
+    /// `first_pending_sequence` lets the scan skip the tombstones of finished requests.
+    pub(crate) fn load(
+        backend: &dyn Backend,
+        totals: Totals,
+        first_pending_sequence: u64,
+    ) -> io::Result<Self> {
+        let reader = Transaction::new(backend);
+        let mut working_set = Self {
+            totals,
+            ..Self::default()
+        };
+
+        let range = Table::Pending.build_sequence_key(first_pending_sequence)
+            ..Table::Pending.build_sequence_key(u64::MAX);
+        for entry in backend.scan(range) {
+            let sequence = parse_sequence(&entry?.0);
+            let request = Arc::new(Request {
+                header: reader.read_required(&Table::Header.build_sequence_key(sequence))?,
+                statement: reader.read_required(&Table::Statement.build_sequence_key(sequence))?,
+            });
+            working_set.handle_event(StoreEvent::Accepted { sequence, request });
+        }
+
+        let mut exclusions: Vec<(u64, ExclusionRecord)> =
+            reader.read_prefix(Table::Exclusion.get_prefix())?;
+        exclusions.sort_by_key(|(ordinal, _)| *ordinal);
+        let mut bans: Vec<(u64, BanRecord)> = reader.read_prefix(Table::Ban.get_prefix())?;
+        bans.sort_by_key(|(ordinal, _)| *ordinal);
+        let cases: Vec<Arc<CaseRecord>> = reader.read_prefix(Table::Case.get_prefix())?;
+        let tokens: Vec<Option<Arc<TokenRecord>>> =
+            reader.read_prefix(Table::Token.get_prefix())?;
+        exclusions
+            .into_iter()
+            .map(|(_, record)| StoreEvent::Excluded(record))
+            .chain(
+                bans.into_iter()
+                    .map(|(_, record)| StoreEvent::Banned(record)),
+            )
+            .chain(cases.into_iter().map(StoreEvent::CaseOpened))
+            .chain(tokens.into_iter().flatten().map(StoreEvent::TokenAdded))
+            .for_each(|event| working_set.handle_event(event));
+        Ok(working_set)
+    }
+
+    /// Replaces any earlier subscriber.
+    pub(crate) fn subscribe(&mut self) -> Subscription {
+        let (sender, events) = mpsc::unbounded_channel();
+        self.subscriber = Some(sender);
+        let requests = self
+            .pending_order
+            .iter()
+            .map(|(&sequence, id)| StoreEvent::Accepted {
+                sequence,
+                request: self.pending[id].request.clone(),
+            });
+        let initial_events = (self.bans.iter().cloned().map(StoreEvent::Banned))
+            .chain(self.exclusions.iter().cloned().map(StoreEvent::Excluded))
+            .chain(self.cases.values().cloned().map(StoreEvent::CaseOpened))
+            .chain(requests)
+            .collect();
+        Subscription {
+            initial_events,
+            events,
+        }
+    }
+
+    pub(crate) fn handle_event(&mut self, event: StoreEvent) {
+        self.subscriber
+            .take_if(|subscriber| subscriber.send(event.clone()).is_err());
+        match event {
+            StoreEvent::Accepted { sequence, request } => {
+                self.update_loads(&request, |total, amount| total + amount);
+                self.pending_order.insert(sequence, request.header.id);
+                self.pending.insert(
+                    request.header.id,
+                    PendingRequest {
+                        sequence,
+                        request,
+                        outcome_sender: None,
+                    },
+                );
+            }
+            StoreEvent::Finished {
+                request_id,
+                outcome,
+            } => {
+                let pending = self
+                    .pending
+                    .remove(&request_id)
+                    .expect("only a pending request finishes");
+                self.pending_order.remove(&pending.sequence);
+                self.update_loads(&pending.request, |total, amount| total - amount);
+                if let Some(sender) = pending.outcome_sender {
+                    sender.send_replace(Some(outcome));
+                }
+            }
+            StoreEvent::CaseOpened(record) => {
+                self.cases.insert(record.key, record);
+            }
+            StoreEvent::CaseClosed(key) => {
+                self.cases.remove(&key);
+            }
+            StoreEvent::Excluded(record) => {
+                *self
+                    .excluded_masks
+                    .entry(record.key.descriptor_hash)
+                    .or_default() |= 1 << record.key.member;
+                self.exclusions.push(record);
+            }
+            StoreEvent::Banned(record) => self.bans.push(record),
+            StoreEvent::TokenAdded(record) => {
+                self.tokens.insert(record.token_hash, record);
+            }
+            StoreEvent::TokenRevoked(token_hash) => {
+                self.tokens.remove(&token_hash);
+            }
+        }
+    }
+
+    pub(crate) fn get_first_pending_sequence(&self) -> u64 {
+        self.pending_order
+            .keys()
+            .next()
+            .copied()
+            .unwrap_or(self.totals.accepted_count)
+    }
+
+    fn update_loads(&mut self, request: &Request, combine: fn(usize, usize) -> usize) {
+        let group_load = self
+            .group_loads
+            .entry(request.header.group.clone())
+            .or_default();
+        for load in [&mut self.total_load, group_load] {
+            load.request_count = combine(load.request_count, 1);
+            load.size_bytes = combine(load.size_bytes, request.statement.get_size_bytes());
+        }
+    }
+}

@@ -1,0 +1,390 @@
+use std::{fs, path::Path, sync::Arc};
+
+use frostproof_protocol::*;
+use frostproof_replication::{AppliedPosition, SnapshotSource, StateMachine};
+use frostproof_store::*;
+
+fn parse_name(text: &str) -> Name {
+    text.parse().unwrap()
+}
+
+fn create_request(group: &str, key: &str, payload: &[u8]) -> Arc<Request> {
+    let statement = Statement::Raw {
+        payload: payload.to_vec().into(),
+    };
+    let header = RequestHeader {
+        id: derive_request_id(&parse_name(group), key),
+        group: parse_name(group),
+        idempotency_key: Some(key.to_owned()),
+        release: Some(format!("release-{}", key.len())),
+        priority: Priority::Normal,
+        statement_hash: statement.compute_hash(),
+        authorization: RequesterSignature {
+            requester_key: PublicKey([1; 32]),
+            signature: Signature([2; 64]),
+        },
+        accepted_at_unix_ms: 1,
+        deadline_unix_ms: 2,
+    };
+    Arc::new(Request { header, statement })
+}
+
+fn create_finish(request: &Request, marker: u8) -> Command {
+    let result = RequestResult::Signed {
+        signature: Signature([marker; 64]),
+        coordinator: parse_name("c"),
+        attempt_count: 1,
+        attempts: vec![],
+    };
+    Command::Finish {
+        request_id: request.header.id,
+        outcome: Outcome {
+            finished_at_unix_ms: marker.into(),
+            result,
+        },
+    }
+}
+
+fn create_case(member: u8, coordinator: u8, counter: u64) -> Arc<CaseRecord> {
+    let round_id = RoundId {
+        coordinator_key: PublicKey([coordinator; 32]),
+        boot_id: BootId([0; 16]),
+        counter,
+    };
+    let package = CommitmentPackage {
+        descriptor_hash: Hash([3; 32]),
+        round_id,
+        request_id: RequestId([0; 16]),
+        message: vec![].into(),
+        commitments: vec![],
+        challenge: ScalarBytes([0; 32]),
+    };
+    let package_hash = package.compute_hash();
+    let key = SigningKey::from_bytes(&[9; 32]);
+    let envelope = Signed::sign(
+        ShareEnvelope {
+            package_hash,
+            identifier: Identifier([member; 32]),
+            share: ScalarBytes([0; 32]),
+        },
+        &key,
+    );
+    let proof = InvalidShareProof { package, envelope };
+    Arc::new(CaseRecord {
+        key: CaseKey {
+            accused: MemberKey {
+                descriptor_hash: Hash([3; 32]),
+                member,
+            },
+            coordinator_key: round_id.coordinator_key,
+        },
+        case_id: proof.compute_hash(),
+        case: Case {
+            header: Signed::sign(
+                RoundHeader {
+                    round_id,
+                    package_hash,
+                },
+                &key,
+            ),
+            proof,
+        },
+    })
+}
+
+fn create_exclude(record: &CaseRecord) -> Command {
+    let bundle = Box::new(ExclusionBundle {
+        proof: record.case.proof.clone(),
+        accusations: vec![],
+    });
+    Command::Exclude {
+        key: record.key,
+        group: parse_name("g"),
+        member: parse_name("m"),
+        bundle,
+        unix_ms: 5,
+    }
+}
+
+fn apply(store: &mut Store, commands: &[Command]) -> Vec<Response> {
+    let index = store
+        .get_applied_position()
+        .unwrap()
+        .map_or(0, |position| position.index + 1);
+    let commands: Vec<_> = commands.iter().map(Command::encode).collect();
+    let responses = store
+        .apply(
+            &commands,
+            AppliedPosition {
+                index,
+                metadata: vec![7],
+            },
+        )
+        .unwrap();
+    responses
+        .iter()
+        .map(|bytes| Response::decode(bytes).unwrap())
+        .collect()
+}
+
+fn open_store() -> (tempfile::TempDir, Store) {
+    let directory = tempfile::tempdir().unwrap();
+    let store = Store::open(directory.path()).unwrap();
+    (directory, store)
+}
+
+fn reopen_store(store: Store, directory: &Path) -> Store {
+    drop(store);
+    Store::open(directory).unwrap()
+}
+
+#[test]
+fn keeps_the_first_statement_and_the_first_signature_of_a_key() {
+    use Response::*;
+    let (_directory, mut store) = open_store();
+    let request = create_request("g", "k", b"one");
+    let submit = Command::Submit(request.clone());
+    let commands = [
+        submit.clone(),
+        submit.clone(),
+        create_finish(&request, 1),
+        create_finish(&request, 2),
+        submit,
+        Command::Submit(create_request("g", "k", b"two")),
+        Command::Submit(create_request("h", "k", b"two")),
+    ];
+    assert_eq!(
+        apply(&mut store, &commands),
+        [
+            Applied, Unchanged, Applied, Unchanged, Unchanged, Conflict, Applied
+        ]
+    );
+    let status = store
+        .get_reader()
+        .get_request(&request.header.id)
+        .unwrap()
+        .unwrap();
+    assert_eq!(status.outcome.unwrap().finished_at_unix_ms, 1);
+}
+
+#[test]
+fn restart_and_snapshot_restore_the_working_set() {
+    let (directory, mut store) = open_store();
+    let requests: Vec<_> = (0..5)
+        .map(|index| create_request("g", &index.to_string(), b"abc"))
+        .collect();
+    for request in &requests {
+        apply(&mut store, &[Command::Submit(request.clone())]);
+    }
+    let (first, second) = (create_case(4, 1, 0), create_case(2, 1, 1));
+    apply(
+        &mut store,
+        &[
+            create_finish(&requests[0], 1),
+            create_finish(&requests[3], 1),
+            Command::OpenCase(first.clone()),
+            Command::OpenCase(second.clone()),
+            Command::OpenCase(create_case(7, 1, 2)),
+        ],
+    );
+    apply(
+        &mut store,
+        &[create_exclude(&first), create_exclude(&second)],
+    );
+    let expected_events = store.get_reader().subscribe().initial_events;
+    let expected_totals = store.get_reader().get_totals();
+    assert_eq!(expected_events.len(), 6);
+
+    let mut store = reopen_store(store, directory.path());
+    assert_eq!(
+        store.get_reader().subscribe().initial_events,
+        expected_events
+    );
+
+    let snapshot = store.create_snapshot().unwrap();
+    let position = store.get_applied_position().unwrap();
+    apply(&mut store, &[create_finish(&requests[1], 1)]);
+    let mut stream = Vec::new();
+    snapshot.write_to(&mut stream).unwrap();
+
+    let (other_directory, mut other) = open_store();
+    apply(
+        &mut other,
+        &[Command::Submit(create_request("old", "k", b""))],
+    );
+    let mut corrupt = stream.clone();
+    corrupt[stream.len() / 2] ^= 1;
+    assert!(other.install_snapshot(&mut &corrupt[..]).is_err());
+    assert!(
+        other
+            .install_snapshot(&mut &stream[..stream.len() - 1])
+            .is_err()
+    );
+    assert_eq!(other.get_reader().get_totals().accepted_count, 1);
+    other.install_snapshot(&mut &stream[..]).unwrap();
+    let other = reopen_store(other, other_directory.path());
+    assert_eq!(
+        other.get_reader().subscribe().initial_events,
+        expected_events
+    );
+    assert_eq!(other.get_reader().get_totals(), expected_totals);
+    assert_eq!(other.get_applied_position().unwrap(), position);
+    assert_eq!(
+        other.get_reader().get_excluded_mask(&Hash([3; 32])),
+        0b10100
+    );
+}
+
+#[test]
+fn ban_dismisses_only_the_equivocated_round_and_blocks_new_cases() {
+    use Response::*;
+    let (_directory, mut store) = open_store();
+    let (equivocated, unrelated) = (create_case(1, 1, 0), create_case(2, 1, 1));
+    let header = equivocated.case.header;
+    let ban = Command::Ban {
+        coordinator: parse_name("c"),
+        proof: Box::new(EquivocationProof {
+            first: header,
+            second: header,
+        }),
+        unix_ms: 1,
+    };
+    let commands = [
+        Command::OpenCase(equivocated.clone()),
+        Command::OpenCase(unrelated.clone()),
+        ban,
+        create_exclude(&equivocated),
+        create_exclude(&unrelated),
+        Command::OpenCase(create_case(3, 1, 2)),
+        Command::OpenCase(create_case(2, 2, 2)),
+    ];
+    assert_eq!(
+        apply(&mut store, &commands),
+        [
+            Applied, Applied, Applied, Unchanged, Applied, Unchanged, Unchanged
+        ]
+    );
+    assert_eq!(store.get_reader().get_open_case_count(), 0);
+}
+
+#[test]
+fn late_duplicate_does_not_restore_a_revoked_token() {
+    let (_directory, mut store) = open_store();
+    let token_hash = Hash([1; 32]);
+    let add = Command::AddToken(TokenRecord {
+        token_hash,
+        id: "i".into(),
+        name: "n".into(),
+        scope: TokenScope::AllGroups,
+        created_at_unix_ms: 0,
+    });
+    apply(&mut store, std::slice::from_ref(&add));
+    assert!(store.get_reader().get_token(&token_hash).is_some());
+    apply(&mut store, &[Command::RevokeToken { token_hash }, add]);
+    assert!(store.get_reader().get_token(&token_hash).is_none());
+}
+
+#[test]
+fn pages_cover_each_filter_and_retention_stops_at_a_pending_request() {
+    let (_directory, mut store) = open_store();
+    for index in 0..30 {
+        let request = create_request(["g", "h"][index % 2], &index.to_string(), b"");
+        apply(&mut store, &[Command::Submit(request.clone())]);
+        if index % 10 != 4 {
+            apply(&mut store, &[create_finish(&request, 1)]);
+        }
+    }
+    let reader = store.get_reader();
+    let list_sequences = |filter: RequestFilter| {
+        let (mut sequences, mut cursor) = (Vec::new(), None);
+        loop {
+            let page = reader.list_requests(&filter, cursor, 2, |_| true).unwrap();
+            sequences.extend(page.items.iter().map(|status| status.sequence));
+            cursor = page.next_cursor;
+            if cursor.is_none() {
+                return sequences;
+            }
+        }
+    };
+    assert_eq!(
+        list_sequences(RequestFilter::default()),
+        (0..30).rev().collect::<Vec<_>>()
+    );
+    assert_eq!(
+        list_sequences(RequestFilter {
+            state: Some(RequestState::Pending),
+            ..Default::default()
+        }),
+        [24, 14, 4]
+    );
+    let filter = RequestFilter {
+        group: Some(parse_name("g")),
+        release: Some("release-1".into()),
+        state: Some(RequestState::Signed),
+    };
+    assert_eq!(list_sequences(filter.clone()), [8, 6, 2, 0]);
+    apply(
+        &mut store,
+        &[Command::Prune {
+            finished_before_unix_ms: 2,
+        }],
+    );
+    assert_eq!(list_sequences(filter), [8, 6]);
+    assert_eq!(list_sequences(RequestFilter::default()).last(), Some(&4));
+}
+
+#[tokio::test]
+async fn waiter_receives_the_outcome() {
+    let (_directory, mut store) = open_store();
+    let request = create_request("g", "k", b"");
+    apply(&mut store, &[Command::Submit(request.clone())]);
+    let reader = store.get_reader();
+    let (status, _) = tokio::join!(biased; reader.wait_for_request(&request.header.id), async { apply(&mut store, &[create_finish(&request, 9)]) });
+    assert_eq!(
+        status
+            .unwrap()
+            .unwrap()
+            .outcome
+            .unwrap()
+            .finished_at_unix_ms,
+        9
+    );
+}
+
+#[test]
+fn damaged_sealed_journal_is_refused_or_leaves_a_prefix() {
+    let (directory, mut store) = open_store();
+    let requests: Vec<_> = (0..100)
+        .map(|index| create_request("g", &index.to_string(), &[index; 1 << 20]))
+        .collect();
+    for request in &requests {
+        apply(&mut store, &[Command::Submit(request.clone())]);
+    }
+    drop(store);
+    let mut journals: Vec<_> = fs::read_dir(directory.path().join("generation-0"))
+        .unwrap()
+        .map(|entry| entry.unwrap().path())
+        .filter(|path| path.extension().is_some_and(|extension| extension == "jnl"))
+        .collect();
+    journals.sort();
+    let journal = fs::OpenOptions::new()
+        .write(true)
+        .open(&journals[0])
+        .unwrap();
+    journal
+        .set_len(journal.metadata().unwrap().len() / 4)
+        .unwrap();
+    match Store::open(directory.path()) {
+        Err(error) => assert!(error.to_string().contains("corrupt"), "{error}"),
+        Ok(store) => {
+            let applied_count = store
+                .get_applied_position()
+                .unwrap()
+                .map_or(0, |position| position.index + 1);
+            assert_eq!(
+                store.get_reader().get_total_pending_load().request_count as u64,
+                applied_count
+            );
+        }
+    }
+}
