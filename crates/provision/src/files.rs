@@ -1,0 +1,135 @@
+//! Size-limited reads and atomic, durable writes.
+
+use std::{
+    fs::{File, Permissions},
+    io::{self, Read, Write},
+    os::unix::fs::PermissionsExt,
+    path::Path,
+};
+
+use frostproof_protocol::json::parse_json;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use zeroize::Zeroizing;
+
+use crate::{
+    Error, Result,
+    error::{ResultExt, ensure},
+};
+
+/// The `version` field of every file of this crate except the manifest, which has its own.
+pub(crate) const FILE_VERSION: u32 = 1;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    Public,
+    /// Created with mode 0600, refused when others have access, and never quoted in an error.
+    Secret,
+}
+
+/// Reads the file at `path`, unless it is longer than `max_bytes`.
+pub fn read_file(path: &Path, access: Access, max_bytes: u64) -> Result<Vec<u8>> {
+    let file = File::open(path).with_path(path)?;
+    let metadata = file.metadata().with_path(path)?;
+    let mode = metadata.permissions().mode() & 0o777;
+    ensure!(
+        access == Access::Public || mode & 0o077 == 0 || metadata.is_dir(),
+        path.display(),
+        "the file holds secrets, but its mode {mode:04o} gives other users access; run chmod 600 on it"
+    );
+    let mut bytes = Vec::new();
+    if metadata.len() <= max_bytes {
+        // Exact capacity: a reallocation would leave a copy of a secret behind.
+        bytes.reserve_exact(metadata.len() as usize + 1);
+        let mut reader = file.take(max_bytes + 1);
+        reader.read_to_end(&mut bytes).with_path(path)?;
+    }
+    ensure!(
+        metadata.len().max(bytes.len() as u64) <= max_bytes,
+        path.display(),
+        "the file is larger than the limit of {max_bytes} bytes"
+    );
+    Ok(bytes)
+}
+
+/// Reads a JSON file whose `version` must be [`FILE_VERSION`].
+pub(crate) fn read_versioned_json<T: DeserializeOwned>(
+    path: &Path,
+    access: Access,
+    max_bytes: u64,
+) -> Result<T> {
+    #[derive(Deserialize)]
+    struct VersionField {
+        version: u32,
+    }
+    let bytes = Zeroizing::new(read_file(path, access, max_bytes)?);
+    let VersionField { version } = parse_file(path, access, &bytes)?;
+    ensure!(
+        version == FILE_VERSION,
+        path.display(),
+        "version is {version}, but this release reads version {FILE_VERSION}"
+    );
+    parse_file(path, access, &bytes)
+}
+
+pub(crate) fn parse_file<T: DeserializeOwned>(
+    path: &Path,
+    access: Access,
+    bytes: &[u8],
+) -> Result<T> {
+    parse_json(bytes).map_err(|error| {
+        let message = error.source.to_string();
+        // Serde's "invalid type" and "invalid value" messages quote the value before this marker.
+        match message.rsplit_once(", expected ") {
+            Some((start, expected))
+                if access == Access::Secret && start.starts_with("invalid ") =>
+            {
+                let cause = format_args!("{}: expected {expected}", error.path);
+                Error::new(path.display(), cause)
+            }
+            _ => Error::new(path.display(), error),
+        }
+    })
+}
+
+/// Writes indented JSON with [`replace_file`].
+pub fn write_json(path: &Path, access: Access, value: &impl Serialize) -> Result<()> {
+    replace_file(path, access, &encode_json(value))
+}
+
+pub(crate) fn encode_json(value: &impl Serialize) -> Zeroizing<Vec<u8>> {
+    let mut bytes = serde_json::to_vec_pretty(value).expect("every map has string keys");
+    bytes.push(b'\n');
+    Zeroizing::new(bytes)
+}
+
+/// Creates or replaces the file. After a crash it has either its old or its new content.
+pub fn replace_file(path: &Path, access: Access, bytes: &[u8]) -> Result<()> {
+    write_atomically(path, access, bytes, |file| file.persist(path)).with_path(path)
+}
+
+/// Like [`replace_file`], but fails if the file exists.
+pub fn create_file(path: &Path, access: Access, bytes: &[u8]) -> Result<()> {
+    write_atomically(path, access, bytes, |file| file.persist_noclobber(path)).with_path(path)
+}
+
+fn write_atomically(
+    path: &Path,
+    access: Access,
+    bytes: &[u8],
+    rename: impl FnOnce(tempfile::NamedTempFile) -> Result<File, tempfile::PersistError>,
+) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let directory = path.parent().unwrap_or(&path);
+    std::fs::create_dir_all(directory)?;
+    let mode = match access {
+        Access::Public => 0o644,
+        Access::Secret => 0o600,
+    };
+    let mut file = tempfile::Builder::new()
+        .permissions(Permissions::from_mode(mode))
+        .tempfile_in(directory)?;
+    file.write_all(bytes)?;
+    file.as_file().sync_all()?;
+    rename(file)?;
+    File::open(directory)?.sync_all()
+}

@@ -1,0 +1,27 @@
+//! Key files, manifest validation, extracts and editions, and the development dealer.
+//!
+//! This crate owns every file that a node is given before it starts. Of the frostproof crates it
+//! depends only on `protocol`. Its functions block, and leave no thread behind.
+
+pub mod dealer;
+mod error;
+mod extract;
+pub mod files;
+mod key_files;
+mod loader;
+mod parallel;
+mod polynomial;
+mod update;
+mod validation;
+
+pub use error::{Error, Result};
+pub use extract::{Extractor, extract_manifest};
+pub use key_files::{
+    SecretShare, load_key_shares, load_signing_key, save_key_shares, save_signing_key,
+};
+pub use loader::{
+    KNOWN_GROUPS_FILE_NAME, MAX_MANIFEST_BYTES, load_manifest, load_node_manifest, save_manifest,
+};
+pub use parallel::map_in_parallel;
+pub use update::check_manifest_update;
+pub use validation::validate_manifest;
