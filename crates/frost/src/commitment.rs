@@ -4,10 +4,7 @@
 //! maps every curve point into the prime-order subgroup and so replaces the subgroup check of
 //! RFC 9591's `DeserializeElement`.
 
-use curve25519_dalek::EdwardsPoint;
-use curve25519_dalek::edwards::CompressedEdwardsY;
-use curve25519_dalek::traits::IsIdentity;
-
+use crate::curve::{Arithmetic, Point, PointError, get_backend};
 use crate::{Error, Result};
 
 /// The hiding and the binding commitment, each divided by the cofactor.
@@ -17,32 +14,26 @@ pub type WireCommitment = [[u8; 32]; 2];
 #[derive(Clone, Debug)]
 pub struct Commitment {
     wire: WireCommitment,
-    pub(crate) points: [EdwardsPoint; 2],
+    pub(crate) points: [Point; 2],
 }
 
 impl Commitment {
     /// Rejects non-canonical encodings and points that the cofactor maps to the identity.
     pub fn decode(wire: &WireCommitment) -> Result<Self> {
-        let clear_cofactor = |bytes, field| {
-            let point = decode_point(bytes, field)?.mul_by_cofactor();
-            if point.is_identity() {
-                return Err(Error::SmallOrderPoint { field });
-            }
-            Ok(point)
-        };
-        let points = [
-            clear_cofactor(&wire[0], "hiding commitment")?,
-            clear_cofactor(&wire[1], "binding commitment")?,
-        ];
-        Ok(Self {
-            wire: *wire,
-            points,
-        })
+        Ok(Self::decode_batch(&[*wire])?.remove(0))
     }
 
-    /// Decodes several commitments, and fails if any of them is invalid.
+    /// Decodes several commitments, and fails if any of them is invalid. With IFMA, a batch of
+    /// twelve takes less than twice the time of one.
     pub fn decode_batch(wires: &[WireCommitment]) -> Result<Vec<Self>> {
-        wires.iter().map(Self::decode).collect()
+        Ok(wires
+            .iter()
+            .zip(decode_points(wires)?)
+            .map(|(wire, points)| Self {
+                wire: *wire,
+                points,
+            })
+            .collect())
     }
 
     /// Returns the bytes that this commitment was decoded from.
@@ -51,8 +42,21 @@ impl Commitment {
     }
 }
 
-pub(crate) fn decode_point(bytes: &[u8; 32], field: &'static str) -> Result<EdwardsPoint> {
-    CompressedEdwardsY(*bytes)
-        .decompress_rfc8032()
-        .ok_or(Error::InvalidPoint { field })
+pub(crate) fn decode_points(wires: &[WireCommitment]) -> Result<Vec<[Point; 2]>> {
+    let name_error = |error, field| match error {
+        PointError::InvalidEncoding => Error::InvalidPoint { field },
+        PointError::SmallOrder => Error::SmallOrderPoint { field },
+    };
+    let mut points = Vec::with_capacity(wires.len());
+    for [hiding, binding] in get_backend()
+        .decode_wire_points(wires.as_flattened())
+        .as_chunks()
+        .0
+    {
+        points.push([
+            hiding.map_err(|error| name_error(error, "hiding commitment"))?,
+            binding.map_err(|error| name_error(error, "binding commitment"))?,
+        ]);
+    }
+    Ok(points)
 }

@@ -6,12 +6,15 @@
 //! that with the reference library.
 
 mod commitment;
+mod curve;
 mod error;
 mod hash;
+mod inversion;
 mod key_share;
 mod lagrange;
 mod nonce;
 mod round;
+mod scalar;
 mod signature;
 
 pub use commitment::{Commitment, WireCommitment};
@@ -19,4 +22,9 @@ pub use error::{Error, Result};
 pub use key_share::KeyShare;
 pub use nonce::{Nonce, NonceGenerator};
 pub use round::{MAX_PARTICIPANT_COUNT, Round};
-pub use signature::SignatureVerifier;
+pub use signature::{MessageSigner, SignatureVerifier};
+
+/// Returns the name of the backend for public data: `avx512-ifma` or `portable`.
+pub fn get_backend_name() -> &'static str {
+    curve::Arithmetic::get_name(curve::get_backend())
+}

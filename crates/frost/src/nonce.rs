@@ -5,7 +5,7 @@ use rand::CryptoRng;
 use sha2::{Digest, Sha512};
 use zeroize::Zeroizing;
 
-use crate::key_share::decode_scalar;
+use crate::scalar::decode_scalar;
 use crate::{Result, WireCommitment, hash};
 
 /// A hiding and a binding nonce. Signing consumes it.

@@ -1,26 +1,32 @@
 //! One signing round: RFC 9591, sections 5.2 and 5.3.
 
-use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
-use curve25519_dalek::traits::{IsIdentity, VartimeMultiscalarMul};
-use curve25519_dalek::{EdwardsPoint, Scalar};
+use curve25519_dalek::Scalar;
 
-use crate::commitment::decode_point;
-use crate::key_share::{decode_identifier, decode_scalar};
-use crate::{Commitment, Error, KeyShare, Nonce, Result, WireCommitment, hash, lagrange};
+use crate::commitment::decode_points;
+use crate::curve::{Arithmetic, Key, Point, ShareEquation, get_backend};
+use crate::scalar::{decode_identifier, decode_scalar};
+use crate::{
+    Commitment, Error, KeyShare, Nonce, Result, SignatureVerifier, WireCommitment, hash, lagrange,
+};
 
 /// The maximum length of a commitment list.
 pub const MAX_PARTICIPANT_COUNT: usize = 64;
+
+/// The encoding of the identity, which has y = 1.
+const ENCODED_IDENTITY: [u8; 32] = Scalar::ONE.to_bytes();
 
 /// The public values that all participants derive from one message and one commitment list.
 #[derive(Clone, Debug)]
 pub struct Round {
     group_key: [u8; 32],
     identifiers: Vec<Scalar>,
-    commitments: Vec<Commitment>,
+    wire_commitments: Vec<WireCommitment>,
+    commitments: Vec<[Point; 2]>,
     encoded_commitments: Vec<[[u8; 32]; 2]>,
     binding_factors: Vec<Scalar>,
-    group_commitment: EdwardsPoint,
-    encoded_group_commitment: [u8; 32],
+    /// The index of one participant, and its binding factor times its binding commitment.
+    binding_term: Option<(usize, Point)>,
+    group_commitment: [u8; 32],
     challenge: Scalar,
 }
 
@@ -32,8 +38,11 @@ impl Round {
         participants: &[([u8; 32], &Commitment)],
     ) -> Result<Self> {
         let identifiers = decode_identifiers(participants)?;
-        let commitments = participants.iter().map(|entry| entry.1.clone()).collect();
-        Self::build(group_key, message, identifiers, commitments)
+        let (wires, commitments) = participants
+            .iter()
+            .map(|entry| (entry.1.get_wire(), entry.1.points))
+            .unzip();
+        Self::build(group_key, message, identifiers, wires, commitments, 0)
     }
 
     /// Builds a round from wire commitments, sorted by the scalar value of the identifier.
@@ -42,13 +51,37 @@ impl Round {
         message: &[u8],
         participants: &[([u8; 32], WireCommitment)],
     ) -> Result<Self> {
+        Self::decode(group_key, message, participants, 0)
+    }
+
+    /// Like `from_wire`, and prepares a part of the self-check of `sign` for `key_share`.
+    pub fn from_wire_for_signer(
+        key_share: &KeyShare,
+        message: &[u8],
+        participants: &[([u8; 32], WireCommitment)],
+    ) -> Result<Self> {
+        let own_index = (participants.iter())
+            .position(|entry| entry.0 == key_share.get_identifier())
+            .ok_or(Error::MissingIdentifier)?;
+        Self::decode(&key_share.group_key, message, participants, own_index)
+    }
+
+    fn decode(
+        group_key: &[u8; 32],
+        message: &[u8],
+        participants: &[([u8; 32], WireCommitment)],
+        own_index: usize,
+    ) -> Result<Self> {
         let identifiers = decode_identifiers(participants)?;
         let wires: Vec<_> = participants.iter().map(|entry| entry.1).collect();
+        let commitments = decode_points(&wires)?;
         Self::build(
             group_key,
             message,
             identifiers,
-            Commitment::decode_batch(&wires)?,
+            wires,
+            commitments,
+            own_index,
         )
     }
 
@@ -56,32 +89,33 @@ impl Round {
         group_key: &[u8; 32],
         message: &[u8],
         identifiers: Vec<Scalar>,
-        commitments: Vec<Commitment>,
+        wire_commitments: Vec<WireCommitment>,
+        commitments: Vec<[Point; 2]>,
+        own_index: usize,
     ) -> Result<Self> {
-        let points: Vec<_> = commitments.iter().flat_map(|entry| entry.points).collect();
-        let encoded_commitments: Vec<_> = EdwardsPoint::compress_batch_alloc(&points)
-            .chunks_exact(2)
-            .map(|pair| [pair[0].0, pair[1].0])
-            .collect();
+        let backend = get_backend();
+        let encoded_commitments = backend
+            .encode_points(commitments.as_flattened())
+            .as_chunks()
+            .0
+            .to_vec();
         let binding_factors =
             hash::compute_binding_factors(group_key, message, &identifiers, &encoded_commitments);
-        let binding_points = commitments.iter().map(|entry| entry.points[1]);
-        let hiding_sum: EdwardsPoint = commitments.iter().map(|entry| entry.points[0]).sum();
-        let group_commitment =
-            hiding_sum + EdwardsPoint::vartime_multiscalar_mul(&binding_factors, binding_points);
-        if group_commitment.is_identity() {
+        let sum = backend.compute_group_commitment(&commitments, &binding_factors, own_index);
+        let group_commitment = backend.encode_point(&sum.point);
+        if group_commitment == ENCODED_IDENTITY {
             return Err(Error::IdentityGroupCommitment);
         }
-        let encoded_group_commitment = group_commitment.compress().0;
         Ok(Self {
             group_key: *group_key,
             identifiers,
+            wire_commitments,
             commitments,
             encoded_commitments,
             binding_factors,
+            binding_term: sum.own_binding_term.map(|point| (own_index, point)),
             group_commitment,
-            encoded_group_commitment,
-            challenge: hash::compute_challenge(&encoded_group_commitment, group_key, message),
+            challenge: hash::compute_challenge(&group_commitment, group_key, message),
         })
     }
 
@@ -103,23 +137,24 @@ impl Round {
             return Err(Error::GroupKeyMismatch);
         }
         let index = (self.identifiers.iter())
-            .position(|identifier| identifier.as_bytes() == key_share.identifier.as_bytes())
+            .position(|identifier| identifier.to_bytes() == key_share.get_identifier())
             .ok_or(Error::MissingIdentifier)?;
-        if self.commitments[index].get_wire() != nonce.get_commitment() {
+        if self.wire_commitments[index] != nonce.get_commitment() {
             return Err(Error::CommitmentMismatch { index });
         }
         let coefficient = lagrange::compute_coefficient(&self.identifiers, index);
+        if !lagrange::verify_coefficient(&self.identifiers, index, &coefficient) {
+            return Err(Error::SelfCheckFailed {
+                subject: "Lagrange coefficient",
+            });
+        }
         let [hiding_nonce, binding_nonce] = &**nonce.scalars;
         let share = hiding_nonce
             + binding_nonce * self.binding_factors[index]
             + coefficient * self.challenge * **key_share.secret_share;
         drop(nonce);
 
-        if !lagrange::verify_coefficient(&self.identifiers, index, &coefficient) {
-            return Err(Error::SelfCheckFailed {
-                subject: "Lagrange coefficient",
-            });
-        }
+        // The share is public from here on: its nonce is gone, and the caller has decided to sign.
         if !self.verify_share_equation(index, &key_share.verifying_share, &coefficient, &share) {
             return Err(Error::SelfCheckFailed {
                 subject: "signature share",
@@ -140,48 +175,46 @@ impl Round {
             .iter()
             .map(|share| decode_scalar(share, "share"))
             .sum::<Result<_>>()?;
-        let group_key = decode_point(&self.group_key, "group_key")?;
-        let commitment = EdwardsPoint::vartime_double_scalar_mul_basepoint(
-            &self.challenge,
-            &-group_key,
-            &response,
-        );
-        if group_key.is_small_order() || commitment != self.group_commitment {
+        let verifier = SignatureVerifier::new(&self.group_key)
+            .map_err(|_| Error::InvalidPoint { field: "group_key" })?;
+        if !verifier.verify_equation(&self.group_commitment, &response, &self.challenge) {
             return Err(Error::InvalidSignature);
         }
         let mut signature = [0; 64];
-        signature[..32].copy_from_slice(&self.encoded_group_commitment);
+        signature[..32].copy_from_slice(&self.group_commitment);
         signature[32..].copy_from_slice(response.as_bytes());
         Ok(signature)
     }
 
     /// Returns whether `share` is valid for the participant at `index` of the commitment list.
     pub fn verify_share(&self, index: usize, verifying_share: &[u8; 32], share: &[u8; 32]) -> bool {
-        index < self.identifiers.len()
-            && decode_scalar(share, "share").is_ok_and(|share| {
-                let coefficient = lagrange::compute_coefficient(&self.identifiers, index);
-                self.verify_share_equation(index, verifying_share, &coefficient, &share)
-            })
+        let (Some(key), Ok(share)) = (
+            get_backend().decode_key(verifying_share),
+            decode_scalar(share, "share"),
+        ) else {
+            return false;
+        };
+        index < self.identifiers.len() && {
+            let coefficient = lagrange::compute_coefficient(&self.identifiers, index);
+            self.verify_share_equation(index, &key, &coefficient, &share)
+        }
     }
 
     fn verify_share_equation(
         &self,
         index: usize,
-        verifying_share: &[u8; 32],
+        verifying_share: &Key,
         coefficient: &Scalar,
         share: &Scalar,
     ) -> bool {
-        let [hiding, binding] = self.commitments[index].points;
-        decode_point(verifying_share, "verifying_share").is_ok_and(|verifying_share| {
-            hiding
-                == EdwardsPoint::vartime_multiscalar_mul(
-                    [
-                        *share,
-                        self.binding_factors[index],
-                        self.challenge * coefficient,
-                    ],
-                    [ED25519_BASEPOINT_POINT, -binding, -verifying_share],
-                )
+        let binding_term = self.binding_term.as_ref().filter(|entry| entry.0 == index);
+        get_backend().verify_share(&ShareEquation {
+            share,
+            commitment: &self.commitments[index],
+            binding_factor: &self.binding_factors[index],
+            binding_term: binding_term.map(|entry| &entry.1),
+            weighted_challenge: &(self.challenge * coefficient),
+            verifying_share,
         })
     }
 }
@@ -204,4 +237,52 @@ fn decode_identifiers<T>(participants: &[([u8; 32], T)]) -> Result<Vec<Scalar>> 
         }
     }
     Ok(identifiers)
+}
+
+#[cfg(test)]
+mod tests {
+    use curve25519_dalek::EdwardsPoint;
+
+    use super::*;
+    use crate::NonceGenerator;
+
+    #[test]
+    fn corrupt_secret_fails_self_check() {
+        let secret = Scalar::from(5u8);
+        let public_key = EdwardsPoint::mul_base(&secret).compress().0;
+        let identifier = Scalar::ONE.to_bytes();
+        for errors in [[0u8, 0, 0], [1, 0, 0], [0, 1, 0], [0, 0, 1]] {
+            let mut key_share =
+                KeyShare::new(&identifier, secret.as_bytes(), &public_key, &public_key).unwrap();
+            let mut nonce = NonceGenerator::new(&[1; 32])
+                .generate(1, &mut rand::rng())
+                .remove(0);
+            let round = Round::from_wire_for_signer(
+                &key_share,
+                b"",
+                &[(identifier, nonce.get_commitment())],
+            )
+            .unwrap();
+            nonce.scalars[0] += Scalar::from(errors[0]);
+            nonce.scalars[1] += Scalar::from(errors[1]);
+            **key_share.secret_share += Scalar::from(errors[2]);
+            let expected = (errors != [0; 3]).then_some(Error::SelfCheckFailed {
+                subject: "signature share",
+            });
+            assert_eq!(round.sign(nonce, &key_share).err(), expected);
+        }
+    }
+
+    #[test]
+    fn coefficient_of_another_signing_set_fails_self_check() {
+        let [identifiers, other_identifiers] =
+            [[1u8, 2, 3], [1, 2, 4]].map(|set| set.map(Scalar::from));
+        let coefficient = lagrange::compute_coefficient(&identifiers, 1);
+        assert!(lagrange::verify_coefficient(&identifiers, 1, &coefficient));
+        assert!(!lagrange::verify_coefficient(
+            &other_identifiers,
+            1,
+            &coefficient
+        ));
+    }
 }

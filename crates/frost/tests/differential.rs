@@ -89,7 +89,9 @@ fn compare_round(threshold: usize, participant_count: usize, message: &[u8], see
         .collect();
     let package = SigningPackage::new(commitments, message);
 
-    let signer_round = Round::from_wire(&set.group_key, message, &list).unwrap();
+    let index = rng.random_range(0..participant_count);
+    let signer_round =
+        Round::from_wire_for_signer(&set.members[index].key_share, message, &list).unwrap();
     let decoded: Vec<_> = list
         .iter()
         .map(|entry| Commitment::decode(&entry.1).unwrap())
@@ -113,7 +115,6 @@ fn compare_round(threshold: usize, participant_count: usize, message: &[u8], see
     let mut shares: Vec<_> = (nonces.into_iter().zip(&set.members))
         .map(|(nonce, member)| signer_round.sign(nonce, &member.key_share).unwrap())
         .collect();
-    let index = rng.random_range(0..participant_count);
     let expected = round2::sign(&package, &references[index].0, &references[index].1).unwrap();
     assert_eq!(shares[index], *expected.serialize());
     let signature = round.aggregate(&shares).unwrap();
@@ -153,4 +154,9 @@ fn every_participant_count_matches_reference() {
     for count in 1..=frostproof_frost::MAX_PARTICIPANT_COUNT {
         compare_round(count, count, b"release", count as u64);
     }
+}
+
+#[test]
+fn portable_backend_passes() {
+    common::rerun_with_portable_backend();
 }
