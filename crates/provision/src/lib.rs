@@ -20,8 +20,9 @@ pub use key_files::{
     SecretShare, load_key_shares, load_signing_key, save_key_shares, save_signing_key,
 };
 pub use loader::{
-    KNOWN_GROUPS_FILE_NAME, MAX_MANIFEST_BYTES, load_manifest, load_node_manifest, save_manifest,
+    KNOWN_GROUPS_FILE_NAME, MAX_MANIFEST_BYTES, load_manifest, load_node_manifest, read_manifest,
+    save_manifest,
 };
 pub use parallel::map_in_parallel;
 pub use update::check_manifest_update;
-pub use validation::validate_manifest;
+pub use validation::{validate_group, validate_manifest, validate_signer};

@@ -30,7 +30,7 @@ struct KnownGroups {
 
 pub fn load_manifest(path: impl AsRef<Path>) -> Result<Manifest> {
     let path = path.as_ref();
-    let manifest = parse_manifest(path)?;
+    let manifest = read_manifest(path)?;
     validate_manifest(&manifest).with_path(path)?;
     Ok(manifest)
 }
@@ -50,7 +50,7 @@ pub fn load_node_manifest(
     current: Option<&Manifest>,
 ) -> Result<Manifest> {
     let path = path.as_ref();
-    let manifest = parse_manifest(path)?;
+    let manifest = read_manifest(path)?;
     if let Some(current) = current {
         check_manifest_update(current, &manifest).with_path(path)?;
     }
@@ -77,7 +77,8 @@ pub fn load_node_manifest(
     Ok(manifest)
 }
 
-fn parse_manifest(path: &Path) -> Result<Manifest> {
+/// Checks only size and structure. The caller validates the entries that it relies on.
+pub fn read_manifest(path: &Path) -> Result<Manifest> {
     Manifest::from_json(&read_file(path, Access::Public, MAX_MANIFEST_BYTES)?).with_path(path)
 }
 

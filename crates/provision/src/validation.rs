@@ -41,15 +41,24 @@ pub(crate) fn validate_entries(
         check_key(&requester.key).with_subject(format_args!("requester {}", requester.name))?;
     }
 
-    let signer_results = map_in_parallel(&document.signers, MIN_SIGNERS_PER_THREAD, |signer| {
-        check_signer(signer).with_subject(format_args!("signer {}", signer.name))
-    });
+    let signer_results =
+        map_in_parallel(&document.signers, MIN_SIGNERS_PER_THREAD, validate_signer);
     let groups = manifest.get_groups().values();
     let groups: Vec<_> = groups.filter(|group| !is_validated(group)).collect();
     let group_results = map_in_parallel(&groups, MIN_GROUPS_PER_THREAD, |group| {
-        check_polynomial(group).with_subject(format_args!("group {}", group.get_id()))
+        validate_group(group)
     });
     signer_results.into_iter().chain(group_results).collect()
+}
+
+/// Checks the group's identifiers and points, and that they lie on one polynomial of degree t - 1.
+pub fn validate_group(group: &Group) -> Result<()> {
+    check_polynomial(group).with_subject(format_args!("group {}", group.get_id()))
+}
+
+/// Checks the signer's key and organization, and its enrollment if it has one.
+pub fn validate_signer(signer: &SignerEntry) -> Result<()> {
+    check_signer(signer).with_subject(format_args!("signer {}", signer.name))
 }
 
 fn check_key(key: &PublicKey) -> Result<(), String> {
