@@ -1,7 +1,32 @@
-//! The replicated command log of the gateways.
+//! The replicated command log of the gateways: Raft (openraft), its durable log, snapshots, peer
+//! RPC, and the boot gate that keeps a replica with an old or empty disk from losing commands.
 //!
-//! Commands and responses are opaque bytes. This crate knows nothing about signing.
+//! Commands and responses are opaque bytes. The crate knows nothing about signing, and depends on
+//! no frostproof crate but the transport. `docs/replication.md` describes the design.
 
+mod applier;
+mod blocking;
+mod catch_up;
+mod compaction;
+mod config;
+mod error;
+mod gate;
+mod log;
+mod node;
+mod proposals;
+mod read_barrier;
+mod replica;
+mod rpc;
+mod snapshot_transfer;
 mod state_machine;
+mod status;
+mod storage;
+mod types;
 
+pub use config::{Peer, ReplicaConfig, ReplicaSettings};
+pub use error::{Error, ProposeError, ReadBarrierError};
+pub use proposals::MAX_COMMAND_BYTES;
+pub use replica::Replica;
 pub use state_machine::{AppliedPosition, SnapshotSource, StateMachine};
+pub use status::{GateState, Status};
+pub use storage::initialize;

@@ -1,0 +1,339 @@
+//! Drives the application's [`StateMachine`], and implements openraft's interface over it.
+
+use std::fs::File;
+use std::io::{self, BufReader, Read};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use futures::{Stream, TryStreamExt};
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::type_config::alias::{LogIdOf, SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
+use openraft::{RaftSnapshotBuilder, Snapshot, SnapshotMeta, StoredMembership};
+use parking_lot::Mutex;
+
+use crate::blocking::run_blocking;
+use crate::state_machine::{AppliedPosition, SnapshotSource, StateMachine};
+use crate::types::{ClusterIdentity, Entry, LogId, Payload, TypeConfig, build_membership};
+
+const METADATA_VERSION: u8 = 1;
+const SNAPSHOT_READ_BUFFER_BYTES: usize = 1 << 20;
+
+/// One call of [`StateMachine::apply`] ends with the entry that reaches this size.
+const APPLY_BATCH_BYTES: u64 = 4 << 20;
+
+/// The contents of [`AppliedPosition::metadata`], after a version byte.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct AppliedState {
+    pub identity: ClusterIdentity,
+    pub log_id: LogId,
+    membership: Option<(LogId, Vec<u64>)>,
+}
+
+impl AppliedState {
+    fn encode_position(&self) -> io::Result<AppliedPosition> {
+        Ok(AppliedPosition {
+            index: self.log_id.index,
+            metadata: borsh::to_vec(&(METADATA_VERSION, self))?,
+        })
+    }
+
+    fn decode_position(position: AppliedPosition) -> io::Result<Self> {
+        match position.metadata.split_first() {
+            Some((&METADATA_VERSION, fields)) => borsh::from_slice(fields),
+            other => Err(io::Error::other(format!(
+                "applied position has metadata version {:?}, expected {METADATA_VERSION}",
+                other.map(|(version, _)| version)
+            ))),
+        }
+    }
+
+    pub fn to_snapshot_meta(&self) -> SnapshotMetaOf<TypeConfig> {
+        let to_stored = |(log_id, voter_ids): &(LogId, Vec<u64>)| {
+            StoredMembership::new(Some((*log_id).into()), build_membership(voter_ids))
+        };
+        SnapshotMeta {
+            last_log_id: Some(self.log_id.into()),
+            last_membership: self.membership.as_ref().map(to_stored).unwrap_or_default(),
+        }
+    }
+}
+
+/// [`StateMachine`] without its associated type, so that `Replica` needs no type parameter.
+trait DynStateMachine: Send {
+    fn load_applied_state(&self) -> io::Result<Option<AppliedState>>;
+    fn apply_commands(
+        &mut self,
+        commands: &[Bytes],
+        position: AppliedPosition,
+    ) -> io::Result<Vec<Bytes>>;
+    fn create_view(&mut self) -> io::Result<Box<dyn SnapshotSource>>;
+    fn replace_state(&mut self, reader: &mut dyn Read) -> io::Result<()>;
+}
+
+impl<S: StateMachine> DynStateMachine for S {
+    fn load_applied_state(&self) -> io::Result<Option<AppliedState>> {
+        self.get_applied_position()?
+            .map(AppliedState::decode_position)
+            .transpose()
+    }
+
+    fn apply_commands(
+        &mut self,
+        commands: &[Bytes],
+        position: AppliedPosition,
+    ) -> io::Result<Vec<Bytes>> {
+        self.apply(commands, position)
+    }
+
+    fn create_view(&mut self) -> io::Result<Box<dyn SnapshotSource>> {
+        Ok(Box::new(self.create_snapshot()?))
+    }
+
+    fn replace_state(&mut self, reader: &mut dyn Read) -> io::Result<()> {
+        self.install_snapshot(reader)
+    }
+}
+
+struct SharedApplier {
+    /// Locked on blocking threads only.
+    machine: Mutex<Box<dyn DynStateMachine>>,
+    /// Written while `machine` is locked.
+    applied: Mutex<Option<AppliedState>>,
+    /// The newest state that is known to be durable.
+    persisted: Mutex<Option<AppliedState>>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Applier(Arc<SharedApplier>);
+
+impl Applier {
+    /// Blocks.
+    pub fn open(machine: impl StateMachine) -> io::Result<Self> {
+        Ok(Self(Arc::new(SharedApplier {
+            applied: Mutex::new(machine.load_applied_state()?),
+            machine: Mutex::new(Box::new(machine)),
+            persisted: Mutex::default(),
+        })))
+    }
+
+    pub fn get_applied_state(&self) -> Option<AppliedState> {
+        self.0.applied.lock().clone()
+    }
+
+    pub fn get_applied_log_id(&self) -> Option<LogId> {
+        self.0.applied.lock().as_ref().map(|state| state.log_id)
+    }
+
+    /// Returns a view of the current state, or `None` if nothing is applied. Blocks.
+    pub fn create_view(&self) -> io::Result<Option<(AppliedState, Box<dyn SnapshotSource>)>> {
+        let mut machine = self.0.machine.lock();
+        self.get_applied_state()
+            .map(|state| Ok((state, machine.create_view()?)))
+            .transpose()
+    }
+
+    /// Fsyncs the current state, and returns it. Blocks, but does not delay `apply`.
+    pub fn persist_state(&self) -> io::Result<Option<AppliedState>> {
+        let Some((state, view)) = self.create_view()? else {
+            return Ok(None);
+        };
+        view.persist()?;
+        self.record_persisted_state(&state);
+        Ok(Some(state))
+    }
+
+    fn record_persisted_state(&self, state: &AppliedState) {
+        let mut persisted = self.0.persisted.lock();
+        if persisted
+            .as_ref()
+            .is_none_or(|persisted| persisted.log_id < state.log_id)
+        {
+            *persisted = Some(state.clone());
+        }
+    }
+
+    /// Replaces the state with the snapshot in `file`, which must end at `expected_log_id`.
+    pub async fn install_snapshot_file(
+        &self,
+        file: File,
+        expected_log_id: Option<LogId>,
+    ) -> io::Result<()> {
+        let applier = self.clone();
+        run_blocking(move || {
+            let mut machine = applier.0.machine.lock();
+            machine.replace_state(&mut BufReader::with_capacity(
+                SNAPSHOT_READ_BUFFER_BYTES,
+                file,
+            ))?;
+            match machine.load_applied_state()? {
+                Some(state) if Some(state.log_id) == expected_log_id => {
+                    applier.record_persisted_state(&state);
+                    *applier.0.applied.lock() = Some(state);
+                    Ok(())
+                }
+                state => Err(io::Error::other(format!(
+                    "installed snapshot ends at {:?}, expected {expected_log_id:?}",
+                    state.map(|state| state.log_id)
+                ))),
+            }
+        })
+        .await
+    }
+
+    /// Applies committed entries, and returns the responses to the commands of each.
+    pub async fn apply_entries(
+        &self,
+        identity: ClusterIdentity,
+        entries: Vec<Entry>,
+    ) -> io::Result<Vec<Vec<Bytes>>> {
+        let applier = self.clone();
+        run_blocking(move || {
+            let mut responses = Vec::with_capacity(entries.len());
+            let mut entries = entries.into_iter().peekable();
+            while entries.peek().is_some() {
+                let mut batch_bytes = 0;
+                let take_entry = || {
+                    let entry = entries.next_if(|_| batch_bytes < APPLY_BATCH_BYTES)?;
+                    batch_bytes += entry.get_size_bytes();
+                    Some(entry)
+                };
+                responses.extend(
+                    applier.apply_batch(identity, std::iter::from_fn(take_entry).collect())?,
+                );
+            }
+            Ok(responses)
+        })
+        .await
+    }
+
+    fn apply_batch(
+        &self,
+        identity: ClusterIdentity,
+        entries: Vec<Entry>,
+    ) -> io::Result<Vec<Vec<Bytes>>> {
+        let Some(log_id) = entries.last().map(|entry| entry.log_id) else {
+            return Ok(Vec::new());
+        };
+        let mut machine = self.0.machine.lock();
+        let mut membership = self.get_applied_state().and_then(|state| state.membership);
+        let mut commands = Vec::new();
+        let mut command_counts = Vec::with_capacity(entries.len());
+        for entry in entries {
+            let start = commands.len();
+            match entry.payload {
+                Payload::Blank => {}
+                Payload::Commands(batch) => commands.extend_from_slice(&batch.0),
+                Payload::Membership { voter_ids } => membership = Some((entry.log_id, voter_ids)),
+            }
+            command_counts.push(commands.len() - start);
+        }
+        let state = AppliedState {
+            identity,
+            log_id,
+            membership,
+        };
+        let responses = machine.apply_commands(&commands, state.encode_position()?)?;
+        if responses.len() != commands.len() {
+            let message = format!(
+                "apply returned {} responses for {} commands",
+                responses.len(),
+                commands.len()
+            );
+            return Err(io::Error::other(message));
+        }
+        *self.0.applied.lock() = Some(state);
+        let mut responses = responses.into_iter();
+        Ok(command_counts
+            .into_iter()
+            .map(|count| responses.by_ref().take(count).collect())
+            .collect())
+    }
+}
+
+/// A downloaded snapshot, or `None` for a local one.
+///
+/// A local snapshot is only a durable position. A peer that needs the data downloads a new view,
+/// so that no view pins old versions of the state between transfers.
+pub(crate) type SnapshotData = Option<File>;
+
+#[derive(Clone)]
+pub(crate) struct RaftApplier {
+    pub applier: Applier,
+    pub identity: ClusterIdentity,
+}
+
+fn get_snapshot_meta(state: Option<AppliedState>) -> SnapshotMetaOf<TypeConfig> {
+    state
+        .as_ref()
+        .map(AppliedState::to_snapshot_meta)
+        .unwrap_or_default()
+}
+
+impl RaftSnapshotBuilder<TypeConfig> for RaftApplier {
+    type SnapshotData = SnapshotData;
+
+    async fn build_snapshot(&mut self) -> io::Result<SnapshotOf<TypeConfig, SnapshotData>> {
+        let applier = self.applier.clone();
+        let state = run_blocking(move || applier.persist_state()).await?;
+        Ok(Snapshot {
+            meta: get_snapshot_meta(state),
+            snapshot: None,
+        })
+    }
+}
+
+impl RaftStateMachine<TypeConfig> for RaftApplier {
+    type SnapshotData = SnapshotData;
+    type SnapshotBuilder = Self;
+
+    async fn applied_state(
+        &mut self,
+    ) -> io::Result<(Option<LogIdOf<TypeConfig>>, StoredMembershipOf<TypeConfig>)> {
+        let meta = get_snapshot_meta(self.applier.get_applied_state());
+        Ok((meta.last_log_id, meta.last_membership))
+    }
+
+    async fn apply<S>(&mut self, stream: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<TypeConfig>>> + Unpin + Send,
+    {
+        let (entries, responders): (Vec<Entry>, Vec<_>) = stream
+            .map_ok(|(entry, responder)| (Entry::from(entry), responder))
+            .try_collect()
+            .await?;
+        let responses = self.applier.apply_entries(self.identity, entries).await?;
+        for (responder, response) in responders.into_iter().zip(responses) {
+            if let Some(responder) = responder {
+                responder.send(response);
+            }
+        }
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn install_snapshot(
+        &mut self,
+        meta: &SnapshotMetaOf<TypeConfig>,
+        data: SnapshotData,
+    ) -> io::Result<()> {
+        let file =
+            data.ok_or_else(|| io::Error::other("snapshot to install was not downloaded"))?;
+        self.applier
+            .install_snapshot_file(file, meta.last_log_id.map(Into::into))
+            .await
+    }
+
+    async fn get_current_snapshot(
+        &mut self,
+    ) -> io::Result<Option<SnapshotOf<TypeConfig, SnapshotData>>> {
+        let persisted = self.applier.0.persisted.lock();
+        Ok(persisted.as_ref().map(|state| Snapshot {
+            meta: state.to_snapshot_meta(),
+            snapshot: None,
+        }))
+    }
+}

@@ -1,0 +1,140 @@
+//! Rule G4 of the boot gate: copies a peer's log up to a target entry, outside Raft.
+//!
+//! Two logs that contain the same log id are identical up to it. Each request names the target,
+//! so the peer may append, purge, vote or restart during the copy, provided that it keeps the target.
+
+use std::io;
+
+use crate::log::{ENTRY_BATCH_BYTES, LogStore, Record};
+use crate::node::Node;
+use crate::rpc::{CallError, FetchResponse, Request, Response};
+use crate::snapshot_transfer::download_snapshot;
+use crate::storage::Storage;
+use crate::types::{ClusterIdentity, Entry, LogId, get_next_index};
+
+const FETCH_BYTES: u64 = 4 * ENTRY_BATCH_BYTES;
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum CopyError {
+    /// The gate starts again.
+    #[error(transparent)]
+    Peer(#[from] CallError),
+    /// The replica stops.
+    #[error(transparent)]
+    Storage(#[from] io::Error),
+}
+
+fn build_peer_error(cause: String) -> CopyError {
+    CopyError::Peer(CallError::Failed(cause))
+}
+
+pub(crate) async fn answer_fetch(
+    storage: &Storage,
+    first_index: u64,
+    target: LogId,
+) -> io::Result<FetchResponse> {
+    let applied = storage.applier.get_applied_log_id();
+    let (entries, committed) = {
+        let index = storage.log.lock_index();
+        if first_index < index.get_first_index() {
+            return Ok(FetchResponse::Purged);
+        }
+        if index.get_log_id(target.index) != Some(target) {
+            return Ok(FetchResponse::TargetMissing);
+        }
+        // Just after a snapshot is installed, the log may still conflict with the applied state.
+        let committed = applied.filter(|applied| index.get_log_id(applied.index) == Some(*applied));
+        (
+            LogStore::read_entries(&index, first_index..target.index + 1, FETCH_BYTES),
+            committed,
+        )
+    };
+    Ok(FetchResponse::Entries {
+        entries: entries.await?,
+        committed_end_index: get_next_index(committed),
+    })
+}
+
+/// Returns once the last log id is at least `target`, and durable.
+pub(crate) async fn copy_log(
+    node: &Node,
+    identity: ClusterIdentity,
+    peer_index: usize,
+    target: LogId,
+) -> Result<(), CopyError> {
+    let Storage { log, applier, .. } = &node.storage;
+    // Applied entries are committed, so the peer's log agrees with them.
+    let mut first_index = get_next_index(applier.get_applied_log_id());
+    while log.lock_index().get_last_log_id() < Some(target) {
+        let Response::Fetch(response) = node.network.0[&peer_index]
+            .call(Request::Fetch {
+                first_index,
+                target,
+            })
+            .await?
+        else {
+            return Err(CallError::from_unexpected_response().into());
+        };
+        match response {
+            FetchResponse::Entries {
+                mut entries,
+                committed_end_index,
+            } => {
+                if entries.is_empty()
+                    || entries
+                        .iter()
+                        .zip(first_index..)
+                        .any(|(entry, index)| entry.log_id.index != index)
+                {
+                    return Err(build_peer_error(format!(
+                        "the entries are not consecutive from index {first_index}"
+                    )));
+                }
+                let follows_applied_state =
+                    first_index == get_next_index(applier.get_applied_log_id());
+                first_index += entries.len() as u64;
+                merge_entries(log, &entries).await?;
+                // Raft would otherwise load the whole copied range into memory to apply it.
+                if follows_applied_state {
+                    entries.retain(|entry| entry.log_id.index < committed_end_index);
+                    applier.apply_entries(identity, entries).await?;
+                }
+            }
+            FetchResponse::Purged => {
+                let (state, file) = download_snapshot(node, peer_index).await?;
+                if state.log_id.index < first_index {
+                    return Err(build_peer_error(format!(
+                        "the snapshot ends before index {first_index}"
+                    )));
+                }
+                applier
+                    .install_snapshot_file(file, Some(state.log_id))
+                    .await?;
+                node.storage.align_log().await?;
+                first_index = state.log_id.index + 1;
+            }
+            FetchResponse::TargetMissing => {
+                return Err(build_peer_error(format!(
+                    "the log no longer contains entry {}",
+                    target.index
+                )));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Appends `entries`, replacing the log from the first one that differs.
+async fn merge_entries(log: &LogStore, entries: &[Entry]) -> io::Result<()> {
+    let is_stored =
+        |entry: &&Entry| log.lock_index().get_log_id(entry.log_id.index) == Some(entry.log_id);
+    let new_entries = &entries[entries.iter().take_while(is_stored).count()..];
+    let Some(first) = new_entries.first() else {
+        return Ok(());
+    };
+    let mut records = vec![Record::Truncate {
+        first_index: first.log_id.index,
+    }];
+    records.extend(new_entries.iter().cloned().map(Record::Entry));
+    log.write_records(records).await
+}

@@ -1,0 +1,68 @@
+//! Bounds the size of the log.
+
+use std::time::Duration;
+
+use openraft::LogIdOptionExt;
+use openraft::async_runtime::WatchReceiver;
+
+use crate::Error;
+use crate::node::{Node, Raft};
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Returns only on failure.
+pub(crate) async fn compact_log(node: &Node) -> Error {
+    loop {
+        tokio::time::sleep(CHECK_INTERVAL).await;
+        if let Err(error) = node.storage.log.maintain_segments().await {
+            return Error::Io(format!(
+                "cannot prepare a log segment in {}: {error}",
+                node.config.data_dir.display()
+            ));
+        }
+        if let Some(raft) = node.raft.get() {
+            request_purge(node, raft).await;
+        }
+    }
+}
+
+/// Takes the next step towards a purge: first an fsync of the applied state, then the purge.
+async fn request_purge(node: &Node, raft: &Raft) {
+    let settings = &node.config.settings;
+    let (applied_end, persisted_end, replicated_end) = {
+        let metrics = raft.metrics();
+        let metrics = metrics.borrow_watched();
+        let matched = metrics
+            .replication
+            .iter()
+            .flat_map(|matched| matched.values());
+        let replicated_end = matched
+            .map(|log_id| log_id.next_index())
+            .min()
+            .unwrap_or(u64::MAX);
+        (
+            metrics.last_applied.next_index(),
+            metrics.snapshot.next_index(),
+            replicated_end,
+        )
+    };
+    let purge_end = {
+        let index = node.storage.log.lock_index();
+        let peer_end = replicated_end.max(index.find_suffix_start(settings.max_log_bytes));
+        let purge_end = index
+            .find_suffix_start(settings.retained_log_bytes)
+            .min(peer_end)
+            .min(applied_end);
+        if index.get_prefix_bytes(purge_end) < settings.segment_bytes {
+            return;
+        }
+        purge_end
+    };
+    // Both calls fail only when Raft has stopped, which `publish_status` reports with its cause.
+    if persisted_end < purge_end {
+        let _ = raft.trigger().snapshot().await;
+    }
+    if let Some(last_index) = purge_end.min(persisted_end).checked_sub(1) {
+        let _ = raft.trigger().purge_log(last_index).await;
+    }
+}

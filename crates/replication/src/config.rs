@@ -1,0 +1,153 @@
+//! The configuration of one replica.
+
+use std::collections::HashSet;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use ed25519_dalek::SigningKey;
+use frostproof_transport::LinkOptions;
+use openraft::SnapshotPolicy;
+
+use crate::Error;
+
+const MIN_SEGMENT_BYTES: u64 = 16 << 10;
+
+/// One replica of the cluster.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Peer {
+    pub name: String,
+    /// `host:port` of the peer's replication listener.
+    pub address: String,
+    pub public_key: [u8; 32],
+}
+
+#[derive(Clone, Debug)]
+pub struct ReplicaConfig {
+    /// A directory for this crate's files only. It is created if it is missing.
+    pub data_dir: PathBuf,
+    /// The index of this replica in `peers`.
+    pub node_index: usize,
+    /// All replicas, including this one, in the same order on every replica.
+    pub peers: Vec<Peer>,
+    pub listen: SocketAddr,
+    pub signing_key: SigningKey,
+    pub cluster_id: [u8; 32],
+    pub settings: ReplicaSettings,
+}
+
+/// The defaults suit replicas with round trips of up to 100 ms between them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ReplicaSettings {
+    /// A follower campaigns after 1.67 to 2 times this long without contact from the leader.
+    /// The heartbeat interval and the link timeouts are derived from it.
+    pub leader_lease: Duration,
+    /// How long a proposal or read barrier is retried.
+    pub request_timeout: Duration,
+    /// The length of the log that is kept after it was applied.
+    pub retained_log_bytes: u64,
+    /// The leader keeps the log up to this length for a lagging peer, which then needs no snapshot.
+    pub max_log_bytes: u64,
+    /// The size of a log file.
+    pub segment_bytes: u64,
+}
+
+impl Default for ReplicaSettings {
+    fn default() -> Self {
+        Self {
+            leader_lease: Duration::from_millis(375),
+            request_timeout: Duration::from_secs(5),
+            retained_log_bytes: 128 << 20,
+            max_log_bytes: 1 << 30,
+            segment_bytes: 8 << 20,
+        }
+    }
+}
+
+impl ReplicaSettings {
+    /// After this long without contact, the status names no leader.
+    pub(crate) fn get_leader_timeout(&self) -> Duration {
+        self.leader_lease * 4
+    }
+
+    pub(crate) fn build_link_options(&self) -> LinkOptions {
+        LinkOptions {
+            max_frame_bytes: 16 << 20,
+            idle_timeout: self.leader_lease * 8,
+            handshake_timeout: self.leader_lease * 8,
+            min_reconnect_backoff: Duration::from_millis(20),
+            max_reconnect_backoff: Duration::from_millis(200),
+            ..LinkOptions::default()
+        }
+    }
+
+    pub(crate) fn build_raft_config(&self) -> Result<openraft::Config, Error> {
+        let lease_ms = self.leader_lease.as_millis() as u64;
+        let config = openraft::Config {
+            // openraft's lease is `election_timeout_max`, and the election timeout follows it.
+            election_timeout_min: lease_ms * 2 / 3,
+            election_timeout_max: lease_ms,
+            heartbeat_interval: lease_ms / 8,
+            enable_pre_vote: Some(true),
+            // The boot gate makes a reverted log safe. A restarted leader has no claim to lead.
+            allow_log_reversion: Some(true),
+            enable_leader_restore: Some(false),
+            // `compaction` decides both, by size.
+            snapshot_policy: SnapshotPolicy::Never,
+            max_in_snapshot_log_to_keep: u64::MAX,
+            max_payload_entries: 2048,
+            backoff: Some("10ms 20ms ...200ms".to_owned()),
+            ..openraft::Config::default()
+        };
+        config.validate().map_err(|error| {
+            Error::InvalidConfig(format!("leader_lease of {lease_ms} ms: {error}"))
+        })
+    }
+}
+
+impl ReplicaConfig {
+    pub(crate) fn validate(&self) -> Result<(), Error> {
+        let Self {
+            node_index,
+            peers,
+            settings,
+            ..
+        } = self;
+        let reject = |message: String| Err(Error::InvalidConfig(message));
+        let Some(own_peer) = peers.get(*node_index) else {
+            return reject(format!(
+                "node_index is {node_index}, but peers has {} entries",
+                peers.len()
+            ));
+        };
+        if own_peer.public_key != self.signing_key.verifying_key().to_bytes() {
+            return reject(format!(
+                "signing_key does not match the public_key of peer {}",
+                own_peer.name
+            ));
+        }
+        let mut public_keys = HashSet::new();
+        if let Some(peer) = peers
+            .iter()
+            .find(|peer| !public_keys.insert(peer.public_key))
+        {
+            return reject(format!(
+                "peer {} repeats the public_key of another peer",
+                peer.name
+            ));
+        }
+        if settings.segment_bytes < MIN_SEGMENT_BYTES {
+            return reject(format!(
+                "segment_bytes is {}, expected at least {MIN_SEGMENT_BYTES}",
+                settings.segment_bytes
+            ));
+        }
+        if settings.max_log_bytes < settings.retained_log_bytes {
+            return reject(format!(
+                "max_log_bytes is {}, expected at least retained_log_bytes ({})",
+                settings.max_log_bytes, settings.retained_log_bytes
+            ));
+        }
+        settings.build_raft_config().map(drop)
+    }
+}

@@ -1,0 +1,55 @@
+//! The errors of the public interface.
+
+use std::io;
+use std::path::PathBuf;
+
+/// Why a replica cannot be created or started, or why it stopped.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    #[error("invalid replication configuration: {0}")]
+    InvalidConfig(String),
+    #[error("cannot initialize a cluster in {0}: the directory is not empty")]
+    DirectoryNotEmpty(PathBuf),
+    #[error("{0} holds no cluster: initialize it before the first start")]
+    NotInitialized(PathBuf),
+    #[error("{0} is in use by another process")]
+    DirectoryLocked(PathBuf),
+    /// The stored state belongs to another cluster or another number of replicas.
+    #[error("the stored state cannot be used: {0}")]
+    IdentityMismatch(String),
+    /// Only a single replica fails this way. One with peers recovers from them.
+    #[error("the stored state is damaged and no peer has a copy: {0}")]
+    Damaged(String),
+    #[error("replication I/O error: {0}")]
+    Io(String),
+    #[error("the replica stopped: {0}")]
+    Fatal(String),
+}
+
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Self {
+        Self::Io(error.to_string())
+    }
+}
+
+impl Error {
+    pub(crate) fn from_fatal(cause: impl ToString) -> Self {
+        Self::Fatal(cause.to_string())
+    }
+}
+
+/// Why a proposal has no response. Each variant holds the cause.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ProposeError {
+    /// The command entered no log and will never be applied.
+    #[error("the command was not accepted: {0}")]
+    NotAccepted(String),
+    /// The command may have been committed, or may be committed later.
+    #[error("the outcome of the command is unknown: {0}")]
+    OutcomeUnknown(String),
+}
+
+/// The replica could not confirm that its state is current. Holds the cause.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the read barrier failed: {0}")]
+pub struct ReadBarrierError(pub String);

@@ -1,0 +1,197 @@
+//! The in-memory view of the log: the location of every entry, and a cache of the newest ones.
+
+use std::collections::VecDeque;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use super::segment::{LogMetadata, Record, Segment};
+use crate::types::{Entry, LogId, Payload, get_next_index};
+
+const CACHE_BYTES: u64 = 32 << 20;
+
+#[derive(Clone)]
+pub(super) struct Location {
+    pub segment: Arc<Segment>,
+    pub offset: u64,
+    pub length: usize,
+}
+
+/// At least one of `payload` and `location` is set.
+#[derive(Clone)]
+pub(super) struct Slot {
+    log_id: LogId,
+    /// The range that the entry covers in a running sum of entry sizes.
+    byte_range: Range<u64>,
+    payload: Option<Payload>,
+    location: Option<Location>,
+}
+
+impl Slot {
+    pub fn is_cached(&self) -> bool {
+        self.payload.is_some()
+    }
+
+    /// Blocks unless the entry is cached.
+    pub fn load_entry(self) -> io::Result<Entry> {
+        match (self.payload, self.location) {
+            (Some(payload), _) => Ok(Entry {
+                log_id: self.log_id,
+                payload,
+            }),
+            (
+                None,
+                Some(Location {
+                    segment,
+                    offset,
+                    length,
+                }),
+            ) => segment.read_entry(self.log_id, offset, length),
+            (None, None) => unreachable!(
+                "entry {} was evicted before it was written",
+                self.log_id.index
+            ),
+        }
+    }
+}
+
+/// Reflects every submitted record, written or not.
+#[derive(Default)]
+pub(crate) struct LogIndex {
+    pub metadata: LogMetadata,
+    slots: VecDeque<Slot>,
+    /// The number of leading slots whose payload was evicted.
+    evicted_count: usize,
+}
+
+impl LogIndex {
+    pub fn get_last_log_id(&self) -> Option<LogId> {
+        self.slots
+            .back()
+            .map(|slot| slot.log_id)
+            .or(self.metadata.purged)
+    }
+
+    /// Returns the id of the retained or last purged entry at `index`.
+    pub fn get_log_id(&self, index: u64) -> Option<LogId> {
+        let retained = self
+            .slots
+            .get(self.count_slots_before(index))
+            .map(|slot| slot.log_id);
+        [retained, self.metadata.purged]
+            .into_iter()
+            .flatten()
+            .find(|log_id| log_id.index == index)
+    }
+
+    /// Returns the index of the first entry of the longest suffix within `size_bytes`.
+    pub fn find_suffix_start(&self, size_bytes: u64) -> u64 {
+        let first_byte = self.get_end_byte().saturating_sub(size_bytes);
+        self.get_first_index()
+            + self
+                .slots
+                .partition_point(|slot| slot.byte_range.start < first_byte) as u64
+    }
+
+    /// Returns the size of the entries below `end_index`.
+    pub fn get_prefix_bytes(&self, end_index: u64) -> u64 {
+        match self.count_slots_before(end_index) {
+            0 => 0,
+            count => self.slots[count - 1].byte_range.end - self.slots[0].byte_range.start,
+        }
+    }
+
+    pub fn get_first_index(&self) -> u64 {
+        self.slots
+            .front()
+            .map_or(get_next_index(self.metadata.purged), |slot| {
+                slot.log_id.index
+            })
+    }
+
+    fn get_end_byte(&self) -> u64 {
+        self.slots.back().map_or(0, |slot| slot.byte_range.end)
+    }
+
+    fn count_slots_before(&self, index: u64) -> usize {
+        index
+            .saturating_sub(self.get_first_index())
+            .min(self.slots.len() as u64) as usize
+    }
+
+    /// Returns the retained entries of `range`, up to the one that reaches `limit_bytes`.
+    pub(super) fn get_slots(&self, range: Range<u64>, limit_bytes: u64) -> Vec<Slot> {
+        let start = self.count_slots_before(range.start);
+        let end = self.count_slots_before(range.end).max(start);
+        let first_byte = self
+            .slots
+            .get(start)
+            .map_or(0, |slot| slot.byte_range.start);
+        let is_within_limit = |slot: &&Slot| slot.byte_range.start - first_byte < limit_bytes;
+        self.slots
+            .range(start..end)
+            .take_while(is_within_limit)
+            .cloned()
+            .collect()
+    }
+
+    /// Fails if `record` is an entry that would leave a gap.
+    pub(super) fn apply_record(&mut self, record: &Record) -> io::Result<()> {
+        match record {
+            Record::Entry(entry) => self.push_entry(entry)?,
+            Record::Truncate { first_index } => {
+                self.slots.truncate(self.count_slots_before(*first_index))
+            }
+            Record::Purge(log_id) => {
+                let purged_count = self.count_slots_before(log_id.index + 1);
+                self.slots.drain(..purged_count);
+                self.evicted_count = self.evicted_count.saturating_sub(purged_count);
+            }
+            Record::Reset { .. } => self.slots.clear(),
+            Record::Checkpoint { .. } | Record::Identity(_) | Record::Vote(_) => {}
+        }
+        self.evicted_count = self.evicted_count.min(self.slots.len());
+        self.metadata.apply_record(record);
+        Ok(())
+    }
+
+    fn push_entry(&mut self, entry: &Entry) -> io::Result<()> {
+        if let Some(last) = self.slots.back()
+            && last.log_id.index + 1 != entry.log_id.index
+        {
+            let message = format!(
+                "entry {} follows entry {}",
+                entry.log_id.index, last.log_id.index
+            );
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+        let start = self.get_end_byte();
+        self.slots.push_back(Slot {
+            log_id: entry.log_id,
+            byte_range: start..start + entry.get_size_bytes(),
+            payload: Some(entry.payload.clone()),
+            location: None,
+        });
+        Ok(())
+    }
+
+    /// Records where an entry was written, and evicts written entries beyond `CACHE_BYTES`.
+    pub(super) fn set_location(&mut self, log_id: LogId, location: Location) {
+        let position = self.count_slots_before(log_id.index);
+        if let Some(slot) = self
+            .slots
+            .get_mut(position)
+            .filter(|slot| slot.log_id == log_id)
+        {
+            slot.location = Some(location);
+        }
+        let first_cached_byte = self.get_end_byte().saturating_sub(CACHE_BYTES);
+        while let Some(slot) = self.slots.get_mut(self.evicted_count)
+            && slot.location.is_some()
+            && slot.byte_range.start < first_cached_byte
+        {
+            slot.payload = None;
+            self.evicted_count += 1;
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! The durable Raft log: checksummed records in preallocated segment files, with group commit.
+//!
+//! A record is visible to readers when it is submitted, and records become durable in submission
+//! order. Every crash therefore leaves a state that the log had earlier.
+
+mod index;
+mod pool;
+mod raft_storage;
+mod recovery;
+mod segment;
+mod writer;
+
+use std::io;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::oneshot;
+
+pub(crate) use self::index::LogIndex;
+use self::index::Slot;
+use self::pool::SegmentPool;
+pub(crate) use self::segment::Record;
+use self::writer::Writer;
+use crate::blocking::run_blocking;
+use crate::types::Entry;
+
+/// A batch of entries for a peer ends with the entry that reaches this size.
+pub(crate) const ENTRY_BATCH_BYTES: u64 = 1 << 20;
+
+type FlushCallback = Box<dyn FnOnce(io::Result<()>) + Send>;
+
+/// Bounded by the limits on proposals and append requests in flight.
+#[derive(Default)]
+struct WriteQueue {
+    records: Vec<Record>,
+    callbacks: Vec<FlushCallback>,
+    is_flushing: bool,
+}
+
+struct SharedLog {
+    index: Mutex<LogIndex>,
+    queue: Mutex<WriteQueue>,
+    /// The first write error replaces the writer: an fsync that failed cannot be retried.
+    writer: Mutex<Result<Writer, String>>,
+    pool: SegmentPool,
+}
+
+#[derive(Clone)]
+pub(crate) struct LogStore(Arc<SharedLog>);
+
+impl LogStore {
+    /// Opens or creates the log. An error of kind `InvalidData` means that it is damaged.
+    pub fn open(directory: &Path, segment_bytes: u64) -> io::Result<Self> {
+        std::fs::create_dir_all(directory)?;
+        // The first start creates the data directory too.
+        for ancestor in directory.canonicalize()?.ancestors().skip(1).take(2) {
+            segment::sync_directory(ancestor)?;
+        }
+        let log = recovery::recover_log(directory)?;
+        Ok(Self(Arc::new(SharedLog {
+            writer: Mutex::new(Ok(Writer::new(log.current, log.index.metadata))),
+            index: Mutex::new(log.index),
+            queue: Mutex::default(),
+            pool: SegmentPool::new(
+                directory.to_owned(),
+                segment_bytes,
+                log.spares,
+                log.full_segments,
+            ),
+        })))
+    }
+
+    pub fn lock_index(&self) -> MutexGuard<'_, LogIndex> {
+        self.0.index.lock()
+    }
+
+    /// Makes `records` visible now, and calls `callback` when they are durable.
+    fn submit_records(&self, records: Vec<Record>, callback: FlushCallback) -> io::Result<()> {
+        let mut queue = self.0.queue.lock();
+        self.0.update_index(&records)?;
+        queue.records.extend(records);
+        queue.callbacks.push(callback);
+        let was_flushing = std::mem::replace(&mut queue.is_flushing, true);
+        drop(queue);
+        if !was_flushing {
+            let shared = self.0.clone();
+            tokio::task::spawn_blocking(move || shared.flush_queue());
+        }
+        Ok(())
+    }
+
+    /// Returns when `records` are durable.
+    pub async fn write_records(&self, records: Vec<Record>) -> io::Result<()> {
+        let (sender, receiver) = oneshot::channel();
+        self.submit_records(records, Box::new(|result| drop(sender.send(result))))?;
+        receiver.await.map_err(io::Error::other)?
+    }
+
+    /// Like `write_records`, for a caller with exclusive use of the log and no runtime.
+    pub fn write_records_blocking(&self, records: &[Record]) -> io::Result<()> {
+        self.0.update_index(records)?;
+        self.0.persist_records(records).map_err(io::Error::other)
+    }
+
+    /// Reads the retained entries of `range`, up to the one that reaches `limit_bytes`.
+    ///
+    /// The entries are selected from `index` during the call, before the future is polled.
+    pub fn read_entries(
+        index: &LogIndex,
+        range: Range<u64>,
+        limit_bytes: u64,
+    ) -> impl Future<Output = io::Result<Vec<Entry>>> + use<> {
+        let slots = index.get_slots(range, limit_bytes);
+        async move {
+            let is_cached = slots.iter().all(Slot::is_cached);
+            let load_entries = move || slots.into_iter().map(Slot::load_entry).collect();
+            if is_cached {
+                load_entries()
+            } else {
+                run_blocking(load_entries).await
+            }
+        }
+    }
+
+    /// Recycles purged segments and prepares the next one. Call it periodically, from one task.
+    pub async fn maintain_segments(&self) -> io::Result<()> {
+        if !self.0.pool.needs_maintenance() {
+            return Ok(());
+        }
+        let shared = self.0.clone();
+        run_blocking(move || shared.pool.run_maintenance()).await
+    }
+}
+
+impl SharedLog {
+    fn update_index(&self, records: &[Record]) -> io::Result<()> {
+        let mut index = self.index.lock();
+        records
+            .iter()
+            .try_for_each(|record| index.apply_record(record))
+    }
+
+    fn flush_queue(&self) {
+        loop {
+            let mut queue = self.queue.lock();
+            if queue.callbacks.is_empty() {
+                queue.is_flushing = false;
+                return;
+            }
+            let records = std::mem::take(&mut queue.records);
+            let callbacks = std::mem::take(&mut queue.callbacks);
+            drop(queue);
+            let result = self.persist_records(&records);
+            // Newest first, so openraft sees one completion per group. It delays a second
+            // completion that follows within a microsecond by a timer tick of 1 ms.
+            for callback in callbacks.into_iter().rev() {
+                callback(result.clone().map_err(io::Error::other));
+            }
+        }
+    }
+
+    fn persist_records(&self, records: &[Record]) -> Result<(), String> {
+        let mut writer = self.writer.lock();
+        match writer
+            .as_mut()
+            .map_err(|message| message.clone())?
+            .write_records(records, &self.pool)
+        {
+            Ok(locations) => {
+                let mut index = self.index.lock();
+                for (log_id, location) in locations {
+                    index.set_location(log_id, location);
+                }
+                Ok(())
+            }
+            Err(error) => {
+                let message = format!("cannot write the log: {error}");
+                *writer = Err(message.clone());
+                Err(message)
+            }
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! Writes groups of records to the current segment, with one fdatasync per group.
+
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use super::index::Location;
+use super::pool::{FullSegment, SegmentPool};
+use super::segment::{FIRST_FRAME_OFFSET, LogMetadata, Record, Segment};
+use crate::types::{LogId, get_next_index};
+
+const MAX_IDLE_BUFFER_BYTES: usize = 8 << 20;
+
+pub(super) struct OpenSegment {
+    pub segment: Arc<Segment>,
+    pub end_offset: u64,
+    /// One more than the highest entry index in the segment.
+    pub end_index: u64,
+}
+
+impl OpenSegment {
+    pub fn new(segment: Arc<Segment>) -> Self {
+        Self {
+            segment,
+            end_offset: FIRST_FRAME_OFFSET,
+            end_index: 0,
+        }
+    }
+
+    pub fn into_full_segment(self) -> FullSegment {
+        FullSegment {
+            segment: self.segment,
+            end_index: self.end_index,
+        }
+    }
+}
+
+pub(super) struct Writer {
+    current: Option<OpenSegment>,
+    /// Reflects the written records only.
+    metadata: LogMetadata,
+    buffer: Vec<u8>,
+}
+
+impl Writer {
+    pub fn new(current: Option<OpenSegment>, metadata: LogMetadata) -> Self {
+        Self {
+            current,
+            metadata,
+            buffer: Vec::new(),
+        }
+    }
+
+    /// Returns the locations of the entries among `records`, once all records are durable.
+    ///
+    /// The writer must not be used again after an error.
+    pub fn write_records(
+        &mut self,
+        records: &[Record],
+        pool: &SegmentPool,
+    ) -> io::Result<Vec<(LogId, Location)>> {
+        self.buffer.clear();
+        self.buffer.shrink_to(MAX_IDLE_BUFFER_BYTES);
+        let (mut current, full) = match self.current.take() {
+            Some(current) if current.end_offset < current.segment.capacity_bytes => (current, None),
+            full => {
+                let next = OpenSegment::new(Arc::new(pool.take_spare()?));
+                let previous_end_offset = full.as_ref().map_or(0, |full| full.end_offset);
+                let checkpoint = Record::Checkpoint {
+                    metadata: self.metadata,
+                    previous_end_offset,
+                };
+                next.segment
+                    .encode_frame(&checkpoint, next.end_offset, &mut self.buffer)?;
+                (next, full)
+            }
+        };
+
+        let mut locations = Vec::new();
+        for record in records {
+            let start = self.buffer.len();
+            current
+                .segment
+                .encode_frame(record, current.end_offset, &mut self.buffer)?;
+            self.metadata.apply_record(record);
+            if let Record::Entry(entry) = record {
+                current.end_index = current.end_index.max(entry.log_id.index + 1);
+                let location = Location {
+                    segment: current.segment.clone(),
+                    offset: current.end_offset + start as u64,
+                    length: self.buffer.len() - start,
+                };
+                locations.push((entry.log_id, location));
+            }
+        }
+        current
+            .segment
+            .file
+            .write_all_at(&self.buffer, current.end_offset)?;
+        current.segment.file.sync_data()?;
+        current.end_offset += self.buffer.len() as u64;
+
+        self.current = Some(current);
+        pool.set_purged_end_index(get_next_index(self.metadata.purged));
+        if let Some(full) = full {
+            pool.add_full_segment(full.into_full_segment());
+        }
+        Ok(locations)
+    }
+}

@@ -1,0 +1,256 @@
+//! The state that a replica's tasks share, and their life cycle.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use frostproof_transport::{Connector, LinkEvent};
+use futures::FutureExt;
+use openraft::async_runtime::WatchReceiver;
+use tokio::sync::{Mutex, mpsc, watch};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until, timeout};
+
+use crate::applier::RaftApplier;
+use crate::compaction::compact_log;
+use crate::gate::pass_gate;
+use crate::proposals::{Proposal, commit_proposals};
+use crate::read_barrier::{BarrierSender, serve_barriers, wait_for_barrier};
+use crate::rpc::{CallError, PeerClient, RaftNetwork, serve_requests};
+use crate::status::publish_status;
+use crate::storage::Storage;
+use crate::types::TypeConfig;
+use crate::{Error, GateState, ReplicaConfig, Status};
+
+const LEADER_RETRY_DELAY: Duration = Duration::from_millis(10);
+
+pub(crate) type Raft = openraft::Raft<TypeConfig, RaftApplier>;
+
+pub(crate) struct Node {
+    pub config: ReplicaConfig,
+    pub boot_id: u128,
+    pub storage: Storage,
+    pub connector: Arc<dyn Connector>,
+    pub network: RaftNetwork,
+    /// Set after rules G1 to G4 of the boot gate.
+    pub raft: OnceLock<Raft>,
+    pub status: watch::Sender<Status>,
+    /// Held while a snapshot from the leader is downloaded and installed.
+    pub snapshot_installation: Mutex<()>,
+}
+
+pub(crate) enum StopMode {
+    TransferLeadership,
+    Immediate,
+}
+
+pub(crate) struct NodeInputs {
+    pub link_events: mpsc::Receiver<LinkEvent>,
+    pub proposals: mpsc::Receiver<Proposal>,
+    pub barriers: mpsc::Receiver<BarrierSender>,
+    /// Closing the channel stops the node too.
+    pub stop: mpsc::Receiver<StopMode>,
+}
+
+impl Node {
+    pub fn new(config: ReplicaConfig, storage: Storage, connector: Arc<dyn Connector>) -> Self {
+        let clients = (0..config.peers.len())
+            .filter(|peer_index| *peer_index != config.node_index)
+            .map(|peer_index| {
+                (
+                    peer_index,
+                    Arc::new(PeerClient::connect(&config, peer_index, connector.clone())),
+                )
+            });
+        Self {
+            network: RaftNetwork(clients.collect()),
+            config,
+            boot_id: rand::random(),
+            storage,
+            connector,
+            raft: OnceLock::new(),
+            status: watch::Sender::default(),
+            snapshot_installation: Mutex::default(),
+        }
+    }
+
+    /// Runs until the node is told to stop or fails. A failure is published before the tasks end.
+    pub async fn run(self: Arc<Self>, inputs: NodeInputs, failure: watch::Sender<Option<Error>>) {
+        let NodeInputs {
+            link_events,
+            proposals,
+            barriers,
+            mut stop,
+        } = inputs;
+        let mut tasks = JoinSet::new();
+        self.spawn_task(&mut tasks, |node| async move {
+            Some(serve_requests(&node, link_events).await)
+        });
+        self.spawn_task(
+            &mut tasks,
+            |node| async move { Some(compact_log(&node).await) },
+        );
+        self.spawn_task(
+            &mut tasks,
+            |node| async move { node.run_raft().await.err() },
+        );
+        self.spawn_task(&mut tasks, |node| async move {
+            commit_proposals(&node, proposals).await;
+            None
+        });
+        self.spawn_task(&mut tasks, |node| async move {
+            serve_barriers(&node, barriers).await;
+            None
+        });
+
+        tokio::select! {
+            Some(result) = tasks.join_next() => {
+                if let Some(error) = result.unwrap_or_else(|panic| Some(Error::from_fatal(panic))) {
+                    tracing::error!(%error, "replication failed");
+                    failure.send_replace(Some(error));
+                }
+            }
+            mode = stop.recv() => if let Some(StopMode::TransferLeadership) = mode {
+                self.transfer_leadership().await;
+            },
+        }
+        tasks.shutdown().await;
+        self.status
+            .send_modify(|status| (status.leader_index, status.leading_term) = (None, None));
+        if let Some(raft) = self.raft.get() {
+            let _ = raft.shutdown().await;
+        }
+    }
+
+    fn spawn_task<F>(
+        self: &Arc<Self>,
+        tasks: &mut JoinSet<Option<Error>>,
+        create_task: impl FnOnce(Arc<Self>) -> F,
+    ) where
+        F: Future<Output = Option<Error>> + Send + 'static,
+    {
+        tasks.spawn(create_task(self.clone()));
+    }
+
+    /// Passes the boot gate, then takes part in Raft until it fails.
+    async fn run_raft(&self) -> Result<(), Error> {
+        let identity = pass_gate(self).await?;
+        let raft = Raft::new(
+            self.config.node_index as u64,
+            Arc::new(self.config.settings.build_raft_config()?),
+            self.network.clone(),
+            self.storage.log.clone(),
+            RaftApplier {
+                applier: self.storage.applier.clone(),
+                identity,
+            },
+        );
+        let raft = raft.await.map_err(Error::from_fatal)?;
+        let raft = self.raft.get_or_init(|| raft);
+        self.set_gate_state(GateState::WaitingForLeader);
+        let open_gate = async {
+            while wait_for_barrier(self).await.is_err() {
+                tokio::time::sleep(LEADER_RETRY_DELAY).await;
+            }
+            self.set_gate_state(GateState::Open);
+            std::future::pending().await
+        };
+        tokio::select! {
+            error = publish_status(self, raft) => Err(error),
+            never = open_gate => never,
+        }
+    }
+
+    /// Calls `attempt` with the current leader's index until it succeeds or `deadline` passes.
+    ///
+    /// Returns `CallError::Rejected` only if no attempt can have had an effect.
+    pub async fn call_leader<'a, T, F>(
+        &'a self,
+        deadline: Instant,
+        attempt: impl Fn(&'a Raft, usize) -> F,
+    ) -> Result<T, CallError>
+    where
+        F: Future<Output = Result<T, CallError>>,
+    {
+        let mut status = self.status.subscribe();
+        let mut may_have_effect = false;
+        loop {
+            let Status {
+                leader_index,
+                term,
+                gate,
+                ..
+            } = status.borrow_and_update().clone();
+            let result = match (self.raft.get(), leader_index) {
+                (None, _) => Err(CallError::Rejected(format!(
+                    "the boot gate is closed: {gate}"
+                ))),
+                (_, None) => Err(CallError::Rejected("no leader is known".to_owned())),
+                (Some(raft), Some(leader_index)) => tokio::select! {
+                    biased;
+                    result = attempt(raft, leader_index) => result,
+                    () = status.wait_for(|status| status.term != term).map(drop) => {
+                        status.mark_changed();
+                        Err(CallError::Failed("the leader changed".to_owned()))
+                    }
+                    () = sleep_until(deadline) => Err(CallError::Failed("request_timeout passed".to_owned())),
+                },
+            };
+            let error = match result {
+                Ok(value) => return Ok(value),
+                Err(error) => error,
+            };
+            may_have_effect |= matches!(error, CallError::Failed(_));
+            let _ = timeout(LEADER_RETRY_DELAY, status.changed()).await;
+            if Instant::now() >= deadline {
+                return Err(if may_have_effect {
+                    CallError::Failed(error.to_string())
+                } else {
+                    error
+                });
+            }
+        }
+    }
+
+    /// If this replica leads, makes the peer with the most recent response the leader.
+    async fn transfer_leadership(&self) {
+        let Some(raft) = self.raft.get() else { return };
+        let own_index = self.config.node_index;
+        let successor = {
+            let metrics = raft.metrics();
+            let metrics = metrics.borrow_watched();
+            let (Some(matched), Some(heartbeats)) = (&metrics.replication, &metrics.heartbeat)
+            else {
+                return;
+            };
+            // The longest log first: a peer that is behind would lose the election.
+            let peers = matched
+                .iter()
+                .filter(|(node_id, _)| **node_id != own_index as u64);
+            let get_last_response = |node_id| {
+                heartbeats
+                    .get(node_id)
+                    .and_then(|instant| instant.as_deref().copied())
+            };
+            peers
+                .max_by_key(|(node_id, log_id)| (**log_id, get_last_response(*node_id)))
+                .map(|(node_id, _)| *node_id)
+        };
+        let Some(successor) = successor else { return };
+        let transfer = async {
+            if raft.trigger().transfer_leader(successor).await.is_ok() {
+                let has_new_leader =
+                    |status: &Status| status.leader_index.is_some_and(|index| index != own_index);
+                let _ = self.status.subscribe().wait_for(has_new_leader).await;
+            }
+        };
+        if timeout(self.config.settings.get_leader_timeout(), transfer)
+            .await
+            .is_err()
+        {
+            tracing::warn!(
+                successor = self.config.peers[successor as usize].name,
+                "leadership transfer timed out"
+            );
+        }
+    }
+}

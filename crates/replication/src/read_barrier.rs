@@ -1,0 +1,65 @@
+//! Linearizable reads with Raft's ReadIndex, which relies on no clock.
+
+use openraft::ReadPolicy;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, timeout_at};
+
+use crate::ReadBarrierError;
+use crate::node::{Node, Raft};
+use crate::rpc::{CallError, Request, Response};
+
+pub(crate) const MAX_QUEUED_BARRIERS: usize = 65_536;
+
+pub(crate) type BarrierSender = oneshot::Sender<Result<(), ReadBarrierError>>;
+
+/// Serves all queued callers with one barrier, which starts after the last of them arrived.
+pub(crate) async fn serve_barriers(node: &Node, mut queue: mpsc::Receiver<BarrierSender>) {
+    let mut senders = Vec::new();
+    while queue.recv_many(&mut senders, MAX_QUEUED_BARRIERS).await > 0 {
+        let result = wait_for_barrier(node).await;
+        for sender in senders.drain(..) {
+            let _ = sender.send(result.clone());
+        }
+    }
+}
+
+pub(crate) async fn wait_for_barrier(node: &Node) -> Result<(), ReadBarrierError> {
+    let deadline = Instant::now() + node.config.settings.request_timeout;
+    let (raft, index) = node
+        .call_leader(deadline, async |raft, leader_index| {
+            Ok((raft, get_read_index(node, raft, leader_index).await?))
+        })
+        .await
+        .map_err(|error| ReadBarrierError(error.to_string()))?;
+    match timeout_at(
+        deadline,
+        raft.wait(None)
+            .applied_index_at_least(Some(index), "read barrier"),
+    )
+    .await
+    {
+        Ok(Ok(_)) => Ok(()),
+        Ok(Err(error)) => Err(ReadBarrierError(error.to_string())),
+        Err(_) => Err(ReadBarrierError(format!(
+            "entry {index} was not applied within request_timeout"
+        ))),
+    }
+}
+
+async fn get_read_index(node: &Node, raft: &Raft, leader_index: usize) -> Result<u64, CallError> {
+    let Some(leader) = node.network.0.get(&leader_index) else {
+        return get_local_read_index(raft).await;
+    };
+    match leader.send_request(Request::ReadIndex).await? {
+        Response::ReadIndex(index) => Ok(index),
+        _ => Err(CallError::from_unexpected_response()),
+    }
+}
+
+/// Confirms with a majority that this replica leads, and returns its commit index.
+pub(crate) async fn get_local_read_index(raft: &Raft) -> Result<u64, CallError> {
+    let result = raft.get_read_log_id(ReadPolicy::ReadIndex).await;
+    result
+        .map(|(read_log_id, _)| read_log_id.index())
+        .map_err(|error| CallError::Rejected(error.to_string()))
+}

@@ -1,0 +1,223 @@
+//! The handle of a running replica.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use frostproof_transport::{
+    Acceptor, Connector, Identity, TcpAcceptor, TcpConnector, spawn_listener_with_acceptor,
+};
+use tokio::sync::mpsc::error::TrySendError;
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::Instant;
+
+use crate::node::{Node, NodeInputs, StopMode};
+use crate::proposals::{MAX_QUEUED_PROPOSALS, Proposal};
+use crate::read_barrier::{BarrierSender, MAX_QUEUED_BARRIERS};
+use crate::rpc::LINK_EVENT_CAPACITY;
+use crate::storage::Storage;
+use crate::{
+    Error, MAX_COMMAND_BYTES, ProposeError, ReadBarrierError, ReplicaConfig, StateMachine, Status,
+};
+
+const STOPPED_CAUSE: &str = "the replica has stopped";
+
+/// One replica of the command log. Dropping the last clone stops it.
+#[derive(Clone, Debug)]
+pub struct Replica {
+    proposals: mpsc::Sender<Proposal>,
+    barriers: mpsc::Sender<BarrierSender>,
+    stop: mpsc::Sender<StopMode>,
+    status: watch::Receiver<Status>,
+    failure: watch::Receiver<Option<Error>>,
+    /// Closed when the replica has stopped.
+    running: watch::Receiver<()>,
+    request_timeout: Duration,
+}
+
+impl Replica {
+    /// Opens the log and starts listening. The boot gate runs in the background.
+    ///
+    /// The replica has a thread of its own, so a busy caller cannot delay its heartbeats.
+    pub async fn start(
+        config: ReplicaConfig,
+        state_machine: impl StateMachine,
+    ) -> Result<Self, Error> {
+        let (result_sender, result) = oneshot::channel();
+        let (running_sender, running) = watch::channel(());
+        std::thread::Builder::new()
+            .name("replication".to_owned())
+            .spawn(move || {
+                let mut builder = tokio::runtime::Builder::new_current_thread();
+                match builder.enable_all().thread_name("replication-io").build() {
+                    Ok(runtime) => {
+                        runtime.block_on(Self::run_over_tcp(config, state_machine, result_sender))
+                    }
+                    Err(error) => drop(result_sender.send(Err(error.into()))),
+                }
+                // The runtime is dropped, and with it the state machine, the files and the sockets.
+                drop(running_sender);
+            })?;
+        let result = result
+            .await
+            .map_err(|_| Error::from_fatal("the replication thread panicked"))?;
+        Ok(Self { running, ..result? })
+    }
+
+    async fn run_over_tcp(
+        config: ReplicaConfig,
+        state_machine: impl StateMachine,
+        result_sender: oneshot::Sender<Result<Self, Error>>,
+    ) {
+        let start = async {
+            let acceptor = TcpAcceptor::bind(config.listen)?;
+            Self::start_with_network(config, state_machine, Arc::new(TcpConnector), acceptor).await
+        };
+        let result = start.await;
+        let running = result.as_ref().ok().map(|replica| replica.running.clone());
+        drop(result_sender.send(result));
+        if let Some(mut running) = running {
+            let _ = running.changed().await;
+        }
+    }
+
+    /// Like [`Replica::start`], but on the current runtime and over the given streams, as a network
+    /// simulator needs. `config.listen` is not used.
+    pub async fn start_with_network(
+        config: ReplicaConfig,
+        state_machine: impl StateMachine,
+        connector: Arc<dyn Connector>,
+        acceptor: impl Acceptor,
+    ) -> Result<Self, Error> {
+        config.validate()?;
+        let storage = Storage::open(&config, state_machine).await?;
+
+        let (event_sender, link_events) = mpsc::channel(LINK_EVENT_CAPACITY);
+        let peers = config.peers.clone();
+        let listener = spawn_listener_with_acceptor(
+            Identity::new(&config.signing_key),
+            acceptor,
+            Arc::new(move |key| peers.iter().any(|peer| peer.public_key == *key)),
+            config.settings.build_link_options(),
+            event_sender,
+        )?;
+
+        let (proposal_sender, proposals) = mpsc::channel(MAX_QUEUED_PROPOSALS);
+        let (barrier_sender, barriers) = mpsc::channel(MAX_QUEUED_BARRIERS);
+        let (stop_sender, stop) = mpsc::channel(1);
+        let (failure_sender, failure) = watch::channel(None);
+        let (running_sender, running) = watch::channel(());
+        let node = Arc::new(Node::new(config, storage, connector));
+        let replica = Self {
+            proposals: proposal_sender,
+            barriers: barrier_sender,
+            stop: stop_sender,
+            status: node.status.subscribe(),
+            failure,
+            running,
+            request_timeout: node.config.settings.request_timeout,
+        };
+        tokio::spawn(async move {
+            node.run(
+                NodeInputs {
+                    link_events,
+                    proposals,
+                    barriers,
+                    stop,
+                },
+                failure_sender,
+            )
+            .await;
+            listener.stop_and_wait().await;
+            drop(running_sender);
+        });
+        Ok(replica)
+    }
+
+    /// Commits `command` and returns the response of the leader's state machine.
+    ///
+    /// `Ok` means that the command is fsynced on a majority. A follower forwards the command, and
+    /// may not have applied it yet on return. Failures are retried for `request_timeout`, so the
+    /// command may be applied more than once, and the response may come from a repetition.
+    /// Concurrent proposals have no defined order.
+    pub async fn propose(&self, command: Bytes) -> Result<Bytes, ProposeError> {
+        if command.len() > MAX_COMMAND_BYTES {
+            let cause = format!(
+                "it has {} bytes, over the limit of {MAX_COMMAND_BYTES}",
+                command.len()
+            );
+            return Err(ProposeError::NotAccepted(cause));
+        }
+        let (response, receiver) = oneshot::channel();
+        let proposal = Proposal {
+            command,
+            deadline: Instant::now() + self.request_timeout,
+            response,
+        };
+        self.proposals
+            .try_send(proposal)
+            .map_err(|error| ProposeError::NotAccepted(describe_send_error(&error)))?;
+        receiver
+            .await
+            .unwrap_or_else(|_| Err(ProposeError::OutcomeUnknown(STOPPED_CAUSE.to_owned())))
+    }
+
+    /// Returns once the local state machine holds every command committed before the call.
+    pub async fn read_barrier(&self) -> Result<(), ReadBarrierError> {
+        let (sender, receiver) = oneshot::channel();
+        self.barriers
+            .try_send(sender)
+            .map_err(|error| ReadBarrierError(describe_send_error(&error)))?;
+        receiver
+            .await
+            .unwrap_or_else(|_| Err(ReadBarrierError(STOPPED_CAUSE.to_owned())))
+    }
+
+    /// The channel closes when the replica stops.
+    pub fn watch_status(&self) -> watch::Receiver<Status> {
+        self.status.clone()
+    }
+
+    /// Returns the storage or state machine error that stopped the replica. The process should
+    /// then exit. Never returns after an orderly stop.
+    pub async fn wait_for_failure(&self) -> Error {
+        let failure = self
+            .failure
+            .clone()
+            .wait_for(Option::is_some)
+            .await
+            .ok()
+            .and_then(|failure| failure.clone());
+        match failure {
+            Some(error) => error,
+            None => std::future::pending().await,
+        }
+    }
+
+    /// Transfers leadership if this replica has it, and stops.
+    ///
+    /// For a replica from [`Replica::start`], the state machine is dropped and the data directory
+    /// and listen address are free on return. Unfinished proposals end as `OutcomeUnknown`.
+    pub async fn shutdown(&self) {
+        self.stop_node(StopMode::TransferLeadership).await;
+    }
+
+    /// Like [`Replica::shutdown`] without the transfer: to peers it looks like a crash.
+    pub async fn abort(&self) {
+        self.stop_node(StopMode::Immediate).await;
+    }
+
+    async fn stop_node(&self, mode: StopMode) {
+        // A full or closed channel means that the node is already stopping.
+        let _ = self.stop.try_send(mode);
+        let _ = self.running.clone().changed().await;
+    }
+}
+
+fn describe_send_error<T>(error: &TrySendError<T>) -> String {
+    match error {
+        TrySendError::Full(_) => "the queue is full",
+        TrySendError::Closed(_) => STOPPED_CAUSE,
+    }
+    .to_owned()
+}

@@ -1,0 +1,171 @@
+//! Sends requests to one peer and matches the responses to them.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use frostproof_transport::{Connector, Identity, Link, LinkEvent, TaskGuard, spawn_dialer};
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::timeout;
+
+use super::LINK_EVENT_CAPACITY;
+use super::messages::{Request, Response, decode_frame, encode_frame};
+use crate::ReplicaConfig;
+
+/// The link's idle timeout detects a dead peer sooner. This one covers a peer with a blocked disk.
+pub(super) const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
+
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum CallError {
+    /// The request had no effect.
+    #[error("{0}")]
+    Rejected(String),
+    /// The request may have had an effect.
+    #[error("{0}")]
+    Failed(String),
+}
+
+impl CallError {
+    pub fn from_unexpected_response() -> Self {
+        Self::Failed("the response type does not match the request".to_owned())
+    }
+}
+
+type PendingCalls = Mutex<HashMap<u64, oneshot::Sender<Response>>>;
+
+/// Dropping the client closes its link.
+pub(crate) struct PeerClient {
+    name: String,
+    link: watch::Receiver<Option<Link>>,
+    pending_calls: Arc<PendingCalls>,
+    next_request_id: AtomicU64,
+    _dialer: TaskGuard,
+}
+
+/// Removes a pending call when its future is dropped.
+struct PendingCallGuard<'a> {
+    pending_calls: &'a PendingCalls,
+    request_id: u64,
+}
+
+impl Drop for PendingCallGuard<'_> {
+    fn drop(&mut self) {
+        self.pending_calls.lock().remove(&self.request_id);
+    }
+}
+
+impl PeerClient {
+    pub fn connect(
+        config: &ReplicaConfig,
+        peer_index: usize,
+        connector: Arc<dyn Connector>,
+    ) -> Self {
+        let peer = &config.peers[peer_index];
+        let (event_sender, events) = mpsc::channel(LINK_EVENT_CAPACITY);
+        let (link_sender, link) = watch::channel(None);
+        let pending_calls = Arc::<PendingCalls>::default();
+        tokio::spawn(dispatch_responses(
+            events,
+            link_sender,
+            pending_calls.clone(),
+        ));
+        let identity = Identity::new(&config.signing_key);
+        let options = config.settings.build_link_options();
+        let dialer = spawn_dialer(
+            identity,
+            peer.address.clone(),
+            peer.public_key,
+            options,
+            connector,
+            event_sender,
+        );
+        Self {
+            name: peer.name.clone(),
+            link,
+            pending_calls,
+            next_request_id: AtomicU64::new(0),
+            _dialer: dialer,
+        }
+    }
+
+    /// The next request reports a link that is still missing after `connect_timeout`.
+    pub async fn wait_for_link(&self, connect_timeout: Duration) {
+        if self.link.borrow().is_none() {
+            let _ = timeout(connect_timeout, self.link.clone().wait_for(Option::is_some)).await;
+        }
+    }
+
+    /// Waits up to `CONNECT_TIMEOUT` for a link, and up to `RESPONSE_TIMEOUT` for the response.
+    pub async fn call(&self, request: Request) -> Result<Response, CallError> {
+        self.wait_for_link(CONNECT_TIMEOUT).await;
+        timeout(RESPONSE_TIMEOUT, self.send_request(request))
+            .await
+            .map_err(|_| {
+                CallError::Failed(format!(
+                    "peer {} did not respond in {RESPONSE_TIMEOUT:?}",
+                    self.name
+                ))
+            })?
+    }
+
+    /// Fails at once without a link, and otherwise waits for the response or the end of the link.
+    pub async fn send_request(&self, request: Request) -> Result<Response, CallError> {
+        let name = &self.name;
+        let link = self.link.borrow().clone();
+        let link =
+            link.ok_or_else(|| CallError::Rejected(format!("peer {name} is not connected")))?;
+        let request_id = self.next_request_id.fetch_add(1, Ordering::Relaxed);
+        let frame = encode_frame(request_id, &request);
+        drop(request);
+
+        let (sender, receiver) = oneshot::channel();
+        self.pending_calls.lock().insert(request_id, sender);
+        let _guard = PendingCallGuard {
+            pending_calls: &self.pending_calls,
+            request_id,
+        };
+        link.send_with_backpressure(frame)
+            .await
+            .map_err(|error| CallError::Rejected(format!("cannot send to peer {name}: {error}")))?;
+        match receiver.await {
+            Ok(Response::Rejected(cause)) => {
+                Err(CallError::Rejected(format!("peer {name}: {cause}")))
+            }
+            Ok(Response::Failed(cause)) => Err(CallError::Failed(format!("peer {name}: {cause}"))),
+            Ok(response) => Ok(response),
+            Err(_) => Err(CallError::Failed(format!("the link to peer {name} ended"))),
+        }
+    }
+}
+
+/// Ends when the dialer does.
+async fn dispatch_responses(
+    mut events: mpsc::Receiver<LinkEvent>,
+    link: watch::Sender<Option<Link>>,
+    pending_calls: Arc<PendingCalls>,
+) {
+    while let Some(event) = events.recv().await {
+        match event {
+            LinkEvent::Connected(connected) => drop(link.send_replace(Some(connected))),
+            LinkEvent::Frame(_, frame) => match decode_frame(&frame) {
+                Ok((request_id, response)) => {
+                    if let Some(sender) = pending_calls.lock().remove(&request_id) {
+                        let _ = sender.send(response);
+                    }
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "closing a replication link after an invalid response");
+                    link.borrow().iter().for_each(Link::close);
+                }
+            },
+            LinkEvent::Disconnected(_) => {
+                link.send_replace(None);
+                pending_calls.lock().clear();
+            }
+        }
+    }
+}

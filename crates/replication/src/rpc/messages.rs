@@ -1,0 +1,131 @@
+//! The wire format: a version byte, a request id, and a request or its response.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::applier::AppliedState;
+use crate::types::{CommandBatch, Entry, LogId, Vote};
+
+const PROTOCOL_VERSION: u8 = 1;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum Request {
+    /// Answered by `Probe`, also while the boot gate is closed.
+    Probe,
+    /// Asks for entries from `first_index` on, of the log that contains `target`. Answered by
+    /// `Fetch`, also while the boot gate is closed.
+    Fetch { first_index: u64, target: LogId },
+    /// Starts a snapshot transfer on this link. Answered by `SnapshotOpened`, also while the boot
+    /// gate is closed.
+    OpenSnapshot,
+    /// Answered by `SnapshotChunk`.
+    ReadSnapshot,
+    /// Answered by `Appended`, `Conflict` or `CurrentVote`.
+    Append {
+        vote: Vote,
+        previous: Option<LogId>,
+        committed: Option<LogId>,
+        entries: Vec<Entry>,
+    },
+    /// Answered by `Vote`.
+    Vote {
+        is_pre_vote: bool,
+        vote: Vote,
+        last_log_id: Option<LogId>,
+        transfer_from: Option<Vote>,
+    },
+    /// Tells a follower to download a snapshot that includes `last_log_id`. Answered by
+    /// `CurrentVote` once it is installed.
+    InstallSnapshot {
+        vote: Vote,
+        last_log_id: Option<LogId>,
+    },
+    /// Answered by `TransferAccepted`.
+    TransferLeader {
+        vote: Vote,
+        node_id: u64,
+        last_log_id: Option<LogId>,
+    },
+    /// Answered by `Applied`.
+    Propose(CommandBatch),
+    /// Answered by `ReadIndex`.
+    ReadIndex,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum Response {
+    /// The request had no effect. Holds the cause.
+    Rejected(String),
+    /// The request may have had an effect. Holds the cause.
+    Failed(String),
+    Probe(ProbeResponse),
+    Fetch(FetchResponse),
+    SnapshotOpened(AppliedState),
+    /// An empty chunk ends the snapshot.
+    SnapshotChunk {
+        offset: u64,
+        bytes: Bytes,
+    },
+    Appended(Option<LogId>),
+    Conflict {
+        log_id: LogId,
+        hint: Option<Vec<LogId>>,
+    },
+    CurrentVote(Vote),
+    Vote {
+        vote: Vote,
+        is_granted: bool,
+        last_log_id: Option<LogId>,
+    },
+    TransferAccepted,
+    Applied(Vec<Bytes>),
+    ReadIndex(u64),
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ProbeResponse {
+    pub cluster_id: [u8; 32],
+    pub replica_count: u32,
+    pub node_index: u32,
+    /// `None` for an empty replica.
+    pub incarnation: Option<u128>,
+    /// Random per start of the replica.
+    pub boot_id: u128,
+    pub vote: Option<Vote>,
+    /// The last accepted entry, flushed or not.
+    pub last_log_id: Option<LogId>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum FetchResponse {
+    /// Entries below `committed_end_index` are committed.
+    Entries {
+        entries: Vec<Entry>,
+        committed_end_index: u64,
+    },
+    /// The entry at `first_index` is only in the snapshot.
+    Purged,
+    /// The log no longer contains the target.
+    TargetMissing,
+}
+
+pub(super) fn encode_frame(request_id: u64, message: &impl BorshSerialize) -> Bytes {
+    let frame = (PROTOCOL_VERSION, request_id, message);
+    let mut bytes = Vec::with_capacity(borsh::object_length(&frame).unwrap_or_default());
+    frame
+        .serialize(&mut bytes)
+        .expect("message collections have fewer than 2^32 elements");
+    bytes.into()
+}
+
+pub(super) fn decode_frame<T: BorshDeserialize>(frame: &[u8]) -> io::Result<(u64, T)> {
+    match frame.split_first() {
+        Some((&PROTOCOL_VERSION, fields)) => borsh::from_slice(fields),
+        _ => Err(io::Error::other(format!(
+            "protocol version is {:?}, expected {PROTOCOL_VERSION}",
+            frame.first()
+        ))),
+    }
+}

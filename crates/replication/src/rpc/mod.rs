@@ -1,0 +1,15 @@
+//! Requests between replicas. Each replica dials every other one, and multiplexes its requests
+//! over that link.
+
+mod client;
+mod messages;
+mod raft_network;
+mod server;
+
+pub(crate) use client::{CallError, PeerClient};
+pub(crate) use messages::{FetchResponse, ProbeResponse, Request, Response};
+pub(crate) use raft_network::RaftNetwork;
+pub(crate) use server::serve_requests;
+
+/// Capacity of the channel between a link and the task that handles its frames.
+pub(crate) const LINK_EVENT_CAPACITY: usize = 256;

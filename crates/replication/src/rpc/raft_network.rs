@@ -1,0 +1,180 @@
+//! openraft's network interface over [`PeerClient`].
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::{Stream, StreamExt};
+use openraft::base::{BoxFuture, BoxStream};
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::RPCOption;
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse,
+    TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use openraft::type_config::alias::{SnapshotOf, VoteOf};
+use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
+
+use super::{CallError, PeerClient, Request, Response};
+use crate::applier::SnapshotData;
+use crate::types::TypeConfig;
+
+const MAX_APPENDS_IN_FLIGHT: usize = 32;
+
+type RpcResult<T> = Result<T, RPCError<TypeConfig>>;
+
+/// The clients of all other replicas, by node index.
+#[derive(Clone)]
+pub(crate) struct RaftNetwork(pub BTreeMap<usize, Arc<PeerClient>>);
+
+impl RaftNetworkFactory<TypeConfig> for RaftNetwork {
+    type Network = RaftPeer;
+
+    async fn new_client(&mut self, target: u64, _node: &EmptyNode) -> RaftPeer {
+        RaftPeer(self.0[&(target as usize)].clone())
+    }
+}
+
+pub(crate) struct RaftPeer(Arc<PeerClient>);
+
+/// `Unreachable` is the one error after which openraft backs off.
+impl From<CallError> for RPCError<TypeConfig> {
+    fn from(error: CallError) -> Self {
+        Unreachable::new(&error).into()
+    }
+}
+
+impl RaftPeer {
+    async fn send_append(
+        &self,
+        request: AppendEntriesRequest<TypeConfig>,
+    ) -> RpcResult<AppendResult<TypeConfig>> {
+        let request = Request::Append {
+            vote: request.vote.into(),
+            previous: request.prev_log_id.map(Into::into),
+            committed: request.leader_commit.map(Into::into),
+            entries: request.entries.into_iter().map(Into::into).collect(),
+        };
+        match self.0.call(request).await? {
+            Response::Appended(log_id) => Ok(Ok(log_id.map(Into::into))),
+            Response::Conflict { log_id, hint } => Ok(Err(AppendError::Conflict {
+                log_id: log_id.into(),
+                hint: hint.map(|log_ids| {
+                    ConflictHint::new(log_ids.into_iter().map(Into::into).collect())
+                }),
+            })),
+            Response::CurrentVote(vote) => Ok(Err(AppendError::HigherVote(vote.into()))),
+            _ => Err(CallError::from_unexpected_response().into()),
+        }
+    }
+
+    async fn send_vote(
+        &self,
+        request: VoteRequest<TypeConfig>,
+        is_pre_vote: bool,
+    ) -> RpcResult<VoteResponse<TypeConfig>> {
+        let request = Request::Vote {
+            is_pre_vote,
+            vote: request.vote.into(),
+            last_log_id: request.last_log_id.map(Into::into),
+            transfer_from: request.leadership_transfer_from.map(Into::into),
+        };
+        let Response::Vote {
+            vote,
+            is_granted,
+            last_log_id,
+        } = self.0.call(request).await?
+        else {
+            return Err(CallError::from_unexpected_response().into());
+        };
+        Ok(VoteResponse {
+            vote: vote.into(),
+            vote_granted: is_granted,
+            last_log_id: last_log_id.map(Into::into),
+        })
+    }
+}
+
+/// openraft's timeouts are as short as the heartbeat interval, and are not applied: a late
+/// response is still progress, and the link's own timeouts end every call.
+impl RaftNetworkV2<TypeConfig> for RaftPeer {
+    type SnapshotData = SnapshotData;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<TypeConfig>,
+        _option: RPCOption,
+    ) -> RpcResult<AppendResult<TypeConfig>> {
+        self.send_append(request).await
+    }
+
+    fn stream_append<'s, S>(
+        &'s mut self,
+        input: S,
+        _option: RPCOption,
+    ) -> BoxFuture<'s, RpcResult<BoxStream<'s, RpcResult<AppendResult<TypeConfig>>>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<TypeConfig>> + Send + Unpin + 'static,
+    {
+        let peer = &*self;
+        let responses = input
+            .map(|request| peer.send_append(request))
+            .buffered(MAX_APPENDS_IN_FLIGHT);
+        Box::pin(std::future::ready(Ok(responses.boxed())))
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<TypeConfig>,
+        _option: RPCOption,
+    ) -> RpcResult<VoteResponse<TypeConfig>> {
+        self.send_vote(request, false).await
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<TypeConfig>,
+        _option: RPCOption,
+    ) -> RpcResult<VoteResponse<TypeConfig>> {
+        self.send_vote(request, true).await
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: VoteOf<TypeConfig>,
+        snapshot: SnapshotOf<TypeConfig, SnapshotData>,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _option: RPCOption,
+    ) -> Result<SnapshotResponse<TypeConfig>, StreamingError<TypeConfig>> {
+        let request = Request::InstallSnapshot {
+            vote: vote.into(),
+            last_log_id: snapshot.meta.last_log_id.map(Into::into),
+        };
+        // No response timeout: the duration grows with the size of the state.
+        let result = tokio::select! {
+            result = self.0.send_request(request) => result,
+            closed = cancel => return Err(closed.into()),
+        };
+        let error = match result {
+            Ok(Response::CurrentVote(vote)) => return Ok(SnapshotResponse::new(vote.into())),
+            Ok(_) => CallError::from_unexpected_response(),
+            Err(error) => error,
+        };
+        Err(Unreachable::new(&error).into())
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<TypeConfig>,
+        _option: RPCOption,
+    ) -> RpcResult<TransferLeaderResponse<TypeConfig>> {
+        let request = Request::TransferLeader {
+            vote: (*request.from_leader()).into(),
+            node_id: *request.to_node_id(),
+            last_log_id: request.last_log_id().copied().map(Into::into),
+        };
+        match self.0.call(request).await? {
+            Response::TransferAccepted => Ok(Ok(())),
+            _ => Err(CallError::from_unexpected_response().into()),
+        }
+    }
+}

@@ -1,0 +1,215 @@
+//! Answers the requests of other replicas.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use frostproof_transport::{Link, LinkEvent, SendError};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use openraft::raft::{AppendEntriesRequest, AppendError, TransferLeaderRequest, VoteRequest};
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+
+use super::client::RESPONSE_TIMEOUT;
+use super::messages::{decode_frame, encode_frame};
+use super::{CallError, Request, Response};
+use crate::node::{Node, Raft};
+use crate::snapshot_transfer::{SnapshotExport, install_leader_snapshot};
+use crate::types::TypeConfig;
+use crate::{Error, catch_up, gate, proposals, read_barrier};
+
+const MAX_REQUESTS_IN_FLIGHT: usize = 4096;
+
+struct Session {
+    link: Link,
+    peer_index: usize,
+    snapshot: SnapshotExport,
+}
+
+/// Returns only when a request hits a local storage error.
+pub(crate) async fn serve_requests(node: &Node, mut events: mpsc::Receiver<LinkEvent>) -> Error {
+    let mut sessions = HashMap::new();
+    // New futures are first polled in insertion order, so Raft receives appends in link order.
+    let mut requests = FuturesUnordered::new();
+    loop {
+        let event = tokio::select! {
+            biased;
+            Some(result) = requests.next() => match result {
+                Ok(()) => continue,
+                Err(error) => return error,
+            },
+            event = events.recv() => event,
+        };
+        match event {
+            Some(LinkEvent::Connected(link)) => {
+                let peer_index = node
+                    .config
+                    .peers
+                    .iter()
+                    .position(|peer| peer.public_key == link.get_peer_key());
+                let peer_index = peer_index.expect("the listener admits only the keys of peers");
+                sessions.insert(
+                    link.get_id(),
+                    Arc::new(Session {
+                        link,
+                        peer_index,
+                        snapshot: SnapshotExport::default(),
+                    }),
+                );
+            }
+            Some(LinkEvent::Frame(link_id, frame)) => {
+                let Some(session) = sessions.get(&link_id) else {
+                    continue;
+                };
+                match decode_frame(&frame) {
+                    Ok((request_id, request)) if requests.len() < MAX_REQUESTS_IN_FLIGHT => {
+                        requests.push(answer_request(node, session.clone(), request_id, request));
+                    }
+                    Ok((request_id, _)) => {
+                        let response = Response::Rejected(format!(
+                            "{MAX_REQUESTS_IN_FLIGHT} requests are in flight"
+                        ));
+                        let _ = session.link.send(encode_frame(request_id, &response));
+                    }
+                    Err(error) => {
+                        let peer = &node.config.peers[session.peer_index].name;
+                        tracing::warn!(peer, %error, "closing a replication link after an invalid request");
+                        session.link.close();
+                    }
+                }
+            }
+            Some(LinkEvent::Disconnected(link_id)) => drop(sessions.remove(&link_id)),
+            None => return Error::from_fatal("the replication listener ended"),
+        }
+    }
+}
+
+async fn answer_request(
+    node: &Node,
+    session: Arc<Session>,
+    request_id: u64,
+    request: Request,
+) -> Result<(), Error> {
+    let result = match request {
+        Request::Probe => Ok(Response::Probe(gate::answer_probe(node))),
+        Request::Fetch {
+            first_index,
+            target,
+        } => Ok(Response::Fetch(
+            catch_up::answer_fetch(&node.storage, first_index, target).await?,
+        )),
+        Request::OpenSnapshot => session.snapshot.open(&node.storage.applier).await,
+        Request::ReadSnapshot => session.snapshot.read_chunk().await,
+        request => match (node.raft.get(), request) {
+            (None, _) => Err(CallError::Rejected("the boot gate is closed".to_owned())),
+            (Some(raft), Request::InstallSnapshot { vote, last_log_id }) => {
+                Box::pin(install_leader_snapshot(
+                    node,
+                    raft,
+                    session.peer_index,
+                    vote,
+                    last_log_id,
+                ))
+                .await
+            }
+            (Some(raft), request) => timeout(RESPONSE_TIMEOUT, handle_raft_request(raft, request))
+                .await
+                .unwrap_or_else(|elapsed| Err(build_failure(elapsed))),
+        },
+    };
+    let response = result.unwrap_or_else(|error| match error {
+        CallError::Rejected(cause) => Response::Rejected(cause),
+        CallError::Failed(cause) => Response::Failed(cause),
+    });
+    // The caller learns of a closed link from its own end.
+    if let Err(error @ SendError::FrameTooLarge { .. }) = session
+        .link
+        .send_with_backpressure(encode_frame(request_id, &response))
+        .await
+    {
+        let _ = session.link.send(encode_frame(
+            request_id,
+            &Response::Failed(error.to_string()),
+        ));
+    }
+    Ok(())
+}
+
+fn build_failure(cause: impl ToString) -> CallError {
+    CallError::Failed(cause.to_string())
+}
+
+async fn handle_raft_request(raft: &Raft, request: Request) -> Result<Response, CallError> {
+    match request {
+        Request::Append {
+            vote,
+            previous,
+            committed,
+            entries,
+        } => {
+            let request = AppendEntriesRequest::<TypeConfig> {
+                vote: vote.into(),
+                prev_log_id: previous.map(Into::into),
+                leader_commit: committed.map(Into::into),
+                entries: entries.into_iter().map(Into::into).collect(),
+            };
+            Ok(
+                match raft.append_entries(request).await.map_err(build_failure)? {
+                    Ok(log_id) => Response::Appended(log_id.map(Into::into)),
+                    Err(AppendError::HigherVote(vote)) => Response::CurrentVote(vote.into()),
+                    Err(AppendError::Conflict { log_id, hint }) => Response::Conflict {
+                        log_id: log_id.into(),
+                        hint: hint.map(|hint| hint.log_ids.into_iter().map(Into::into).collect()),
+                    },
+                },
+            )
+        }
+        Request::Vote {
+            is_pre_vote,
+            vote,
+            last_log_id,
+            transfer_from,
+        } => {
+            let request = VoteRequest::<TypeConfig> {
+                vote: vote.into(),
+                last_log_id: last_log_id.map(Into::into),
+                leadership_transfer_from: transfer_from.map(Into::into),
+            };
+            let result = if is_pre_vote {
+                raft.pre_vote(request).await
+            } else {
+                raft.vote(request).await
+            };
+            let response = result.map_err(build_failure)?;
+            Ok(Response::Vote {
+                vote: response.vote.into(),
+                is_granted: response.vote_granted,
+                last_log_id: response.last_log_id.map(Into::into),
+            })
+        }
+        Request::TransferLeader {
+            vote,
+            node_id,
+            last_log_id,
+        } => {
+            let request =
+                TransferLeaderRequest::new(vote.into(), node_id, last_log_id.map(Into::into));
+            raft.handle_transfer_leader(request)
+                .await
+                .map_err(build_failure)?
+                .map_err(build_failure)?;
+            Ok(Response::TransferAccepted)
+        }
+        Request::Propose(batch) => proposals::commit_locally(raft, batch)
+            .await
+            .map(Response::Applied),
+        Request::ReadIndex => read_barrier::get_local_read_index(raft)
+            .await
+            .map(Response::ReadIndex),
+        Request::Probe
+        | Request::Fetch { .. }
+        | Request::OpenSnapshot
+        | Request::ReadSnapshot
+        | Request::InstallSnapshot { .. } => unreachable!("answer_request handles these requests"),
+    }
+}

@@ -1,0 +1,202 @@
+//! Streams a snapshot from one replica to another.
+//!
+//! The receiver always pulls, over a link of its own, so a transfer delays no heartbeat. It spools
+//! the stream to an unnamed file, because openraft treats a failed installation as fatal.
+
+use std::fs::File;
+use std::io::{self, BufWriter, Seek, Write};
+
+use bytes::Bytes;
+use futures::StreamExt;
+use openraft::{Snapshot, SnapshotMeta};
+use tokio::sync::{Mutex, mpsc};
+
+use crate::applier::{AppliedState, Applier};
+use crate::blocking::run_blocking;
+use crate::node::{Node, Raft};
+use crate::rpc::{CallError, PeerClient, Request, Response};
+use crate::state_machine::SnapshotSource;
+use crate::types::{LogId, Vote};
+
+const CHUNK_BYTES: usize = 1 << 20;
+const CHUNKS_IN_FLIGHT: usize = 8;
+
+/// The spool file is flushed at this interval, so that its writeback never floods the disk queue.
+const SPOOL_SYNC_INTERVAL_BYTES: u64 = 8 << 20;
+
+impl From<io::Error> for CallError {
+    fn from(error: io::Error) -> Self {
+        Self::Failed(error.to_string())
+    }
+}
+
+/// The sending side of one link's transfer. Dropping it ends the thread that reads the view.
+#[derive(Default)]
+pub(crate) struct SnapshotExport(Mutex<Option<mpsc::Receiver<Response>>>);
+
+impl SnapshotExport {
+    pub async fn open(&self, applier: &Applier) -> Result<Response, CallError> {
+        let applier = applier.clone();
+        let view = run_blocking(move || applier.create_view()).await?;
+        let (state, view) =
+            view.ok_or_else(|| CallError::Rejected("nothing is applied".to_owned()))?;
+        let (chunks, receiver) = mpsc::channel(CHUNKS_IN_FLIGHT);
+        // Not a blocking task: it waits for the network, and must not delay a runtime's shutdown.
+        std::thread::Builder::new()
+            .name("snapshot-export".to_owned())
+            .spawn(move || export_view(&*view, &chunks))?;
+        *self.0.lock().await = Some(receiver);
+        Ok(Response::SnapshotOpened(state))
+    }
+
+    pub async fn read_chunk(&self) -> Result<Response, CallError> {
+        let not_open = || CallError::Rejected("no snapshot is open on this link".to_owned());
+        self.0
+            .lock()
+            .await
+            .as_mut()
+            .ok_or_else(not_open)?
+            .recv()
+            .await
+            .ok_or_else(not_open)
+    }
+}
+
+fn export_view(view: &dyn SnapshotSource, chunks: &mpsc::Sender<Response>) {
+    let mut writer = BufWriter::with_capacity(CHUNK_BYTES, ChunkWriter { chunks, offset: 0 });
+    let last_response = match view.write_to(&mut writer).and_then(|()| writer.flush()) {
+        Ok(()) => Response::SnapshotChunk {
+            offset: writer.get_ref().offset,
+            bytes: Bytes::new(),
+        },
+        Err(error) => Response::Failed(format!("cannot read the snapshot: {error}")),
+    };
+    let _ = chunks.blocking_send(last_response);
+}
+
+struct ChunkWriter<'a> {
+    chunks: &'a mpsc::Sender<Response>,
+    offset: u64,
+}
+
+impl Write for ChunkWriter<'_> {
+    fn write(&mut self, buffer: &[u8]) -> io::Result<usize> {
+        let Some(chunk) = buffer.chunks(CHUNK_BYTES).next() else {
+            return Ok(0);
+        };
+        let response = Response::SnapshotChunk {
+            offset: self.offset,
+            bytes: Bytes::copy_from_slice(chunk),
+        };
+        self.chunks
+            .blocking_send(response)
+            .map_err(|_| io::ErrorKind::BrokenPipe)?;
+        self.offset += chunk.len() as u64;
+        Ok(chunk.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Downloads the current state of a peer. Returns the file positioned at its start.
+pub(crate) async fn download_snapshot(
+    node: &Node,
+    peer_index: usize,
+) -> Result<(AppliedState, File), CallError> {
+    let client = PeerClient::connect(&node.config, peer_index, node.connector.clone());
+    client
+        .wait_for_link(node.config.settings.build_link_options().handshake_timeout)
+        .await;
+    let Response::SnapshotOpened(state) = client.call(Request::OpenSnapshot).await? else {
+        return Err(CallError::from_unexpected_response());
+    };
+    if Some(state.identity) != node.storage.log.lock_index().metadata.identity {
+        return Err(CallError::Failed(
+            "the snapshot belongs to another cluster".to_owned(),
+        ));
+    }
+    let peer = &node.config.peers[peer_index].name;
+    tracing::info!(peer, index = state.log_id.index, "downloading a snapshot");
+
+    let data_dir = node.config.data_dir.clone();
+    let mut file = run_blocking(move || tempfile::tempfile_in(data_dir)).await?;
+    let mut responses = futures::stream::repeat_with(|| client.call(Request::ReadSnapshot))
+        .buffered(CHUNKS_IN_FLIGHT);
+    let mut length = 0;
+    loop {
+        let bytes = match responses.next().await.transpose()? {
+            Some(Response::SnapshotChunk { offset, bytes }) if offset == length => bytes,
+            _ => return Err(CallError::from_unexpected_response()),
+        };
+        if bytes.is_empty() {
+            file.rewind()?;
+            tracing::info!(peer, length, "downloaded a snapshot");
+            return Ok((state, file));
+        }
+        let is_sync_due =
+            length % SPOOL_SYNC_INTERVAL_BYTES + bytes.len() as u64 >= SPOOL_SYNC_INTERVAL_BYTES;
+        length += bytes.len() as u64;
+        file = run_blocking(move || {
+            file.write_all(&bytes)?;
+            if is_sync_due {
+                file.sync_data()?;
+            }
+            Ok(file)
+        })
+        .await?;
+    }
+}
+
+/// Brings this follower to at least `last_log_id`, at the request of the leader that holds `vote`.
+pub(crate) async fn install_leader_snapshot(
+    node: &Node,
+    raft: &Raft,
+    leader_index: usize,
+    vote: Vote,
+    last_log_id: Option<LogId>,
+) -> Result<Response, CallError> {
+    let _permit = node
+        .snapshot_installation
+        .try_lock()
+        .map_err(|_| CallError::Rejected("a snapshot is being installed".to_owned()))?;
+    if let Some(own_vote) = node
+        .storage
+        .log
+        .lock_index()
+        .metadata
+        .vote
+        .filter(|own_vote| *own_vote > vote)
+    {
+        return Ok(Response::CurrentVote(own_vote));
+    }
+    let snapshot = if node.storage.applier.get_applied_log_id() >= last_log_id {
+        // openraft acknowledges a snapshot that is not ahead of the commit index without reading it.
+        Snapshot {
+            meta: SnapshotMeta {
+                last_log_id: last_log_id.map(Into::into),
+                ..Default::default()
+            },
+            snapshot: None,
+        }
+    } else {
+        let (state, file) = download_snapshot(node, leader_index).await?;
+        if Some(state.log_id) < last_log_id || state.log_id.ballot > vote.ballot {
+            return Err(CallError::Rejected(
+                "the sender of the request no longer leads".to_owned(),
+            ));
+        }
+        Snapshot {
+            meta: state.to_snapshot_meta(),
+            snapshot: Some(file),
+        }
+    };
+    let result = raft.install_full_snapshot(vote.into(), snapshot).await;
+    Ok(Response::CurrentVote(
+        result
+            .map_err(|error| CallError::Failed(error.to_string()))?
+            .vote
+            .into(),
+    ))
+}

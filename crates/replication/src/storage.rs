@@ -1,0 +1,240 @@
+//! Creates and opens a replica's data directory, and reconciles the log with the applied state.
+
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::applier::Applier;
+use crate::blocking::run_blocking;
+use crate::log::{LogStore, Record};
+use crate::types::{
+    Ballot, ClusterIdentity, CommandBatch, Entry, LogId, Payload, Vote, get_next_index,
+};
+use crate::{Error, MAX_COMMAND_BYTES, ReplicaConfig, StateMachine};
+
+const LOCK_FILE_NAME: &str = "lock";
+const LOG_DIRECTORY_NAME: &str = "log";
+const DAMAGED_LOG_DIRECTORY_NAME: &str = "log.damaged";
+
+/// Creates a cluster whose first commands are `initial_commands`. Blocks.
+///
+/// Run it once, on one stopped replica. The others start empty and copy the log in the boot gate.
+/// Each run draws a random incarnation, and the gate refuses peers of another incarnation, so a
+/// second run on another replica or on a replaced disk overwrites nothing.
+pub fn initialize(config: &ReplicaConfig, initial_commands: Vec<Bytes>) -> Result<(), Error> {
+    config.validate()?;
+    if let Some(command) = initial_commands
+        .iter()
+        .find(|command| command.len() > MAX_COMMAND_BYTES)
+    {
+        let message = format!(
+            "an initial command has {} bytes, over the limit of {MAX_COMMAND_BYTES}",
+            command.len()
+        );
+        return Err(Error::InvalidConfig(message));
+    }
+    let not_empty = || Error::DirectoryNotEmpty(config.data_dir.clone());
+    let _lock = lock_directory(&config.data_dir)?;
+    // A replica that was started before any cluster existed leaves a lock file and an empty log.
+    for entry in fs::read_dir(&config.data_dir)? {
+        let name = entry?.file_name();
+        if name != LOCK_FILE_NAME && name != LOG_DIRECTORY_NAME {
+            return Err(not_empty());
+        }
+    }
+    let log = LogStore::open(
+        &config.data_dir.join(LOG_DIRECTORY_NAME),
+        config.settings.segment_bytes,
+    )?;
+    if log.lock_index().metadata.identity.is_some() {
+        return Err(not_empty());
+    }
+
+    let replica_count = config.peers.len() as u32;
+    let ballot = Ballot {
+        term: 0,
+        node_id: config.node_index as u64,
+    };
+    let membership = Payload::Membership {
+        voter_ids: (0..u64::from(replica_count)).collect(),
+    };
+    let commands = initial_commands
+        .into_iter()
+        .map(|command| Payload::Commands(CommandBatch(Arc::new(vec![command]))));
+    let mut records: Vec<Record> = std::iter::once(membership)
+        .chain(commands)
+        .zip(0..)
+        .map(|(payload, index)| {
+            Record::Entry(Entry {
+                log_id: LogId { ballot, index },
+                payload,
+            })
+        })
+        .collect();
+    // An interrupted run must not look like a cluster: the identity is last, and entries without
+    // an identity are discarded.
+    records.insert(0, Record::Reset { purged: None });
+    let identity = ClusterIdentity {
+        cluster_id: config.cluster_id,
+        replica_count,
+        incarnation: rand::random(),
+    };
+    records.extend([
+        Record::Vote(Vote {
+            ballot,
+            is_committed: false,
+        }),
+        Record::Identity(identity),
+    ]);
+    Ok(log.write_records_blocking(&records)?)
+}
+
+fn lock_directory(data_dir: &Path) -> Result<File, Error> {
+    let describe =
+        |error: io::Error| Error::Io(format!("data_dir {}: {error}", data_dir.display()));
+    fs::create_dir_all(data_dir).map_err(describe)?;
+    let file = File::create(data_dir.join(LOCK_FILE_NAME)).map_err(describe)?;
+    match file.try_lock() {
+        Ok(()) => Ok(file),
+        Err(TryLockError::WouldBlock) => Err(Error::DirectoryLocked(data_dir.to_owned())),
+        Err(TryLockError::Error(error)) => Err(describe(error)),
+    }
+}
+
+pub(crate) struct Storage {
+    pub log: LogStore,
+    pub applier: Applier,
+    _lock: File,
+}
+
+impl Storage {
+    /// Step 1 of the boot gate: on return, the log is durable and continues the applied state.
+    pub async fn open(config: &ReplicaConfig, machine: impl StateMachine) -> Result<Self, Error> {
+        let owned_config = config.clone();
+        let storage = run_blocking(move || Ok(Self::open_files(&owned_config, machine))).await??;
+        storage.check_identity(config).await?;
+
+        let applied = storage.applier.get_applied_log_id();
+        let purged = storage.log.lock_index().metadata.purged;
+        if get_next_index(applied) < get_next_index(purged) {
+            let cause = format!(
+                "the state machine needs entry {} next, but the log starts at entry {}",
+                get_next_index(applied),
+                get_next_index(purged)
+            );
+            ensure_peers_can_repair(config, &cause)?;
+        }
+        storage.align_log().await?;
+        Ok(storage)
+    }
+
+    fn open_files(config: &ReplicaConfig, machine: impl StateMachine) -> Result<Self, Error> {
+        let lock = lock_directory(&config.data_dir)?;
+        let log_directory = config.data_dir.join(LOG_DIRECTORY_NAME);
+        let open_log = || LogStore::open(&log_directory, config.settings.segment_bytes);
+        let log = match open_log() {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                ensure_peers_can_repair(config, &error.to_string())?;
+                let damaged_directory = config.data_dir.join(DAMAGED_LOG_DIRECTORY_NAME);
+                if damaged_directory.exists() {
+                    fs::remove_dir_all(&damaged_directory)?;
+                }
+                fs::rename(&log_directory, damaged_directory)?;
+                open_log()?
+            }
+            result => result?,
+        };
+        Ok(Self {
+            log,
+            applier: Applier::open(machine)?,
+            _lock: lock,
+        })
+    }
+
+    async fn check_identity(&self, config: &ReplicaConfig) -> Result<(), Error> {
+        let log_identity = self.log.lock_index().metadata.identity;
+        let state_identity = self.applier.get_applied_state().map(|state| state.identity);
+        let is_single_replica = config.peers.len() == 1;
+        let Some(identity) = state_identity.or(log_identity) else {
+            if is_single_replica {
+                return Err(Error::NotInitialized(config.data_dir.clone()));
+            }
+            if self.log.lock_index().get_last_log_id().is_some() {
+                self.log
+                    .write_records(vec![Record::Reset { purged: None }])
+                    .await?;
+            }
+            return Ok(());
+        };
+        let reject = |message: String| Err(Error::IdentityMismatch(message));
+        if identity.cluster_id != config.cluster_id {
+            let (stored, configured) = (
+                hex::encode(identity.cluster_id),
+                hex::encode(config.cluster_id),
+            );
+            return reject(format!(
+                "its cluster_id is {stored}, but the configuration has {configured}"
+            ));
+        }
+        if identity.replica_count as usize != config.peers.len() {
+            let (stored, configured) = (identity.replica_count, config.peers.len());
+            return reject(format!(
+                "it was created for {stored} replicas, but the configuration has {configured}"
+            ));
+        }
+        match log_identity {
+            Some(log_identity) if log_identity == identity => Ok(()),
+            Some(_) => reject(format!(
+                "the log in {} and the applied state come from different initializations",
+                config.data_dir.display()
+            )),
+            None => {
+                ensure_peers_can_repair(config, "the applied state has no log")?;
+                Ok(self
+                    .log
+                    .write_records(vec![
+                        Record::Reset { purged: None },
+                        Record::Identity(identity),
+                    ])
+                    .await?)
+            }
+        }
+    }
+
+    /// Empties the log unless it contains or directly follows the last applied entry.
+    ///
+    /// Applied entries are committed, so a log that ends before them or conflicts with them holds
+    /// nothing of value.
+    pub async fn align_log(&self) -> io::Result<()> {
+        let applied = self.applier.get_applied_log_id();
+        let is_aligned = {
+            let index = self.log.lock_index();
+            match applied {
+                Some(applied) => index.get_log_id(applied.index) == Some(applied),
+                None => index.metadata.purged.is_none(),
+            }
+        };
+        if is_aligned {
+            return Ok(());
+        }
+        let applier = self.applier.clone();
+        run_blocking(move || applier.persist_state()).await?;
+        self.log
+            .write_records(vec![Record::Reset { purged: applied }])
+            .await
+    }
+}
+
+fn ensure_peers_can_repair(config: &ReplicaConfig, cause: &str) -> Result<(), Error> {
+    if config.peers.len() == 1 {
+        return Err(Error::Damaged(cause.to_owned()));
+    }
+    tracing::error!(
+        cause,
+        "the stored state is damaged; discarding the log and recovering from peers"
+    );
+    Ok(())
+}

@@ -1,0 +1,181 @@
+//! Replicas that return with an old, empty or damaged disk.
+
+use std::fs::{self, OpenOptions};
+use std::os::unix::fs::FileExt;
+
+use frostproof_replication::{Error, GateState};
+
+use crate::cluster::{Cluster, wait_until};
+use crate::support::{get_node_directory, get_node_name};
+
+/// Commits on the leader and one follower only, lets `damage_disk` alter that follower's disk, and
+/// restarts all replicas with the leader last. Without the gate, the followers elect each other.
+async fn restart_with_old_leader_last(
+    command_length: usize,
+    damage_disk: impl Fn(&Cluster, usize),
+) -> Cluster {
+    let mut cluster = Cluster::launch(3).await;
+    cluster.commit_commands(0, 5, 100).await;
+    cluster.crash_all().await;
+    (0..3).for_each(|index| cluster.back_up_disk(index));
+    cluster.start_all().await;
+
+    let (leader, followers) = cluster.wait_for_leader().await;
+    cluster.crash_node(followers[1]).await;
+    cluster.commit_commands(leader, 40, command_length).await;
+    cluster.crash_all().await;
+    damage_disk(&cluster, followers[0]);
+
+    for &index in &followers {
+        cluster.start_node(index).await;
+    }
+    for &index in &followers {
+        cluster
+            .wait_for_gate(index, |gate| {
+                *gate
+                    == GateState::WaitingForPeer {
+                        peer: get_node_name(leader),
+                    }
+            })
+            .await;
+    }
+    cluster.start_all().await;
+    cluster.commit_commands(followers[0], 5, 100).await;
+    cluster.assert_nothing_lost().await;
+    cluster
+}
+
+fn flip_byte_in_first_frame(cluster: &Cluster, index: usize) {
+    let file = OpenOptions::new()
+        .read(true)
+        .write(true)
+        .open(&cluster.list_segments(index)[0])
+        .unwrap();
+    let mut byte = [0];
+    file.read_exact_at(&mut byte, 4130).unwrap();
+    file.write_all_at(&[!byte[0]], 4130).unwrap();
+}
+
+fn truncate_first_segment(cluster: &Cluster, index: usize) {
+    OpenOptions::new()
+        .write(true)
+        .open(&cluster.list_segments(index)[0])
+        .unwrap()
+        .set_len(5000)
+        .unwrap();
+}
+
+fn remove_log(cluster: &Cluster, index: usize) {
+    fs::remove_dir_all(cluster.configs[index].data_dir.join("log")).unwrap();
+}
+
+fn remove_applied_state(cluster: &Cluster, index: usize) {
+    fs::remove_file(get_node_directory(&cluster.configs[index]).join("state")).unwrap();
+}
+
+fn has_damaged_log(cluster: &Cluster) -> bool {
+    cluster
+        .configs
+        .iter()
+        .any(|config| config.data_dir.join("log.damaged").exists())
+}
+
+#[tokio::test]
+async fn old_disk_then_all_restart_with_old_leader_last() {
+    restart_with_old_leader_last(100, Cluster::restore_disk).await;
+}
+
+#[tokio::test]
+async fn old_disk_then_all_restart_after_a_long_history() {
+    restart_with_old_leader_last(50_000, Cluster::restore_disk).await;
+}
+
+#[tokio::test]
+async fn empty_disk_then_all_restart_with_old_leader_last() {
+    restart_with_old_leader_last(100, Cluster::erase_disk).await;
+}
+
+#[tokio::test]
+async fn corrupted_log_then_all_restart_with_old_leader_last() {
+    assert!(has_damaged_log(
+        &restart_with_old_leader_last(100, flip_byte_in_first_frame).await
+    ));
+}
+
+#[tokio::test]
+async fn truncated_log_then_all_restart_with_old_leader_last() {
+    assert!(has_damaged_log(
+        &restart_with_old_leader_last(100, truncate_first_segment).await
+    ));
+}
+
+/// Returns a cluster in which every replica has purged the start of its log.
+async fn launch_compacted_cluster(replica_count: usize) -> Cluster {
+    let cluster = Cluster::launch(replica_count).await;
+    let first_segments: Vec<_> = (0..replica_count)
+        .map(|index| cluster.list_segments(index)[0].clone())
+        .collect();
+    cluster.commit_commands(0, 60, 50_000).await;
+    wait_until("compaction", || {
+        first_segments.iter().all(|path| !path.exists())
+    })
+    .await;
+    cluster
+}
+
+#[tokio::test]
+async fn empty_replica_installs_a_snapshot_under_load() {
+    let mut cluster = launch_compacted_cluster(3).await;
+    let (leader, followers) = cluster.wait_for_leader().await;
+    let load = cluster.start_load(leader, 200);
+    cluster.crash_node(followers[0]).await;
+    cluster.erase_disk(followers[0]);
+    cluster.start_all().await;
+    assert!(
+        cluster
+            .get_machine(followers[0])
+            .state
+            .lock()
+            .installed_snapshot_count
+            > 0
+    );
+    // From here on, every commit needs the new replica.
+    cluster.crash_node(followers[1]).await;
+    cluster.wait_for_commits(100).await;
+    load.stop().await;
+    cluster.assert_nothing_lost().await;
+}
+
+#[tokio::test]
+async fn replica_recovers_a_lost_log_or_lost_applied_state_without_a_leader() {
+    let mut cluster = launch_compacted_cluster(3).await;
+    for damage_disk in [remove_log, remove_applied_state] {
+        cluster.crash_all().await;
+        damage_disk(&cluster, 1);
+        cluster.start_all().await;
+        cluster.commit_commands(1, 5, 100).await;
+        cluster.assert_nothing_lost().await;
+    }
+    assert!(cluster.get_machine(1).state.lock().installed_snapshot_count > 0);
+}
+
+#[tokio::test]
+async fn single_replica_refuses_to_start_on_a_damaged_disk() {
+    let mut cluster = launch_compacted_cluster(1).await;
+    cluster.commit_commands(0, 5, 100).await;
+    cluster.crash_node(0).await;
+    cluster.back_up_disk(0);
+    for damage_disk in [
+        flip_byte_in_first_frame,
+        truncate_first_segment,
+        remove_log,
+        remove_applied_state,
+    ] {
+        damage_disk(&cluster, 0);
+        let result = cluster.try_start_node(0).await;
+        assert!(matches!(result, Err(Error::Damaged(_))), "{result:?}");
+        cluster.restore_disk(0);
+    }
+    cluster.start_all().await;
+    cluster.assert_nothing_lost().await;
+}

@@ -1,0 +1,8 @@
+//! Operating events on real sockets and files.
+
+mod cluster;
+mod disks;
+mod initialization;
+mod service;
+#[path = "../support/mod.rs"]
+mod support;

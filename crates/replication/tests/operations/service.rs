@@ -1,0 +1,176 @@
+//! Proposals, reads, restarts and compaction with intact disks.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use frostproof_replication::{GateState, MAX_COMMAND_BYTES, ProposeError};
+
+use crate::cluster::{Cluster, limit_duration, wait_until};
+use crate::support::{build_command, get_node_name};
+
+#[tokio::test]
+async fn every_replica_commits_and_reads() {
+    let cluster = Cluster::launch(3).await;
+    for index in 0..3 {
+        cluster.commit_commands(index, 5, 100).await;
+        cluster.assert_nothing_lost().await;
+    }
+}
+
+#[tokio::test]
+async fn concurrent_proposals_get_their_own_responses() {
+    let cluster = Cluster::launch(3).await;
+    let proposals = (0..3000).map(|number| {
+        cluster
+            .history
+            .commit_command(cluster.get_replica(number % 3), 8 + number % 200)
+    });
+    futures::future::join_all(proposals).await;
+    assert_eq!(cluster.history.get_acknowledged_count(), 3001);
+    cluster.assert_nothing_lost().await;
+}
+
+#[tokio::test]
+async fn follower_forwards_commands_up_to_the_size_limit() {
+    let cluster = Cluster::launch(3).await;
+    let (_, followers) = cluster.wait_for_leader().await;
+    cluster
+        .commit_commands(followers[0], 2, MAX_COMMAND_BYTES)
+        .await;
+    let result = cluster
+        .get_replica(followers[0])
+        .propose(build_command(99, MAX_COMMAND_BYTES + 1))
+        .await;
+    assert!(
+        matches!(result, Err(ProposeError::NotAccepted(_))),
+        "{result:?}"
+    );
+    cluster.assert_nothing_lost().await;
+}
+
+#[tokio::test]
+async fn single_replica_restarts_after_compaction() {
+    let mut cluster = Cluster::launch(1).await;
+    for _ in 0..3 {
+        cluster.commit_commands(0, 40, 10_000).await;
+        cluster.crash_node(0).await;
+        cluster.start_all().await;
+        cluster.assert_nothing_lost().await;
+    }
+}
+
+#[tokio::test]
+async fn leader_crashes_under_load() {
+    let mut cluster = Cluster::launch(3).await;
+    let (leader, followers) = cluster.wait_for_leader().await;
+    let term = cluster.get_status(leader).term;
+    let load = cluster.start_load(followers[0], 500);
+    cluster.wait_for_commits(100).await;
+    cluster.crash_node(leader).await;
+    let (new_leader, _) = cluster.wait_for_leader().await;
+    assert!(cluster.get_status(new_leader).term > term);
+    cluster.wait_for_commits(100).await;
+    cluster.start_all().await;
+    load.stop().await;
+    cluster.assert_nothing_lost().await;
+}
+
+#[tokio::test]
+async fn rolling_restart_under_load() {
+    let mut cluster = Cluster::launch(3).await;
+    for index in 0..3 {
+        let load = cluster.start_load((index + 1) % 3, 500);
+        cluster.wait_for_commits(50).await;
+        cluster.shut_down_node(index).await;
+        cluster.wait_for_commits(50).await;
+        cluster.start_all().await;
+        load.stop().await;
+    }
+    cluster.assert_nothing_lost().await;
+}
+
+#[tokio::test]
+async fn restart_waits_for_a_dead_peer_until_it_is_replaced() {
+    let mut cluster = Cluster::launch(5).await;
+    cluster.commit_commands(0, 10, 100).await;
+    cluster.crash_node(4).await;
+    cluster.crash_node(3).await;
+    cluster.configs[3].settings.request_timeout = Duration::from_millis(200);
+    cluster.start_node(3).await;
+    cluster
+        .wait_for_gate(3, |gate| {
+            *gate
+                == GateState::WaitingForPeer {
+                    peer: get_node_name(4),
+                }
+        })
+        .await;
+    let result = cluster.get_replica(3).propose(build_command(99, 8)).await;
+    assert!(
+        matches!(&result, Err(ProposeError::NotAccepted(cause)) if cause.contains("gateway-4")),
+        "{result:?}"
+    );
+    assert!(cluster.get_replica(3).read_barrier().await.is_err());
+
+    cluster.commit_commands(0, 10, 100).await;
+    cluster.erase_disk(4);
+    cluster.start_all().await;
+    cluster.assert_nothing_lost().await;
+}
+
+#[tokio::test]
+async fn log_stays_bounded_with_a_dead_follower() {
+    let mut cluster = Cluster::launch(3).await;
+    let (leader, followers) = cluster.wait_for_leader().await;
+    cluster.crash_node(followers[0]).await;
+    // 50 segments are written. `max_log_bytes` is 8 segments.
+    cluster.commit_commands(leader, 200, 16 << 10).await;
+    for index in [leader, followers[1]] {
+        wait_until("compaction", || cluster.list_segments(index).len() <= 12).await;
+    }
+    cluster.start_all().await;
+    assert!(
+        cluster
+            .get_machine(followers[0])
+            .state
+            .lock()
+            .installed_snapshot_count
+            > 0
+    );
+    cluster.assert_nothing_lost().await;
+}
+
+#[tokio::test]
+async fn state_machine_error_stops_the_replica() {
+    let cluster = Cluster::launch(1).await;
+    let replica = cluster.get_replica(0);
+    let result = replica.propose(Bytes::from_static(b"short")).await;
+    assert!(
+        matches!(result, Err(ProposeError::OutcomeUnknown(_))),
+        "{result:?}"
+    );
+    let error = limit_duration("failure", replica.wait_for_failure()).await;
+    assert!(error.to_string().contains("invalid command"), "{error}");
+    replica.shutdown().await;
+    assert_eq!(cluster.get_status(0).leading_term, None);
+    assert!(matches!(
+        replica.propose(build_command(1, 8)).await,
+        Err(ProposeError::NotAccepted(_))
+    ));
+}
+
+#[tokio::test]
+async fn log_write_error_stops_the_replica() {
+    let cluster = Cluster::launch(1).await;
+    let replica = cluster.get_replica(0);
+    let log_directory = cluster.configs[0].data_dir.join("log");
+    std::fs::rename(&log_directory, log_directory.with_extension("moved")).unwrap();
+    // The open segment and the spare one are filled by two commands.
+    let mut results = Vec::new();
+    for id in 1..=4 {
+        results.push(replica.propose(build_command(id, 100_000)).await);
+    }
+    assert!(results[3].is_err());
+    let error = limit_duration("failure", replica.wait_for_failure()).await;
+    assert!(error.to_string().contains("No such file"), "{error}");
+}

@@ -1,0 +1,207 @@
+//! A state machine and configurations for the tests.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::io::{self, Read, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use ed25519_dalek::SigningKey;
+use frostproof_replication::{
+    AppliedPosition, Peer, ReplicaConfig, ReplicaSettings, SnapshotSource, StateMachine,
+};
+use parking_lot::Mutex;
+
+/// A command of `length` bytes that repeats `id`.
+pub fn build_command(id: u64, length: usize) -> Bytes {
+    id.to_le_bytes().into_iter().cycle().take(length).collect()
+}
+
+/// Returns the id of an intact command.
+fn parse_command(command: &Bytes) -> io::Result<u64> {
+    let id = command.first_chunk().map(|id| u64::from_le_bytes(*id));
+    id.filter(|id| *command == build_command(*id, command.len()))
+        .ok_or_else(|| io::Error::other("invalid command"))
+}
+
+pub fn parse_response(response: &[u8]) -> u64 {
+    u64::from_le_bytes(response.try_into().unwrap())
+}
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct State {
+    position: Option<(u64, Vec<u8>)>,
+    /// Each command with its sequence number, which is also its response.
+    commands: BTreeMap<u64, (u64, Bytes)>,
+    pub installed_snapshot_count: u64,
+}
+
+impl State {
+    /// Maps each command id to its sequence number.
+    pub fn get_sequence_numbers(&self) -> BTreeMap<u64, u64> {
+        self.commands
+            .iter()
+            .map(|(id, (sequence_number, _))| (*id, *sequence_number))
+            .collect()
+    }
+}
+
+/// Numbers distinct commands in order. It writes its file only when it must be durable, so every
+/// restart loses as much as a power loss may.
+#[derive(Clone)]
+pub struct TestMachine {
+    path: PathBuf,
+    pub state: Arc<Mutex<State>>,
+    /// The index in the file, locked while the file is written.
+    persisted_index: Arc<Mutex<Option<u64>>>,
+}
+
+impl TestMachine {
+    pub fn open(node_directory: &Path) -> Self {
+        let path = node_directory.join("state");
+        let state = fs::read(&path).map_or_else(
+            |_| State::default(),
+            |bytes| borsh::from_slice(&bytes).unwrap(),
+        );
+        Self {
+            path,
+            state: Arc::new(Mutex::new(state)),
+            persisted_index: Arc::default(),
+        }
+    }
+}
+
+pub struct TestSnapshot(TestMachine, State);
+
+impl SnapshotSource for TestSnapshot {
+    fn persist(&self) -> io::Result<()> {
+        let Self(machine, state) = self;
+        let index = state.position.as_ref().map(|(index, _)| *index);
+        let mut persisted_index = machine.persisted_index.lock();
+        if index > *persisted_index {
+            fs::write(&machine.path, borsh::to_vec(state)?)?;
+            *persisted_index = index;
+        }
+        Ok(())
+    }
+
+    fn write_to(&self, writer: &mut dyn Write) -> io::Result<()> {
+        borsh::to_writer(writer, &self.1)
+    }
+}
+
+impl StateMachine for TestMachine {
+    type Snapshot = TestSnapshot;
+
+    fn get_applied_position(&self) -> io::Result<Option<AppliedPosition>> {
+        Ok(self
+            .state
+            .lock()
+            .position
+            .clone()
+            .map(|(index, metadata)| AppliedPosition { index, metadata }))
+    }
+
+    fn apply(&mut self, commands: &[Bytes], position: AppliedPosition) -> io::Result<Vec<Bytes>> {
+        let mut state = self.state.lock();
+        assert!(
+            state
+                .position
+                .as_ref()
+                .is_none_or(|(index, _)| *index < position.index)
+        );
+        let mut responses = Vec::new();
+        for command in commands {
+            let next_number = state.commands.len() as u64;
+            let (number, _) = state
+                .commands
+                .entry(parse_command(command)?)
+                .or_insert((next_number, command.clone()));
+            responses.push(Bytes::copy_from_slice(&number.to_le_bytes()));
+        }
+        state.position = Some((position.index, position.metadata));
+        Ok(responses)
+    }
+
+    fn create_snapshot(&mut self) -> io::Result<TestSnapshot> {
+        Ok(TestSnapshot(self.clone(), self.state.lock().clone()))
+    }
+
+    fn install_snapshot(&mut self, mut reader: &mut dyn Read) -> io::Result<()> {
+        let installed_snapshot_count = self.state.lock().installed_snapshot_count + 1;
+        *self.state.lock() = State {
+            installed_snapshot_count,
+            ..borsh::from_reader(&mut reader)?
+        };
+        self.create_snapshot()?.persist()
+    }
+}
+
+pub fn get_node_name(node_index: usize) -> String {
+    format!("gateway-{node_index}")
+}
+
+/// Returns one configuration per address, with a log so short that tests reach compaction.
+pub fn build_configs(directory: &Path, addresses: &[String]) -> Vec<ReplicaConfig> {
+    let keys: Vec<_> = addresses
+        .iter()
+        .map(|_| SigningKey::from_bytes(&rand::random()))
+        .collect();
+    let build_peer = |index: usize| Peer {
+        name: get_node_name(index),
+        address: addresses[index].clone(),
+        public_key: keys[index].verifying_key().to_bytes(),
+    };
+    let build_config = |node_index: usize| ReplicaConfig {
+        data_dir: directory
+            .join(get_node_name(node_index))
+            .join("replication"),
+        node_index,
+        peers: (0..addresses.len()).map(build_peer).collect(),
+        listen: ([127, 0, 0, 1], 0).into(),
+        signing_key: keys[node_index].clone(),
+        cluster_id: [7; 32],
+        settings: ReplicaSettings {
+            retained_log_bytes: 128 << 10,
+            max_log_bytes: 512 << 10,
+            segment_bytes: 64 << 10,
+            ..ReplicaSettings::default()
+        },
+    };
+    (0..addresses.len()).map(build_config).collect()
+}
+
+/// Returns the directory that holds both the log and the state machine's file.
+pub fn get_node_directory(config: &ReplicaConfig) -> &Path {
+    config.data_dir.parent().unwrap()
+}
+
+/// Makes `destination` a copy of `source`.
+pub fn copy_directory(source: &Path, destination: &Path) {
+    if destination.exists() {
+        fs::remove_dir_all(destination).unwrap();
+    }
+    fs::create_dir_all(destination).unwrap();
+    for entry in fs::read_dir(source).unwrap() {
+        let path = entry.unwrap().path();
+        let copy_path = destination.join(path.file_name().unwrap());
+        if path.is_dir() {
+            copy_directory(&path, &copy_path);
+        } else {
+            fs::copy(&path, &copy_path).unwrap();
+        }
+    }
+}
+
+/// Prints the replicas' logs with the output of a failed test.
+pub fn enable_logging() {
+    use tracing_subscriber::prelude::*;
+    let filter = tracing_subscriber::filter::Targets::new()
+        .with_target("frostproof_replication", tracing::Level::INFO);
+    let _ = tracing_subscriber::registry()
+        .with(tracing_subscriber::fmt::layer().with_test_writer())
+        .with(filter)
+        .try_init();
+}
