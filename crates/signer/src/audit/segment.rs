@@ -1,0 +1,153 @@
+//! The bytes of one segment file: lines of `{"hash":"HEX","record":JSON}`, then padding.
+
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+};
+
+use frostproof_protocol::Hash;
+use serde::Deserialize;
+use sha2::{Digest, Sha256};
+
+use super::Record;
+
+/// Preallocated space holds white space, so that JSON tools can read a segment as it is.
+pub(super) const PADDING: u8 = b' ';
+/// The `previous_hash` of the first segment.
+pub(super) const INITIAL_HASH: Hash = Hash([0; 32]);
+const LINE_PREFIX: &str = r#"{"hash":""#;
+const RECORD_PREFIX: &str = r#"","record":"#;
+/// A disk writes a sector completely or not at all.
+const SECTOR_BYTES: usize = 512;
+
+pub(super) fn get_segment_path(directory: &Path, index: u64) -> PathBuf {
+    directory.join(format!("{index:08}.jsonl"))
+}
+
+/// Returns the indexes in ascending order.
+pub(super) fn list_segments(directory: &Path) -> io::Result<Vec<u64>> {
+    let mut indexes = Vec::new();
+    for entry in fs::read_dir(directory)? {
+        let file_name = entry?.file_name();
+        let stem = file_name
+            .to_str()
+            .and_then(|name| name.strip_suffix(".jsonl"));
+        indexes.extend(stem.and_then(|stem| stem.parse::<u64>().ok()));
+    }
+    indexes.sort_unstable();
+    Ok(indexes)
+}
+
+fn compute_chain_hash(previous_hash: &Hash, record_json: &str) -> Hash {
+    let hasher = Sha256::new().chain_update(previous_hash.0);
+    Hash(hasher.chain_update(record_json).finalize().into())
+}
+
+/// Appends the line of `record` to `output`, and returns its hash.
+pub(super) fn encode_line(previous_hash: &Hash, record: &Record, output: &mut Vec<u8>) -> Hash {
+    let json = serde_json::to_string(record).expect("a record has only string keys");
+    let hash = compute_chain_hash(previous_hash, &json);
+    output.extend_from_slice(format!("{LINE_PREFIX}{hash}{RECORD_PREFIX}{json}}}\n").as_bytes());
+    hash
+}
+
+/// Splits a complete line into its stated hash and the JSON of its record.
+fn split_line(line: &[u8]) -> Option<(Hash, &str)> {
+    let line = str::from_utf8(line).ok()?.strip_suffix('\n')?;
+    let line = line.strip_suffix('\r').unwrap_or(line);
+    let (hash, rest) = line.strip_prefix(LINE_PREFIX)?.split_at_checked(64)?;
+    let json = rest.strip_prefix(RECORD_PREFIX)?.strip_suffix('}')?;
+    Some((hash.parse().ok()?, json))
+}
+
+/// The fields of the first record that every version keeps.
+#[derive(Deserialize)]
+pub(super) struct SegmentHeader {
+    pub version: u32,
+    pub previous_hash: Hash,
+}
+
+/// What follows the last line whose hash verifies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Tail {
+    Padding,
+    /// A write that a crash interrupted: the next line is incomplete or has an unwritten sector.
+    Torn {
+        byte_count: usize,
+    },
+    /// A complete line that does not verify. No crash leaves one.
+    Modified,
+}
+
+/// Reads the lines of a segment while their hashes verify.
+pub(super) struct SegmentScanner<R> {
+    reader: R,
+    line: Vec<u8>,
+    pub header: Option<SegmentHeader>,
+    /// The hash of the last verified line.
+    pub head_hash: Hash,
+    pub line_count: usize,
+    pub verified_bytes: u64,
+}
+
+impl<R: io::BufRead> SegmentScanner<R> {
+    /// Longer than any record, and than any run of padding.
+    const MAX_LINE_BYTES: u64 = 4 << 20;
+
+    pub fn new(reader: R) -> Self {
+        Self {
+            reader,
+            line: Vec::new(),
+            header: None,
+            head_hash: INITIAL_HASH,
+            line_count: 0,
+            verified_bytes: 0,
+        }
+    }
+
+    /// Returns the JSON of the next record, or `None` at the tail.
+    pub fn read_record(&mut self) -> io::Result<Option<&str>> {
+        self.line.clear();
+        let mut reader = io::Read::take(&mut self.reader, Self::MAX_LINE_BYTES);
+        io::BufRead::read_until(&mut reader, b'\n', &mut self.line)?;
+        let Some((hash, json)) = split_line(&self.line) else {
+            return Ok(None);
+        };
+        if self.line_count == 0 {
+            self.header = serde_json::from_str(json).ok();
+            let Some(header) = &self.header else {
+                return Ok(None);
+            };
+            self.head_hash = header.previous_hash;
+        }
+        if hash != compute_chain_hash(&self.head_hash, json) {
+            return Ok(None);
+        }
+        self.head_hash = hash;
+        self.line_count += 1;
+        self.verified_bytes += self.line.len() as u64;
+        Ok(Some(json))
+    }
+
+    /// Call after [`SegmentScanner::read_record`] has returned `None`.
+    pub fn classify_tail(&mut self) -> io::Result<Tail> {
+        // A file that was being extended during a crash can end in zeros.
+        let is_padding = |byte: &u8| matches!(*byte, PADDING | 0);
+        let line = &self.line;
+        let is_torn = line.last() != Some(&b'\n')
+            || line.first().is_some_and(is_padding)
+            || (line.split(|byte| !is_padding(byte))).any(|run| run.len() >= SECTOR_BYTES);
+        // A segment is renamed into place with its first line, which therefore cannot be torn.
+        if !is_torn || self.line_count == 0 {
+            return Ok(Tail::Modified);
+        }
+        let mut byte_count = 0;
+        for byte in io::Read::bytes(io::Read::chain(line.as_slice(), &mut self.reader)) {
+            byte_count += usize::from(!is_padding(&byte?));
+        }
+        Ok(match byte_count {
+            0 => Tail::Padding,
+            _ => Tail::Torn { byte_count },
+        })
+    }
+}

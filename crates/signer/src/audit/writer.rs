@@ -1,0 +1,154 @@
+//! Appends to the audit log with blocking I/O.
+//!
+//! Records overwrite padding that is already on disk, so a sync changes no metadata and needs no
+//! file system journal commit. `fallocate` would not do: its extents change state on first write.
+
+use std::{
+    fs::{self, File},
+    io::{self, BufReader},
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
+
+use frostproof_protocol::{Hash, PublicKey};
+use frostproof_provision::files::{Access, replace_file};
+
+use super::{
+    AUDIT_LOG_VERSION, Event, Record,
+    segment::{
+        INITIAL_HASH, PADDING, SegmentScanner, Tail, encode_line, get_segment_path, list_segments,
+    },
+};
+
+/// Bounds the time of a restart, which scans only the last segment.
+pub(super) const MAX_SEGMENT_BYTES: u64 = 16 << 20;
+const MIN_PREALLOCATED_BYTES: u64 = 64 << 10;
+const MAX_PREALLOCATED_BYTES: u64 = 1 << 20;
+
+pub(crate) struct LogWriter {
+    directory: PathBuf,
+    operator_key: PublicKey,
+    segment_index: u64,
+    file: File,
+    head_hash: Hash,
+    written_bytes: u64,
+    allocated_bytes: u64,
+}
+
+impl LogWriter {
+    /// Continues the last segment. A segment with a damaged tail is never changed: the chain
+    /// continues from its last verified line in a new segment.
+    pub fn open(directory: &Path, operator_key: PublicKey, unix_ms: u64) -> io::Result<Self> {
+        fs::create_dir_all(directory)?;
+        let Some(segment_index) = list_segments(directory)?.pop() else {
+            return Self::create_segment(directory, operator_key, 1, INITIAL_HASH, unix_ms);
+        };
+        let path = get_segment_path(directory, segment_index);
+        let file = File::options().read(true).write(true).open(&path)?;
+        let mut scanner = SegmentScanner::new(BufReader::new(&file));
+        while scanner.read_record()?.is_some() {}
+        let tail = scanner.classify_tail()?;
+        let (head_hash, written_bytes) = (scanner.head_hash, scanner.verified_bytes);
+        let version = scanner.header.map(|header| header.version);
+        if let Some(version) = version.filter(|version| *version != AUDIT_LOG_VERSION) {
+            return Err(io::Error::other(format!(
+                "{} has version {version}, expected {AUDIT_LOG_VERSION}",
+                path.display()
+            )));
+        }
+        match tail {
+            Tail::Padding => {
+                return Ok(Self {
+                    directory: directory.to_owned(),
+                    operator_key,
+                    segment_index,
+                    allocated_bytes: file.metadata()?.len(),
+                    file,
+                    head_hash,
+                    written_bytes,
+                });
+            }
+            Tail::Torn { byte_count } => {
+                tracing::warn!(path = %path.display(), byte_count, "the audit log ends in a torn write; starting a new segment");
+            }
+            Tail::Modified => {
+                tracing::error!(path = %path.display(), "the audit log was modified; starting a new segment");
+            }
+        }
+        file.sync_data()?;
+        Self::create_segment(
+            directory,
+            operator_key,
+            segment_index + 1,
+            head_hash,
+            unix_ms,
+        )
+    }
+
+    /// Writes and syncs `records`. After an error, call it again with at least the same records:
+    /// they are written again at the same offset, because a failed sync may have dropped them.
+    pub fn append_records(&mut self, records: &[Record]) -> io::Result<()> {
+        if records.is_empty() {
+            return Ok(());
+        }
+        let mut bytes = Vec::new();
+        let head_hash = (records.iter()).fold(self.head_hash, |previous_hash, record| {
+            encode_line(&previous_hash, record, &mut bytes)
+        });
+        self.file.write_all_at(&bytes, self.written_bytes)?;
+        self.file.sync_data()?;
+        self.head_hash = head_hash;
+        self.written_bytes += bytes.len() as u64;
+        self.allocated_bytes = self.allocated_bytes.max(self.written_bytes);
+        Ok(())
+    }
+
+    /// Keeps padding ahead of the records, so that a full disk shows here before an append fails.
+    pub fn reserve_space(&mut self, unix_ms: u64) -> io::Result<()> {
+        let extension_bytes =
+            (self.written_bytes).clamp(MIN_PREALLOCATED_BYTES, MAX_PREALLOCATED_BYTES);
+        if self.allocated_bytes - self.written_bytes >= extension_bytes / 4 {
+            return Ok(());
+        }
+        if self.written_bytes >= MAX_SEGMENT_BYTES {
+            let (directory, index) = (&self.directory, self.segment_index + 1);
+            *self =
+                Self::create_segment(directory, self.operator_key, index, self.head_hash, unix_ms)?;
+            return Ok(());
+        }
+        let padding = vec![PADDING; extension_bytes as usize];
+        self.file.write_all_at(&padding, self.allocated_bytes)?;
+        self.file.sync_data()?;
+        self.allocated_bytes += extension_bytes;
+        Ok(())
+    }
+
+    fn create_segment(
+        directory: &Path,
+        operator_key: PublicKey,
+        segment_index: u64,
+        previous_hash: Hash,
+        unix_ms: u64,
+    ) -> io::Result<Self> {
+        let event = Event::Segment {
+            version: AUDIT_LOG_VERSION,
+            operator_key,
+            previous_hash,
+        };
+        let mut bytes = Vec::new();
+        let head_hash = encode_line(&previous_hash, &Record { unix_ms, event }, &mut bytes);
+        let written_bytes = bytes.len() as u64;
+        bytes.resize(MIN_PREALLOCATED_BYTES as usize, PADDING);
+        let path = get_segment_path(directory, segment_index);
+        replace_file(&path, Access::Secret, &bytes).map_err(io::Error::other)?;
+        Ok(Self {
+            directory: directory.to_owned(),
+            operator_key,
+            segment_index,
+            file: File::options().write(true).open(path)?,
+            head_hash,
+            written_bytes,
+            allocated_bytes: MIN_PREALLOCATED_BYTES,
+        })
+    }
+}

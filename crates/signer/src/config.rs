@@ -1,0 +1,124 @@
+//! The signer's configuration file.
+
+use std::{
+    net::SocketAddr,
+    num::{NonZeroU16, NonZeroU32},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, ensure};
+use frostproof_node::{LogConfig, load_config, resolve_path};
+use frostproof_protocol::wire::{MAX_FRAME_BYTES, MAX_POOL_SIZE};
+use serde::{Deserialize, Serialize};
+
+use crate::Policy;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub manifest: PathBuf,
+    pub key_file: PathBuf,
+    pub shares_file: PathBuf,
+    pub data_dir: PathBuf,
+    pub metrics_listen: Option<SocketAddr>,
+    /// Threads for the arithmetic of queued rounds. The default of 1 starts no thread, which suits
+    /// a shared machine; raise it when one core is saturated. See `journal/signer-scheduling.md`.
+    pub worker_threads: Option<NonZeroU16>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub log: LogConfig,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub limits: Limits,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub policy: Policy,
+    /// Set by [`Config::load`]. A reload reads `policy` from this file again.
+    #[serde(skip)]
+    pub source_path: Option<PathBuf>,
+}
+
+/// The `[limits]` table. Rates and pools are per coordinator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    pub rounds_per_second: NonZeroU32,
+    pub bytes_per_second: u32,
+    pub initial_pool_size: NonZeroU16,
+    pub nonce_lifetime_seconds: NonZeroU32,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            rounds_per_second: const { NonZeroU32::new(20_000).unwrap() },
+            bytes_per_second: 256 << 20,
+            initial_pool_size: const { NonZeroU16::new(16).unwrap() },
+            nonce_lifetime_seconds: const { NonZeroU32::new(600).unwrap() },
+        }
+    }
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
+impl Config {
+    /// Returns a configuration with every optional setting at its default.
+    pub fn new(
+        manifest: PathBuf,
+        key_file: PathBuf,
+        shares_file: PathBuf,
+        data_dir: PathBuf,
+    ) -> Self {
+        Self {
+            manifest,
+            key_file,
+            shares_file,
+            data_dir,
+            metrics_listen: None,
+            worker_threads: None,
+            log: LogConfig::default(),
+            limits: Limits::default(),
+            policy: Policy::default(),
+            source_path: None,
+        }
+    }
+
+    /// Reads a TOML file. Relative paths in it are resolved against its directory.
+    pub fn load(path: impl AsRef<Path>) -> anyhow::Result<Self> {
+        let path = path.as_ref();
+        let mut config: Self = load_config(path)?;
+        let hook_program = config.policy.hook.as_mut().map(|hook| &mut hook.program);
+        let paths = [
+            &mut config.manifest,
+            &mut config.key_file,
+            &mut config.shares_file,
+            &mut config.data_dir,
+        ];
+        // An absolute result keeps a bare program name from being looked up in PATH.
+        let absolute_path = std::path::absolute(path)?;
+        for setting in paths.into_iter().chain(hook_program) {
+            *setting = resolve_path(&absolute_path, setting);
+        }
+        config
+            .validate()
+            .with_context(|| path.display().to_string())?;
+        config.source_path = Some(absolute_path);
+        Ok(config)
+    }
+
+    pub(crate) fn validate(&self) -> anyhow::Result<()> {
+        let Limits {
+            initial_pool_size,
+            bytes_per_second,
+            ..
+        } = self.limits;
+        ensure!(
+            usize::from(initial_pool_size.get()) <= MAX_POOL_SIZE,
+            "limits.initial_pool_size is {initial_pool_size}, expected at most {MAX_POOL_SIZE}"
+        );
+        ensure!(
+            bytes_per_second as usize >= MAX_FRAME_BYTES,
+            "limits.bytes_per_second is {bytes_per_second}, expected at least {MAX_FRAME_BYTES}, the size of the largest request"
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,264 @@
+//! Connects the state machine to links, clocks, signals, the disk and the policy hook.
+//!
+//! One thread does all of it but the disk. A round costs one wake-up, one read and one write.
+
+mod clock;
+mod links;
+mod policy_hook;
+mod storage;
+
+use std::{pin::pin, sync::Arc, time::Instant};
+
+use anyhow::Context;
+use frostproof_node::{
+    ReloadSignal, disable_core_dumps, init_logging, lock_data_directory, serve_metrics,
+    wait_for_shutdown,
+};
+use frostproof_protocol::{Manifest, PublicKey, get_public_key};
+use frostproof_provision::{load_key_shares, load_node_manifest, load_signing_key};
+use frostproof_transport::{Identity, LinkEvent};
+use rand::{rand_core::UnwrapErr, rngs::SysRng};
+use tokio::{sync::mpsc, task::JoinSet};
+
+use self::{clock::Clock, links::Links, policy_hook::HookRunner, storage::Storage};
+use crate::{
+    Config, Hooks, Keyring, Metrics, Output, Policy, PolicyVerdict, Signer, SignerOptions, Time,
+};
+
+/// Also the most events that are handled between two slices of work.
+const EVENT_CHANNEL_CAPACITY: usize = 256;
+/// Bounds the queries of links that have ended; each live link bounds its own.
+const MAX_HOOK_QUERY_COUNT: usize = 1 << 14;
+
+/// Runs a signer until SIGTERM or SIGINT. SIGHUP reloads the manifest, the shares and the policy.
+pub fn run(config: Config, hooks: impl Hooks) -> anyhow::Result<()> {
+    init_logging(&config.log);
+    config.validate()?;
+    disable_core_dumps().context("cannot disable core dumps")?;
+    let _lock = lock_data_directory(&config.data_dir)?;
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()?;
+    // A spawned task is woken through the run queue; the `block_on` future needs a system call.
+    let result = runtime.block_on(runtime.spawn(serve(config, Box::new(hooks))));
+    runtime.shutdown_background();
+    result?
+}
+
+async fn serve(config: Config, hooks: Box<dyn Hooks>) -> anyhow::Result<()> {
+    let shutdown = wait_for_shutdown();
+    let reload_signal = ReloadSignal::install();
+    let keyring = load_keyring(&config, None)?;
+    let manifest = keyring.manifest.clone();
+    let operator_key = get_public_key(&keyring.operator_key);
+    let metrics = Metrics::default();
+    let storage = Storage::start(
+        config.data_dir.clone(),
+        operator_key,
+        metrics.audit_log_errors.clone(),
+    )?;
+    let _metrics_server = match config.metrics_listen {
+        Some(listen) => {
+            let (ready, storage) = (metrics.ready.clone(), storage.clone());
+            let is_ready = move || ready.get() == 1 && storage.is_available(Instant::now());
+            Some(serve_metrics(listen, Arc::new(metrics.build_registry()), is_ready).await?)
+        }
+        None => None,
+    };
+    let thread_pool = (config.worker_threads.filter(|count| count.get() > 1))
+        .map(|count| (rayon::ThreadPoolBuilder::new().num_threads(count.get().into())).build())
+        .transpose()
+        .context("cannot start worker_threads")?;
+    let (event_sender, events) = mpsc::channel(EVENT_CHANNEL_CAPACITY);
+    let links = Links::new(
+        Identity::new(&keyring.operator_key),
+        hooks.get_connector(),
+        event_sender,
+        metrics.malformed_messages.clone(),
+    );
+    tracing::info!(%operator_key, group_count = keyring.memberships.len(), "signer started");
+    let options = SignerOptions {
+        limits: config.limits,
+        policy: config.policy.clone(),
+        metrics: metrics.clone(),
+        thread_pool,
+    };
+    let driver = Driver {
+        signer: Signer::new(keyring, options, Box::new(UnwrapErr(SysRng)), hooks),
+        clock: Clock::start(),
+        hook_runner: config.policy.hook.clone().map(HookRunner::new),
+        hook_queries: JoinSet::new(),
+        config,
+        manifest,
+        metrics,
+        links,
+        storage,
+    };
+    driver.run_loop(events, reload_signal, shutdown).await
+}
+
+fn load_keyring(config: &Config, current: Option<&Manifest>) -> anyhow::Result<Keyring> {
+    let manifest = Arc::new(load_node_manifest(
+        &config.manifest,
+        &config.data_dir,
+        current,
+    )?);
+    let operator_key = load_signing_key(&config.key_file)?;
+    let shares = load_key_shares(&config.shares_file)?;
+    Keyring::new(manifest, operator_key, &shares).with_context(|| {
+        let (manifest, shares_file) = (config.manifest.display(), config.shares_file.display());
+        format!("key_file or shares_file {shares_file} does not match manifest {manifest}")
+    })
+}
+
+fn load_update(
+    config: &Config,
+    current: &Manifest,
+    signer_key: &PublicKey,
+) -> anyhow::Result<(Keyring, Policy)> {
+    let policy = match &config.source_path {
+        Some(path) => Config::load(path)?.policy,
+        None => config.policy.clone(),
+    };
+    let keyring = load_keyring(config, Some(current))?;
+    anyhow::ensure!(
+        get_public_key(&keyring.operator_key) == *signer_key,
+        "key_file holds another operator key, which needs a restart"
+    );
+    Ok((keyring, policy))
+}
+
+struct Driver {
+    signer: Signer,
+    clock: Clock,
+    config: Config,
+    manifest: Arc<Manifest>,
+    metrics: Metrics,
+    links: Links,
+    storage: Storage,
+    hook_runner: Option<Arc<HookRunner>>,
+    hook_queries: JoinSet<(u64, PolicyVerdict)>,
+}
+
+impl Driver {
+    async fn run_loop(
+        mut self,
+        mut events: mpsc::Receiver<LinkEvent>,
+        mut reload_signal: ReloadSignal,
+        shutdown: impl Future<Output = ()>,
+    ) -> anyhow::Result<()> {
+        let now = self.clock.get_time();
+        (self.links).update_dialers(now, &self.manifest, &mut self.signer);
+        let mut shutdown = pin!(shutdown);
+        let mut timer = pin!(tokio::time::sleep_until(Instant::now().into()));
+        let mut reloads = JoinSet::new();
+        loop {
+            let now = self.poll_environment();
+            self.signer.handle_timeout(now);
+            self.perform_outputs();
+
+            let deadline = self.signer.get_next_timeout();
+            let has_work = deadline.is_some_and(|deadline| deadline <= now.monotonic);
+            if has_work {
+                // The links write this slice's replies before the next slice starts.
+                tokio::task::yield_now().await;
+            } else if let Some(deadline) = deadline.map(|at| self.clock.get_instant(at).into())
+                && deadline != timer.deadline()
+            {
+                timer.as_mut().reset(deadline);
+            }
+            tokio::select! {
+                biased;
+                () = &mut shutdown => break,
+                () = reload_signal.wait_for_reload(), if reloads.is_empty() => {
+                    let (config, manifest) = (self.config.clone(), self.manifest.clone());
+                    let signer_key = self.signer.get_operator_key();
+                    reloads.spawn_blocking(move || load_update(&config, &manifest, &signer_key));
+                }
+                Some(update) = reloads.join_next() => self.apply_update(update?),
+                Some(result) = self.hook_queries.join_next() => {
+                    let (query_id, verdict) = result?;
+                    let now = self.poll_environment();
+                    self.signer.handle_policy_verdict(now, query_id, verdict);
+                }
+                Some(event) = events.recv() => self.handle_event(event),
+                () = async {}, if has_work => {}
+                () = &mut timer, if deadline.is_some() && !has_work => {}
+            }
+            for _ in 0..EVENT_CHANNEL_CAPACITY {
+                let Ok(event) = events.try_recv() else { break };
+                self.handle_event(event);
+            }
+        }
+        self.signer.handle_shutdown(self.clock.get_time());
+        self.perform_outputs();
+        tokio::task::yield_now().await;
+        self.storage.stop();
+        Ok(())
+    }
+
+    /// Returns the time, and updates the state of the audit log. Call it before a share can be made.
+    fn poll_environment(&mut self) -> Time {
+        let now = self.clock.get_time();
+        let is_available = self
+            .storage
+            .is_available(self.clock.get_instant(now.monotonic));
+        self.signer.set_audit_log_available(is_available);
+        now
+    }
+
+    fn handle_event(&mut self, event: LinkEvent) {
+        // Outputs name a peer, so they must reach its link before an event replaces that link.
+        self.perform_outputs();
+        (self.links).handle_event(self.clock.get_time(), event, &mut self.signer);
+    }
+
+    fn perform_outputs(&mut self) {
+        while let Some(output) = self.signer.poll_output() {
+            match output {
+                Output::Send { peer, message } => self.links.send_message(&peer, &message),
+                Output::AppendAuditLog(records) => self.storage.append_records(records),
+                Output::SaveEvidence { file_name, json } => {
+                    self.storage.save_evidence(file_name, json);
+                }
+                Output::QueryPolicyHook { query_id, query } => match self.hook_runner.clone() {
+                    Some(runner) if self.hook_queries.len() < MAX_HOOK_QUERY_COUNT => {
+                        (self.hook_queries)
+                            .spawn(async move { (query_id, runner.get_verdict(&query).await) });
+                    }
+                    _ => {
+                        let now = self.clock.get_time();
+                        (self.signer).handle_policy_verdict(
+                            now,
+                            query_id,
+                            PolicyVerdict::Unavailable,
+                        );
+                    }
+                },
+            }
+        }
+    }
+
+    fn apply_update(&mut self, update: anyhow::Result<(Keyring, Policy)>) {
+        let (keyring, policy) = match update {
+            Ok(update) => update,
+            Err(error) => {
+                let error = format!("{error:#}");
+                tracing::error!(
+                    error,
+                    "reload refused; keeping the previous manifest and policy"
+                );
+                self.metrics.reload_errors.inc();
+                return;
+            }
+        };
+        let now = self.clock.get_time();
+        self.manifest = keyring.manifest.clone();
+        self.hook_runner = policy.hook.clone().map(HookRunner::new);
+        // The state machine queries the new hook for the rounds that were waiting.
+        self.hook_queries = JoinSet::new();
+        self.signer.handle_reload(now, keyring, policy);
+        (self.links).update_dialers(now, &self.manifest, &mut self.signer);
+        tracing::info!(serial = self.manifest.get_document().serial, "reloaded");
+    }
+}

@@ -1,0 +1,144 @@
+//! One edition of the manifest, joined with this signer's keys.
+
+use std::{
+    collections::{BTreeMap, HashMap, hash_map::Entry},
+    sync::Arc,
+};
+
+use frostproof_frost::{KeyShare, MessageSigner, SignatureVerifier};
+use frostproof_protocol::{
+    Canonical, Group, Hash, Identifier, Manifest, MemberIndex, Name, PublicKey, Signature, Signed,
+    SigningKey, get_public_key,
+};
+use frostproof_provision::SecretShare;
+
+#[derive(Debug, thiserror::Error)]
+pub enum KeyringError {
+    #[error("the manifest lists no signer with the operator key {0}")]
+    UnknownOperatorKey(PublicKey),
+    #[error("the key share of group {group} is invalid: {cause}")]
+    InvalidShare {
+        group: Name,
+        cause: frostproof_frost::Error,
+    },
+    #[error("the key of {name} is invalid: {cause}")]
+    InvalidKey {
+        name: Name,
+        cause: frostproof_frost::Error,
+    },
+}
+
+pub(crate) struct Membership {
+    pub group: Arc<Group>,
+    pub member_index: MemberIndex,
+    pub identifier: Identifier,
+    /// `None` if the group or the signer is retired, or the share is missing. The signer then only
+    /// observes.
+    pub key_share: Option<KeyShare>,
+}
+
+/// A requester or a coordinator, with its decompressed key.
+pub(crate) struct Principal {
+    pub name: Name,
+    pub verifier: SignatureVerifier,
+}
+
+pub struct Keyring {
+    pub(crate) manifest: Arc<Manifest>,
+    pub(crate) operator_key: SigningKey,
+    message_signer: MessageSigner,
+    /// By descriptor hash.
+    pub(crate) memberships: BTreeMap<Hash, Membership>,
+    pub(crate) requesters: HashMap<PublicKey, Principal>,
+    /// Those that are not retired.
+    pub(crate) coordinators: HashMap<PublicKey, Principal>,
+}
+
+impl Keyring {
+    /// Checks each of `shares` against its verifying share in `manifest`.
+    pub fn new(
+        manifest: Arc<Manifest>,
+        operator_key: SigningKey,
+        shares: &[SecretShare],
+    ) -> Result<Self, KeyringError> {
+        let public_key = get_public_key(&operator_key);
+        let signer = (manifest.get_signer(&public_key))
+            .ok_or(KeyringError::UnknownOperatorKey(public_key))?;
+        if signer.retired {
+            tracing::warn!(signer = %signer.name, "the manifest retires this signer");
+        }
+        let document = manifest.get_document();
+        let shares: HashMap<_, _> = shares.iter().map(|item| (item.group_key, item)).collect();
+        let requester_names: HashMap<_, _> = (document.requesters.iter())
+            .filter(|requester| !requester.retired)
+            .map(|requester| (requester.key, &requester.name))
+            .collect();
+
+        let mut memberships = BTreeMap::new();
+        let mut requesters = HashMap::new();
+        for group in manifest.get_groups().values() {
+            let Some((member_index, member)) = group.descriptor.find_operator(&public_key) else {
+                continue;
+            };
+            let group_key = group.descriptor.group_key;
+            let key_share = match shares.get(&group_key) {
+                _ if group.retired || signer.retired => None,
+                None => {
+                    tracing::warn!(group = %group.get_id(), "shares_file has no share for this group; declining its rounds");
+                    None
+                }
+                Some(share) => KeyShare::new(
+                    &member.identifier.0,
+                    &share.secret,
+                    &member.verifying_share.0,
+                    &group_key.0,
+                )
+                .map(Some)
+                .map_err(|cause| KeyringError::InvalidShare {
+                    group: group.get_id().clone(),
+                    cause,
+                })?,
+            };
+            for key in &group.requester_keys {
+                if let Entry::Vacant(entry) = requesters.entry(*key) {
+                    entry.insert(Principal::new(requester_names[key], key)?);
+                }
+            }
+            let membership = Membership {
+                group: group.clone(),
+                member_index,
+                identifier: member.identifier,
+                key_share,
+            };
+            memberships.insert(group.descriptor_hash, membership);
+        }
+        let coordinators = (document.coordinators.iter())
+            .filter(|entry| !entry.retired)
+            .map(|entry| Ok((entry.key, Principal::new(&entry.name, &entry.key)?)))
+            .collect::<Result<_, _>>()?;
+        Ok(Self {
+            manifest,
+            message_signer: MessageSigner::new(operator_key.as_bytes()),
+            operator_key,
+            memberships,
+            requesters,
+            coordinators,
+        })
+    }
+
+    /// Signs `body` with the operator key.
+    pub(crate) fn sign_object<T: Canonical>(&self, body: T) -> Signed<T> {
+        let signature = Signature(self.message_signer.sign(&body.to_canonical_bytes()));
+        Signed { body, signature }
+    }
+}
+
+impl Principal {
+    fn new(name: &Name, key: &PublicKey) -> Result<Self, KeyringError> {
+        let name = name.clone();
+        match SignatureVerifier::new(&key.0) {
+            Ok(verifier) => Ok(Self { name, verifier }),
+            Err(cause) => Err(KeyringError::InvalidKey { name, cause }),
+        }
+    }
+}

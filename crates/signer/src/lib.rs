@@ -1,0 +1,22 @@
+//! The signer role: one organization's member of its groups.
+//!
+//! This crate owns nonce pools, the checks before a share is released, the organization's policy
+//! and audit log, and observer duty. [`Signer`] is the synchronous state machine and [`run`] is its
+//! driver. It depends on no other role.
+
+pub mod audit;
+mod config;
+mod driver;
+mod hooks;
+mod keyring;
+mod machine;
+mod metrics;
+mod policy;
+
+pub use config::{Config, Limits};
+pub use driver::run;
+pub use hooks::{Actions, Hooks, Incoming, NoHooks, Outgoing, SignedRound};
+pub use keyring::{Keyring, KeyringError};
+pub use machine::{Output, Signer, SignerOptions, Time};
+pub use metrics::Metrics;
+pub use policy::{Policy, PolicyHook, PolicyQuery, PolicyRules, PolicyVerdict, RateLimit};

@@ -1,0 +1,99 @@
+//! Tracks which exclusions and bans are still to be fetched from the gateway leader.
+
+use std::{collections::BTreeSet, mem, time::Duration};
+
+use frostproof_protocol::{Hash, wire::MAX_EVIDENCE_FETCH_COUNT};
+
+/// Bundles hold up to 1 MiB each, and this many fit in a gateway's send queue.
+const MAX_REQUESTED_COUNT: usize = 4 * MAX_EVIDENCE_FETCH_COUNT;
+const MAX_REJECTED_COUNT: usize = 1 << 16;
+const RETRY_DELAY: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(super) struct EvidenceSync {
+    applied: BTreeSet<Hash>,
+    /// Did not verify, possibly because the manifest is stale. Fetched again after a reload.
+    rejected: BTreeSet<Hash>,
+    missing: BTreeSet<Hash>,
+    requested: BTreeSet<Hash>,
+    retry_deadline: Option<Duration>,
+    has_listing: bool,
+    has_synced: bool,
+    /// Groups that a reload added, until the evidence that may concern them is fetched.
+    unsynced_groups: BTreeSet<Hash>,
+}
+
+impl EvidenceSync {
+    /// Stays true without a leader: exclusions only grow, and signing need not wait for elections.
+    pub fn has_synced(&self) -> bool {
+        self.has_synced
+    }
+
+    pub fn is_group_synced(&self, descriptor_hash: &Hash) -> bool {
+        self.has_synced && !self.unsynced_groups.contains(descriptor_hash)
+    }
+
+    pub fn is_applied(&self, evidence_id: &Hash) -> bool {
+        self.applied.contains(evidence_id)
+    }
+
+    pub fn get_retry_deadline(&self) -> Option<Duration> {
+        self.retry_deadline
+    }
+
+    pub fn set_listing(&mut self, evidence_ids: Vec<Hash>) {
+        self.forget_requests();
+        self.has_listing = true;
+        self.missing = (evidence_ids.into_iter())
+            .filter(|id| !self.applied.contains(id) && !self.rejected.contains(id))
+            .collect();
+        self.update_progress();
+    }
+
+    pub fn mark_received(&mut self, evidence_id: Hash, is_applied: bool) {
+        self.missing.remove(&evidence_id);
+        if self.requested.remove(&evidence_id) {
+            self.retry_deadline = None;
+        }
+        if is_applied {
+            self.applied.insert(evidence_id);
+        } else if self.rejected.len() < MAX_REJECTED_COUNT {
+            self.rejected.insert(evidence_id);
+        }
+        self.update_progress();
+    }
+
+    pub fn retry_rejected(&mut self, added_groups: impl Iterator<Item = Hash>) {
+        self.missing.append(&mut self.rejected);
+        self.unsynced_groups.extend(added_groups);
+        self.update_progress();
+    }
+
+    pub fn forget_requests(&mut self) {
+        self.missing.extend(mem::take(&mut self.requested));
+        self.retry_deadline = None;
+    }
+
+    /// Returns the ids of the next fetch, if any are missing and the window has room.
+    pub fn take_next_request(&mut self, now: Duration) -> Option<Vec<Hash>> {
+        let has_room = self.requested.len() + MAX_EVIDENCE_FETCH_COUNT <= MAX_REQUESTED_COUNT;
+        let count = if has_room {
+            MAX_EVIDENCE_FETCH_COUNT
+        } else {
+            0
+        };
+        let evidence_ids: Vec<_> = (0..count).map_while(|_| self.missing.pop_first()).collect();
+        self.requested.extend(&evidence_ids);
+        if !self.requested.is_empty() {
+            self.retry_deadline.get_or_insert(now + RETRY_DELAY);
+        }
+        (!evidence_ids.is_empty()).then_some(evidence_ids)
+    }
+
+    fn update_progress(&mut self) {
+        if self.has_listing && self.missing.is_empty() && self.requested.is_empty() {
+            self.has_synced = true;
+            self.unsynced_groups.clear();
+        }
+    }
+}

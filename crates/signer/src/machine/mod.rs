@@ -1,0 +1,381 @@
+//! The signer's state machine. It reads no clock and does no I/O.
+//!
+//! The driver's contract: pass link events and messages to the `handle_*` methods; call
+//! [`Signer::handle_timeout`] whenever [`Signer::get_next_timeout`] is due; and after each call,
+//! carry out every [`Output`] in order. Rounds are queued on arrival and served in slices by
+//! `handle_timeout`, so a timeout is due at once while work remains.
+
+mod audit_buffer;
+mod evidence_sync;
+mod headers;
+mod link;
+mod nonce_pool;
+mod observer;
+mod recent_map;
+mod rounds;
+mod token_bucket;
+mod verification;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use frostproof_protocol::{
+    Accusation, EquivocationProof, Hash, MemberIndex, PublicKey, Role, Signed, get_public_key,
+    wire::{SignerToCoordinator, SignerToGateway},
+};
+use rand::CryptoRng;
+use rayon::ThreadPool;
+
+use self::{
+    audit_buffer::AuditBuffer, evidence_sync::EvidenceSync, headers::HeaderHistory,
+    link::CoordinatorLink, nonce_pool::NonceSource, recent_map::RecentMap,
+    token_bucket::TokenBucket,
+};
+use crate::{
+    Actions, Hooks, Incoming, Keyring, Limits, Metrics, Outgoing, Policy, PolicyQuery,
+    audit::Record,
+};
+
+/// Header reports and audit records share one timer, so that both cost one wake-up.
+const FLUSH_DELAY: Duration = Duration::from_secs(1);
+/// A larger step of the wall clock against the monotonic clock drops all nonces.
+const MAX_CLOCK_STEP_MS: u128 = 2000;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Time {
+    /// Since an arbitrary origin. It never decreases.
+    pub monotonic: Duration,
+    pub unix_ms: u64,
+}
+
+impl Time {
+    fn get_clock_offset_ms(self) -> i128 {
+        i128::from(self.unix_ms) - self.monotonic.as_millis().cast_signed()
+    }
+}
+
+#[derive(Debug)]
+#[expect(
+    clippy::large_enum_variant,
+    reason = "the large variant is the common one"
+)]
+pub enum Output {
+    Send {
+        peer: PublicKey,
+        message: Outgoing,
+    },
+    /// Answer with [`Signer::handle_policy_verdict`], exactly once.
+    QueryPolicyHook {
+        query_id: u64,
+        query: Box<PolicyQuery>,
+    },
+    /// Append to the audit log and sync it. Nothing waits for this.
+    AppendAuditLog(Vec<Record>),
+    /// Keep evidence against this signer.
+    SaveEvidence {
+        file_name: String,
+        json: String,
+    },
+}
+
+#[derive(Default)]
+pub struct SignerOptions {
+    pub limits: Limits,
+    pub policy: Policy,
+    pub metrics: Metrics,
+    /// Runs the arithmetic of a slice in parallel. Outputs do not depend on thread timing.
+    pub thread_pool: Option<ThreadPool>,
+}
+
+/// A coordinator with a verified proof of equivocation.
+struct Ban {
+    proof: EquivocationProof,
+    /// False until a gateway announces the ban. The proof is sent to each new leader until then.
+    is_committed: bool,
+}
+
+pub struct Signer {
+    keyring: Arc<Keyring>,
+    limits: Limits,
+    policy: Policy,
+    metrics: Metrics,
+    thread_pool: Option<ThreadPool>,
+    hooks: Box<dyn Hooks>,
+    actions: Actions,
+    now: Time,
+    flush_deadline: Option<Duration>,
+
+    nonce_source: NonceSource,
+    links: BTreeMap<PublicKey, CoordinatorLink>,
+    last_served_coordinator: PublicKey,
+    next_query_id: u64,
+    /// Authorizations that recently passed the policy hook and the rate limit.
+    approvals: RecentMap<Hash, ()>,
+    statement_bucket: Option<TokenBucket>,
+    audit_buffer: AuditBuffer,
+    is_audit_log_available: bool,
+
+    /// The last term that each connected gateway announced.
+    gateway_terms: BTreeMap<PublicKey, u64>,
+    evidence_sync: EvidenceSync,
+    headers: HeaderHistory,
+    bans: BTreeMap<PublicKey, Ban>,
+    /// Descriptor hash and member index.
+    exclusions: BTreeSet<(Hash, MemberIndex)>,
+    /// By case id: this signer's accusation, or `None` if it abstained.
+    case_verdicts: RecentMap<Hash, Option<Box<Signed<Accusation>>>>,
+    accused_groups: BTreeSet<Hash>,
+}
+
+impl Signer {
+    /// Outside tests, `rng` must be the operating system's generator (N1).
+    pub fn new(
+        keyring: Keyring,
+        options: SignerOptions,
+        rng: Box<dyn CryptoRng + Send>,
+        hooks: Box<dyn Hooks>,
+    ) -> Self {
+        let mut signer = Self {
+            nonce_source: NonceSource::new(&keyring.operator_key, rng, &options.limits),
+            evidence_sync: EvidenceSync::default(),
+            keyring: Arc::new(keyring),
+            limits: options.limits,
+            policy: Policy::default(),
+            metrics: options.metrics,
+            thread_pool: options.thread_pool,
+            hooks,
+            actions: Actions::default(),
+            now: Time::default(),
+            flush_deadline: None,
+            links: BTreeMap::new(),
+            last_served_coordinator: PublicKey([0; 32]),
+            next_query_id: 0,
+            approvals: RecentMap::new(4096),
+            statement_bucket: None,
+            audit_buffer: AuditBuffer::new(),
+            is_audit_log_available: true,
+            gateway_terms: BTreeMap::new(),
+            headers: HeaderHistory::default(),
+            bans: BTreeMap::new(),
+            exclusions: BTreeSet::new(),
+            case_verdicts: RecentMap::new(256),
+            accused_groups: BTreeSet::new(),
+        };
+        signer.set_policy(options.policy);
+        signer.update_gauges();
+        signer
+    }
+
+    /// Starts a link. An earlier link to `peer` ends first.
+    pub fn handle_connect(&mut self, now: Time, peer: PublicKey) {
+        self.advance_time(now);
+        self.links.remove(&peer);
+        self.gateway_terms.remove(&peer);
+        if self.keyring.coordinators.contains_key(&peer) {
+            let mut link = CoordinatorLink::new(&self.limits);
+            if self.bans.contains_key(&peer) {
+                link.pool.close();
+            }
+            self.links.insert(peer, link);
+        }
+        self.update_gauges();
+    }
+
+    /// Ends a link, and with it the link's nonces and queued rounds.
+    pub fn handle_disconnect(&mut self, now: Time, peer: PublicKey) {
+        self.advance_time(now);
+        self.links.remove(&peer);
+        self.gateway_terms.remove(&peer);
+        self.hooks.observe_disconnect(now, peer);
+        self.update_gauges();
+    }
+
+    /// Ignores a message that does not match the role of `peer`.
+    pub fn handle_message(&mut self, now: Time, peer: PublicKey, message: Incoming) {
+        self.advance_time(now);
+        self.hooks
+            .intercept_incoming(now, peer, message, &mut self.actions);
+        self.process_deliveries();
+    }
+
+    /// Runs what is due, and one slice of queued work. Calling it early is harmless.
+    pub fn handle_timeout(&mut self, now: Time) {
+        self.advance_time(now);
+        let is_due = |deadline: Option<Duration>| deadline.is_some_and(|at| at <= now.monotonic);
+        if is_due(self.hooks.get_next_timeout()) {
+            self.hooks.handle_timeout(now, &mut self.actions);
+        }
+        self.process_deliveries();
+        self.serve_links();
+        if is_due(self.evidence_sync.get_retry_deadline()) {
+            self.evidence_sync.forget_requests();
+            self.fetch_evidence();
+        }
+        if is_due(self.audit_buffer.get_repeat_deadline()) {
+            self.audit_buffer.record_repeats(now);
+            self.flush_buffers();
+        }
+        if is_due(self.flush_deadline) {
+            self.flush_buffers();
+        }
+    }
+
+    /// Replaces the manifest, the shares and the policy. The caller checks the manifest update.
+    pub fn handle_reload(&mut self, now: Time, keyring: Keyring, policy: Policy) {
+        self.advance_time(now);
+        let added_groups = (keyring.memberships.keys())
+            .filter(|hash| !self.keyring.memberships.contains_key(hash));
+        self.evidence_sync.retry_rejected(added_groups.copied());
+        self.links
+            .retain(|peer, _| keyring.coordinators.contains_key(peer));
+        self.keyring = Arc::new(keyring);
+        self.set_policy(policy);
+        self.case_verdicts.clear();
+        self.requeue_waiting_rounds();
+        self.fetch_evidence();
+        self.update_gauges();
+    }
+
+    /// Emits all buffered reports and records.
+    pub fn handle_shutdown(&mut self, now: Time) {
+        self.advance_time(now);
+        self.audit_buffer.record_repeats(now);
+        self.flush_buffers();
+    }
+
+    /// While the audit log is unavailable, every round is declined.
+    pub fn set_audit_log_available(&mut self, is_available: bool) {
+        self.is_audit_log_available = is_available;
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.actions.outputs.pop_front()
+    }
+
+    /// Returns the monotonic time of the next [`Signer::handle_timeout`] call. It is never earlier
+    /// than the time of the last input.
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        if self.has_link_work() || !self.actions.deliveries.is_empty() {
+            return Some(self.now.monotonic);
+        }
+        let deadlines = [
+            self.flush_deadline,
+            self.audit_buffer.get_repeat_deadline(),
+            self.evidence_sync.get_retry_deadline(),
+            self.hooks.get_next_timeout(),
+        ];
+        let pool_deadlines = self.links.values().map(|link| link.pool.get_deadline());
+        let deadline = deadlines
+            .into_iter()
+            .chain(pool_deadlines)
+            .flatten()
+            .min()?;
+        Some(deadline.max(self.now.monotonic))
+    }
+
+    /// Returns whether exclusions and bans are fetched and a coordinator holds commitments.
+    pub fn is_ready(&self) -> bool {
+        self.links.values().any(|link| link.pool.has_offered())
+    }
+
+    pub fn get_operator_key(&self) -> PublicKey {
+        get_public_key(&self.keyring.operator_key)
+    }
+
+    fn set_policy(&mut self, policy: Policy) {
+        if policy.rate_limit != self.policy.rate_limit {
+            self.statement_bucket = policy.rate_limit.map(|limit| {
+                let burst = limit.burst.unwrap_or(limit.statements_per_minute);
+                let rate = f64::from(limit.statements_per_minute.get()) / 60.0;
+                TokenBucket::new(rate, burst.get().into())
+            });
+        }
+        self.approvals.clear();
+        self.policy = policy;
+    }
+
+    /// Runs before every input, so that no input sees a nonce that has expired or predates a jump.
+    fn advance_time(&mut self, now: Time) {
+        let step_ms = now.get_clock_offset_ms() - self.now.get_clock_offset_ms();
+        self.now = now;
+        if step_ms.unsigned_abs() > MAX_CLOCK_STEP_MS && !self.links.is_empty() {
+            tracing::warn!(step_ms, "the clock jumped; dropping all nonces");
+            self.metrics.clock_jumps.inc();
+            for link in self.links.values_mut() {
+                link.pool.drop_nonces(&self.nonce_source);
+            }
+        }
+        for link in self.links.values_mut() {
+            link.pool.expire_nonces(now.monotonic, &self.nonce_source);
+        }
+    }
+
+    fn process_deliveries(&mut self) {
+        // Deliveries that hooks add meanwhile wait for the next call.
+        for _ in 0..self.actions.deliveries.len() {
+            match self.actions.deliveries.pop_front() {
+                Some((peer, Incoming::Coordinator(message))) => {
+                    self.handle_coordinator_message(peer, message);
+                }
+                Some((peer, Incoming::Gateway(message))) if self.is_gateway(&peer) => {
+                    self.handle_gateway_message(peer, message);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn is_gateway(&self, key: &PublicKey) -> bool {
+        (self.keyring.manifest.get_peer(key)).is_some_and(|peer| peer.role == Role::Gateway)
+    }
+
+    fn get_leader(&self) -> Option<PublicKey> {
+        let (leader, _) = self.gateway_terms.iter().max_by_key(|(_, term)| **term)?;
+        Some(*leader)
+    }
+
+    fn send_to_coordinator(&mut self, peer: PublicKey, message: SignerToCoordinator) {
+        let message = Outgoing::Coordinator(message);
+        self.hooks
+            .intercept_outgoing(self.now, peer, message, None, &mut self.actions);
+    }
+
+    fn send_to_leader(&mut self, message: SignerToGateway) {
+        if let Some(leader) = self.get_leader() {
+            let message = Outgoing::Gateway(message);
+            self.hooks
+                .intercept_outgoing(self.now, leader, message, None, &mut self.actions);
+        }
+    }
+
+    fn schedule_flush(&mut self) {
+        if self.headers.is_batch_full() && self.get_leader().is_some()
+            || self.audit_buffer.is_full()
+        {
+            self.flush_buffers();
+        } else if self.flush_deadline.is_none() {
+            self.flush_deadline = Some(self.now.monotonic + FLUSH_DELAY);
+        }
+    }
+
+    fn flush_buffers(&mut self) {
+        self.flush_deadline = None;
+        self.report_headers();
+        let records = self.audit_buffer.take_records();
+        if !records.is_empty() {
+            (self.actions.outputs).push_back(Output::AppendAuditLog(records));
+        }
+    }
+
+    fn update_gauges(&self) {
+        let metrics = &self.metrics;
+        let serial = self.keyring.manifest.get_document().serial;
+        metrics.manifest_serial.set(serial.cast_signed());
+        metrics.connected_coordinators.set(self.links.len() as i64);
+        metrics.banned_coordinators.set(self.bans.len() as i64);
+        metrics.ready.set(self.is_ready().into());
+    }
+}

@@ -1,0 +1,198 @@
+//! The nonces of one coordinator link (N1 to N3).
+//!
+//! Every nonce, offered or not, belongs to one link and is dropped with it. A process that is
+//! restored from a memory snapshot therefore cannot offer an old nonce on a new link.
+
+use std::{collections::BTreeMap, mem, time::Duration};
+
+use frostproof_frost::{Nonce, NonceGenerator};
+use frostproof_protocol::{
+    SigningKey,
+    wire::{MAX_POOL_SIZE, SignerToCoordinator, WireCommitment},
+};
+use rand::{CryptoRng, RngExt};
+
+use crate::Limits;
+
+/// Replacements are generated this many at a time, and share one field inversion.
+const RESERVE_SIZE: usize = 8;
+/// Bounds the time for which one request for commitments delays queued rounds.
+const MAX_OFFER_SIZE: usize = 64;
+/// Rounds that are in flight when a pool is replaced can use the old nonces for this long.
+const GRACE_PERIOD: Duration = Duration::from_secs(10);
+
+pub(super) struct NonceSource {
+    generator: NonceGenerator,
+    rng: Box<dyn CryptoRng + Send>,
+    lifetime: Duration,
+    initial_pool_size: usize,
+}
+
+struct PooledNonce {
+    nonce: Nonce,
+    expires_at: Duration,
+}
+
+impl NonceSource {
+    pub fn new(operator_key: &SigningKey, rng: Box<dyn CryptoRng + Send>, limits: &Limits) -> Self {
+        Self {
+            generator: NonceGenerator::new(operator_key.as_bytes()),
+            rng,
+            lifetime: Duration::from_secs(limits.nonce_lifetime_seconds.get().into()),
+            initial_pool_size: limits.initial_pool_size.get().into(),
+        }
+    }
+
+    fn generate_nonces(&mut self, now: Duration, count: usize) -> Vec<PooledNonce> {
+        // The jitter keeps signers that started together from replacing their pools together.
+        let expires_at = now + self.lifetime.mul_f64(self.rng.random_range(0.75..1.0));
+        (self.generator.generate(count, &mut self.rng).into_iter())
+            .map(|nonce| PooledNonce { nonce, expires_at })
+            .collect()
+    }
+}
+
+#[derive(Default)]
+pub(super) struct NoncePool {
+    offered: BTreeMap<WireCommitment, PooledNonce>,
+    /// Not offered yet. A reply takes its replacement from here and does not wait for arithmetic.
+    reserve: Vec<PooledNonce>,
+    /// No nonce of `offered` or `reserve` expires earlier.
+    expiry_check_at: Option<Duration>,
+    /// The previous pool, until `grace_ends_at`.
+    replaced: BTreeMap<WireCommitment, PooledNonce>,
+    grace_ends_at: Option<Duration>,
+    /// Commitments that are still to be offered.
+    owed_count: usize,
+    must_replace_pool: bool,
+    has_offered: bool,
+    is_closed: bool,
+}
+
+impl NoncePool {
+    pub fn new(limits: &Limits) -> Self {
+        Self {
+            owed_count: limits.initial_pool_size.get().into(),
+            ..Self::default()
+        }
+    }
+
+    /// Drops all nonces, and generates no more.
+    pub fn close(&mut self) {
+        *self = Self {
+            is_closed: true,
+            ..Self::default()
+        };
+    }
+
+    pub fn has_offered(&self) -> bool {
+        self.has_offered
+    }
+
+    pub fn get_deadline(&self) -> Option<Duration> {
+        (self.expiry_check_at.into_iter().chain(self.grace_ends_at)).min()
+    }
+
+    pub fn request_commitments(&mut self, count: usize) {
+        if !self.is_closed {
+            self.owed_count = (self.owed_count + count).min(MAX_POOL_SIZE - self.offered.len());
+        }
+    }
+
+    pub fn owes_commitments(&self) -> bool {
+        self.owed_count > 0
+    }
+
+    /// Generates the next part of the owed commitments.
+    pub fn create_offer(&mut self, now: Duration, source: &mut NonceSource) -> SignerToCoordinator {
+        let count = self.owed_count.min(MAX_OFFER_SIZE);
+        self.owed_count -= count;
+        self.has_offered = true;
+        let nonces = self.generate_nonces(now, count, source);
+        SignerToCoordinator::Commitments {
+            commitments: nonces.into_iter().map(|item| self.offer(item)).collect(),
+            replaces_pool: mem::take(&mut self.must_replace_pool),
+        }
+    }
+
+    pub fn contains(&self, commitment: &WireCommitment) -> bool {
+        self.offered.contains_key(commitment) || self.replaced.contains_key(commitment)
+    }
+
+    /// N2: removes the nonce with both points of `commitment`.
+    pub fn take_nonce(&mut self, commitment: &WireCommitment) -> Option<Nonce> {
+        let entry = (self.offered.remove(commitment)).or_else(|| self.replaced.remove(commitment));
+        Some(entry?.nonce)
+    }
+
+    /// Offers one nonce in exchange for a consumed one, unless the pool is full or closed.
+    pub fn create_replacement(
+        &mut self,
+        now: Duration,
+        source: &mut NonceSource,
+    ) -> Option<WireCommitment> {
+        if self.is_closed || self.offered.len() + self.owed_count >= MAX_POOL_SIZE {
+            return None;
+        }
+        if self.reserve.is_empty() {
+            self.fill_reserve(now, source);
+        }
+        self.reserve.pop().map(|entry| self.offer(entry))
+    }
+
+    pub fn needs_reserve(&self) -> bool {
+        self.has_offered && self.reserve.is_empty()
+    }
+
+    pub fn fill_reserve(&mut self, now: Duration, source: &mut NonceSource) {
+        self.reserve = self.generate_nonces(now, RESERVE_SIZE, source);
+    }
+
+    /// Drops all nonces with no grace period, and starts a new pool.
+    pub fn drop_nonces(&mut self, source: &NonceSource) {
+        if self.has_offered {
+            *self = Self {
+                owed_count: source.initial_pool_size,
+                must_replace_pool: true,
+                has_offered: true,
+                ..Self::default()
+            };
+        }
+    }
+
+    /// Replaces the pool once its oldest nonce expires. A busy pool consumes its nonces earlier, so
+    /// this also shrinks a pool that a burst has grown.
+    pub fn expire_nonces(&mut self, now: Duration, source: &NonceSource) {
+        if self.expiry_check_at.is_some_and(|at| at <= now) {
+            let nonces = self.offered.values().chain(&self.reserve);
+            self.expiry_check_at = nonces.map(|entry| entry.expires_at).min();
+            if let Some(expired_at) = self.expiry_check_at.filter(|at| *at <= now) {
+                let replaced = mem::take(&mut self.offered);
+                self.drop_nonces(source);
+                self.replaced = replaced;
+                self.grace_ends_at = Some(expired_at + GRACE_PERIOD);
+            }
+        }
+        if self.grace_ends_at.take_if(|at| *at <= now).is_some() {
+            self.replaced.clear();
+        }
+    }
+
+    fn generate_nonces(
+        &mut self,
+        now: Duration,
+        count: usize,
+        source: &mut NonceSource,
+    ) -> Vec<PooledNonce> {
+        let nonces = source.generate_nonces(now, count);
+        let expires_at = nonces.first().map(|entry| entry.expires_at);
+        self.expiry_check_at = self.expiry_check_at.into_iter().chain(expires_at).min();
+        nonces
+    }
+
+    fn offer(&mut self, entry: PooledNonce) -> WireCommitment {
+        let commitment = entry.nonce.get_commitment();
+        self.offered.insert(commitment, entry);
+        commitment
+    }
+}

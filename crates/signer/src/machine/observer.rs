@@ -1,0 +1,234 @@
+//! The gateway side: observer duty, header reports, and exclusions and bans.
+//!
+//! The gateway is trusted for none of these. Each is verified against the signer's own manifest.
+
+use frostproof_evidence::{
+    ProvenInvalid, Verdict, create_accusation, encode_bundle_json, judge_share,
+    verify_equivocation, verify_exclusion, verify_header,
+};
+use frostproof_protocol::{
+    Accusation, Canonical, Case, EquivocationProof, Evidence, ExclusionBundle, Group, Hash,
+    PublicKey, RoundHeader, Signed,
+    wire::{CaseAnswer, GatewayToSigner, MAX_HEADER_BATCH_SIZE, SignerToGateway},
+};
+
+use super::{Ban, Output, Signer};
+use crate::audit::Event;
+
+impl Signer {
+    pub(super) fn handle_gateway_message(&mut self, peer: PublicKey, message: GatewayToSigner) {
+        match message {
+            GatewayToSigner::Leader { term, evidence_ids } => {
+                self.gateway_terms.insert(peer, term);
+                if self.get_leader() == Some(peer) {
+                    self.evidence_sync.set_listing(evidence_ids);
+                    self.resend_to_leader();
+                }
+            }
+            GatewayToSigner::Evidence(evidence) => self.handle_evidence(&evidence),
+            GatewayToSigner::Case(case) => {
+                let case_id = case.proof.compute_hash();
+                let answer = self.answer_case(case_id, &case);
+                self.hooks.observe_case(self.now, &case, &answer);
+                self.send_to_leader(SignerToGateway::CaseAnswer { case_id, answer });
+            }
+        }
+    }
+
+    pub(super) fn fetch_evidence(&mut self) {
+        while self.get_leader().is_some()
+            && let Some(evidence_ids) = self.evidence_sync.take_next_request(self.now.monotonic)
+        {
+            self.send_to_leader(SignerToGateway::FetchEvidence { evidence_ids });
+        }
+    }
+
+    /// Without a leader, the headers stay unreported until one announces itself.
+    pub(super) fn report_headers(&mut self) {
+        if self.get_leader().is_some() {
+            for batch in self.headers.take_unreported().chunks(MAX_HEADER_BATCH_SIZE) {
+                self.send_to_leader(SignerToGateway::Headers(batch.to_vec()));
+            }
+        }
+    }
+
+    /// Stores a verified header. On a conflict, bans its coordinator here and reports the proof.
+    pub(super) fn record_header(
+        &mut self,
+        header: &Signed<RoundHeader>,
+    ) -> Option<EquivocationProof> {
+        let conflict = self.headers.insert(self.now.monotonic, header);
+        self.schedule_flush();
+        let proof = conflict?;
+        if !self
+            .bans
+            .contains_key(&header.body.round_id.coordinator_key)
+            && self.apply_ban(&proof, false)
+        {
+            self.send_to_leader(SignerToGateway::Equivocation(Box::new(proof.clone())));
+        }
+        Some(proof)
+    }
+
+    fn resend_to_leader(&mut self) {
+        let proofs: Vec<_> = (self.bans.values())
+            .filter(|ban| !ban.is_committed)
+            .map(|ban| Box::new(ban.proof.clone()))
+            .collect();
+        for proof in proofs {
+            self.send_to_leader(SignerToGateway::Equivocation(proof));
+        }
+        self.headers.mark_recent_unreported();
+        self.report_headers();
+        self.fetch_evidence();
+    }
+
+    fn answer_case(&mut self, case_id: Hash, case: &Case) -> CaseAnswer {
+        if verify_header(&self.keyring.manifest, &case.header, &case.proof.package).is_err() {
+            return CaseAnswer::Abstain;
+        }
+        // P6: a conflict in this round blames the coordinator and no member.
+        let round_id = case.header.body.round_id;
+        let conflict = self.record_header(&case.header).or_else(|| {
+            let ban = self.bans.get(&round_id.coordinator_key)?;
+            (ban.proof.first.body.round_id == round_id).then(|| ban.proof.clone())
+        });
+        if let Some(proof) = conflict {
+            return CaseAnswer::Equivocation(Box::new(proof));
+        }
+        if self.case_verdicts.get(&case_id).is_none() {
+            let accusation = self.judge_case(case);
+            self.case_verdicts.insert(case_id, accusation);
+        }
+        let accusation = self.case_verdicts.get(&case_id).cloned().flatten();
+        accusation.map_or(CaseAnswer::Abstain, CaseAnswer::Accuse)
+    }
+
+    fn judge_case(&mut self, case: &Case) -> Option<Box<Signed<Accusation>>> {
+        let keyring = self.keyring.clone();
+        let membership = (keyring.memberships).get(&case.proof.package.descriptor_hash)?;
+        self.metrics.share_verifications.inc();
+        let conviction = match judge_share(&membership.group, &case.proof) {
+            Verdict::Invalid(conviction) => conviction,
+            Verdict::Valid | Verdict::Indeterminate(_) => return None,
+        };
+        if conviction.get_accused() == membership.identifier {
+            self.record_own_case(&membership.group, &conviction, case);
+            return None;
+        }
+        let group = &membership.group;
+        let member = group.member_names[usize::from(conviction.get_accused_index())].clone();
+        let (group, case_id) = (group.get_id().clone(), conviction.get_proof_hash());
+        tracing::info!(%group, %member, %case_id, "accusing a member of an invalid share");
+        self.metrics.accusations.inc();
+        self.record_event(Event::AccusedMember {
+            group,
+            member,
+            case_id,
+        });
+        let accusation =
+            create_accusation(&conviction, membership.identifier, &keyring.operator_key);
+        Some(Box::new(accusation))
+    }
+
+    /// Keeps the first proof of each group, as a bundle that has no accusations yet.
+    fn record_own_case(&mut self, group: &Group, conviction: &ProvenInvalid, case: &Case) {
+        if !self.accused_groups.insert(group.descriptor_hash) {
+            return;
+        }
+        let (group, case_id) = (group.get_id().clone(), conviction.get_proof_hash());
+        tracing::error!(%group, %case_id, "this signer is accused: its operator key signed an invalid share");
+        self.metrics.accused_groups.inc();
+        let bundle = ExclusionBundle {
+            proof: case.proof.clone(),
+            accusations: Vec::new(),
+        };
+        self.actions.outputs.push_back(Output::SaveEvidence {
+            file_name: format!("case-{case_id}.json"),
+            json: encode_bundle_json(&Evidence::Exclusion(Box::new(bundle))),
+        });
+        self.record_event(Event::Accused { group, case_id });
+    }
+
+    fn handle_evidence(&mut self, evidence: &Evidence) {
+        let evidence_id = evidence.compute_hash();
+        if self.evidence_sync.is_applied(&evidence_id) {
+            return;
+        }
+        let is_applied = match evidence {
+            Evidence::Exclusion(bundle) => self.apply_exclusion(evidence_id, evidence, bundle),
+            Evidence::Equivocation(proof) => self.apply_ban(proof, true),
+        };
+        self.evidence_sync.mark_received(evidence_id, is_applied);
+        self.fetch_evidence();
+    }
+
+    fn apply_exclusion(
+        &mut self,
+        evidence_id: Hash,
+        evidence: &Evidence,
+        bundle: &ExclusionBundle,
+    ) -> bool {
+        let keyring = self.keyring.clone();
+        let descriptor_hash = bundle.proof.package.descriptor_hash;
+        let Some(membership) = keyring.memberships.get(&descriptor_hash) else {
+            tracing::warn!(%evidence_id, %descriptor_hash, "ignoring an exclusion in an unknown group; the manifest may be stale");
+            return false;
+        };
+        self.metrics.share_verifications.inc();
+        let exclusion = match verify_exclusion(&keyring.manifest, bundle) {
+            Ok(exclusion) => exclusion,
+            Err(error) => {
+                tracing::warn!(%evidence_id, %error, "ignoring an exclusion that does not verify");
+                return false;
+            }
+        };
+        let accused_index = exclusion.get_accused_index();
+        if !self.exclusions.insert((descriptor_hash, accused_index)) {
+            return true;
+        }
+        let group = membership.group.get_id().clone();
+        if accused_index != membership.member_index {
+            tracing::debug!(%group, member = %exclusion.get_accused_name(), "a member is excluded");
+            return true;
+        }
+        tracing::error!(%group, %evidence_id, "this signer is excluded from a group");
+        self.metrics.excluded_groups.inc();
+        self.actions.outputs.push_back(Output::SaveEvidence {
+            file_name: format!("exclusion-{evidence_id}.json"),
+            json: encode_bundle_json(evidence),
+        });
+        self.record_event(Event::Excluded { group, evidence_id });
+        true
+    }
+
+    fn apply_ban(&mut self, proof: &EquivocationProof, is_committed: bool) -> bool {
+        let equivocation = match verify_equivocation(&self.keyring.manifest, proof) {
+            Ok(equivocation) => equivocation,
+            Err(error) => {
+                tracing::warn!(%error, "ignoring a ban that does not verify");
+                return false;
+            }
+        };
+        let coordinator_key = equivocation.get_coordinator_key();
+        let ban = self.bans.entry(coordinator_key).or_insert_with(|| {
+            let coordinator = equivocation.get_coordinator_name();
+            tracing::warn!(%coordinator, "declining all rounds of a coordinator that equivocated");
+            Ban {
+                proof: proof.clone(),
+                is_committed,
+            }
+        });
+        ban.is_committed |= is_committed;
+        if let Some(link) = self.links.get_mut(&coordinator_key) {
+            link.pool.close();
+        }
+        self.update_gauges();
+        true
+    }
+
+    fn record_event(&mut self, event: Event) {
+        self.audit_buffer.record_event(self.now, event);
+        self.schedule_flush();
+    }
+}

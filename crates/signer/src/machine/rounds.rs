@@ -1,0 +1,287 @@
+//! From a queued sign request to its one reply: verify, approve, sign.
+//!
+//! Verification and signing are pure and may run in parallel. Approval reads and changes the
+//! signer's state, and takes the nonce as its last step, so a round that waits holds no secret.
+
+use frostproof_frost::Nonce;
+use frostproof_protocol::{
+    MAX_MEMBER_COUNT, PolicyDecline, PolicyReason, PublicKey, ScalarBytes, ShareEnvelope, Signed,
+    wire::{DeclineReason, RoundOutcome, SignRequest, SignerToCoordinator, WireCommitment},
+};
+use rayon::prelude::*;
+
+use super::{
+    Output, Signer, Time,
+    verification::{VerifiedRound, verify_request},
+};
+use crate::{Keyring, Outgoing, PolicyQuery, PolicyVerdict, SignedRound, audit::StatementSummary};
+
+enum Rejection {
+    Transient(DeclineReason),
+    Policy(PolicyReason),
+    NeedsPolicyHook,
+}
+
+impl From<DeclineReason> for Rejection {
+    fn from(reason: DeclineReason) -> Self {
+        Self::Transient(reason)
+    }
+}
+
+impl Signer {
+    /// Continues the round of an [`Output::QueryPolicyHook`], unless its link has ended.
+    pub fn handle_policy_verdict(&mut self, now: Time, query_id: u64, verdict: PolicyVerdict) {
+        self.advance_time(now);
+        let round = (self.links.values_mut()).find_map(|link| link.remove_waiting_round(query_id));
+        let approved = round.and_then(|round| self.approve_round(round, Some(verdict)));
+        self.sign_rounds(approved.into_iter().collect());
+    }
+
+    pub(super) fn process_rounds(&mut self, requests: Vec<(PublicKey, Box<SignRequest>)>) {
+        let keyring = &*self.keyring;
+        let results = self.map_in_parallel(requests, |(peer, request)| {
+            verify_request(keyring, peer, &request).map_err(|reason| (peer, request, reason))
+        });
+        let mut approved = Vec::with_capacity(results.len());
+        for result in results {
+            match result {
+                Ok(round) => {
+                    self.record_header(&round.header);
+                    approved.extend(self.approve_round(round, None));
+                }
+                Err((peer, request, reason)) => self.decline_round(peer, &request, reason),
+            }
+        }
+        self.sign_rounds(approved);
+    }
+
+    pub(super) fn decline_round(
+        &mut self,
+        peer: PublicKey,
+        request: &SignRequest,
+        reason: DeclineReason,
+    ) {
+        tracing::debug!(request_id = %request.request_id, ?reason, "declining a round");
+        self.metrics.count_decline(reason);
+        self.reply_without_share(peer, request, RoundOutcome::Decline(reason));
+    }
+
+    /// Returns the round with its nonce, or else replies or starts the policy hook.
+    fn approve_round(
+        &mut self,
+        round: VerifiedRound,
+        hook_verdict: Option<PolicyVerdict>,
+    ) -> Option<(VerifiedRound, Nonce)> {
+        match self.check_round(&round, hook_verdict) {
+            Ok(nonce) => return Some((round, nonce)),
+            Err(Rejection::Transient(reason)) => {
+                self.decline_round(round.get_coordinator(), &round.request, reason);
+            }
+            Err(Rejection::Policy(reason)) => self.decline_by_policy(&round, reason),
+            Err(Rejection::NeedsPolicyHook) => self.query_policy_hook(round),
+        }
+        None
+    }
+
+    fn check_round(
+        &mut self,
+        round: &VerifiedRound,
+        hook_verdict: Option<PolicyVerdict>,
+    ) -> Result<Nonce, Rejection> {
+        let request = &round.request;
+        let descriptor_hash = request.descriptor_hash;
+        if self.bans.contains_key(&round.get_coordinator()) {
+            return Err(DeclineReason::BannedCoordinator.into());
+        }
+        if !self.evidence_sync.is_group_synced(&descriptor_hash) {
+            return Err(DeclineReason::NotReady.into());
+        }
+        let mut member_indexes = request.commitments.iter().map(|(index, _)| *index);
+        if member_indexes.any(|index| self.exclusions.contains(&(descriptor_hash, index))) {
+            return Err(DeclineReason::ExcludedMember.into());
+        }
+        let commitment = &request.commitments[round.commitment_index].1;
+        let pool = (self.links.get_mut(&round.get_coordinator()))
+            .map(|link| &mut link.pool)
+            .filter(|pool| pool.contains(commitment))
+            .ok_or(DeclineReason::UnknownCommitment)?;
+        if !self.is_audit_log_available {
+            return Err(DeclineReason::AuditLogUnavailable.into());
+        }
+
+        let group_id = self.keyring.memberships[&descriptor_hash].group.get_id();
+        let format = request.statement.get_format();
+        (self.policy)
+            .check_rules(group_id, &round.requester, format, &round.names)
+            .map_err(Rejection::Policy)?;
+        let is_approved = self.approvals.get(&round.authorization_hash).is_some();
+        match hook_verdict {
+            None if self.policy.hook.is_some() && !is_approved => {
+                return Err(Rejection::NeedsPolicyHook);
+            }
+            None | Some(PolicyVerdict::Allow) => {}
+            Some(PolicyVerdict::Deny) => return Err(Rejection::Policy(PolicyReason::DeniedByHook)),
+            Some(PolicyVerdict::Unavailable) => return Err(DeclineReason::HookUnavailable.into()),
+        }
+        if let Some(bucket) = &mut self.statement_bucket
+            && !is_approved
+            && !bucket.try_take(self.now.monotonic, 1.0)
+        {
+            return Err(DeclineReason::RateLimited.into());
+        }
+        if self.policy.hook.is_some() || self.statement_bucket.is_some() {
+            self.approvals.insert(round.authorization_hash, ());
+        }
+        Ok((pool.take_nonce(commitment)).ok_or(DeclineReason::UnknownCommitment)?)
+    }
+
+    fn query_policy_hook(&mut self, round: VerifiedRound) {
+        let request = &round.request;
+        let group = &self.keyring.memberships[&request.descriptor_hash].group;
+        let query = Box::new(PolicyQuery {
+            version: 1,
+            group: group.get_id().clone(),
+            requester: round.requester.clone(),
+            requester_key: request.authorization.requester_key,
+            request_id: request.request_id,
+            statement_hash: round.statement_hash,
+            names: round.names.clone(),
+            statement: request.statement.clone(),
+        });
+        let query_id = self.next_query_id;
+        self.next_query_id += 1;
+        if let Some(link) = self.links.get_mut(&round.get_coordinator()) {
+            link.insert_waiting_round(query_id, round);
+            (self.actions.outputs).push_back(Output::QueryPolicyHook { query_id, query });
+        }
+    }
+
+    fn decline_by_policy(&mut self, round: &VerifiedRound, reason: PolicyReason) {
+        self.metrics.count_policy_decline(reason);
+        self.record_statement(round, Some(reason));
+        let decline = PolicyDecline {
+            descriptor_hash: round.request.descriptor_hash,
+            statement_hash: round.statement_hash,
+            reason,
+        };
+        let outcome = RoundOutcome::PolicyDecline(self.keyring.sign_object(decline));
+        self.reply_without_share(round.get_coordinator(), &round.request, outcome);
+    }
+
+    fn sign_rounds(&mut self, approved: Vec<(VerifiedRound, Nonce)>) {
+        let keyring = self.keyring.clone();
+        let results = self.map_in_parallel(approved, |(round, nonce)| {
+            let envelope = create_envelope(&keyring, &round, nonce);
+            (round, envelope)
+        });
+        for (round, envelope) in results {
+            self.metrics.self_checks.inc();
+            let group = &keyring.memberships[&round.package.descriptor_hash].group;
+            let peer = round.get_coordinator();
+            let (outcome, signed_round) = match envelope {
+                Ok(envelope) => {
+                    self.metrics.shares.inc();
+                    self.record_statement(&round, None);
+                    let signed_round = SignedRound {
+                        group,
+                        package: &round.package,
+                        header: &round.header,
+                        commitment: &round.package.commitments[round.commitment_index],
+                    };
+                    (RoundOutcome::Share(envelope), Some(signed_round))
+                }
+                Err(error) => {
+                    tracing::error!(group = %group.get_id(), %error, "withholding a share; the key share in memory or the hardware may be faulty");
+                    self.metrics.count_decline(DeclineReason::SelfCheckFailed);
+                    (RoundOutcome::Decline(DeclineReason::SelfCheckFailed), None)
+                }
+            };
+            let reply = Outgoing::Coordinator(SignerToCoordinator::Reply {
+                round_counter: round.request.round_id.counter,
+                outcome,
+                replacement: self.create_replacement(peer),
+            });
+            self.hooks
+                .intercept_outgoing(self.now, peer, reply, signed_round, &mut self.actions);
+        }
+    }
+
+    /// N2: burns the request's nonce. It is searched among all entries, because the signer's own
+    /// entry is unknown in a malformed request or an unknown group.
+    fn reply_without_share(
+        &mut self,
+        peer: PublicKey,
+        request: &SignRequest,
+        outcome: RoundOutcome,
+    ) {
+        let mut entries = request.commitments.iter().take(MAX_MEMBER_COUNT);
+        let has_burned_nonce = self.links.get_mut(&peer).is_some_and(|link| {
+            entries.any(|(_, commitment)| link.pool.take_nonce(commitment).is_some())
+        });
+        let reply = SignerToCoordinator::Reply {
+            round_counter: request.round_id.counter,
+            outcome,
+            replacement: (has_burned_nonce.then(|| self.create_replacement(peer))).flatten(),
+        };
+        self.send_to_coordinator(peer, reply);
+    }
+
+    fn create_replacement(&mut self, peer: PublicKey) -> Option<WireCommitment> {
+        let pool = &mut self.links.get_mut(&peer)?.pool;
+        pool.create_replacement(self.now.monotonic, &mut self.nonce_source)
+    }
+
+    fn record_statement(&mut self, round: &VerifiedRound, decline_reason: Option<PolicyReason>) {
+        let request = &round.request;
+        let keyring = &self.keyring;
+        let summary = StatementSummary {
+            group: (keyring.memberships[&request.descriptor_hash].group.get_id()).clone(),
+            format: request.statement.get_format(),
+            statement_hash: round.statement_hash,
+            names: StatementSummary::truncate_names(&round.names),
+            name_count: round.names.len(),
+            requester: round.requester.clone(),
+            authorization: request.authorization,
+            request_id: request.request_id,
+            coordinator: keyring.coordinators[&round.get_coordinator()].name.clone(),
+            package_hash: round.header.body.package_hash,
+        };
+        (self.audit_buffer).record_statement(
+            self.now,
+            round.authorization_hash,
+            summary,
+            decline_reason,
+        );
+        self.schedule_flush();
+    }
+
+    /// Keeps the order of `items`. A single item is not worth waking another thread.
+    fn map_in_parallel<T: Send, U: Send>(
+        &self,
+        items: Vec<T>,
+        map: impl Fn(T) -> U + Send + Sync,
+    ) -> Vec<U> {
+        match &self.thread_pool {
+            Some(pool) if items.len() > 1 => {
+                pool.install(|| items.into_par_iter().map(map).collect())
+            }
+            _ => items.into_iter().map(map).collect(),
+        }
+    }
+}
+
+/// The only function that signs an envelope. `Round::sign` includes the self-check.
+fn create_envelope(
+    keyring: &Keyring,
+    round: &VerifiedRound,
+    nonce: Nonce,
+) -> Result<Signed<ShareEnvelope>, frostproof_frost::Error> {
+    let membership = &keyring.memberships[&round.package.descriptor_hash];
+    let key_share = (membership.key_share.as_ref()).expect("verify_request requires a key share");
+    let envelope = ShareEnvelope {
+        package_hash: round.header.body.package_hash,
+        identifier: membership.identifier,
+        share: ScalarBytes(round.round.sign(nonce, key_share)?),
+    };
+    Ok(keyring.sign_object(envelope))
+}

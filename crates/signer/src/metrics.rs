@@ -1,0 +1,80 @@
+//! The signer's Prometheus metrics. Every label has a fixed set of values.
+
+use std::fmt::Debug;
+
+use prometheus_client::{
+    metrics::{counter::Counter, family::Family, gauge::Gauge},
+    registry::Registry,
+};
+
+type ReasonCounters = Family<[(&'static str, String); 1], Counter>;
+
+/// Clones share their values.
+#[derive(Clone, Debug, Default)]
+pub struct Metrics {
+    pub share_verifications: Counter,
+    pub self_checks: Counter,
+    pub shares: Counter,
+    declines: ReasonCounters,
+    policy_declines: ReasonCounters,
+    pub accusations: Counter,
+    pub clock_jumps: Counter,
+    pub malformed_messages: Counter,
+    pub audit_log_errors: Counter,
+    pub reload_errors: Counter,
+    pub accused_groups: Gauge,
+    pub excluded_groups: Gauge,
+    pub banned_coordinators: Gauge,
+    pub connected_coordinators: Gauge,
+    pub manifest_serial: Gauge,
+    pub ready: Gauge,
+}
+
+impl Metrics {
+    pub(crate) fn count_decline(&self, reason: impl Debug) {
+        count_reason(&self.declines, reason);
+    }
+
+    pub(crate) fn count_policy_decline(&self, reason: impl Debug) {
+        count_reason(&self.policy_declines, reason);
+    }
+
+    pub fn build_registry(&self) -> Registry {
+        let mut registry = Registry::with_prefix("frostproof");
+        macro_rules! register {
+            ($registry:ident, $($field:ident: $help:literal,)*) => {
+                $($registry.register(stringify!($field), $help, self.$field.clone());)*
+            };
+        }
+        register!(
+            registry,
+            share_verifications: "Checks of a share in a case",
+            self_checks: "Checks of this signer's own share before it is sent",
+        );
+        let signer = registry.sub_registry_with_prefix("signer");
+        register!(
+            signer,
+            shares: "Signature shares sent",
+            declines: "Rounds declined for a transient reason",
+            policy_declines: "Rounds declined by this organization's policy",
+            accusations: "Accusations of other members",
+            clock_jumps: "Clock jumps that dropped all nonces",
+            malformed_messages: "Frames that could not be decoded",
+            audit_log_errors: "Failed attempts to write the audit log",
+            reload_errors: "Reloads that were refused",
+            accused_groups: "Groups with a proof against this signer",
+            excluded_groups: "Groups that excluded this signer",
+            banned_coordinators: "Coordinators with a proof of equivocation",
+            connected_coordinators: "Coordinators with an established link",
+            manifest_serial: "Serial number of the loaded manifest",
+            ready: "1 once exclusions are fetched and a coordinator holds commitments",
+        );
+        registry
+    }
+}
+
+fn count_reason(counters: &ReasonCounters, reason: impl Debug) {
+    counters
+        .get_or_create(&[("reason", format!("{reason:?}"))])
+        .inc();
+}

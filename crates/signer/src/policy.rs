@@ -1,0 +1,124 @@
+//! The organization's own conditions for signing, on top of those of the manifest.
+
+use std::{
+    collections::BTreeMap,
+    num::{NonZeroU16, NonZeroU32},
+    path::PathBuf,
+};
+
+use frostproof_protocol::{Format, Hash, Name, PolicyReason, PublicKey, RequestId, Statement};
+use serde::{Deserialize, Serialize};
+use wildmatch::WildMatch;
+
+/// The `[policy]` table. The default allows all that the manifest allows.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Policy {
+    pub default: PolicyRules,
+    /// A rule that is set here replaces the same rule of `default` for that group.
+    pub groups: BTreeMap<Name, PolicyRules>,
+    pub rate_limit: Option<RateLimit>,
+    pub hook: Option<PolicyHook>,
+}
+
+/// Allow lists. An absent list allows everything, and an empty list allows nothing.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PolicyRules {
+    pub requesters: Option<Vec<Name>>,
+    pub formats: Option<Vec<Format>>,
+    /// Each subject name must match one pattern. `*` matches any text and `?` any character.
+    pub name_patterns: Option<Vec<String>>,
+}
+
+/// Counts distinct statements over all groups, so that replays do not use it up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RateLimit {
+    pub statements_per_minute: NonZeroU32,
+    /// Defaults to `statements_per_minute`.
+    pub burst: Option<NonZeroU32>,
+}
+
+/// A program that reads a [`PolicyQuery`] as JSON and prints `allow` or `deny`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PolicyHook {
+    pub program: PathBuf,
+    #[serde(default)]
+    pub arguments: Vec<String>,
+    /// Includes the wait for one of the `max_processes` slots.
+    #[serde(default = "get_default_timeout_ms")]
+    pub timeout_ms: NonZeroU32,
+    #[serde(default = "get_default_max_processes")]
+    pub max_processes: NonZeroU16,
+}
+
+fn get_default_timeout_ms() -> NonZeroU32 {
+    const { NonZeroU32::new(5000).unwrap() }
+}
+
+fn get_default_max_processes() -> NonZeroU16 {
+    const { NonZeroU16::new(16).unwrap() }
+}
+
+/// An authorized statement that passed the allow lists.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct PolicyQuery {
+    pub version: u32,
+    pub group: Name,
+    pub requester: Name,
+    pub requester_key: PublicKey,
+    /// Chosen by the coordinator, and not covered by the authorization.
+    pub request_id: RequestId,
+    pub statement_hash: Hash,
+    pub names: Vec<String>,
+    pub statement: Statement,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PolicyVerdict {
+    Allow,
+    Deny,
+    /// The hook failed or timed out. The decline is transient and unsigned.
+    Unavailable,
+}
+
+impl Policy {
+    /// Applies the allow lists of `group`.
+    pub(crate) fn check_rules(
+        &self,
+        group: &Name,
+        requester: &Name,
+        format: Format,
+        names: &[String],
+    ) -> Result<(), PolicyReason> {
+        let requesters = self.find_rule(group, |rules| &rules.requesters);
+        if requesters.is_some_and(|allowed| !allowed.contains(requester)) {
+            return Err(PolicyReason::RequesterNotAllowed);
+        }
+        let formats = self.find_rule(group, |rules| &rules.formats);
+        if formats.is_some_and(|allowed| !allowed.contains(&format)) {
+            return Err(PolicyReason::FormatNotAllowed);
+        }
+        if let Some(patterns) = self.find_rule(group, |rules| &rules.name_patterns) {
+            let patterns: Vec<_> = patterns.iter().map(|text| WildMatch::new(text)).collect();
+            let is_allowed = |name: &String| patterns.iter().any(|pattern| pattern.matches(name));
+            // A statement without names would otherwise pass every pattern.
+            if names.is_empty() || !names.iter().all(is_allowed) {
+                return Err(PolicyReason::NameNotAllowed);
+            }
+        }
+        Ok(())
+    }
+
+    fn find_rule<T>(
+        &self,
+        group: &Name,
+        select: impl Fn(&PolicyRules) -> &Option<Vec<T>>,
+    ) -> Option<&[T]> {
+        (self.groups.get(group))
+            .and_then(|rules| select(rules).as_deref())
+            .or(select(&self.default).as_deref())
+    }
+}
