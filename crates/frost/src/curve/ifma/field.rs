@@ -252,7 +252,8 @@ impl Reduced {
     #[inline(always)]
     pub fn square(self) -> Wide {
         let limbs = self.0;
-        // Partial products are grouped by their weight: 1, 2 or 4.
+        // Partial products are grouped by their weight: 1, 2 or 4. Separate accumulators cost
+        // more additions than in `mul`, but chains of squarings are bound by latency.
         let mut single = [self.get_cpu().splat(0); 10];
         let mut double = single;
         let mut quadruple = single;
@@ -269,8 +270,9 @@ impl Reduced {
         }
         for index in 0..10 {
             double[index] = double[index].add(quadruple[index].shift_left::<1>());
+            single[index] = single[index].add(double[index].shift_left::<1>());
         }
-        fold_columns(single, double)
+        fold_columns(single)
     }
 }
 
@@ -280,30 +282,34 @@ impl Mul for Reduced {
     #[inline(always)]
     fn mul(self, other: Self) -> Wide {
         // A high half starts at bit 52 of its column, which is bit 1 of the next column.
-        let mut single = [self.get_cpu().splat(0); 10];
-        let mut double = single;
+        let mut columns = [self.get_cpu().splat(0); 10];
         for i in 0..5 {
             for j in 0..5 {
-                single[i + j] = single[i + j].add_product_low(self.0[i], other.0[j]);
-                double[i + j + 1] = double[i + j + 1].add_product_high(self.0[i], other.0[j]);
+                columns[i + j + 1] = columns[i + j + 1].add_product_high(self.0[i], other.0[j]);
             }
         }
-        fold_columns(single, double)
+        for column in &mut columns {
+            *column = column.shift_left::<1>();
+        }
+        for i in 0..5 {
+            for j in 0..5 {
+                columns[i + j] = columns[i + j].add_product_low(self.0[i], other.0[j]);
+            }
+        }
+        fold_columns(columns)
     }
 }
 
-/// Folds the ten columns `single + 2 * double` into five, using 2^255 = 19.
+/// Folds ten columns into five, using 2^255 = 19.
 ///
 /// A low half is below 2^52 and a doubled high half is below 1.001 * 2^51. The largest limb is
 /// limb 0, with 1 + 19 * 4 low halves and 19 * 5 high halves: below 125 * 2^52, so magnitude 1.
 #[inline(always)]
-fn fold_columns(single: [Vector; 10], double: [Vector; 10]) -> Wide {
-    let nineteen = single[0].get_cpu().splat(19);
-    Wide::new(map_limbs!(|index| {
-        let low = single[index].add(double[index].shift_left::<1>());
-        let high = single[index + 5].add(double[index + 5].shift_left::<1>());
-        low.add(high.mul(nineteen))
-    }))
+fn fold_columns(columns: [Vector; 10]) -> Wide {
+    let nineteen = columns[0].get_cpu().splat(19);
+    Wide::new(map_limbs!(
+        |index| columns[index].add(columns[index + 5].mul(nineteen))
+    ))
 }
 
 impl Wide {

@@ -19,13 +19,13 @@ struct Term {
 }
 
 impl Term {
-    /// Returns the multiples of the point for the digits of one word.
-    fn select_multiples(&self, cpu: Cpu, word_index: usize) -> Addends {
+    /// Writes the multiples of the point for the digits of one word to `output`.
+    fn select_multiples(&self, cpu: Cpu, word_index: usize, output: &mut Addends) {
         cpu.run(
             #[inline(always)]
             || {
                 let digits = self.digits.get_word(cpu, word_index);
-                (self.multiples.permute(digits.abs().sub(cpu.splat(1))))
+                *output = (self.multiples.permute(digits.abs().sub(cpu.splat(1))))
                     .blend(
                         digits.find_equal_lanes(cpu.splat(0)),
                         &Addends::get_identity(cpu),
@@ -68,25 +68,23 @@ pub fn multiply_points(
 ) -> [Point; 2] {
     let mut terms = build_terms(cpu, scalars, points);
     let separate_term = terms.swap_remove(separate_index);
-    let identity = Addends::get_identity(cpu);
-    let mut pairs = [identity.0[0]; LANE_COUNT];
+    let mut selected = Addends::get_identity(cpu);
+    let mut sums = selected;
+    let mut pairs = [selected.0[0]; LANE_COUNT];
     let mut chain = PointPair::load(cpu, &Point::IDENTITY, &Point::IDENTITY);
     let mut doubling_count = 0;
     for word_index in (0..LANE_COUNT).rev() {
-        let sums = match terms.split_first() {
-            None => identity,
-            Some((first_term, other_terms)) => {
-                let mut sums = first_term
-                    .select_multiples(cpu, word_index)
-                    .compute_points();
-                for term in other_terms {
-                    sums.add(&term.select_multiples(cpu, word_index));
-                }
-                sums.compute_addends()
+        if let Some((first_term, other_terms)) = terms.split_first() {
+            first_term.select_multiples(cpu, word_index, &mut selected);
+            let mut points = selected.compute_points();
+            for term in other_terms {
+                term.select_multiples(cpu, word_index, &mut selected);
+                points.add(&selected);
             }
-        };
-        let separate = separate_term.select_multiples(cpu, word_index);
-        let ([a, b, c, d], [e, f, g, h]) = (&separate.0, &sums.0);
+            sums = points.compute_addends();
+        }
+        separate_term.select_multiples(cpu, word_index, &mut selected);
+        let ([a, b, c, d], [e, f, g, h]) = (&selected.0, &sums.0);
         Reduced::transpose([a, b, c, d, e, f, g, h], &mut pairs);
         for pair in pairs.iter().rev() {
             chain.double(doubling_count);
