@@ -1,0 +1,233 @@
+//! Signing many statements through the batch call.
+
+use std::{
+    collections::{HashMap, VecDeque},
+    time::Duration,
+};
+
+use frostproof_formats::validate_statement;
+use frostproof_protocol::{PublicKey, RequestId};
+use futures::{StreamExt, stream::FuturesUnordered};
+use reqwest::Method;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use tokio::time::{Instant, sleep_until};
+
+use crate::{
+    Client, Error, Problem, RequestStatus, SignRequest, SignedRequest,
+    failover::{
+        Call, DEFAULT_RETRY_AFTER, MIN_POLL_INTERVAL, compute_deadline, is_result_status,
+        is_retryable_status,
+    },
+    signing::verify_result,
+};
+
+/// Small chunks return results steadily, and concurrent ones keep the cluster busy meanwhile.
+const MAX_CHUNK_ITEM_COUNT: usize = 250;
+const MAX_CHUNK_BYTES: usize = 2 << 20;
+const MAX_CONCURRENT_CHUNK_COUNT: usize = 8;
+
+/// A request without a result.
+struct Item<'a> {
+    index: usize,
+    request: &'a SignRequest,
+    group_key: PublicKey,
+    acknowledged_id: Option<RequestId>,
+    /// Why the last submission was not acknowledged.
+    last_problem: Option<Problem>,
+}
+
+#[derive(Serialize)]
+struct BatchBody<'a> {
+    requests: Vec<&'a SignRequest>,
+}
+
+#[derive(Deserialize)]
+struct BatchResponse {
+    results: Vec<Value>,
+}
+
+type ItemResult = Result<SignedRequest, Error>;
+
+/// What one call made of its items.
+#[derive(Default)]
+struct ChunkOutcome<'a> {
+    results: Vec<(usize, ItemResult)>,
+    unfinished: Vec<Item<'a>>,
+    retry_at: Option<Instant>,
+}
+
+impl Client {
+    /// Signs any number of requests, and calls `on_result` exactly once for each index of
+    /// `requests`, in the order of completion. Throttled requests are submitted again.
+    pub async fn sign_batch(
+        &self,
+        requests: &[SignRequest],
+        timeout: Duration,
+        mut on_result: impl FnMut(usize, Result<SignedRequest, Error>),
+    ) {
+        let deadline = compute_deadline(timeout);
+        let mut group_keys = HashMap::new();
+        let mut queue = VecDeque::with_capacity(requests.len());
+        for (index, request) in requests.iter().enumerate() {
+            if !group_keys.contains_key(&request.group) {
+                let group_key = self.fetch_group_key(&request.group, deadline).await;
+                group_keys.insert(&request.group, group_key);
+            }
+            let group_key = validate_statement(&request.statement)
+                .map_err(Error::from)
+                .and_then(|()| group_keys[&request.group].clone());
+            match group_key {
+                Ok(group_key) => queue.push_back(Item {
+                    index,
+                    request,
+                    group_key,
+                    acknowledged_id: None,
+                    last_problem: None,
+                }),
+                Err(error) => on_result(index, Err(error)),
+            }
+        }
+
+        let mut calls = FuturesUnordered::new();
+        let mut delayed_chunks = FuturesUnordered::new();
+        loop {
+            if Instant::now() >= deadline {
+                for item in queue.drain(..) {
+                    on_result(item.index, Err(item.create_timeout()));
+                }
+            }
+            // A delayed chunk keeps its slot, so that throttling slows the whole batch.
+            while !queue.is_empty()
+                && calls.len() + delayed_chunks.len() < MAX_CONCURRENT_CHUNK_COUNT
+            {
+                calls.push(self.submit_chunk(take_chunk(&mut queue), deadline));
+            }
+            tokio::select! {
+                Some(outcome) = calls.next() => {
+                    for (index, result) in outcome.results {
+                        on_result(index, result);
+                    }
+                    if let Some(retry_at) = outcome.retry_at {
+                        delayed_chunks.push(async move {
+                            sleep_until(retry_at.min(deadline)).await;
+                            outcome.unfinished
+                        });
+                    }
+                }
+                // They go to the back, so that requests that stay pending do not block the others.
+                Some(items) = delayed_chunks.next() => queue.extend(items),
+                else => return,
+            }
+        }
+    }
+
+    async fn submit_chunk<'a>(&self, items: Vec<Item<'a>>, deadline: Instant) -> ChunkOutcome<'a> {
+        let next_poll_at = Instant::now() + MIN_POLL_INTERVAL;
+        let mut outcome = ChunkOutcome::default();
+        let (bodies, retry_after) = match self.post_chunk(&items, deadline).await {
+            Ok(response) => response,
+            Err(error) => {
+                outcome.results = (items.iter())
+                    .map(|item| (item.index, Err(item.convert_call_error(&error))))
+                    .collect();
+                return outcome;
+            }
+        };
+        for (mut item, body) in items.into_iter().zip(bodies) {
+            match item.handle_response(body) {
+                Some(result) => outcome.results.push((item.index, result)),
+                None => {
+                    let retry_at = match item.last_problem {
+                        Some(_) => compute_deadline(retry_after),
+                        None => next_poll_at,
+                    };
+                    outcome.retry_at = outcome.retry_at.max(Some(retry_at));
+                    outcome.unfinished.push(item);
+                }
+            }
+        }
+        outcome
+    }
+
+    /// Returns one body for each item, and the delay for those that were throttled.
+    async fn post_chunk(
+        &self,
+        items: &[Item<'_>],
+        deadline: Instant,
+    ) -> Result<(Vec<Value>, Duration), Error> {
+        let requests = items.iter().map(|item| item.request).collect();
+        let call = Call::new(Method::POST, &["batches"])
+            .set_body(&BatchBody { requests })
+            .set_wait_until(deadline);
+        let response = self.gateways.execute(&call, deadline).await?;
+        let BatchResponse { results } = response.parse_body()?;
+        if results.len() != items.len() {
+            return Err(Error::InvalidResponse(format!(
+                "results has {} entries for {} requests",
+                results.len(),
+                items.len()
+            )));
+        }
+        // A gateway that has lost the leader answers the batch with 200 and each item with 503.
+        if results.iter().any(|body| body["status"] == 503) {
+            self.gateways.skip_gateway(&response);
+        }
+        let retry_after = response.retry_after.unwrap_or(DEFAULT_RETRY_AFTER);
+        Ok((results, retry_after.max(MIN_POLL_INTERVAL)))
+    }
+}
+
+impl Item<'_> {
+    /// Returns `None` if the request must be submitted again.
+    fn handle_response(&mut self, body: Value) -> Option<ItemResult> {
+        let reject_body =
+            |error: serde_json::Error| Some(Err(Error::InvalidResponse(error.to_string())));
+        let problem = match Problem::deserialize(&body) {
+            Ok(problem) => problem,
+            Err(error) => return reject_body(error),
+        };
+        if is_retryable_status(problem.status) {
+            self.last_problem = Some(problem);
+            return None;
+        }
+        if !is_result_status(problem.status) {
+            return Some(Err(Error::Rejected(problem)));
+        }
+        let status = match RequestStatus::deserialize(body) {
+            Ok(status) => status,
+            Err(error) => return reject_body(error),
+        };
+        self.last_problem = None;
+        let earlier_id = self.acknowledged_id.replace(status.id);
+        verify_result(self.request, self.group_key, status, earlier_id)
+    }
+
+    fn create_timeout(&self) -> Error {
+        let cause = match (self.acknowledged_id, &self.last_problem) {
+            (Some(id), _) => return Error::create_pending_timeout(id),
+            (None, Some(problem)) => format!("the request was not admitted: {problem}"),
+            (None, None) => "the request was not yet submitted".to_owned(),
+        };
+        Error::Timeout { id: None, cause }
+    }
+
+    fn convert_call_error(&self, error: &Error) -> Error {
+        match error {
+            Error::Timeout { .. } if self.last_problem.is_some() => self.create_timeout(),
+            _ => error.clone().attach_request_id(self.acknowledged_id),
+        }
+    }
+}
+
+fn take_chunk<'a>(queue: &mut VecDeque<Item<'a>>) -> Vec<Item<'a>> {
+    let mut chunk_bytes = 0;
+    let item_count = (queue.iter().take(MAX_CHUNK_ITEM_COUNT))
+        .take_while(|item| {
+            let has_room = chunk_bytes < MAX_CHUNK_BYTES;
+            chunk_bytes += item.request.statement.get_size_bytes();
+            has_room
+        })
+        .count();
+    queue.drain(..item_count).collect()
+}

@@ -1,0 +1,80 @@
+//! Why a call failed.
+
+use frostproof_formats::StatementError;
+use frostproof_protocol::{PublicKey, RequestId};
+use serde::Deserialize;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    #[error("{0}")]
+    Configuration(String),
+    #[error(transparent)]
+    Statement(#[from] StatementError),
+    /// A gateway rejected the call, and a retry would not change that.
+    #[error(transparent)]
+    Rejected(Problem),
+    /// The request is acknowledged and will never be signed under its idempotency key.
+    #[error("request {id} was refused ({code}): {detail}")]
+    Refused {
+        id: RequestId,
+        code: String,
+        detail: String,
+        /// The request was already refused when this call first submitted it.
+        is_replayed: bool,
+    },
+    /// The outcome is unknown. A retry with the same idempotency key is safe.
+    #[error("timed out: {cause}")]
+    Timeout {
+        /// Set if a gateway acknowledged the request.
+        id: Option<RequestId>,
+        cause: String,
+    },
+    #[error("the signature of request {id} does not verify under the group key {group_key}")]
+    InvalidSignature { id: RequestId, group_key: PublicKey },
+    #[error("no gateway has a trusted certificate: {0}")]
+    Certificate(String),
+    #[error("invalid response from the gateway: {0}")]
+    InvalidResponse(String),
+}
+
+impl Error {
+    pub(crate) fn create_pending_timeout(id: RequestId) -> Self {
+        Self::Timeout {
+            id: Some(id),
+            cause: format!("request {id} is still pending"),
+        }
+    }
+
+    /// Records in a timeout that the request was acknowledged under `id`.
+    pub(crate) fn attach_request_id(self, id: Option<RequestId>) -> Self {
+        match (self, id) {
+            (Self::Timeout { cause, .. }, Some(id)) => Self::Timeout {
+                id: Some(id),
+                cause: format!("request {id} was acknowledged, but has no result yet ({cause})"),
+            },
+            (error, _) => error,
+        }
+    }
+}
+
+/// An RFC 9457 problem document.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize, thiserror::Error)]
+#[serde(default)]
+#[error("HTTP {status} ({code}): {detail}")]
+pub struct Problem {
+    pub status: u16,
+    pub code: String,
+    pub detail: String,
+}
+
+impl Problem {
+    /// Reads `body`, which is not a problem document if a proxy wrote it.
+    pub(crate) fn parse(status: u16, body: &[u8]) -> Self {
+        let problem = serde_json::from_slice(body).unwrap_or_else(|_| Self {
+            status,
+            code: "unknown".to_owned(),
+            detail: "the response is not a problem document".to_owned(),
+        });
+        Self { status, ..problem }
+    }
+}

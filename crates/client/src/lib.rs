@@ -1,0 +1,60 @@
+//! An asynchronous client for the gateways' HTTP API.
+//!
+//! Each call fails over between gateways, retries with the same idempotency key, and honors
+//! `Retry-After`. The signing calls return only signatures that verify under the group key.
+//! This crate depends on the protocol and formats crates, never on a role.
+//!
+//! ```no_run
+//! # async fn sign_release() -> Result<(), Box<dyn std::error::Error>> {
+//! use frostproof_client::{Client, ClientOptions, SignRequest, Statement};
+//!
+//! let client = Client::new(ClientOptions::new(["https://gateway-0.example"], Some("TOKEN")))?;
+//! let statement = Statement::Dsse {
+//!     payload_type: "application/vnd.in-toto+json".to_owned(),
+//!     payload: std::fs::read("statement.json")?.into(),
+//! };
+//! let request = SignRequest::new("group-0".parse()?, statement);
+//! let signed = client.sign(&request, std::time::Duration::from_secs(60)).await?;
+//! println!("{}", signed.signature);
+//! # Ok(())
+//! # }
+//! ```
+
+mod batch;
+mod error;
+mod failover;
+mod lookups;
+mod options;
+mod request;
+mod responses;
+mod signing;
+
+use std::{collections::HashMap, sync::Mutex, time::Duration};
+
+pub use error::{Error, Problem};
+pub use frostproof_protocol::{
+    Hash, Name, Priority, PublicKey, RequestId, Signature, SigningKey, Statement,
+};
+pub use lookups::{RequestFilter, TokenScope};
+pub use options::ClientOptions;
+pub use request::SignRequest;
+pub use responses::*;
+pub use signing::SignedRequest;
+
+/// Shares its connections between concurrent calls. Wrap it in an `Arc` to use it from several tasks.
+pub struct Client {
+    gateways: failover::Gateways,
+    lookup_timeout: Duration,
+    /// The pinned keys, and the first key that a gateway reported for each other group.
+    group_keys: Mutex<HashMap<Name, PublicKey>>,
+}
+
+impl Client {
+    pub fn new(options: ClientOptions) -> Result<Self, Error> {
+        Ok(Self {
+            gateways: failover::Gateways::new(&options)?,
+            lookup_timeout: options.lookup_timeout,
+            group_keys: Mutex::new(options.pinned_keys),
+        })
+    }
+}

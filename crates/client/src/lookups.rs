@@ -1,0 +1,176 @@
+//! The calls that read state or manage tokens.
+
+use bytes::Bytes;
+use frostproof_formats::parse_public_key;
+use frostproof_protocol::{Hash, Name, PublicKey, RequestId};
+use reqwest::Method;
+use serde::de::DeserializeOwned;
+use serde_json::json;
+use tokio::time::Instant;
+
+use crate::{
+    Client, ClusterStatus, Equivocation, Error, Exclusion, GroupInfo, IssuedToken, Page,
+    RequestStatus, TokenInfo,
+    failover::{Call, Response, compute_deadline},
+};
+
+const PAGE_SIZE: usize = 1000;
+/// The bound on the pages of one listing, should a gateway never end it.
+const MAX_PAGE_COUNT: usize = 100_000;
+
+#[derive(Clone, Debug, Default)]
+pub struct RequestFilter {
+    pub group: Option<Name>,
+    pub release: Option<String>,
+    /// `pending`, `signed` or `refused`.
+    pub state: Option<String>,
+}
+
+#[derive(Clone, Debug)]
+pub enum TokenScope {
+    Groups(Vec<Name>),
+    /// Includes groups that are added later.
+    AllGroups,
+    /// All groups, and the management of tokens.
+    Admin,
+}
+
+impl Client {
+    pub async fn get_status(&self) -> Result<ClusterStatus, Error> {
+        self.fetch(&["status"]).await?.parse_body()
+    }
+
+    pub async fn get_group(&self, group: &Name) -> Result<GroupInfo, Error> {
+        self.fetch(&["groups", group]).await?.parse_body()
+    }
+
+    /// Returns the pinned key, or else the key that a gateway reported first. Needs no token.
+    pub async fn get_group_key(&self, group: &Name) -> Result<PublicKey, Error> {
+        self.fetch_group_key(group, compute_deadline(self.lookup_timeout))
+            .await
+    }
+
+    pub(crate) async fn fetch_group_key(
+        &self,
+        group: &Name,
+        deadline: Instant,
+    ) -> Result<PublicKey, Error> {
+        let lock_keys = || {
+            self.group_keys
+                .lock()
+                .expect("no holder of the lock panics")
+        };
+        if let Some(key) = lock_keys().get(group) {
+            return Ok(*key);
+        }
+        let call = Call::new(Method::GET, &["groups", group, "public-key"])
+            .add_query("format", Some("pem"));
+        let response = self.gateways.execute(&call, deadline).await?;
+        let key = parse_public_key(&String::from_utf8_lossy(&response.body))
+            .map_err(|error| Error::InvalidResponse(error.to_string()))?;
+        Ok(*lock_keys().entry(group.clone()).or_insert(key))
+    }
+
+    /// Returns the request as stored. Its signature is unverified, since that needs the statement.
+    pub async fn get_request(&self, id: &RequestId) -> Result<RequestStatus, Error> {
+        self.fetch(&["requests", &id.to_string()])
+            .await?
+            .parse_body()
+    }
+
+    /// Returns one page, with unverified signatures.
+    pub async fn list_requests(
+        &self,
+        filter: &RequestFilter,
+        cursor: Option<&str>,
+    ) -> Result<Page<RequestStatus>, Error> {
+        let call = Call::new(Method::GET, &["requests"])
+            .add_query("group", filter.group.as_ref())
+            .add_query("release", filter.release.as_ref())
+            .add_query("state", filter.state.as_ref())
+            .add_query("cursor", cursor)
+            .add_query("limit", Some(PAGE_SIZE));
+        self.execute_lookup(call).await?.parse_body()
+    }
+
+    pub async fn list_groups(&self) -> Result<Vec<GroupInfo>, Error> {
+        self.fetch_all_pages("groups").await
+    }
+
+    pub async fn list_exclusions(&self) -> Result<Vec<Exclusion>, Error> {
+        self.fetch_all_pages("exclusions").await
+    }
+
+    pub async fn list_equivocations(&self) -> Result<Vec<Equivocation>, Error> {
+        self.fetch_all_pages("equivocations").await
+    }
+
+    /// Returns the unverified bundle file.
+    pub async fn get_evidence(&self, evidence_id: &Hash) -> Result<Bytes, Error> {
+        Ok(self
+            .fetch(&["evidence", &evidence_id.to_string()])
+            .await?
+            .body)
+    }
+
+    /// Returns the unverified manifest extract, with enrollments, that the bundle refers to.
+    pub async fn get_evidence_manifest(&self, evidence_id: &Hash) -> Result<Bytes, Error> {
+        let evidence_id = evidence_id.to_string();
+        Ok(self
+            .fetch(&["evidence", &evidence_id, "manifest"])
+            .await?
+            .body)
+    }
+
+    pub async fn list_tokens(&self) -> Result<Vec<TokenInfo>, Error> {
+        self.fetch_all_pages("tokens").await
+    }
+
+    /// A retry after a lost response can leave a second token of the same name, whose secret
+    /// nobody holds.
+    pub async fn issue_token(&self, name: &str, scope: &TokenScope) -> Result<IssuedToken, Error> {
+        let body = match scope {
+            TokenScope::Groups(groups) => json!({"name": name, "groups": groups}),
+            TokenScope::AllGroups => json!({"name": name, "groups": null}),
+            TokenScope::Admin => json!({"name": name, "groups": null, "admin": true}),
+        };
+        let call = Call::new(Method::POST, &["tokens"]).set_body(&body);
+        self.execute_lookup(call).await?.parse_body()
+    }
+
+    pub async fn revoke_token(&self, token_id: &str) -> Result<(), Error> {
+        let call = Call::new(Method::DELETE, &["tokens", token_id]);
+        self.execute_lookup(call).await.map(drop)
+    }
+
+    async fn fetch(&self, path: &[&str]) -> Result<Response, Error> {
+        self.execute_lookup(Call::new(Method::GET, path)).await
+    }
+
+    async fn fetch_all_pages<T: DeserializeOwned>(
+        &self,
+        collection: &str,
+    ) -> Result<Vec<T>, Error> {
+        let mut items = Vec::new();
+        let mut cursor = None;
+        for _ in 0..MAX_PAGE_COUNT {
+            let call = Call::new(Method::GET, &[collection])
+                .add_query("cursor", cursor)
+                .add_query("limit", Some(PAGE_SIZE));
+            let page: Page<T> = self.execute_lookup(call).await?.parse_body()?;
+            items.extend(page.items);
+            cursor = page.next_cursor;
+            if cursor.is_none() {
+                return Ok(items);
+            }
+        }
+        Err(Error::InvalidResponse(format!(
+            "the listing of {collection} has more than {MAX_PAGE_COUNT} pages"
+        )))
+    }
+
+    async fn execute_lookup(&self, call: Call) -> Result<Response, Error> {
+        let deadline = compute_deadline(self.lookup_timeout);
+        self.gateways.execute(&call, deadline).await
+    }
+}

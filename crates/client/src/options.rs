@@ -1,0 +1,39 @@
+//! The settings of a client.
+
+use std::{collections::HashMap, path::PathBuf, time::Duration};
+
+use frostproof_protocol::{Name, PublicKey};
+
+/// Not `Debug`, because it holds the token.
+#[derive(Clone)]
+pub struct ClientOptions {
+    /// Base URLs, tried in this order. The client stays with the last gateway that answered.
+    pub gateway_urls: Vec<String>,
+    pub token: Option<String>,
+    /// PEM certificates that replace the system's trust roots.
+    pub ca_file: Option<PathBuf>,
+    /// Signatures of these groups must verify under these keys. For any other group, the client
+    /// trusts the key that a gateway reports.
+    pub pinned_keys: HashMap<Name, PublicKey>,
+    /// The limit, retries included, of each call that has no timeout parameter.
+    pub lookup_timeout: Duration,
+    /// How long a gateway may take, beyond a long poll, before the client tries the next one. It
+    /// doubles after each pass over the gateways in which it expired.
+    pub response_timeout: Duration,
+}
+
+impl ClientOptions {
+    pub fn new(
+        gateway_urls: impl IntoIterator<Item = impl Into<String>>,
+        token: Option<&str>,
+    ) -> Self {
+        Self {
+            gateway_urls: gateway_urls.into_iter().map(Into::into).collect(),
+            token: token.map(str::to_owned),
+            ca_file: None,
+            pinned_keys: HashMap::new(),
+            lookup_timeout: Duration::from_secs(30),
+            response_timeout: Duration::from_secs(3),
+        }
+    }
+}

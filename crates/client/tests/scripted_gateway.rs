@@ -1,0 +1,256 @@
+//! The retry and verification rules, against gateways that follow a script.
+
+use std::{
+    sync::{Arc, Mutex},
+    time::{Duration, Instant},
+};
+
+use axum::{
+    Json, Router,
+    body::Bytes,
+    http::{HeaderMap, StatusCode, Uri},
+    response::{IntoResponse, Response},
+};
+use base64::{Engine, engine::general_purpose::STANDARD};
+use frostproof_client::*;
+use frostproof_protocol::{get_public_key, sign_message};
+use serde_json::{Value, json};
+use tokio::net::TcpListener;
+
+const TIMEOUT: Duration = Duration::from_secs(120);
+const REQUEST_ID: RequestId = RequestId([7; 16]);
+
+#[derive(Clone)]
+struct ReceivedCall {
+    received_at: Instant,
+    uri: Uri,
+    headers: HeaderMap,
+    body: Value,
+}
+
+type CallLog = Arc<Mutex<Vec<ReceivedCall>>>;
+
+/// Starts a gateway whose `script` receives each call and the number of earlier calls.
+async fn start_gateway(
+    script: impl Fn(&ReceivedCall, usize) -> Response + Clone + Send + Sync + 'static,
+) -> (String, CallLog) {
+    let log = CallLog::default();
+    let handler_log = log.clone();
+    let router = Router::new().fallback(async move |uri: Uri, headers: HeaderMap, body: Bytes| {
+        let call = ReceivedCall {
+            received_at: Instant::now(),
+            uri,
+            headers,
+            body: serde_json::from_slice(&body).unwrap_or_default(),
+        };
+        let mut log = handler_log.lock().unwrap();
+        log.push(call.clone());
+        script(&call, log.len() - 1)
+    });
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(async { axum::serve(listener, router).await });
+    (url, log)
+}
+
+fn create_options(urls: &[&str]) -> ClientOptions {
+    let mut options = ClientOptions::new(urls.iter().copied(), Some("secret\r\n"));
+    let group_key = get_public_key(&SigningKey::from_bytes(&[1; 32]));
+    options
+        .pinned_keys
+        .insert("group-0".parse().unwrap(), group_key);
+    options
+}
+
+fn create_client(urls: &[&str]) -> Client {
+    Client::new(create_options(urls)).unwrap()
+}
+
+fn create_request(payload: &str) -> SignRequest {
+    let payload = payload.to_owned().into();
+    SignRequest::new("group-0".parse().unwrap(), Statement::Raw { payload })
+}
+
+fn create_signed_body(payload: &[u8]) -> Value {
+    let signature = sign_message(&SigningKey::from_bytes(&[1; 32]), payload);
+    json!({"status": 200, "id": REQUEST_ID, "group": "group-0", "state": "signed",
+           "signature": STANDARD.encode(signature.0), "attempt_count": 1})
+}
+
+fn create_pending_body() -> Value {
+    json!({"status": 202, "id": REQUEST_ID, "group": "group-0", "state": "pending"})
+}
+
+fn create_problem_body(status: u16) -> Value {
+    json!({"status": status, "code": "scripted", "detail": "scripted problem"})
+}
+
+fn create_response(body: Value) -> Response {
+    let status = StatusCode::from_u16(body["status"].as_u64().unwrap() as u16).unwrap();
+    (status, [("retry-after", "1")], Json(body)).into_response()
+}
+
+#[tokio::test]
+async fn fails_over_from_silent_and_unavailable_gateways_with_one_key() {
+    let silent = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let silent_url = format!("http://{}", silent.local_addr().unwrap());
+    let (unavailable_url, unavailable_log) =
+        start_gateway(|_, _| create_response(create_problem_body(503))).await;
+    let (url, log) = start_gateway(|_, _| create_response(create_signed_body(b"a"))).await;
+    let client = create_client(&[&silent_url, &unavailable_url, &url]);
+    let request = create_request("a");
+    assert_eq!(client.sign(&request, TIMEOUT).await.unwrap().id, REQUEST_ID);
+    for log in [&unavailable_log, &log] {
+        let call = &log.lock().unwrap()[0];
+        assert_eq!(call.headers["idempotency-key"], request.idempotency_key);
+        assert_eq!(call.headers["authorization"], "Bearer secret");
+    }
+
+    let unavailable_call_count = unavailable_log.lock().unwrap().len();
+    client.sign(&request, TIMEOUT).await.unwrap();
+    assert_eq!(
+        unavailable_log.lock().unwrap().len(),
+        unavailable_call_count
+    );
+}
+
+#[tokio::test]
+async fn honors_retry_after_and_then_polls_by_id() {
+    let (url, log) = start_gateway(|_, call_index| {
+        create_response(match call_index {
+            0 => create_problem_body(429),
+            1 => create_pending_body(),
+            _ => create_signed_body(b"a"),
+        })
+    })
+    .await;
+    create_client(&[&url])
+        .sign(&create_request("a"), TIMEOUT)
+        .await
+        .unwrap();
+    let log = log.lock().unwrap();
+    assert!(log[1].received_at - log[0].received_at >= Duration::from_secs(1));
+    assert_eq!(log[2].uri, *format!("/v1/requests/{REQUEST_ID}?wait=2"));
+}
+
+#[tokio::test]
+async fn rejects_a_signature_of_another_message() {
+    let (url, _) = start_gateway(|_, _| create_response(create_signed_body(b"other"))).await;
+    let result = create_client(&[&url])
+        .sign(&create_request("a"), TIMEOUT)
+        .await;
+    assert!(
+        matches!(result, Err(Error::InvalidSignature { .. })),
+        "{result:?}"
+    );
+}
+
+#[tokio::test]
+async fn does_not_retry_a_final_error_and_encodes_path_segments() {
+    let (url, log) = start_gateway(|_, _| create_response(create_problem_body(404))).await;
+    let result = create_client(&[&url, &url]).revoke_token("a/../b?c").await;
+    assert!(matches!(
+        result,
+        Err(Error::Rejected(Problem { status: 404, .. }))
+    ));
+    let log = log.lock().unwrap();
+    assert_eq!(log.len(), 1);
+    assert_eq!(log[0].uri, "/v1/tokens/a%2F..%2Fb%3Fc");
+}
+
+#[tokio::test]
+async fn timeout_names_the_acknowledged_request() {
+    let (url, _) = start_gateway(|_, _| create_response(create_pending_body())).await;
+    let result = create_client(&[&url])
+        .sign(&create_request("a"), Duration::from_secs(3))
+        .await;
+    assert!(
+        matches!(
+            result,
+            Err(Error::Timeout {
+                id: Some(REQUEST_ID),
+                ..
+            })
+        ),
+        "{result:?}"
+    );
+}
+
+#[tokio::test]
+async fn batch_resubmits_throttled_and_pending_items_and_reports_each_once() {
+    let seen_keys = Arc::new(Mutex::new(std::collections::HashSet::new()));
+    let (url, _) = start_gateway(move |call, _| {
+        let create_result = |item: &Value| {
+            let payload = STANDARD.decode(item["payload"].as_str().unwrap()).unwrap();
+            let is_first = seen_keys
+                .lock()
+                .unwrap()
+                .insert(item["idempotency_key"].to_string());
+            match (payload.last().unwrap(), is_first) {
+                (b'1', true) => create_problem_body(429),
+                (b'2', true) => create_pending_body(),
+                (b'3', _) => create_problem_body(422),
+                (b'4', _) => create_signed_body(b"other"),
+                (b'5', _) => json!({"status": 409, "id": REQUEST_ID, "group": "group-0",
+                    "state": "refused", "code": "policy_declined", "detail": "", "replayed": true}),
+                _ => create_signed_body(&payload),
+            }
+        };
+        let results: Vec<_> = call.body["requests"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .map(create_result)
+            .collect();
+        create_response(json!({"status": 200, "results": results}))
+    })
+    .await;
+    let requests: Vec<_> = (0..2600)
+        .map(|index| create_request(&index.to_string()))
+        .collect();
+    let mut results = vec![None; requests.len()];
+    let store_result = |index: usize, result| assert!(results[index].replace(result).is_none());
+    create_client(&[&url])
+        .sign_batch(&requests, TIMEOUT, store_result)
+        .await;
+    for (index, result) in results.into_iter().enumerate() {
+        match (index % 10, result.unwrap()) {
+            (3, Err(Error::Rejected(_)))
+            | (4, Err(Error::InvalidSignature { .. }))
+            | (
+                5,
+                Err(Error::Refused {
+                    is_replayed: true, ..
+                }),
+            )
+            | (0..=2 | 6.., Ok(_)) => {}
+            unexpected => panic!("request {index}: {unexpected:?}"),
+        }
+    }
+}
+
+#[tokio::test]
+async fn batch_fails_over_when_its_items_are_unavailable() {
+    let create_batch_response =
+        |result| create_response(json!({"status": 200, "results": [result]}));
+    let (isolated_url, _) =
+        start_gateway(move |_, _| create_batch_response(create_problem_body(503))).await;
+    let (url, _) = start_gateway(move |_, _| create_batch_response(create_signed_body(b"a"))).await;
+    let mut results = Vec::new();
+    create_client(&[&isolated_url, &url])
+        .sign_batch(&[create_request("a")], TIMEOUT, |_, result| {
+            results.push(result)
+        })
+        .await;
+    assert!(matches!(results[..], [Ok(_)]), "{results:?}");
+}
+
+#[test]
+fn invalid_options_name_the_setting() {
+    let get_message = |options| Client::new(options).err().unwrap().to_string();
+    assert!(get_message(create_options(&["localhost:7000"])).contains("invalid gateway URL"));
+    assert!(get_message(create_options(&[])).contains("gateway_urls is empty"));
+    let mut options = create_options(&["https://127.0.0.1:1"]);
+    options.ca_file = Some(concat!(env!("CARGO_MANIFEST_DIR"), "/Cargo.toml").into());
+    assert!(get_message(options).contains("holds no PEM certificate"));
+}
