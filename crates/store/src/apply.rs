@@ -30,9 +30,6 @@ impl Applier<'_> {
                 outcome,
             } => self.finish_request(request_id, outcome)?,
             Command::OpenCase(record) => self.open_case(record)?,
-            Command::DismissCase { key } => {
-                self.close_cases(Table::Case.build_key(&key), |_| true)?
-            }
             Command::Exclude {
                 key,
                 group,

@@ -19,10 +19,6 @@ pub enum Command {
     },
     /// Ignored if the accused is excluded, the coordinator is banned or the key has a case.
     OpenCase(Arc<CaseRecord>),
-    /// Closes a case whose round is known to be equivocated (P6).
-    DismissCase {
-        key: CaseKey,
-    },
     /// Ignored unless the case is still open. Closes all cases of the accused in that group.
     Exclude {
         key: CaseKey,

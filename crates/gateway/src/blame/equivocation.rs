@@ -1,0 +1,104 @@
+//! Finds two headers for one round, bans their coordinator and dismisses that round's cases (P6).
+
+use frostproof_evidence::verify_equivocation;
+use frostproof_protocol::{
+    EquivocationProof, PublicKey, RoundHeader, RoundId, Signed, wire::MAX_HEADER_BATCH_SIZE,
+};
+use frostproof_store::{CaseKey, Command};
+
+use super::{Blame, header_log::Finding};
+use crate::context::Context;
+
+impl Blame {
+    pub(crate) fn submit_headers(
+        &mut self,
+        context: &mut Context,
+        sender: PublicKey,
+        headers: Vec<Signed<RoundHeader>>,
+    ) {
+        for header in headers.into_iter().take(MAX_HEADER_BATCH_SIZE) {
+            if self.budgets.is_exhausted(context, &sender) {
+                return;
+            }
+            // The log stops at a ban, but a case of the banned coordinator may still be open.
+            let case_header = self
+                .list_undecided_cases(&header.body.round_id)
+                .map(|key| self.cases[key].record.case.header)
+                .find(|known| known.body != header.body);
+            match case_header {
+                Some(first) => self.submit_equivocation(
+                    context,
+                    sender,
+                    Box::new(EquivocationProof {
+                        first,
+                        second: header,
+                    }),
+                ),
+                None => self.record_header(context, sender, header),
+            }
+        }
+    }
+
+    pub(super) fn record_header(
+        &mut self,
+        context: &mut Context,
+        reporter: PublicKey,
+        header: Signed<RoundHeader>,
+    ) {
+        let coordinator_key = header.body.round_id.coordinator_key;
+        let is_banned = context.banned_coordinators.contains(&coordinator_key);
+        if is_banned || context.manifest.get_coordinator(&coordinator_key).is_none() {
+            return;
+        }
+        match self
+            .headers
+            .add_report(reporter, header, context.now.monotonic)
+        {
+            Some(Finding::Equivocation(proof)) => {
+                self.submit_equivocation(context, reporter, proof)
+            }
+            Some(Finding::Forgery { reporter }) => self.budgets.charge(context, reporter),
+            None => {}
+        }
+    }
+
+    pub(crate) fn submit_equivocation(
+        &mut self,
+        context: &mut Context,
+        sender: PublicKey,
+        proof: Box<EquivocationProof>,
+    ) {
+        let round_id = proof.first.body.round_id;
+        let case_keys: Vec<CaseKey> = self.list_undecided_cases(&round_id).copied().collect();
+        let is_redundant = context
+            .banned_coordinators
+            .contains(&round_id.coordinator_key)
+            && case_keys.is_empty();
+        if is_redundant || self.budgets.is_exhausted(context, &sender) {
+            return;
+        }
+        let Ok(proven) = verify_equivocation(&context.manifest, &proof) else {
+            return self.budgets.charge(context, sender);
+        };
+        for key in case_keys {
+            self.cases
+                .entry(key)
+                .and_modify(|case| case.is_decided = true);
+        }
+        context.banned_coordinators.insert(round_id.coordinator_key);
+        let coordinator = proven.get_coordinator_name().clone();
+        context.propose(Command::Ban {
+            coordinator,
+            proof,
+            unix_ms: context.now.unix_ms,
+        });
+    }
+
+    fn list_undecided_cases(&self, round_id: &RoundId) -> impl Iterator<Item = &CaseKey> {
+        self.case_keys_by_round
+            .get(round_id)
+            .into_iter()
+            .flatten()
+            .filter(|key| !self.cases[key].is_decided)
+    }
+}

@@ -1,0 +1,95 @@
+//! What every part of the leader's state machine reads and writes.
+
+use std::{
+    collections::{BTreeSet, HashMap, HashSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use frostproof_protocol::{
+    Group, Hash, Manifest, PublicKey,
+    wire::{GatewayToCoordinator, GatewayToSigner},
+};
+use frostproof_store::Command;
+
+use crate::Metrics;
+
+/// Timers use `monotonic`. Only request deadlines and stored timestamps use `unix_ms`.
+#[derive(Clone, Copy, Debug)]
+pub struct Now {
+    pub monotonic: Duration,
+    pub unix_ms: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Output {
+    /// The driver retries until the command is committed or the term ends.
+    Propose(Box<Command>),
+    SendToCoordinator(PublicKey, GatewayToCoordinator),
+    SendToSigners(Vec<PublicKey>, GatewayToSigner),
+    /// The driver closes the peer's link and then reports the disconnect.
+    Disconnect(PublicKey),
+}
+
+pub(crate) struct Context {
+    pub(crate) manifest: Arc<Manifest>,
+    pub(crate) metrics: Metrics,
+    pub(crate) now: Now,
+    pub(crate) outputs: VecDeque<Output>,
+    pub(crate) connected_coordinators: BTreeSet<PublicKey>,
+    pub(crate) connected_signers: BTreeSet<PublicKey>,
+    pub(crate) excluded_masks: HashMap<Hash, u64>,
+    /// Includes bans that are proven but not committed yet.
+    pub(crate) banned_coordinators: HashSet<PublicKey>,
+}
+
+impl Context {
+    pub(crate) fn propose(&mut self, command: Command) {
+        self.outputs.push_back(Output::Propose(Box::new(command)));
+    }
+
+    pub(crate) fn send_to_coordinator(&mut self, key: PublicKey, message: GatewayToCoordinator) {
+        if self.connected_coordinators.contains(&key) {
+            self.outputs
+                .push_back(Output::SendToCoordinator(key, message));
+        }
+    }
+
+    pub(crate) fn send_to_all_coordinators(&mut self, message: &GatewayToCoordinator) {
+        let outputs = self
+            .connected_coordinators
+            .iter()
+            .map(|key| Output::SendToCoordinator(*key, message.clone()));
+        self.outputs.extend(outputs);
+    }
+
+    pub(crate) fn send_to_signers(&mut self, keys: Vec<PublicKey>, message: GatewayToSigner) {
+        if !keys.is_empty() {
+            self.outputs.push_back(Output::SendToSigners(keys, message));
+        }
+    }
+
+    /// Returns the operator keys of the connected members whose bit in `skipped_mask` is clear.
+    pub(crate) fn list_connected_members(
+        &self,
+        group: &Group,
+        skipped_mask: u64,
+    ) -> Vec<PublicKey> {
+        group
+            .descriptor
+            .iter_members()
+            .filter(|(index, member)| {
+                skipped_mask >> index & 1 == 0
+                    && self.connected_signers.contains(&member.operator_key)
+            })
+            .map(|(_, member)| member.operator_key)
+            .collect()
+    }
+
+    pub(crate) fn get_excluded_mask(&self, descriptor_hash: &Hash) -> u64 {
+        self.excluded_masks
+            .get(descriptor_hash)
+            .copied()
+            .unwrap_or(0)
+    }
+}

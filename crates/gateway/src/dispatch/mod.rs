@@ -1,0 +1,373 @@
+//! Sends each pending request to a coordinator, and to further ones until it is finished (P2, S3).
+
+mod coordinators;
+mod fair_queue;
+mod latency;
+mod request;
+mod results;
+
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+use frostproof_protocol::{
+    Name, Priority, PublicKey, RequestId,
+    wire::{Dispatch, GatewayToCoordinator},
+};
+use frostproof_store::{RefusalCode, Request, RequestResult};
+
+use self::{
+    coordinators::Coordinators,
+    fair_queue::FairQueue,
+    latency::LatencyEstimator,
+    request::{PendingRequest, Stage},
+};
+use crate::{context::Context, timers::Timers, token_bucket::TokenBucket};
+
+/// Keeps a large release from filling its members' queues, which they share with other groups.
+const GROUP_WINDOW_SIZE: usize = 256;
+const BACKFILL_WINDOW_SIZE: usize = 64;
+/// Backfill gets one turn in this many while normal requests wait.
+const BACKFILL_TURN_INTERVAL: u64 = 16;
+/// Retries are limited to a base rate plus one for every few first dispatches.
+const RETRY_BURST_SIZE: u32 = 512;
+const RETRIES_PER_SECOND: u32 = 100;
+const DISPATCHES_PER_RETRY: u64 = 10;
+/// How long a case about a request delays its next dispatch (P4).
+const CASE_HOLD_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long each coordinator is given after the deadline, before the request is refused.
+const FINAL_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum QueueKind {
+    Retry,
+    Normal,
+    Backfill,
+}
+
+pub(crate) struct Dispatcher {
+    requests: HashMap<RequestId, PendingRequest>,
+    /// Indexed by `QueueKind`. A finished request's entry stays until it is popped.
+    queues: [FairQueue; 3],
+    timers: Timers<RequestId>,
+    holds: Timers<RequestId>,
+    coordinators: Coordinators,
+    latencies: LatencyEstimator,
+    retry_budget: TokenBucket,
+    turn_count: u64,
+}
+
+impl Dispatcher {
+    pub(crate) fn new() -> Self {
+        Self {
+            requests: HashMap::new(),
+            queues: [GROUP_WINDOW_SIZE, GROUP_WINDOW_SIZE, BACKFILL_WINDOW_SIZE]
+                .map(FairQueue::new),
+            timers: Timers::default(),
+            holds: Timers::default(),
+            coordinators: Coordinators::default(),
+            latencies: LatencyEstimator::default(),
+            retry_budget: TokenBucket::new(
+                RETRY_BURST_SIZE,
+                Duration::from_secs(1) / RETRIES_PER_SECOND,
+            ),
+            turn_count: 0,
+        }
+    }
+
+    pub(crate) fn add_request(&mut self, context: &mut Context, request: Arc<Request>) {
+        let (id, queue) = (request.header.id, get_priority_queue(&request));
+        self.requests.insert(id, PendingRequest::new(request));
+        if !self.refuse_if_unsignable(context, id) {
+            self.enqueue_request(id, queue);
+            // Without any coordinator, only this timer notices the deadline.
+            self.timers.set(id, context.now.monotonic + FINAL_TIMEOUT);
+        }
+    }
+
+    pub(crate) fn add_coordinator(&mut self, context: &Context, key: PublicKey) {
+        self.coordinators.add(key, context.now.monotonic);
+    }
+
+    pub(crate) fn remove_coordinator(&mut self, key: &PublicKey) {
+        for id in self.coordinators.remove(key) {
+            self.fail_over_request(id);
+        }
+    }
+
+    pub(crate) fn record_message(&mut self, context: &Context, key: &PublicKey) {
+        self.coordinators.record_message(key, context.now.monotonic);
+    }
+
+    /// Returns the outstanding request count and the average latency of a coordinator.
+    pub(crate) fn get_coordinator_load(&self, key: &PublicKey) -> (usize, Duration) {
+        let state = self.coordinators.get_states().get(key);
+        state
+            .map(|state| (state.outstanding.len(), state.latency))
+            .unwrap_or_default()
+    }
+
+    pub(crate) fn handle_exclusion(&mut self, context: &mut Context, group: &Name) {
+        let requests = self
+            .requests
+            .iter()
+            .filter(|(_, pending)| pending.request.header.group == *group);
+        let mut ids: Vec<_> = requests.map(|(id, _)| *id).collect();
+        ids.sort_unstable();
+        for id in ids {
+            self.refuse_if_unsignable(context, id);
+        }
+    }
+
+    pub(crate) fn hold_request(&mut self, context: &Context, id: RequestId) {
+        if !self.holds.contains(&id) {
+            self.holds
+                .set(id, context.now.monotonic + CASE_HOLD_TIMEOUT);
+        }
+    }
+
+    pub(crate) fn release_hold(&mut self, id: RequestId) {
+        self.holds.cancel(id);
+        if self
+            .requests
+            .get(&id)
+            .is_some_and(|pending| pending.stage == Stage::Waiting)
+            && !self.timers.contains(&id)
+        {
+            self.fail_over_request(id);
+        }
+    }
+
+    pub(crate) fn get_next_timeout(&self, now: Duration) -> Option<Duration> {
+        let has_retry = self.queues[QueueKind::Retry as usize].is_ready()
+            && self.coordinators.has_capacity(now);
+        let retry_time = has_retry.then(|| self.retry_budget.get_next_token_time());
+        [
+            self.timers.get_next_deadline(),
+            self.holds.get_next_deadline(),
+            self.coordinators.get_next_stall_time(),
+            retry_time,
+        ]
+        .into_iter()
+        .flatten()
+        .min()
+    }
+
+    pub(crate) fn handle_timeout(&mut self, context: &mut Context) {
+        let now = context.now.monotonic;
+        for id in self.coordinators.list_stalled_requests(now) {
+            self.fail_over_request(id);
+        }
+        while let Some(id) = self.holds.pop_expired(now) {
+            self.release_hold(id);
+        }
+        while let Some(id) = self.timers.pop_expired(now) {
+            self.handle_request_timeout(context, id);
+        }
+    }
+
+    /// Dispatches queued requests while a coordinator has room for them.
+    pub(crate) fn dispatch_requests(&mut self, context: &mut Context) {
+        let now = context.now.monotonic;
+        while let Some(queue) = self.select_queue(now) {
+            let (group, id) = self.queues[queue as usize]
+                .pop()
+                .expect("the selected queue is ready");
+            if !self.dispatch_request(context, id, queue) {
+                self.queues[queue as usize].release(&group);
+            }
+        }
+    }
+
+    fn select_queue(&self, now: Duration) -> Option<QueueKind> {
+        let order = match self.turn_count % BACKFILL_TURN_INTERVAL {
+            0 => [QueueKind::Retry, QueueKind::Backfill, QueueKind::Normal],
+            _ => [QueueKind::Retry, QueueKind::Normal, QueueKind::Backfill],
+        };
+        order
+            .into_iter()
+            .find(|&queue| {
+                self.queues[queue as usize].is_ready()
+                    && (queue != QueueKind::Retry || self.retry_budget.has_token(now))
+            })
+            .filter(|_| self.coordinators.has_capacity(now))
+    }
+
+    /// Returns whether the request was assigned to a coordinator.
+    fn dispatch_request(&mut self, context: &mut Context, id: RequestId, queue: QueueKind) -> bool {
+        let now = context.now.monotonic;
+        let Some(pending) = self
+            .requests
+            .get_mut(&id)
+            .filter(|pending| pending.stage == Stage::Queued)
+        else {
+            return false;
+        };
+        pending.stage = Stage::Waiting;
+        if self.holds.contains(&id) {
+            self.timers.cancel(id);
+            return false;
+        }
+        let size_bytes = pending.get_size_bytes();
+        let timeout = self.latencies.get_timeout(
+            &pending.request.header.group,
+            size_bytes,
+            pending.dispatch_count,
+        );
+        self.timers.set(id, now + timeout);
+        let coordinator_key = (self.coordinators)
+            .select(now, |key| {
+                pending.find_dispatch(key).map(|record| record.last_sent_at)
+            })
+            .expect("a coordinator has capacity");
+        if !send_dispatch(context, pending, coordinator_key) {
+            return false;
+        }
+        pending.stage = Stage::Assigned {
+            coordinator_key,
+            queue,
+        };
+        self.coordinators.assign(&coordinator_key, id, size_bytes);
+        if queue == QueueKind::Retry {
+            self.retry_budget.take_token(now);
+        } else {
+            self.turn_count += 1;
+            if self.turn_count.is_multiple_of(DISPATCHES_PER_RETRY) {
+                self.retry_budget.return_token();
+            }
+        }
+        true
+    }
+
+    fn handle_request_timeout(&mut self, context: &mut Context, id: RequestId) {
+        let pending = &self.requests[&id];
+        // A request that keeps failing says more about its group than about a coordinator.
+        if let (
+            Stage::Assigned {
+                coordinator_key, ..
+            },
+            1,
+        ) = (pending.stage, pending.dispatch_count)
+        {
+            self.record_result(context, &coordinator_key, true);
+        }
+        self.release_assignment(id);
+
+        let now = context.now.monotonic;
+        let pending = self
+            .requests
+            .get_mut(&id)
+            .expect("a timer belongs to a pending request");
+        if context.now.unix_ms >= pending.request.header.deadline_unix_ms {
+            let expired_at = *pending.expired_at.get_or_insert(now);
+            let has_untried = self
+                .coordinators
+                .iter_responsive(now)
+                .any(|key| !pending.is_tried_since(key, expired_at));
+            if !has_untried {
+                let refusal_time =
+                    pending.last_final_dispatch_at.unwrap_or(expired_at) + FINAL_TIMEOUT;
+                return self.refuse_expired_request(context, id, refusal_time);
+            }
+        }
+        if pending.stage != Stage::Queued {
+            self.enqueue_request(id, QueueKind::Retry);
+        }
+        self.timers.set(id, now + FINAL_TIMEOUT);
+    }
+
+    /// S3: every reachable coordinator has had the request since its deadline.
+    fn refuse_expired_request(
+        &mut self,
+        context: &mut Context,
+        id: RequestId,
+        refusal_time: Duration,
+    ) {
+        if context.now.monotonic < refusal_time {
+            return self.timers.set(id, refusal_time);
+        }
+        let dispatch_count = self.requests[&id].dispatch_count;
+        let detail = format!(
+            "the deadline passed, and no coordinator obtained a signature in {dispatch_count} dispatches"
+        );
+        self.finish_request(
+            context,
+            id,
+            RequestResult::Refused {
+                code: RefusalCode::DeadlineExceeded,
+                detail,
+            },
+            None,
+        );
+    }
+
+    /// Requeues a request whose coordinator is gone, ahead of its group's others and outside the retry budget.
+    fn fail_over_request(&mut self, id: RequestId) {
+        self.release_assignment(id);
+        let pending = self
+            .requests
+            .get_mut(&id)
+            .expect("an outstanding request is pending");
+        pending.stage = Stage::Queued;
+        self.queues[get_priority_queue(&pending.request) as usize]
+            .push_front(&pending.request.header.group, id);
+    }
+
+    fn enqueue_request(&mut self, id: RequestId, queue: QueueKind) {
+        let pending = self
+            .requests
+            .get_mut(&id)
+            .expect("only a pending request is queued");
+        pending.stage = Stage::Queued;
+        self.queues[queue as usize].push_back(&pending.request.header.group, id);
+    }
+
+    fn release_assignment(&mut self, id: RequestId) {
+        if let Some(pending) = self.requests.get_mut(&id)
+            && let Stage::Assigned {
+                coordinator_key,
+                queue,
+            } = pending.stage
+        {
+            pending.stage = Stage::Waiting;
+            self.coordinators
+                .unassign(&coordinator_key, &id, pending.get_size_bytes());
+            self.queues[queue as usize].release(&pending.request.header.group);
+        }
+    }
+}
+
+fn get_priority_queue(request: &Request) -> QueueKind {
+    match request.header.priority {
+        Priority::Normal => QueueKind::Normal,
+        Priority::Backfill => QueueKind::Backfill,
+    }
+}
+
+/// Returns false if another gateway accepted the request under a newer manifest than this one's.
+fn send_dispatch(
+    context: &mut Context,
+    pending: &mut PendingRequest,
+    coordinator_key: PublicKey,
+) -> bool {
+    let Request { header, statement } = &*pending.request;
+    let Some(group) = context.manifest.get_group(&header.group) else {
+        return false;
+    };
+    let dispatch = Dispatch {
+        request_id: header.id,
+        descriptor_hash: group.descriptor_hash,
+        statement: statement.clone(),
+        authorization: header.authorization,
+        priority: header.priority,
+    };
+    context.send_to_coordinator(
+        coordinator_key,
+        GatewayToCoordinator::Dispatch(Box::new(dispatch)),
+    );
+    context.metrics.dispatches.inc();
+    context
+        .metrics
+        .redispatches
+        .inc_by(u64::from(pending.dispatch_count > 0));
+    pending.record_dispatch(coordinator_key, context.now.monotonic);
+    true
+}

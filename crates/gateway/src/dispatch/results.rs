@@ -1,0 +1,182 @@
+//! Handles what coordinators answer, and finishes requests.
+
+use frostproof_protocol::{
+    MemberIndex, PolicyDecline, PublicKey, RequestId, Signature, Signed,
+    wire::{AttemptSummary, GatewayToCoordinator, MAX_ATTEMPT_SUMMARY_COUNT},
+};
+use frostproof_store::{Command, Outcome, RequestResult};
+
+use super::{Dispatcher, QueueKind, request::Stage};
+use crate::context::Context;
+
+impl Dispatcher {
+    pub(crate) fn handle_signature(
+        &mut self,
+        context: &mut Context,
+        sender: PublicKey,
+        id: RequestId,
+        signature: Signature,
+        attempt_count: u32,
+        mut attempts: Vec<AttemptSummary>,
+    ) {
+        let Some(pending) = self.requests.get_mut(&id) else {
+            return;
+        };
+        let group_id = pending.request.header.group.clone();
+        let (Some(group), Some(coordinator)) = (
+            context.manifest.get_group(&group_id),
+            context.manifest.get_peer(&sender),
+        ) else {
+            return;
+        };
+        if !pending.take_expected_answer(&sender) {
+            return;
+        }
+        if !pending.verify_signature(group, &signature) {
+            context.metrics.invalid_results.inc();
+            tracing::warn!(coordinator = %coordinator.name, request = %id, "the returned signature does not verify");
+            return self.handle_failure(context, sender, id);
+        }
+        let coordinator = coordinator.name.clone();
+
+        let record = pending
+            .find_dispatch(&sender)
+            .expect("an answer was expected");
+        let latency = context.now.monotonic.saturating_sub(record.first_sent_at);
+        // After a repeated dispatch, the time may include an outage of any length.
+        if record.first_sent_at == record.last_sent_at {
+            let is_late = latency
+                > self
+                    .latencies
+                    .get_late_threshold(&group_id, pending.get_size_bytes());
+            let is_assignee = pending.stage.is_assigned_to(&sender);
+            self.latencies.record_latency(&group_id, latency);
+            self.coordinators.record_latency(&sender, latency);
+            if is_assignee {
+                self.record_result(context, &sender, is_late);
+            }
+        }
+        attempts.truncate(MAX_ATTEMPT_SUMMARY_COUNT);
+        let result = RequestResult::Signed {
+            signature,
+            coordinator,
+            attempt_count,
+            attempts,
+        };
+        self.finish_request(context, id, result, Some(sender));
+    }
+
+    pub(crate) fn handle_declines(
+        &mut self,
+        context: &mut Context,
+        sender: PublicKey,
+        id: RequestId,
+        declines: &[(MemberIndex, Signed<PolicyDecline>)],
+    ) {
+        if let Some(pending) = self.requests.get_mut(&id)
+            && let Some(group) = context.manifest.get_group(&pending.request.header.group)
+            && pending.take_expected_answer(&sender)
+        {
+            pending.add_declines(group, declines);
+            if !self.refuse_if_unsignable(context, id) {
+                self.handle_failure(context, sender, id);
+            }
+        }
+    }
+
+    /// Moves on at once while some coordinator is untried, and after the timeout otherwise.
+    pub(crate) fn handle_failure(
+        &mut self,
+        context: &mut Context,
+        sender: PublicKey,
+        id: RequestId,
+    ) {
+        let Some(pending) = self
+            .requests
+            .get(&id)
+            .filter(|pending| pending.stage.is_assigned_to(&sender))
+        else {
+            return;
+        };
+        let is_first_dispatch = pending.dispatch_count == 1;
+        let has_untried = self
+            .coordinators
+            .get_states()
+            .keys()
+            .any(|key| pending.find_dispatch(key).is_none());
+        if is_first_dispatch {
+            self.record_result(context, &sender, true);
+        }
+        self.release_assignment(id);
+        if has_untried {
+            self.enqueue_request(id, QueueKind::Retry);
+        }
+    }
+
+    /// Returns whether the request was refused.
+    pub(super) fn refuse_if_unsignable(&mut self, context: &mut Context, id: RequestId) -> bool {
+        let pending = &self.requests[&id];
+        let refusal =
+            (context.manifest.get_group(&pending.request.header.group)).and_then(|group| {
+                pending.find_refusal(group, context.get_excluded_mask(&group.descriptor_hash))
+            });
+        refusal
+            .map(|result| self.finish_request(context, id, result, None))
+            .is_some()
+    }
+
+    pub(super) fn finish_request(
+        &mut self,
+        context: &mut Context,
+        request_id: RequestId,
+        result: RequestResult,
+        finisher: Option<PublicKey>,
+    ) {
+        let outcome = Outcome {
+            finished_at_unix_ms: context.now.unix_ms,
+            result,
+        };
+        context.propose(Command::Finish {
+            request_id,
+            outcome,
+        });
+        self.remove_request(context, request_id, finisher);
+    }
+
+    /// Cancels the request at every coordinator but `finisher`.
+    pub(crate) fn remove_request(
+        &mut self,
+        context: &mut Context,
+        request_id: RequestId,
+        finisher: Option<PublicKey>,
+    ) {
+        self.release_assignment(request_id);
+        self.timers.cancel(request_id);
+        let dispatches = self
+            .requests
+            .remove(&request_id)
+            .into_iter()
+            .flat_map(|pending| pending.dispatches);
+        for record in dispatches.filter(|record| Some(record.coordinator_key) != finisher) {
+            context.send_to_coordinator(
+                record.coordinator_key,
+                GatewayToCoordinator::Cancel { request_id },
+            );
+        }
+    }
+
+    pub(super) fn record_result(&mut self, context: &Context, key: &PublicKey, is_late: bool) {
+        if self
+            .coordinators
+            .record_result(key, is_late, context.now.monotonic)
+        {
+            context.metrics.coordinator_demotions.inc();
+        }
+    }
+}
+
+impl Stage {
+    fn is_assigned_to(self, key: &PublicKey) -> bool {
+        matches!(self, Self::Assigned { coordinator_key, .. } if coordinator_key == *key)
+    }
+}

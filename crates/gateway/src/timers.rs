@@ -1,0 +1,53 @@
+//! At most one deadline for each key.
+
+use std::{
+    collections::{BTreeSet, HashMap},
+    hash::Hash,
+    time::Duration,
+};
+
+pub(crate) struct Timers<K> {
+    deadlines: HashMap<K, Duration>,
+    order: BTreeSet<(Duration, K)>,
+}
+
+impl<K> Default for Timers<K> {
+    fn default() -> Self {
+        Self {
+            deadlines: HashMap::new(),
+            order: BTreeSet::new(),
+        }
+    }
+}
+
+impl<K: Copy + Ord + Hash> Timers<K> {
+    pub(crate) fn set(&mut self, key: K, deadline: Duration) {
+        if let Some(previous) = self.deadlines.insert(key, deadline) {
+            self.order.remove(&(previous, key));
+        }
+        self.order.insert((deadline, key));
+    }
+
+    pub(crate) fn cancel(&mut self, key: K) {
+        if let Some(deadline) = self.deadlines.remove(&key) {
+            self.order.remove(&(deadline, key));
+        }
+    }
+
+    pub(crate) fn contains(&self, key: &K) -> bool {
+        self.deadlines.contains_key(key)
+    }
+
+    pub(crate) fn get_next_deadline(&self) -> Option<Duration> {
+        self.order.first().map(|(deadline, _)| *deadline)
+    }
+
+    pub(crate) fn pop_expired(&mut self, now: Duration) -> Option<K> {
+        let (_, key) = *self
+            .order
+            .first()
+            .filter(|(deadline, _)| *deadline <= now)?;
+        self.cancel(key);
+        Some(key)
+    }
+}
