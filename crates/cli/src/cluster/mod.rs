@@ -1,0 +1,19 @@
+//! Development clusters: a directory of dealer keys and configuration, and one process per node.
+//!
+//! ```text
+//! DIRECTORY/cluster.json   manifest.json   client-0.key
+//!           nodes/NAME/    config.toml, node.key; for a signer also shares.json and manifest.json
+//!           data/NAME/     the node's data_dir
+//!           logs/NAME.log
+//! ```
+
+mod description;
+mod layout;
+mod ports;
+mod supervisor;
+
+pub use description::{Cluster, GroupInfo, Node, NodeRole};
+pub use layout::ClusterOptions;
+pub use ports::reserve_ports;
+pub use rustix::process::Signal;
+pub use supervisor::Supervisor;

@@ -1,0 +1,3 @@
+//! The commands that set up and run nodes, one file each.
+
+pub mod keys;

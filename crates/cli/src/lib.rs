@@ -1,0 +1,36 @@
+//! The `frostproof` command, and the development clusters that it shares with the lab.
+//!
+//! This crate owns argument parsing and terminal output. It may depend on every crate but the lab.
+
+pub mod cluster;
+mod commands;
+
+use std::{ffi::OsString, process::ExitCode};
+
+use clap::{Parser, Subcommand};
+
+/// Threshold signing for package registries, with provable exclusion of cheating members.
+#[derive(Parser)]
+#[command(name = "frostproof", version)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Generate node keys and import key shares
+    #[command(subcommand)]
+    Keys(commands::keys::Command),
+}
+
+/// Runs the command line `arguments`, whose first item is the program name.
+pub fn run_from(arguments: impl IntoIterator<Item = impl Into<OsString> + Clone>) -> ExitCode {
+    let result = match Arguments::parse_from(arguments).command {
+        Command::Keys(command) => command.run(),
+    };
+    result.unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}
