@@ -1,0 +1,157 @@
+//! Bearer tokens. Only their SHA-256 digests are stored.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::{
+    extract::FromRequestParts,
+    http::{header, request::Parts},
+};
+use frostproof_protocol::{Group, Hash, Name};
+use frostproof_store::{Command, TokenRecord, TokenScope};
+use tokio::time::{Instant, timeout};
+
+use crate::{
+    context::{Api, get_unix_ms},
+    problem::{ErrorCode, Problem},
+};
+
+/// How long a diagnostic call waits for a leader before it relies on the local token table.
+const DIAGNOSTIC_LEASE_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// Returns 256 random bits, with a prefix that secret scanners can match.
+pub fn generate_token() -> String {
+    format!("frostproof_{}", hex::encode(rand::random::<[u8; 32]>()))
+}
+
+/// Returns the command that makes `token` the admin token of a new cluster.
+pub fn create_admin_token_command(token: &str) -> Command {
+    Command::AddToken(create_token_record(token, "admin", TokenScope::Admin))
+}
+
+pub(crate) fn create_token_record(token: &str, name: &str, scope: TokenScope) -> TokenRecord {
+    let token_hash = Hash::digest(token.as_bytes());
+    TokenRecord {
+        token_hash,
+        id: hex::encode(&Hash::digest(&token_hash.0).0[..8]),
+        name: name.to_owned(),
+        scope,
+        created_at_unix_ms: get_unix_ms(),
+    }
+}
+
+/// Proves that the call carries a token that is not revoked.
+#[derive(Clone)]
+pub(crate) struct Caller {
+    pub token: Arc<TokenRecord>,
+    pub received_at: Instant,
+}
+
+impl Caller {
+    pub fn can_access(&self, group: &Name) -> bool {
+        self.token.scope.includes(group)
+    }
+
+    pub fn check_access(&self, group: &Name) -> Result<(), Problem> {
+        if self.can_access(group) {
+            return Ok(());
+        }
+        let detail = format!(
+            "the scope of token {} does not include group {group}",
+            self.token.id
+        );
+        Err(Problem::new(ErrorCode::Forbidden, detail))
+    }
+
+    pub fn get_accessible_group(&self, api: &Api, id: &str) -> Result<Arc<Group>, Problem> {
+        let group = api.get_group(id)?;
+        self.check_access(group.get_id())?;
+        Ok(group)
+    }
+}
+
+impl FromRequestParts<Arc<Api>> for Caller {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Result<Self, Problem> {
+        let received_at = Instant::now();
+        let token_hash = compute_token_hash(parts)?;
+        api.barrier.acquire_lease().await?;
+        let get_token = || api.context.reader.get_token(&token_hash);
+        let token = match get_token() {
+            Some(token) => token,
+            None => {
+                // Another gateway may have issued the token a moment ago.
+                api.barrier.synchronize(received_at).await?;
+                get_token().ok_or_else(|| {
+                    Problem::new(
+                        ErrorCode::Unauthenticated,
+                        "the token is unknown or revoked",
+                    )
+                })?
+            }
+        };
+        Ok(Self { token, received_at })
+    }
+}
+
+/// A [`Caller`] whose token is an admin token.
+pub(crate) struct Admin(pub Caller);
+
+impl FromRequestParts<Arc<Api>> for Admin {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Result<Self, Problem> {
+        let caller = Caller::from_request_parts(parts, api).await?;
+        if caller.token.scope != TokenScope::Admin {
+            return Err(Problem::new(
+                ErrorCode::Forbidden,
+                "this call needs an admin token",
+            ));
+        }
+        Ok(Self(caller))
+    }
+}
+
+/// Like [`Caller`], but a gateway without a leader relies on its local token table: status and
+/// metrics are needed most during an outage, and contain no client's data.
+pub(crate) struct DiagnosticCaller;
+
+impl FromRequestParts<Arc<Api>> for DiagnosticCaller {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Result<Self, Problem> {
+        if api
+            .context
+            .reader
+            .get_token(&compute_token_hash(parts)?)
+            .is_some()
+        {
+            // On failure the local table decides.
+            let _ = timeout(DIAGNOSTIC_LEASE_TIMEOUT, api.barrier.acquire_lease()).await;
+            if api
+                .context
+                .reader
+                .get_token(&compute_token_hash(parts)?)
+                .is_some()
+            {
+                return Ok(Self);
+            }
+        }
+        Caller::from_request_parts(parts, api).await.map(|_| Self)
+    }
+}
+
+fn compute_token_hash(parts: &Parts) -> Result<Hash, Problem> {
+    parts
+        .headers
+        .get(header::AUTHORIZATION)
+        .and_then(|value| value.to_str().ok()?.split_once(' '))
+        .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("Bearer"))
+        .map(|(_, token)| Hash::digest(token.trim().as_bytes()))
+        .ok_or_else(|| {
+            Problem::new(
+                ErrorCode::Unauthenticated,
+                "expected the header `Authorization: Bearer TOKEN`",
+            )
+        })
+}

@@ -1,0 +1,39 @@
+//! What the API needs from the replicated log.
+
+use bytes::Bytes;
+use frostproof_replication::{Replica, Status};
+use futures::future::BoxFuture;
+
+/// The log cannot serve the call now. The outcome of a proposal is unknown.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct LogError(pub String);
+
+/// Implemented by [`Replica`], and by modelled logs in tests. The API applies its own timeouts.
+pub trait CommandLog: Send + Sync + 'static {
+    /// Returns the state machine's response once `command` is durable on a majority (D1).
+    fn propose(&self, command: Bytes) -> BoxFuture<'_, Result<Bytes, LogError>>;
+
+    /// Returns once the local state contains every command that was committed before the call.
+    fn read_barrier(&self) -> BoxFuture<'_, Result<(), LogError>>;
+
+    fn get_status(&self) -> Status;
+}
+
+impl CommandLog for Replica {
+    fn propose(&self, command: Bytes) -> BoxFuture<'_, Result<Bytes, LogError>> {
+        Box::pin(async {
+            self.propose(command)
+                .await
+                .map_err(|error| LogError(error.to_string()))
+        })
+    }
+
+    fn read_barrier(&self) -> BoxFuture<'_, Result<(), LogError>> {
+        Box::pin(async { self.read_barrier().await.map_err(|error| LogError(error.0)) })
+    }
+
+    fn get_status(&self) -> Status {
+        self.watch_status().borrow().clone()
+    }
+}

@@ -1,0 +1,107 @@
+//! The state that all handlers share.
+
+use std::{
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
+
+use axum::Router;
+use frostproof_protocol::{Group, Manifest, SigningKey};
+use frostproof_store::{ClusterView, Command, Response, StoreReader};
+use prometheus_client::registry::Registry;
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    ApiMetrics, CommandLog, HttpOptions,
+    admission::Admission,
+    barrier::ReadBarrier,
+    body::BodyBudget,
+    problem::{ErrorCode, Problem},
+};
+
+/// Covers an election, and is short enough that a client tries another gateway in time.
+pub(crate) const LOG_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// What the gateway supplies to the API.
+pub struct ApiContext {
+    pub replica: Arc<dyn CommandLog>,
+    pub reader: StoreReader,
+    pub manifest: watch::Receiver<Arc<Manifest>>,
+    /// Authorizes token clients' statements, in groups that list it as a requester.
+    pub node_key: SigningKey,
+    /// Served at `/metrics`.
+    pub registry: Arc<Registry>,
+    pub metrics: ApiMetrics,
+    pub cluster_view: watch::Receiver<Arc<ClusterView>>,
+    /// New requests are rejected when this directory's file system is nearly full.
+    pub data_dir: PathBuf,
+    /// Served without authentication beside the API, such as the console's static files.
+    pub extra_routes: Router,
+}
+
+pub(crate) struct Api {
+    pub context: ApiContext,
+    pub admission: Arc<Admission>,
+    pub barrier: Arc<ReadBarrier>,
+    pub body_budget: BodyBudget,
+    pub shutdown: CancellationToken,
+}
+
+impl Api {
+    pub fn new(context: ApiContext, options: &HttpOptions) -> Arc<Self> {
+        Arc::new(Self {
+            admission: Admission::new(
+                options.admission,
+                context.reader.clone(),
+                context.data_dir.clone(),
+            ),
+            barrier: ReadBarrier::new(context.replica.clone()),
+            body_budget: BodyBudget::new(options.max_buffered_body_bytes),
+            shutdown: CancellationToken::new(),
+            context,
+        })
+    }
+
+    pub fn get_manifest(&self) -> Arc<Manifest> {
+        self.context.manifest.borrow().clone()
+    }
+
+    pub fn get_group(&self, id: &str) -> Result<Arc<Group>, Problem> {
+        self.get_manifest().get_group(id).cloned().ok_or_else(|| {
+            Problem::new(
+                ErrorCode::GroupNotFound,
+                format!("group {id:?} is not in the manifest"),
+            )
+        })
+    }
+
+    pub async fn propose_command(&self, command: &Command) -> Result<Response, Problem> {
+        let proposal = self.context.replica.propose(command.encode());
+        let cause = match tokio::time::timeout(LOG_TIMEOUT, proposal).await {
+            Ok(Ok(response)) => return Ok(Response::decode(&response)?),
+            Ok(Err(error)) => error.to_string(),
+            Err(_) => format!("no majority of gateways confirmed it within {LOG_TIMEOUT:?}"),
+        };
+        let detail = format!("the commit is not confirmed: {cause}");
+        Err(Problem::new(ErrorCode::Unavailable, detail))
+    }
+
+    /// Runs disk reads or long computations off the runtime's worker threads.
+    pub async fn run_blocking<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&Self) -> Result<T, Problem> + Send + 'static,
+    ) -> Result<T, Problem> {
+        let api = self.clone();
+        tokio::task::spawn_blocking(move || work(&api))
+            .await
+            .map_err(|error| Problem::new(ErrorCode::Unavailable, error.to_string()))?
+    }
+}
+
+pub(crate) fn get_unix_ms() -> u64 {
+    SystemTime::now()
+        .duration_since(UNIX_EPOCH)
+        .map_or(0, |elapsed| elapsed.as_millis() as u64)
+}

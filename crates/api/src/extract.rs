@@ -1,0 +1,97 @@
+//! Path and query parameters, with rejections that are problem documents.
+
+use std::time::Duration;
+
+use axum::{extract::FromRequestParts, http::request::Parts};
+use serde::{Deserialize, de::DeserializeOwned};
+use tokio::time::Instant;
+use utoipa::IntoParams;
+
+use crate::problem::Problem;
+
+const MAX_WAIT_SECONDS: f64 = 300.0;
+const DEFAULT_PAGE_SIZE: usize = 100;
+const MAX_PAGE_SIZE: usize = 1000;
+
+pub(crate) struct Path<T>(pub T);
+
+impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequestParts<S> for Path<T> {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Problem> {
+        axum::extract::Path::from_request_parts(parts, state)
+            .await
+            .map(|path| Self(path.0))
+            .map_err(|rejection| Problem::from_malformed(rejection.body_text()))
+    }
+}
+
+/// A parameter with an empty value counts as absent, so `?cursor=` requests the first page.
+pub(crate) struct Query<T>(pub T);
+
+impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Query<T> {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, _state: &S) -> Result<Self, Problem> {
+        let has_value = |pair: &&str| {
+            pair.split_once('=')
+                .is_none_or(|(_, value)| !value.is_empty())
+        };
+        let pairs: Vec<_> = parts
+            .uri
+            .query()
+            .unwrap_or_default()
+            .split('&')
+            .filter(has_value)
+            .collect();
+        let query = pairs.join("&");
+        let deserializer =
+            serde_urlencoded::Deserializer::new(form_urlencoded::parse(query.as_bytes()));
+        serde_path_to_error::deserialize(deserializer)
+            .map(Self)
+            .map_err(|error| Problem::from_malformed(format!("query parameter {error}")))
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct WaitQuery {
+    /// Seconds to wait for the result. Values over 300 are treated as 300.
+    #[serde(default)]
+    #[param(minimum = 0, default = 0)]
+    wait: f64,
+}
+
+impl WaitQuery {
+    pub fn compute_deadline(&self, received_at: Instant) -> Result<Instant, Problem> {
+        if self.wait >= 0.0 {
+            return Ok(received_at + Duration::from_secs_f64(self.wait.min(MAX_WAIT_SECONDS)));
+        }
+        Err(Problem::from_malformed(format!(
+            "query parameter wait is {}: expected 0 or more seconds",
+            self.wait
+        )))
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct PageQuery {
+    /// The `next_cursor` of the previous page.
+    #[param(value_type = Option<String>, pattern = "^[0-9]{0,18}$")]
+    pub cursor: Option<usize>,
+    /// The most items in the page.
+    #[param(minimum = 1, maximum = 1000, default = 100)]
+    pub limit: Option<usize>,
+}
+
+pub(crate) fn validate_page_size(limit: Option<usize>) -> Result<usize, Problem> {
+    match limit.unwrap_or(DEFAULT_PAGE_SIZE) {
+        limit @ 1..=MAX_PAGE_SIZE => Ok(limit),
+        limit => Err(Problem::from_malformed(format!(
+            "query parameter limit is {limit}: expected 1 to {MAX_PAGE_SIZE}"
+        ))),
+    }
+}

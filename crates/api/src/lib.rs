@@ -1,0 +1,37 @@
+//! The HTTP API of a gateway: authentication, validation, admission control and look-ups.
+//!
+//! Every gateway answers every call. It proposes commands to the replicated log and reads its own
+//! applied state. This crate does not dispatch requests, and never depends on the gateway crate.
+
+mod admission;
+mod authentication;
+mod barrier;
+mod body;
+mod command_log;
+mod config;
+mod context;
+mod extract;
+mod lingering_stream;
+mod metrics;
+mod openapi;
+mod problem;
+mod request_body;
+mod request_view;
+mod routes;
+mod server;
+mod submission;
+mod tls;
+
+pub use authentication::{create_admin_token_command, generate_token};
+pub use command_log::{CommandLog, LogError};
+pub use config::{AdmissionLimits, HttpConfig, HttpOptions, TlsFiles};
+pub use context::ApiContext;
+pub use metrics::ApiMetrics;
+pub use server::{ApiServer, ServeError};
+
+/// Binds `config.listen` and serves in background tasks.
+pub async fn serve(config: HttpConfig, context: ApiContext) -> Result<ApiServer, ServeError> {
+    let api = context::Api::new(context, &config.options);
+    let shutdown = api.shutdown.clone();
+    ApiServer::start(&config, routes::build_router(api), shutdown)
+}

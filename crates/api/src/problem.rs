@@ -1,0 +1,148 @@
+//! Errors as RFC 9457 problem documents.
+
+use std::io;
+
+use axum::{
+    Json,
+    http::{HeaderName, StatusCode, header},
+    response::{IntoResponse, Response},
+};
+use serde::Serialize;
+use utoipa::ToSchema;
+
+pub(crate) const PROBLEM_CONTENT_TYPE: &str = "application/problem+json";
+const RETRY_AFTER_SECONDS: u32 = 1;
+/// A detail can quote input of any length.
+const MAX_DETAIL_BYTES: usize = 1024;
+
+/// The stable identifier of an error.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum ErrorCode {
+    MalformedRequest,
+    FormatNotAllowed,
+    Unauthenticated,
+    Forbidden,
+    AuthorizationRequired,
+    InvalidAuthorization,
+    GroupRetired,
+    GroupNotFound,
+    RequestNotFound,
+    EvidenceNotFound,
+    TokenNotFound,
+    PathNotFound,
+    MethodNotAllowed,
+    PayloadTooLarge,
+    IdempotencyKeyReused,
+    Overloaded,
+    GroupOverloaded,
+    Unavailable,
+    DiskFull,
+}
+
+impl ErrorCode {
+    fn get_status(self) -> StatusCode {
+        match self {
+            Self::MalformedRequest | Self::FormatNotAllowed => StatusCode::BAD_REQUEST,
+            Self::Unauthenticated => StatusCode::UNAUTHORIZED,
+            Self::Forbidden
+            | Self::AuthorizationRequired
+            | Self::InvalidAuthorization
+            | Self::GroupRetired => StatusCode::FORBIDDEN,
+            Self::GroupNotFound
+            | Self::RequestNotFound
+            | Self::EvidenceNotFound
+            | Self::TokenNotFound
+            | Self::PathNotFound => StatusCode::NOT_FOUND,
+            Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
+            Self::PayloadTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+            Self::IdempotencyKeyReused => StatusCode::UNPROCESSABLE_ENTITY,
+            Self::Overloaded | Self::GroupOverloaded => StatusCode::TOO_MANY_REQUESTS,
+            Self::Unavailable | Self::DiskFull => StatusCode::SERVICE_UNAVAILABLE,
+        }
+    }
+}
+
+/// An RFC 9457 problem document. It has no `id`, so it acknowledges nothing.
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub(crate) struct Problem {
+    /// Always `about:blank`; `code` identifies the problem.
+    #[serde(rename = "type")]
+    problem_type: &'static str,
+    title: &'static str,
+    status: u16,
+    code: ErrorCode,
+    detail: String,
+    /// Whether the same call can succeed later or on another gateway.
+    retryable: bool,
+    /// The value of `Retry-After`, which an item of a batch cannot carry as a header.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    retry_after_seconds: Option<u32>,
+}
+
+impl Problem {
+    pub fn new(code: ErrorCode, detail: impl Into<String>) -> Self {
+        let status = code.get_status();
+        let retryable = matches!(
+            status,
+            StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE
+        );
+        let mut detail = detail.into();
+        if detail.len() > MAX_DETAIL_BYTES {
+            detail = format!(
+                "{}...",
+                &detail[..detail.floor_char_boundary(MAX_DETAIL_BYTES)]
+            );
+        }
+        Self {
+            problem_type: "about:blank",
+            title: status.canonical_reason().unwrap_or_default(),
+            status: status.as_u16(),
+            code,
+            detail,
+            retryable,
+            retry_after_seconds: retryable.then_some(RETRY_AFTER_SECONDS),
+        }
+    }
+
+    pub fn get_status(&self) -> u16 {
+        self.status
+    }
+
+    pub fn get_retry_after_header(&self) -> Option<[(HeaderName, u32); 1]> {
+        self.retry_after_seconds
+            .map(|seconds| [(header::RETRY_AFTER, seconds)])
+    }
+
+    pub fn is_unavailable(&self) -> bool {
+        self.code == ErrorCode::Unavailable
+    }
+
+    pub fn from_malformed(detail: impl Into<String>) -> Self {
+        Self::new(ErrorCode::MalformedRequest, detail)
+    }
+}
+
+impl From<io::Error> for Problem {
+    fn from(error: io::Error) -> Self {
+        tracing::error!(%error, "cannot read the store");
+        Self::new(ErrorCode::Unavailable, "this gateway cannot read its store")
+    }
+}
+
+impl IntoResponse for Problem {
+    fn into_response(self) -> Response {
+        let content_type = [(header::CONTENT_TYPE, PROBLEM_CONTENT_TYPE)];
+        let challenge = (self.code == ErrorCode::Unauthenticated)
+            .then_some([(header::WWW_AUTHENTICATE, "Bearer")]);
+        (
+            self.code.get_status(),
+            content_type,
+            challenge,
+            self.get_retry_after_header(),
+            Json(self),
+        )
+            .into_response()
+    }
+}

@@ -1,0 +1,211 @@
+//! The JSON of a signing request, and its validation.
+
+use std::fmt;
+
+use bytes::Bytes;
+use frostproof_formats::{StatementError, validate_statement};
+use frostproof_protocol::{
+    DigestAlgorithm, Format, Priority, RequesterSignature, Statement, json::base64_bytes,
+};
+use serde::{Deserialize, Deserializer, de};
+use serde_json::value::RawValue;
+
+use crate::{
+    body::parse_body,
+    problem::{ErrorCode, Problem},
+};
+
+pub(crate) const MAX_BATCH_REQUEST_COUNT: usize = 10_000;
+pub(crate) const MAX_LABEL_BYTES: usize = 512;
+pub(crate) const DEFAULT_DEADLINE_SECONDS: u64 = 24 * 60 * 60;
+pub(crate) const MAX_DEADLINE_SECONDS: u64 = 365 * DEFAULT_DEADLINE_SECONDS;
+
+/// Flat instead of an enum tagged by `format`: serde buffers a tagged enum, and its errors then
+/// name no field. `openapi.rs` describes the valid combinations.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a JSON object")]
+struct RequestBody {
+    group: Option<String>,
+    idempotency_key: Option<String>,
+    format: Format,
+    payload_type: Option<String>,
+    payload: Option<Base64Bytes>,
+    namespace: Option<String>,
+    hash_algorithm: Option<DigestAlgorithm>,
+    digest: Option<Base64Bytes>,
+    authorization: Option<RequesterSignature>,
+    deadline_seconds: Option<u64>,
+    priority: Option<Priority>,
+    release: Option<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(transparent)]
+struct Base64Bytes(#[serde(with = "base64_bytes")] Bytes);
+
+/// A well-formed request, not yet checked against the manifest or the caller.
+pub(crate) struct NewRequest {
+    pub group: String,
+    pub idempotency_key: Option<String>,
+    pub statement: Statement,
+    pub authorization: Option<RequesterSignature>,
+    pub deadline_seconds: u64,
+    pub priority: Priority,
+    pub release: Option<String>,
+}
+
+impl NewRequest {
+    pub fn parse_single(
+        bytes: &[u8],
+        group: String,
+        idempotency_key: Option<String>,
+    ) -> Result<Self, Problem> {
+        let body: RequestBody = parse_body(bytes)?;
+        if body.group.is_some() || body.idempotency_key.is_some() {
+            return Err(Problem::from_malformed(
+                "group and idempotency_key are fields of batch items; this call takes the group from the path and the key from the Idempotency-Key header",
+            ));
+        }
+        RequestBody {
+            group: Some(group),
+            idempotency_key,
+            ..body
+        }
+        .validate()
+    }
+
+    pub fn parse_batch_item(bytes: &[u8]) -> Result<Self, Problem> {
+        parse_body::<RequestBody>(bytes)?.validate()
+    }
+}
+
+impl RequestBody {
+    fn validate(mut self) -> Result<NewRequest, Problem> {
+        let statement = self.take_statement()?;
+        validate_statement(&statement).map_err(|error| match error {
+            StatementError::PayloadTooLarge => {
+                Problem::new(ErrorCode::PayloadTooLarge, error.to_string())
+            }
+            _ => Problem::from_malformed(error.to_string()),
+        })?;
+        for (field, label) in [
+            ("idempotency_key", &self.idempotency_key),
+            ("release", &self.release),
+        ] {
+            label
+                .as_deref()
+                .map_or(Ok(()), |label| validate_label(field, label))?;
+        }
+        let deadline_seconds = self.deadline_seconds.unwrap_or(DEFAULT_DEADLINE_SECONDS);
+        if !(1..=MAX_DEADLINE_SECONDS).contains(&deadline_seconds) {
+            return Err(Problem::from_malformed(format!(
+                "deadline_seconds is {deadline_seconds}: expected 1 to {MAX_DEADLINE_SECONDS}"
+            )));
+        }
+        Ok(NewRequest {
+            group: take_required("group", &mut self.group)?,
+            idempotency_key: self.idempotency_key,
+            statement,
+            authorization: self.authorization,
+            deadline_seconds,
+            priority: self.priority.unwrap_or_default(),
+            release: self.release,
+        })
+    }
+
+    fn take_statement(&mut self) -> Result<Statement, Problem> {
+        let statement = match self.format {
+            Format::Dsse => Statement::Dsse {
+                payload_type: take_required("payload_type", &mut self.payload_type)?,
+                payload: take_required("payload", &mut self.payload)?.0,
+            },
+            Format::Sshsig => Statement::Sshsig {
+                namespace: take_required("namespace", &mut self.namespace)?,
+                hash_algorithm: take_required("hash_algorithm", &mut self.hash_algorithm)?,
+                digest: take_required("digest", &mut self.digest)?.0,
+            },
+            Format::Raw => Statement::Raw {
+                payload: take_required("payload", &mut self.payload)?.0,
+            },
+        };
+        let remaining_fields = [
+            ("payload_type", self.payload_type.is_some()),
+            ("payload", self.payload.is_some()),
+            ("namespace", self.namespace.is_some()),
+            ("hash_algorithm", self.hash_algorithm.is_some()),
+            ("digest", self.digest.is_some()),
+        ];
+        match remaining_fields.iter().find(|(_, is_present)| *is_present) {
+            Some((field, _)) => Err(Problem::from_malformed(format!(
+                "field `{field}` does not belong to format {}",
+                self.format
+            ))),
+            None => Ok(statement),
+        }
+    }
+}
+
+fn take_required<T>(field: &str, value: &mut Option<T>) -> Result<T, Problem> {
+    value
+        .take()
+        .ok_or_else(|| Problem::from_malformed(format!("missing field `{field}`")))
+}
+
+/// Checks an idempotency key, a release label or a token name.
+pub(crate) fn validate_label(field: &str, label: &str) -> Result<(), Problem> {
+    if !(1..=MAX_LABEL_BYTES).contains(&label.len()) {
+        return Err(Problem::from_malformed(format!(
+            "{field} has {} bytes: expected 1 to {MAX_LABEL_BYTES}",
+            label.len()
+        )));
+    }
+    if label.contains(char::is_control) {
+        return Err(Problem::from_malformed(format!(
+            "{field} {label:?} contains a control character"
+        )));
+    }
+    Ok(())
+}
+
+/// Splits a batch into the JSON of its items, so that a malformed item fails alone.
+pub(crate) fn split_batch(bytes: &[u8]) -> Result<Vec<Box<RawValue>>, Problem> {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields, expecting = "a JSON object")]
+    struct BatchBody {
+        #[serde(deserialize_with = "deserialize_items")]
+        requests: Vec<Box<RawValue>>,
+    }
+    let BatchBody { requests } = parse_body(bytes)?;
+    if requests.len() > MAX_BATCH_REQUEST_COUNT {
+        let detail = format!("requests has more than {MAX_BATCH_REQUEST_COUNT} items");
+        return Err(Problem::new(ErrorCode::PayloadTooLarge, detail));
+    }
+    Ok(requests)
+}
+
+/// Keeps at most one item over the limit: 64 MiB of JSON can hold 32 million items.
+fn deserialize_items<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Vec<Box<RawValue>>, D::Error> {
+    struct ItemsVisitor;
+
+    impl<'de> de::Visitor<'de> for ItemsVisitor {
+        type Value = Vec<Box<RawValue>>;
+
+        fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+            formatter.write_str("an array of requests")
+        }
+
+        fn visit_seq<A: de::SeqAccess<'de>>(self, mut array: A) -> Result<Self::Value, A::Error> {
+            let mut items = Vec::new();
+            while let Some(item) = array.next_element::<&RawValue>()? {
+                if items.len() <= MAX_BATCH_REQUEST_COUNT {
+                    items.push(item.to_owned());
+                }
+            }
+            Ok(items)
+        }
+    }
+
+    deserializer.deserialize_seq(ItemsVisitor)
+}

@@ -1,0 +1,175 @@
+//! The JSON of an acknowledged request.
+
+use axum::{
+    Json,
+    http::{StatusCode, header},
+    response::{IntoResponse, Response},
+};
+use base64::{Engine, engine::general_purpose::STANDARD};
+use frostproof_formats::{
+    DsseEnvelope, build_dsse_envelope, compute_key_id, encode_signature_file,
+};
+use frostproof_protocol::{Name, Priority, RequestId, Statement};
+use frostproof_store::RequestResult;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{problem::PROBLEM_CONTENT_TYPE, submission::Acknowledged};
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum RequestState {
+    Pending,
+    Signed,
+    Refused,
+}
+
+/// An acknowledged request. A refused one is also an RFC 9457 problem document.
+#[derive(Serialize, ToSchema)]
+#[schema(as = Request)]
+pub(crate) struct RequestView {
+    #[schema(value_type = String)]
+    id: RequestId,
+    #[schema(value_type = String)]
+    group: Name,
+    state: RequestState,
+    /// The HTTP status for this state: 200 signed, 202 pending, 409 refused.
+    status: u16,
+    /// Present and true if a submission found the request stored under its idempotency key.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    replayed: bool,
+    #[serde(flatten)]
+    signed: SignedFields,
+    #[serde(flatten)]
+    refusal: RefusalFields,
+    idempotency_key: Option<String>,
+    release: Option<String>,
+    #[schema(value_type = String)]
+    priority: Priority,
+    accepted_at_unix_ms: u64,
+    deadline_unix_ms: u64,
+    finished_at_unix_ms: Option<u64>,
+}
+
+/// Present if `state` is `signed`.
+#[derive(Default, Serialize, ToSchema)]
+struct SignedFields {
+    /// The 64 bytes of the Ed25519 signature, in base64.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    signature: Option<String>,
+    /// The OpenSSH SHA-256 fingerprint of the group key.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    key_id: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    attempt_count: Option<u32>,
+    /// The DSSE envelope, for format `dsse`. Omitted in lists.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    envelope: Option<DsseEnvelope>,
+    /// The armored SSH signature, for format `sshsig`. Omitted in lists.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    signature_file: Option<String>,
+}
+
+/// Present if `state` is `refused`.
+#[derive(Default, Serialize, ToSchema)]
+struct RefusalFields {
+    #[serde(rename = "type", skip_serializing_if = "Option::is_none")]
+    problem_type: Option<&'static str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    title: Option<&'static str>,
+    /// `group_below_threshold`, `policy_declined` or `deadline_exceeded`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    code: Option<&'static str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    detail: Option<String>,
+    /// Always false: the same idempotency key returns the same refusal.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    retryable: Option<bool>,
+}
+
+impl RequestState {
+    fn get_status(self) -> StatusCode {
+        match self {
+            Self::Pending => StatusCode::ACCEPTED,
+            Self::Signed => StatusCode::OK,
+            Self::Refused => StatusCode::CONFLICT,
+        }
+    }
+}
+
+impl From<Acknowledged> for RequestView {
+    fn from(request: Acknowledged) -> Self {
+        let Acknowledged {
+            header,
+            outcome,
+            group,
+            statement,
+            is_replayed,
+        } = request;
+        let finished_at_unix_ms = outcome.as_ref().map(|outcome| outcome.finished_at_unix_ms);
+        let (mut signed, mut refusal) = (SignedFields::default(), RefusalFields::default());
+        let state = match outcome.map(|outcome| outcome.result) {
+            None => RequestState::Pending,
+            Some(RequestResult::Signed {
+                signature,
+                attempt_count,
+                ..
+            }) => {
+                let key = &group.descriptor.group_key;
+                signed.signature = Some(STANDARD.encode(signature.0));
+                signed.key_id = Some(compute_key_id(key));
+                signed.attempt_count = Some(attempt_count);
+                match &statement {
+                    Some(Statement::Dsse {
+                        payload_type,
+                        payload,
+                    }) => {
+                        signed.envelope =
+                            Some(build_dsse_envelope(payload_type, payload, key, &signature));
+                    }
+                    Some(statement @ Statement::Sshsig { .. }) => {
+                        signed.signature_file =
+                            String::from_utf8(encode_signature_file(statement, key, &signature))
+                                .ok();
+                    }
+                    Some(Statement::Raw { .. }) | None => {}
+                }
+                RequestState::Signed
+            }
+            Some(RequestResult::Refused { code, detail }) => {
+                refusal = RefusalFields {
+                    problem_type: Some("about:blank"),
+                    title: StatusCode::CONFLICT.canonical_reason(),
+                    code: Some(code.as_str()),
+                    detail: Some(detail),
+                    retryable: Some(false),
+                };
+                RequestState::Refused
+            }
+        };
+        Self {
+            id: header.id,
+            group: header.group,
+            state,
+            status: state.get_status().as_u16(),
+            replayed: is_replayed,
+            signed,
+            refusal,
+            idempotency_key: header.idempotency_key,
+            release: header.release,
+            priority: header.priority,
+            accepted_at_unix_ms: header.accepted_at_unix_ms,
+            deadline_unix_ms: header.deadline_unix_ms,
+            finished_at_unix_ms,
+        }
+    }
+}
+
+impl IntoResponse for RequestView {
+    fn into_response(self) -> Response {
+        let content_type = (self.state == RequestState::Refused)
+            .then_some([(header::CONTENT_TYPE, PROBLEM_CONTENT_TYPE)]);
+        (self.state.get_status(), content_type, Json(self)).into_response()
+    }
+}

@@ -1,0 +1,167 @@
+//! Exclusions, coordinator bans and their evidence bundles.
+
+use std::sync::Arc;
+
+use axum::{Json, extract::State, http::header, response::IntoResponse};
+use frostproof_evidence::encode_bundle_json;
+use frostproof_protocol::{Evidence, Hash, Name};
+use frostproof_provision::extract_manifest;
+use frostproof_store::ExclusionRecord;
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use super::Page;
+use crate::{
+    authentication::Caller,
+    context::Api,
+    extract::{PageQuery, Path, Query},
+    problem::{ErrorCode, Problem},
+};
+
+#[derive(Serialize, ToSchema)]
+#[schema(as = Exclusion)]
+pub(super) struct ExclusionView {
+    #[schema(value_type = String)]
+    group: Name,
+    /// The signer's node name.
+    #[schema(value_type = String)]
+    pub member: Name,
+    #[schema(value_type = String)]
+    evidence_id: Hash,
+    excluded_at_unix_ms: u64,
+}
+
+impl From<&ExclusionRecord> for ExclusionView {
+    fn from(record: &ExclusionRecord) -> Self {
+        Self {
+            group: record.group.clone(),
+            member: record.member.clone(),
+            evidence_id: record.evidence_id,
+            excluded_at_unix_ms: record.excluded_at_unix_ms,
+        }
+    }
+}
+
+/// List exclusions, oldest first
+#[utoipa::path(
+    get, path = "/v1/exclusions", tag = "evidence", params(PageQuery),
+    responses((status = 200, description = "Exclusions in the token's scope", body = Page<ExclusionView>)),
+)]
+pub(super) async fn list_exclusions(
+    State(api): State<Arc<Api>>,
+    caller: Caller,
+    Query(query): Query<PageQuery>,
+) -> Result<Json<Page<ExclusionView>>, Problem> {
+    api.barrier.synchronize(caller.received_at).await?;
+    api.context.reader.read_exclusions(|records| {
+        Page::from_entries(records.iter(), &query, |record| {
+            caller.can_access(&record.group).then(|| record.into())
+        })
+        .map(Json)
+    })
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct Equivocation {
+    coordinator: String,
+    evidence_id: String,
+    banned_at_unix_ms: u64,
+}
+
+/// List banned coordinators, oldest first
+#[utoipa::path(
+    get, path = "/v1/equivocations", tag = "evidence", params(PageQuery),
+    responses((status = 200, description = "Bans apply to all groups", body = Page<Equivocation>)),
+)]
+pub(super) async fn list_equivocations(
+    State(api): State<Arc<Api>>,
+    caller: Caller,
+    Query(query): Query<PageQuery>,
+) -> Result<Json<Page<Equivocation>>, Problem> {
+    api.barrier.synchronize(caller.received_at).await?;
+    Page::from_entries(api.context.reader.list_bans().iter(), &query, |ban| {
+        Some(Equivocation {
+            coordinator: ban.coordinator.to_string(),
+            evidence_id: ban.evidence_id.to_string(),
+            banned_at_unix_ms: ban.banned_at_unix_ms,
+        })
+    })
+    .map(Json)
+}
+
+/// Returns the bundle and, for an exclusion, its group.
+async fn load_evidence(
+    api: &Api,
+    caller: &Caller,
+    id: &str,
+) -> Result<(Evidence, Option<Name>), Problem> {
+    let create_not_found = || {
+        Problem::new(
+            ErrorCode::EvidenceNotFound,
+            format!("no evidence has the id {id:?}"),
+        )
+    };
+    let evidence_id: Hash = id.parse().map_err(|_| create_not_found())?;
+    api.barrier.synchronize(caller.received_at).await?;
+    let evidence = api
+        .context
+        .reader
+        .get_evidence(&evidence_id)?
+        .ok_or_else(create_not_found)?;
+    let group = match &evidence {
+        // It holds two hashes and no message.
+        Evidence::Equivocation(_) => None,
+        Evidence::Exclusion(_) => {
+            let group = api.context.reader.read_exclusions(|records| {
+                records
+                    .iter()
+                    .find(|record| record.evidence_id == evidence_id)
+                    .map(|record| record.group.clone())
+            });
+            let group = group.ok_or_else(create_not_found)?;
+            caller.check_access(&group)?;
+            Some(group)
+        }
+    };
+    Ok((evidence, group))
+}
+
+/// Get an evidence bundle
+#[utoipa::path(
+    get, path = "/v1/evidence/{evidence_id}", tag = "evidence", params(("evidence_id" = String, Path)),
+    responses(
+        (status = 200, description = "The file that frostproof-check reads", body = Object, content_type = "application/json"),
+        (status = 403), (status = 404),
+    ),
+)]
+pub(super) async fn get_evidence(
+    State(api): State<Arc<Api>>,
+    caller: Caller,
+    Path(evidence_id): Path<String>,
+) -> Result<impl IntoResponse, Problem> {
+    let (evidence, _) = load_evidence(&api, &caller, &evidence_id).await?;
+    Ok((
+        [(header::CONTENT_TYPE, "application/json")],
+        encode_bundle_json(&evidence),
+    ))
+}
+
+/// Get the manifest extract that a bundle is checked against
+#[utoipa::path(
+    get, path = "/v1/evidence/{evidence_id}/manifest", tag = "evidence", params(("evidence_id" = String, Path)),
+    responses(
+        (status = 200, description = "The bundle's group, with its members' enrollments", body = Object, content_type = "application/json"),
+        (status = 403), (status = 404),
+    ),
+)]
+pub(super) async fn get_evidence_manifest(
+    State(api): State<Arc<Api>>,
+    caller: Caller,
+    Path(evidence_id): Path<String>,
+) -> Result<impl IntoResponse, Problem> {
+    let (_, group) = load_evidence(&api, &caller, &evidence_id).await?;
+    api.run_blocking(move |api| {
+        Ok(Json(extract_manifest(&api.get_manifest(), &group, true)).into_response())
+    })
+    .await
+}

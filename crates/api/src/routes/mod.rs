@@ -1,0 +1,108 @@
+//! The route table. The OpenAPI document is generated from the same table.
+
+mod evidence;
+mod groups;
+mod requests;
+mod status;
+mod submit;
+mod tokens;
+
+use std::sync::Arc;
+
+use axum::{
+    Router,
+    http::{Method, Uri, header},
+    middleware,
+    routing::get,
+};
+use bytes::Bytes;
+use serde::Serialize;
+use utoipa::ToSchema;
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+use crate::{
+    context::Api,
+    extract::{PageQuery, validate_page_size},
+    metrics, openapi,
+    problem::{ErrorCode, Problem},
+};
+
+pub(crate) fn build_router(api: Arc<Api>) -> Router {
+    let (router, document) = OpenApiRouter::with_openapi(openapi::create_base_document())
+        .routes(routes!(submit::submit_request))
+        .routes(routes!(submit::submit_batch))
+        .routes(routes!(requests::get_request))
+        .routes(routes!(requests::list_attempts))
+        .routes(routes!(requests::list_requests))
+        .routes(routes!(groups::list_groups))
+        .routes(routes!(groups::get_group))
+        .routes(routes!(groups::get_public_key))
+        .routes(routes!(evidence::list_exclusions))
+        .routes(routes!(evidence::list_equivocations))
+        .routes(routes!(evidence::get_evidence))
+        .routes(routes!(evidence::get_evidence_manifest))
+        .routes(routes!(tokens::create_token, tokens::list_tokens))
+        .routes(routes!(tokens::revoke_token))
+        .routes(routes!(status::get_status))
+        .routes(routes!(status::get_health))
+        .routes(routes!(status::get_readiness))
+        .routes(routes!(status::get_metrics))
+        .split_for_parts();
+    let document = Bytes::from(openapi::complete_document(&document).to_string());
+    let get_document =
+        move || async move { ([(header::CONTENT_TYPE, "application/json")], document) };
+    router
+        .route("/openapi.json", get(get_document))
+        .route_layer(middleware::from_fn_with_state(
+            api.context.metrics.clone(),
+            metrics::record_call,
+        ))
+        .with_state(api.clone())
+        .merge(api.context.extra_routes.clone())
+        .method_not_allowed_fallback(|method: Method, uri: Uri| async move {
+            Problem::new(
+                ErrorCode::MethodNotAllowed,
+                format!("{} does not accept {method}", uri.path()),
+            )
+        })
+        .fallback(|uri: Uri| async move {
+            Problem::new(
+                ErrorCode::PathNotFound,
+                format!(
+                    "{} is not a path of this API; see /openapi.json",
+                    uri.path()
+                ),
+            )
+        })
+}
+
+#[derive(Serialize, ToSchema)]
+struct Page<T> {
+    items: Vec<T>,
+    /// Null on the last page. Any other page may be short or empty.
+    #[schema(required)]
+    next_cursor: Option<String>,
+}
+
+impl<T> Page<T> {
+    /// Pages through a list whose cursor is an index. `view` returns `None` for a hidden entry.
+    fn from_entries<E>(
+        entries: impl Iterator<Item = E>,
+        query: &PageQuery,
+        mut view: impl FnMut(E) -> Option<T>,
+    ) -> Result<Self, Problem> {
+        let page_size = validate_page_size(query.limit)?;
+        let mut visible = entries
+            .enumerate()
+            .skip(query.cursor.unwrap_or(0))
+            .filter_map(|(index, entry)| Some((index, view(entry)?)));
+        Ok(Self {
+            items: visible
+                .by_ref()
+                .take(page_size)
+                .map(|(_, item)| item)
+                .collect(),
+            next_cursor: visible.next().map(|(index, _)| index.to_string()),
+        })
+    }
+}

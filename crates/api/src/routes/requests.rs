@@ -1,0 +1,231 @@
+//! Looking up and listing requests.
+
+use std::sync::Arc;
+
+use axum::{Json, extract::State};
+use frostproof_protocol::{Group, Name, RequestId};
+use frostproof_store::{RequestFilter, RequestResult, RequestStatus};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::Page;
+use crate::{
+    authentication::Caller,
+    context::Api,
+    extract::{Path, Query, WaitQuery, validate_page_size},
+    problem::{ErrorCode, Problem},
+    request_view::{RequestState, RequestView},
+    submission::Acknowledged,
+};
+
+fn create_not_found(id: &str) -> Problem {
+    Problem::new(
+        ErrorCode::RequestNotFound,
+        format!("no request has the id {id:?}"),
+    )
+}
+
+/// The group of a stored request can be missing only while this gateway's manifest is older than
+/// another's. That must not read as 404.
+fn get_stored_group(api: &Api, id: &Name) -> Result<Arc<Group>, Problem> {
+    api.get_group(id).map_err(|_| {
+        Problem::new(
+            ErrorCode::Unavailable,
+            format!("this gateway's manifest does not list group {id} yet"),
+        )
+    })
+}
+
+async fn load_request(
+    api: &Api,
+    caller: &Caller,
+    id: &str,
+) -> Result<(RequestStatus, Arc<Group>), Problem> {
+    let request_id: RequestId = id.parse().map_err(|_| create_not_found(id))?;
+    let reader = &api.context.reader;
+    let stored = match reader.get_request(&request_id)? {
+        // A finished request is immutable.
+        Some(stored) if stored.outcome.is_some() => stored,
+        _ => {
+            api.barrier.synchronize(caller.received_at).await?;
+            reader
+                .get_request(&request_id)?
+                .ok_or_else(|| create_not_found(id))?
+        }
+    };
+    caller.check_access(&stored.header.group)?;
+    let group = get_stored_group(api, &stored.header.group)?;
+    Ok((stored, group))
+}
+
+/// Get a request
+#[utoipa::path(
+    get, path = "/v1/requests/{id}", tag = "requests", params(("id" = String, Path), WaitQuery),
+    responses(
+        (status = 200, description = "Signed", body = RequestView),
+        (status = 202, description = "Pending", body = RequestView),
+        (status = 409, description = "Refused", body = RequestView, content_type = "application/problem+json"),
+        (status = 403), (status = 404),
+    ),
+)]
+pub(super) async fn get_request(
+    State(api): State<Arc<Api>>,
+    caller: Caller,
+    Path(id): Path<String>,
+    Query(query): Query<WaitQuery>,
+) -> Result<RequestView, Problem> {
+    let deadline = query.compute_deadline(caller.received_at)?;
+    let (
+        RequestStatus {
+            sequence,
+            header,
+            outcome,
+        },
+        group,
+    ) = load_request(&api, &caller, &id).await?;
+    let mut request = Acknowledged {
+        header,
+        outcome,
+        group,
+        statement: None,
+        is_replayed: false,
+    };
+    api.wait_for_outcome(&mut request, deadline).await;
+    // Read after the wait, so that waiting calls hold no payloads.
+    if request.outcome.is_some() {
+        let statement = api.context.reader.get_statement(sequence)?;
+        request.statement = Some(statement.ok_or_else(|| create_not_found(&id))?);
+    }
+    Ok(request.into())
+}
+
+/// The coordinator's account of how a request was signed. It is not evidence.
+#[derive(Default, Serialize, ToSchema)]
+pub(super) struct Attempts {
+    /// Null unless the request is signed.
+    coordinator: Option<String>,
+    /// At most 16.
+    items: Vec<Attempt>,
+}
+
+/// Members are listed by signer name.
+#[derive(Serialize, ToSchema)]
+struct Attempt {
+    /// Milliseconds from the coordinator's receipt of the request.
+    start_offset_ms: u32,
+    selected: Vec<String>,
+    /// Members that had not answered when the request was signed.
+    silent: Vec<String>,
+    declined: Vec<String>,
+    invalid: Vec<String>,
+}
+
+/// List the attempts of a signed request
+#[utoipa::path(
+    get, path = "/v1/requests/{id}/attempts", tag = "requests", params(("id" = String, Path)),
+    responses((status = 200, description = "The attempts", body = Attempts), (status = 403), (status = 404)),
+)]
+pub(super) async fn list_attempts(
+    State(api): State<Arc<Api>>,
+    caller: Caller,
+    Path(id): Path<String>,
+) -> Result<Json<Attempts>, Problem> {
+    let (stored, group) = load_request(&api, &caller, &id).await?;
+    let Some(RequestResult::Signed {
+        coordinator,
+        attempts,
+        ..
+    }) = stored.outcome.map(|outcome| outcome.result)
+    else {
+        return Ok(Json::default());
+    };
+    let list_names = |mask: u64| {
+        let members = group.member_names.iter().enumerate();
+        members
+            .filter(|(index, _)| mask >> index & 1 == 1)
+            .map(|(_, name)| name.to_string())
+            .collect()
+    };
+    let items = attempts.iter().map(|attempt| Attempt {
+        start_offset_ms: attempt.start_offset_ms,
+        selected: list_names(attempt.selected_mask),
+        silent: list_names(attempt.silent_mask),
+        declined: list_names(attempt.declined_mask),
+        invalid: list_names(attempt.invalid_mask),
+    });
+    Ok(Json(Attempts {
+        coordinator: Some(coordinator.to_string()),
+        items: items.collect(),
+    }))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct ListQuery {
+    group: Option<String>,
+    release: Option<String>,
+    #[param(inline)]
+    state: Option<RequestState>,
+    /// The `next_cursor` of the previous page.
+    #[param(value_type = Option<String>, pattern = "^[0-9]{0,18}$")]
+    cursor: Option<u64>,
+    /// The most items in the page.
+    #[param(minimum = 1, maximum = 1000, default = 100)]
+    limit: Option<usize>,
+}
+
+/// List requests, newest first
+#[utoipa::path(
+    get, path = "/v1/requests", tag = "requests", params(ListQuery),
+    responses((status = 200, description = "Requests in the token's scope", body = Page<RequestView>), (status = 403), (status = 404)),
+)]
+pub(super) async fn list_requests(
+    State(api): State<Arc<Api>>,
+    caller: Caller,
+    Query(query): Query<ListQuery>,
+) -> Result<Json<Page<RequestView>>, Problem> {
+    let page_size = validate_page_size(query.limit)?;
+    let group = query
+        .group
+        .map(|id| caller.get_accessible_group(&api, &id))
+        .transpose()?;
+    let filter = RequestFilter {
+        group: group.map(|group| group.get_id().clone()),
+        release: query.release,
+        state: query.state.map(|state| match state {
+            RequestState::Pending => frostproof_store::RequestState::Pending,
+            RequestState::Signed => frostproof_store::RequestState::Signed,
+            RequestState::Refused => frostproof_store::RequestState::Refused,
+        }),
+    };
+    api.barrier.synchronize(caller.received_at).await?;
+    api.run_blocking(move |api| {
+        let page = api
+            .context
+            .reader
+            .list_requests(&filter, query.cursor, page_size, |group| {
+                caller.can_access(group)
+            })?;
+        let items = page.items.into_iter().map(
+            |RequestStatus {
+                 header, outcome, ..
+             }| {
+                let group = get_stored_group(api, &header.group)?;
+                Ok(Acknowledged {
+                    header,
+                    outcome,
+                    group,
+                    statement: None,
+                    is_replayed: false,
+                }
+                .into())
+            },
+        );
+        Ok(Json(Page {
+            items: items.collect::<Result<_, Problem>>()?,
+            next_cursor: page.next_cursor.map(|cursor| cursor.to_string()),
+        }))
+    })
+    .await
+}

@@ -1,0 +1,184 @@
+//! Issuing, listing and revoking tokens.
+
+use std::sync::Arc;
+
+use axum::{
+    Json,
+    body::Body,
+    extract::State,
+    http::{StatusCode, header},
+    response::IntoResponse,
+};
+use frostproof_store::{Command, TokenRecord, TokenScope};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::Page;
+use crate::{
+    authentication::{Admin, create_token_record},
+    barrier::LEASE_DURATION,
+    body::parse_body,
+    context::Api,
+    extract::{PageQuery, Path, Query},
+    generate_token,
+    problem::{ErrorCode, Problem},
+    request_body::validate_label,
+};
+
+const MAX_TOKEN_BODY_BYTES: usize = 1 << 20;
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields, expecting = "a JSON object")]
+struct NewToken {
+    #[schema(min_length = 1, max_length = 512)]
+    name: String,
+    /// Null grants all groups, including future ones. The field is required, so that this is explicit.
+    #[serde(deserialize_with = "Option::deserialize")]
+    #[schema(required, min_items = 1)]
+    groups: Option<Vec<String>>,
+    /// An admin token also manages tokens. Its `groups` must be null.
+    #[serde(default)]
+    admin: bool,
+}
+
+#[derive(Serialize, ToSchema)]
+#[schema(as = Token)]
+pub(super) struct TokenView {
+    id: String,
+    name: String,
+    /// Null means all groups.
+    groups: Option<Vec<String>>,
+    admin: bool,
+    created_at_unix_ms: u64,
+}
+
+#[derive(Serialize, ToSchema)]
+struct IssuedToken {
+    /// The secret. Only its hash is stored, so it cannot be shown again.
+    token: String,
+    #[serde(flatten)]
+    view: TokenView,
+}
+
+impl From<&TokenRecord> for TokenView {
+    fn from(record: &TokenRecord) -> Self {
+        Self {
+            id: record.id.clone(),
+            name: record.name.clone(),
+            groups: match &record.scope {
+                TokenScope::Groups(groups) => {
+                    Some(groups.iter().map(ToString::to_string).collect())
+                }
+                TokenScope::Admin | TokenScope::AllGroups => None,
+            },
+            admin: record.scope == TokenScope::Admin,
+            created_at_unix_ms: record.created_at_unix_ms,
+        }
+    }
+}
+
+fn resolve_scope(api: &Api, request: &NewToken) -> Result<TokenScope, Problem> {
+    match (request.groups.as_deref(), request.admin) {
+        (None, true) => Ok(TokenScope::Admin),
+        (None, false) => Ok(TokenScope::AllGroups),
+        (Some(_), true) => Err(Problem::from_malformed(
+            "groups must be null when admin is true",
+        )),
+        (Some([]), false) => Err(Problem::from_malformed(
+            "groups is empty: expected group ids, or null for all groups",
+        )),
+        (Some(ids), false) => ids
+            .iter()
+            .map(|id| Ok(api.get_group(id)?.get_id().clone()))
+            .collect::<Result<_, _>>()
+            .map(TokenScope::Groups),
+    }
+}
+
+/// Issue a token
+#[utoipa::path(
+    post, path = "/v1/tokens", tag = "tokens", request_body = NewToken,
+    responses((status = 201, description = "The token", body = IssuedToken), (status = 403), (status = 404), (status = 413)),
+)]
+pub(super) async fn create_token(
+    State(api): State<Arc<Api>>,
+    Admin(caller): Admin,
+    body: Body,
+) -> Result<impl IntoResponse, Problem> {
+    let (bytes, _body_permit) = api
+        .body_budget
+        .read_body(body, MAX_TOKEN_BODY_BYTES)
+        .await?;
+    let request: NewToken = parse_body(&bytes)?;
+    validate_label("name", &request.name)?;
+    let token = generate_token();
+    let record = create_token_record(&token, &request.name, resolve_scope(&api, &request)?);
+    let view = TokenView::from(&record);
+    api.propose_command(&Command::AddToken(record)).await?;
+    tracing::info!(token_id = view.id, name = ?view.name, admin_token_id = caller.token.id, "issued a token");
+    Ok((
+        StatusCode::CREATED,
+        [(header::CACHE_CONTROL, "no-store")],
+        Json(IssuedToken { token, view }),
+    ))
+}
+
+/// List tokens, oldest first
+#[utoipa::path(
+    get, path = "/v1/tokens", tag = "tokens", params(PageQuery),
+    responses((status = 200, description = "Tokens that are not revoked", body = Page<TokenView>), (status = 403)),
+)]
+pub(super) async fn list_tokens(
+    State(api): State<Arc<Api>>,
+    Admin(caller): Admin,
+    Query(query): Query<PageQuery>,
+) -> Result<Json<Page<TokenView>>, Problem> {
+    api.barrier.synchronize(caller.received_at).await?;
+    Page::from_entries(api.context.reader.list_tokens().iter(), &query, |record| {
+        Some(record.as_ref().into())
+    })
+    .map(Json)
+}
+
+/// Revoke a token
+///
+/// Takes about a second. When it returns, every gateway rejects new calls with the token.
+#[utoipa::path(
+    delete, path = "/v1/tokens/{id}", tag = "tokens", params(("id" = String, Path)),
+    responses((status = 204, description = "Revoked"), (status = 403), (status = 404)),
+)]
+pub(super) async fn revoke_token(
+    State(api): State<Arc<Api>>,
+    Admin(caller): Admin,
+    Path(id): Path<String>,
+) -> Result<StatusCode, Problem> {
+    if id == caller.token.id {
+        let detail = "an admin token cannot revoke itself; issue another admin token and revoke this one with it";
+        return Err(Problem::new(ErrorCode::Forbidden, detail));
+    }
+    api.barrier.synchronize(caller.received_at).await?;
+    let Some(record) = api
+        .context
+        .reader
+        .list_tokens()
+        .into_iter()
+        .find(|record| record.id == id)
+    else {
+        return Err(Problem::new(
+            ErrorCode::TokenNotFound,
+            format!("no token has the id {id:?}, or it is revoked"),
+        ));
+    };
+    api.propose_command(&Command::RevokeToken {
+        token_hash: record.token_hash,
+    })
+    .await?;
+    tracing::info!(
+        token_id = id,
+        admin_token_id = caller.token.id,
+        "revoked a token"
+    );
+    // Every lease that predates the revocation expires; the margin covers clock rates.
+    tokio::time::sleep(LEASE_DURATION.mul_f64(1.05)).await;
+    Ok(StatusCode::NO_CONTENT)
+}

@@ -1,0 +1,87 @@
+//! HTTPS certificates.
+
+use std::{
+    path::Path,
+    sync::{Arc, Mutex},
+};
+
+use frostproof_provision::files::{Access, read_file};
+use rustls::{
+    ServerConfig,
+    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+};
+use tokio_rustls::TlsAcceptor;
+
+use crate::{ServeError, TlsFiles};
+
+const MAX_PEM_BYTES: u64 = 1 << 20;
+
+pub(crate) struct TlsServer {
+    files: TlsFiles,
+    acceptor: Mutex<TlsAcceptor>,
+}
+
+impl TlsServer {
+    pub fn load(files: TlsFiles) -> Result<Self, ServeError> {
+        Ok(Self {
+            acceptor: Mutex::new(load_acceptor(&files)?),
+            files,
+        })
+    }
+
+    pub fn reload(&self) -> Result<(), ServeError> {
+        let acceptor = load_acceptor(&self.files)?;
+        *self.acceptor.lock().expect("TLS lock is poisoned") = acceptor;
+        Ok(())
+    }
+
+    pub fn get_acceptor(&self) -> TlsAcceptor {
+        self.acceptor.lock().expect("TLS lock is poisoned").clone()
+    }
+}
+
+fn load_acceptor(files: &TlsFiles) -> Result<TlsAcceptor, ServeError> {
+    let chain = parse_file(
+        "http.tls.certificate_file",
+        &files.certificate_file,
+        Access::Public,
+        |pem| {
+            let chain: Vec<_> = CertificateDer::pem_slice_iter(pem).collect::<Result<_, _>>()?;
+            if chain.is_empty() {
+                return Err("the file contains no PEM certificate".into());
+            }
+            Ok(chain)
+        },
+    )?;
+    let mut config = parse_file(
+        "http.tls.key_file",
+        &files.key_file,
+        Access::Secret,
+        |pem| {
+            #[expect(
+                deprecated,
+                reason = "ring lacks post-quantum key exchange, but needs only a C compiler"
+            )]
+            let provider = Arc::new(rustls::crypto::ring::default_provider());
+            Ok(ServerConfig::builder_with_provider(provider)
+                .with_safe_default_protocol_versions()?
+                .with_no_client_auth()
+                .with_single_cert(chain, PrivateKeyDer::from_pem_slice(pem)?)?)
+        },
+    )?;
+    config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+    Ok(Arc::new(config).into())
+}
+
+fn parse_file<T>(
+    setting: &'static str,
+    path: &Path,
+    access: Access,
+    parse: impl FnOnce(&[u8]) -> Result<T, axum::BoxError>,
+) -> Result<T, ServeError> {
+    let create_error = |cause| ServeError::Setting { setting, cause };
+    let bytes = read_file(path, access, MAX_PEM_BYTES)
+        .map_err(|error| create_error(format!("{error:#}")))?;
+    parse(bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes))
+        .map_err(|error| create_error(format!("{}: {error}", path.display())))
+}

@@ -1,0 +1,399 @@
+//! A leader, and a follower that applies the log only at a read barrier.
+
+use std::{
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+use base64::{Engine, engine::general_purpose::STANDARD};
+use bytes::Bytes;
+use frostproof_api::*;
+use frostproof_evidence::fixture::{Fixture, derive_node_key};
+use frostproof_protocol::{
+    Format, GatewayEntry, Manifest, RequesterEntry, Signature, get_public_key,
+};
+use frostproof_replication::{AppliedPosition, GateState, Status};
+use frostproof_store::{
+    Command, MemoryBackend, Outcome, RequestResult, Response, Store, StoreReader,
+};
+use futures::future::BoxFuture;
+use prometheus_client::registry::Registry;
+use reqwest::{Method, RequestBuilder, header::HeaderMap};
+use serde_json::{Value, json};
+use tokio::sync::watch;
+
+pub const ADMIN_TOKEN: &str = "admin-token";
+pub const SIGNATURE: Signature = Signature([7; 64]);
+
+struct Log {
+    commands: Vec<Command>,
+    /// Each gateway's store and the number of commands that it has applied.
+    stores: [(Store<MemoryBackend>, usize); 2],
+}
+
+impl Log {
+    fn apply_log(&mut self, gateway_index: usize) -> Vec<Response> {
+        let (store, applied_count) = &mut self.stores[gateway_index];
+        let commands = self.commands[*applied_count..].to_vec();
+        if commands.is_empty() {
+            return Vec::new();
+        }
+        *applied_count = self.commands.len();
+        let position = AppliedPosition {
+            index: *applied_count as u64,
+            metadata: Vec::new(),
+        };
+        store.apply_commands(commands, position).unwrap()
+    }
+
+    fn commit_command(&mut self, command: Command) -> Response {
+        self.commands.push(command);
+        self.apply_log(0)[0]
+    }
+}
+
+pub struct ModelReplica {
+    log: Arc<Mutex<Log>>,
+    gateway_index: usize,
+    pub is_partitioned: AtomicBool,
+    /// Commits each proposal twice and returns the second response, as after a retry.
+    pub is_duplicating: AtomicBool,
+}
+
+impl ModelReplica {
+    async fn reach_leader(&self) -> Result<(), LogError> {
+        tokio::task::yield_now().await;
+        if self.is_partitioned.load(Ordering::Relaxed) {
+            return Err(LogError("no leader is known".into()));
+        }
+        Ok(())
+    }
+}
+
+impl CommandLog for ModelReplica {
+    fn propose(&self, command: Bytes) -> BoxFuture<'_, Result<Bytes, LogError>> {
+        Box::pin(async move {
+            self.reach_leader().await?;
+            let command: Command = borsh::from_slice(&command).unwrap();
+            let mut log = self.log.lock().unwrap();
+            if self.is_duplicating.load(Ordering::Relaxed) {
+                log.commit_command(command.clone());
+            }
+            Ok(borsh::to_vec(&log.commit_command(command)).unwrap().into())
+        })
+    }
+
+    fn read_barrier(&self) -> BoxFuture<'_, Result<(), LogError>> {
+        Box::pin(async {
+            self.reach_leader().await?;
+            self.log.lock().unwrap().apply_log(self.gateway_index);
+            Ok(())
+        })
+    }
+
+    fn get_status(&self) -> Status {
+        if self.is_partitioned.load(Ordering::Relaxed) {
+            let gate = GateState::WaitingForPeer {
+                peer: "gateway-0".into(),
+            };
+            return Status {
+                gate,
+                ..Status::default()
+            };
+        }
+        Status {
+            leader_index: Some(0),
+            gate: GateState::Open,
+            ..Status::default()
+        }
+    }
+}
+
+pub struct Reply {
+    pub status: u16,
+    pub headers: HeaderMap,
+    pub text: String,
+    /// Null unless the body is JSON.
+    pub json: Value,
+}
+
+impl Reply {
+    pub async fn fetch(request: RequestBuilder) -> Self {
+        let response = request.send().await.unwrap();
+        let (status, headers) = (response.status().as_u16(), response.headers().clone());
+        let text = response.text().await.unwrap();
+        let json = serde_json::from_str(&text).unwrap_or_default();
+        Self {
+            status,
+            headers,
+            text,
+            json,
+        }
+    }
+
+    #[track_caller]
+    pub fn expect_status(self, status: u16) -> Value {
+        assert_eq!(self.status, status, "{}", self.text);
+        self.json
+    }
+
+    /// Returns the `detail`.
+    #[track_caller]
+    pub fn expect_problem(self, status: u16, code: &str) -> String {
+        let is_retryable = matches!(status, 429 | 503);
+        assert_eq!(
+            (self.status, self.json["code"].as_str()),
+            (status, Some(code)),
+            "{}",
+            self.text
+        );
+        assert_eq!(self.headers["content-type"], "application/problem+json");
+        assert_eq!(self.headers.contains_key("retry-after"), is_retryable);
+        assert_eq!(self.json["retryable"], is_retryable);
+        assert_eq!(self.json.get("id").is_some(), status == 409);
+        self.json["detail"].as_str().unwrap().to_owned()
+    }
+}
+
+pub fn create_client_builder() -> reqwest::ClientBuilder {
+    #[expect(deprecated, reason = "ring is the provider of this workspace")]
+    let _ = rustls::crypto::ring::default_provider().install_default();
+    reqwest::Client::builder().no_proxy()
+}
+
+/// One gateway as seen with one token.
+#[derive(Clone)]
+pub struct Client {
+    http: reqwest::Client,
+    pub url: String,
+    token: String,
+}
+
+impl Client {
+    pub fn with_token(&self, token: &str) -> Self {
+        Self {
+            token: token.into(),
+            ..self.clone()
+        }
+    }
+
+    pub fn build_anonymous(&self, method: Method, path: &str) -> RequestBuilder {
+        self.http.request(method, format!("{}{path}", self.url))
+    }
+
+    pub fn build_call(&self, method: Method, path: &str) -> RequestBuilder {
+        self.build_anonymous(method, path).bearer_auth(&self.token)
+    }
+
+    pub async fn get(&self, path: &str) -> Reply {
+        Reply::fetch(self.build_call(Method::GET, path)).await
+    }
+
+    pub async fn post(&self, path: &str, body: impl ToString) -> Reply {
+        Reply::fetch(self.build_call(Method::POST, path).body(body.to_string())).await
+    }
+
+    pub async fn get_request(&self, request: &Value) -> Reply {
+        self.get(&format!("/v1/requests/{}", get_id(request))).await
+    }
+
+    pub async fn submit_request(
+        &self,
+        group: &str,
+        key: &str,
+        body: &Value,
+        wait_seconds: u32,
+    ) -> Reply {
+        let call = self.build_call(
+            Method::POST,
+            &format!("/v1/groups/{group}/requests?wait={wait_seconds}"),
+        );
+        Reply::fetch(call.header("Idempotency-Key", key).body(body.to_string())).await
+    }
+
+    pub async fn issue_token(&self, groups: Value) -> Value {
+        self.post("/v1/tokens", json!({"name": "pipeline", "groups": groups}))
+            .await
+            .expect_status(201)
+    }
+}
+
+pub fn get_id(object: &Value) -> &str {
+    object["id"].as_str().unwrap()
+}
+
+pub fn create_dsse_body(payload: impl AsRef<[u8]>) -> Value {
+    json!({"format": "dsse", "payload_type": "text/plain", "payload": STANDARD.encode(payload)})
+}
+
+pub fn merge_fields(mut object: Value, mut fields: Value) -> Value {
+    object
+        .as_object_mut()
+        .unwrap()
+        .append(fields.as_object_mut().unwrap());
+    object
+}
+
+/// `group-0` and `group-1` accept token clients; `group-2` accepts only the requester `client`.
+pub struct Cluster {
+    pub fixture: Fixture,
+    pub manifest: watch::Sender<Arc<Manifest>>,
+    pub reader: StoreReader,
+    log: Arc<Mutex<Log>>,
+}
+
+pub struct Gateway {
+    pub server: ApiServer,
+    pub client: Client,
+    pub replica: Arc<ModelReplica>,
+}
+
+impl Cluster {
+    pub fn new() -> Self {
+        let fixture = Fixture::new(3, 15, 10, 15);
+        let mut document = fixture.manifest.get_document().clone();
+        for name in ["client", "gateway-0", "gateway-1"] {
+            let key = get_public_key(&derive_node_key(name));
+            document.requesters.push(RequesterEntry {
+                name: name.parse().unwrap(),
+                key,
+                retired: false,
+            });
+        }
+        for RequesterEntry { name, key, .. } in &document.requesters[1..] {
+            let address = format!("{name}.invalid:1");
+            document.gateways.push(GatewayEntry {
+                name: name.clone(),
+                key: *key,
+                replication_address: address.clone(),
+                address,
+            });
+        }
+        for (group, requester_count) in document.groups.iter_mut().zip([3, 3, 1]) {
+            group.formats = vec![Format::Dsse, Format::Sshsig];
+            group.requesters = document.requesters[..requester_count]
+                .iter()
+                .map(|entry| entry.name.clone())
+                .collect();
+        }
+        let mut log = Log {
+            commands: Vec::new(),
+            stores: [(); 2].map(|()| (Store::create_in_memory(), 0)),
+        };
+        log.commit_command(create_admin_token_command(ADMIN_TOKEN));
+        Self {
+            fixture,
+            manifest: watch::Sender::new(Arc::new(Manifest::new(document).unwrap())),
+            reader: log.stores[0].0.get_reader(),
+            log: Arc::new(Mutex::new(log)),
+        }
+    }
+
+    pub async fn start(options: HttpOptions) -> (Self, Gateway, Gateway) {
+        let cluster = Self::new();
+        let config = HttpConfig {
+            listen: ([127, 0, 0, 1], 0).into(),
+            options,
+        };
+        let leader = cluster.start_gateway(0, config.clone()).await.unwrap();
+        let follower = cluster.start_gateway(1, config).await.unwrap();
+        // The follower now holds a lease, so it serves the next call from its lagging state.
+        follower.client.get("/v1/groups").await.expect_status(200);
+        (cluster, leader, follower)
+    }
+
+    pub async fn start_gateway(
+        &self,
+        gateway_index: usize,
+        config: HttpConfig,
+    ) -> Result<Gateway, ServeError> {
+        let replica = Arc::new(ModelReplica {
+            log: self.log.clone(),
+            gateway_index,
+            is_partitioned: false.into(),
+            is_duplicating: false.into(),
+        });
+        let mut registry = Registry::default();
+        let context = ApiContext {
+            replica: replica.clone(),
+            reader: self.log.lock().unwrap().stores[gateway_index]
+                .0
+                .get_reader(),
+            manifest: self.manifest.subscribe(),
+            node_key: derive_node_key(&format!("gateway-{gateway_index}")),
+            metrics: ApiMetrics::register(&mut registry),
+            registry: Arc::new(registry),
+            cluster_view: watch::Sender::default().subscribe(),
+            data_dir: env!("CARGO_TARGET_TMPDIR").into(),
+            extra_routes: Default::default(),
+        };
+        let server = serve(config, context).await?;
+        let http = create_client_builder().build().unwrap();
+        let url = format!("http://{}", server.get_local_address());
+        Ok(Gateway {
+            server,
+            client: Client {
+                http,
+                url,
+                token: ADMIN_TOKEN.into(),
+            },
+            replica,
+        })
+    }
+
+    pub fn commit_command(&self, command: Command) {
+        assert_eq!(
+            self.log.lock().unwrap().commit_command(command),
+            Response::Applied
+        );
+    }
+
+    pub fn replicate_log(&self) {
+        self.log.lock().unwrap().apply_log(1);
+    }
+
+    pub fn finish_request(&self, id: &str, result: RequestResult) {
+        let outcome = Outcome {
+            finished_at_unix_ms: 1,
+            result,
+        };
+        self.commit_command(Command::Finish {
+            request_id: id.parse().unwrap(),
+            outcome,
+        });
+    }
+
+    pub fn sign_request(&self, id: &str) {
+        let attempt = frostproof_protocol::wire::AttemptSummary {
+            start_offset_ms: 0,
+            selected_mask: 0x3ff,
+            silent_mask: 0b100,
+            declined_mask: 0,
+            invalid_mask: 0,
+        };
+        let coordinator = "coordinator-0".parse().unwrap();
+        self.finish_request(
+            id,
+            RequestResult::Signed {
+                signature: SIGNATURE,
+                coordinator,
+                attempt_count: 1,
+                attempts: vec![attempt],
+            },
+        );
+    }
+
+    pub async fn wait_until_pending(&self, request_count: usize) {
+        let wait = async {
+            while self.reader.get_total_pending_load().request_count != request_count {
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(120), wait)
+            .await
+            .unwrap();
+    }
+}

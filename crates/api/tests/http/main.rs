@@ -1,0 +1,8 @@
+//! The API over real sockets and real stores, with a modelled log between two gateways.
+
+mod access;
+mod admission;
+mod cluster;
+mod evidence;
+mod requests;
+mod server;

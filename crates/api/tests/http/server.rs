@@ -1,0 +1,171 @@
+use std::{fs, os::unix::fs::PermissionsExt, sync::atomic::Ordering};
+
+use frostproof_api::{HttpConfig, HttpOptions, ServeError, TlsFiles};
+use reqwest::{Certificate, Version};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::{cluster::*, evidence};
+
+fn write_certificate(files: &TlsFiles) -> reqwest::Client {
+    let generated = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    let pem = format!("\u{feff}{}", generated.cert.pem().replace('\n', "\r\n"));
+    fs::write(&files.certificate_file, pem).unwrap();
+    fs::write(&files.key_file, generated.signing_key.serialize_pem()).unwrap();
+    fs::set_permissions(&files.key_file, fs::Permissions::from_mode(0o600)).unwrap();
+    let root = Certificate::from_der(generated.cert.der()).unwrap();
+    create_client_builder()
+        .tls_certs_only([root])
+        .pool_max_idle_per_host(0)
+        .build()
+        .unwrap()
+}
+
+#[tokio::test]
+async fn serves_https_and_reloads_certificate() {
+    let directory = tempfile::tempdir().unwrap();
+    let files = TlsFiles {
+        certificate_file: directory.path().join("chain.pem"),
+        key_file: directory.path().join("key.pem"),
+    };
+    let first_client = write_certificate(&files);
+    let options = HttpOptions {
+        tls: Some(files.clone()),
+        ..Default::default()
+    };
+    let config = HttpConfig {
+        listen: ([127, 0, 0, 1], 0).into(),
+        options,
+    };
+    let server = Cluster::new()
+        .start_gateway(0, config)
+        .await
+        .unwrap()
+        .server;
+    let url = format!("https://{}/healthz", server.get_local_address());
+    assert_eq!(
+        first_client.get(&url).send().await.unwrap().version(),
+        Version::HTTP_2
+    );
+
+    let second_client = write_certificate(&files);
+    assert!(second_client.get(&url).send().await.is_err());
+    server.reload_certificate().unwrap();
+    fs::set_permissions(&files.key_file, fs::Permissions::from_mode(0o644)).unwrap();
+    let message = server.reload_certificate().unwrap_err().to_string();
+    assert!(
+        message.starts_with("http.tls.key_file: ") && message.contains("key.pem"),
+        "{message}"
+    );
+    Reply::fetch(second_client.get(&url))
+        .await
+        .expect_status(200);
+}
+
+#[tokio::test]
+async fn refuses_plain_http_beyond_loopback() {
+    // The check precedes the bind, so no socket is opened.
+    let config = HttpConfig {
+        listen: ([0, 0, 0, 0], 0).into(),
+        options: Default::default(),
+    };
+    let result = Cluster::new().start_gateway(0, config).await;
+    assert!(matches!(
+        result,
+        Err(ServeError::PlaintextOnPublicAddress(_))
+    ));
+}
+
+#[tokio::test]
+async fn serves_http2_without_tls() {
+    let (_cluster, leader, _) = Cluster::start(Default::default()).await;
+    let client = create_client_builder()
+        .http2_prior_knowledge()
+        .build()
+        .unwrap();
+    let call = client
+        .get(format!("{}/v1/status", leader.client.url))
+        .bearer_auth(ADMIN_TOKEN);
+    assert_eq!(
+        Reply::fetch(call).await.expect_status(200)["leader"],
+        "gateway-0"
+    );
+}
+
+#[tokio::test]
+async fn client_that_writes_whole_body_first_receives_413() {
+    let (_cluster, leader, _) = Cluster::start(Default::default()).await;
+    let body = vec![b' '; 16 << 20];
+    for framing in [
+        format!("Content-Length: {}\r\n", body.len()),
+        format!("Transfer-Encoding: chunked\r\n\r\n{:x}", body.len()),
+    ] {
+        let mut stream = tokio::net::TcpStream::connect(leader.server.get_local_address())
+            .await
+            .unwrap();
+        let head = format!(
+            "POST /v1/groups/group-0/requests HTTP/1.1\r\nAuthorization: Bearer {ADMIN_TOKEN}\r\n{framing}\r\n"
+        );
+        stream
+            .write_all(&[head.as_bytes(), &body].concat())
+            .await
+            .unwrap();
+        let mut response = String::new();
+        stream.read_to_string(&mut response).await.unwrap();
+        assert!(response.starts_with("HTTP/1.1 413"), "{response}");
+    }
+}
+
+#[tokio::test]
+async fn status_names_awaited_peer_without_a_leader() {
+    let (_cluster, _, follower) = Cluster::start(Default::default()).await;
+    follower
+        .replica
+        .is_partitioned
+        .store(true, Ordering::Relaxed);
+    let detail = follower
+        .client
+        .get("/readyz")
+        .await
+        .expect_problem(503, "unavailable");
+    assert!(detail.contains("gateway-0"), "{detail}");
+    let status = follower.client.get("/v1/status").await.expect_status(200);
+    assert!(
+        status["leader"].is_null() && status["ready"] == false && status["gateway"] == "gateway-1"
+    );
+    assert_eq!(status["boot_gate"], "waiting for peer gateway-0");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs schemathesis"]
+async fn stock_tool_schemathesis_passes_against_openapi_document() {
+    let (cluster, leader, _) = Cluster::start(Default::default()).await;
+    evidence::exclude_member(&cluster, "group-0", 0);
+    evidence::ban_coordinator(&cluster);
+    let signed = leader
+        .client
+        .submit_request("group-0", "key", &create_dsse_body("release"), 0)
+        .await
+        .json;
+    cluster.sign_request(get_id(&signed));
+
+    let directory = tempfile::tempdir().unwrap();
+    let output = tokio::process::Command::new("schemathesis")
+        .current_dir(directory.path())
+        .args([
+            "--config-file",
+            concat!(env!("CARGO_MANIFEST_DIR"), "/tests/schemathesis.toml"),
+            "run",
+        ])
+        .arg(format!("{}/openapi.json", leader.client.url))
+        .args(["--header", &format!("Authorization: Bearer {ADMIN_TOKEN}")])
+        .output()
+        .await
+        .expect("cannot run schemathesis");
+    assert!(
+        output.status.success(),
+        "{}{}",
+        String::from_utf8_lossy(&output.stdout),
+        String::from_utf8_lossy(&output.stderr)
+    );
+    assert!(cluster.reader.get_totals().accepted_count > 1);
+}
