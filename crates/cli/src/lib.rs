@@ -22,12 +22,16 @@ enum Command {
     /// Generate node keys and import key shares
     #[command(subcommand)]
     Keys(commands::keys::Command),
+    /// Build, enroll in and check editions of the manifest
+    #[command(subcommand)]
+    Manifest(commands::manifest::Command),
 }
 
 /// Runs the command line `arguments`, whose first item is the program name.
 pub fn run_from(arguments: impl IntoIterator<Item = impl Into<OsString> + Clone>) -> ExitCode {
     let result = match Arguments::parse_from(arguments).command {
         Command::Keys(command) => command.run(),
+        Command::Manifest(command) => command.run(),
     };
     result.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");

@@ -2,15 +2,16 @@
 
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use frostproof_protocol::{
-    CoordinatorEntry, Enrollment, Format, GatewayEntry, GroupEntry, Hash, Identifier,
-    MANIFEST_VERSION, MAX_MEMBER_COUNT, Manifest, ManifestDocument, MemberEntry, Name, Point,
-    PublicKey, RequesterEntry, Signed, SignerEntry, SigningKey, get_public_key,
+    CoordinatorEntry, Format, GatewayEntry, GroupEntry, Hash, Identifier, MANIFEST_VERSION,
+    MAX_MEMBER_COUNT, Manifest, ManifestDocument, MemberEntry, Name, Point, PublicKey,
+    RequesterEntry, SignerEntry, SigningKey, get_public_key,
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::index};
 use zeroize::Zeroizing;
 
 use crate::{
     Result, SecretShare,
+    enrollment::{list_groups_by_signer, sign_enrollment},
     error::{ResultExt, ensure},
     map_in_parallel,
 };
@@ -294,22 +295,9 @@ fn deal_group(
 
 fn enroll_signers(document: &mut ManifestDocument, signer_keys: &[SigningKey]) -> Result<()> {
     let manifest = Manifest::new(document.clone()).with_subject("dealer options")?;
-    let mut hashes_by_signer = vec![Vec::new(); signer_keys.len()];
-    for group in manifest.get_groups().values() {
-        for member in &group.descriptor.members {
-            let peer = manifest.get_peer(&member.operator_key);
-            let peer = peer.expect("every member is a listed signer");
-            hashes_by_signer[peer.index].push(group.descriptor_hash);
-        }
-    }
     let signers = document.signers.iter_mut().zip(signer_keys);
-    for ((signer, key), descriptor_hashes) in signers.zip(hashes_by_signer) {
-        let enrollment = Enrollment {
-            organization: signer.organization.clone(),
-            operator_key: signer.key,
-            descriptor_hashes,
-        };
-        signer.enrollment = Some(Signed::sign(enrollment, key));
+    for ((signer, key), groups) in signers.zip(list_groups_by_signer(&manifest)) {
+        signer.enrollment = Some(sign_enrollment(signer, &groups, key));
     }
     Ok(())
 }

@@ -1,5 +1,7 @@
 use std::{fmt::Display, path::Path};
 
+use frostproof_protocol::Name;
+
 /// Every failure here is the operator's to correct, so callers only display it.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{subject}: {cause}")]
@@ -46,3 +48,27 @@ macro_rules! ensure {
     };
 }
 pub(crate) use ensure;
+
+/// Returns an [`Error`] with one line for each of `problems`, unless there is none.
+pub(crate) fn check_all(subject: &str, problems: impl Iterator<Item = String>) -> Result<()> {
+    let lines: Vec<_> = problems.collect();
+    ensure!(
+        lines.is_empty(),
+        subject,
+        "{} signer(s):\n  {}",
+        lines.len(),
+        lines.join("\n  ")
+    );
+    Ok(())
+}
+
+/// Joins the first few `names` and counts the rest. Returns `None` if there is no name.
+pub(crate) fn summarize_names<'a>(names: impl IntoIterator<Item = &'a Name>) -> Option<String> {
+    const LISTED_NAME_COUNT: usize = 5;
+    let mut names = names.into_iter().map(|name| &**name);
+    let listed = Vec::from_iter(names.by_ref().take(LISTED_NAME_COUNT)).join(", ");
+    match names.count() {
+        0 => Some(listed).filter(|text| !text.is_empty()),
+        other_count => Some(format!("{listed} and {other_count} more")),
+    }
+}

@@ -4,7 +4,7 @@ use std::{
     fs::{File, Permissions},
     io::{self, Read, Write},
     os::unix::fs::PermissionsExt,
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use frostproof_protocol::json::parse_json;
@@ -132,4 +132,18 @@ fn write_atomically(
     file.as_file().sync_all()?;
     rename(file)?;
     File::open(directory)?.sync_all()
+}
+
+/// Returns the sorted paths of the `*.json` files in `directory`, leaving out hidden files.
+pub(crate) fn list_json_files(directory: &Path) -> Result<Vec<PathBuf>> {
+    let mut paths = Vec::new();
+    for entry in directory.read_dir().with_path(directory)? {
+        let entry = entry.with_path(directory)?;
+        let name = entry.file_name().to_string_lossy().to_lowercase();
+        if name.ends_with(".json") && !name.starts_with('.') {
+            paths.push(entry.path());
+        }
+    }
+    paths.sort();
+    Ok(paths)
 }

@@ -4,9 +4,12 @@
 //! depends only on `protocol`. Its functions block, and leave no thread behind.
 
 pub mod dealer;
+pub mod edition;
+mod enrollment;
 mod error;
 mod extract;
 pub mod files;
+mod import;
 mod key_files;
 mod loader;
 mod parallel;
@@ -14,8 +17,10 @@ mod polynomial;
 mod update;
 mod validation;
 
+pub use enrollment::{EnrollmentFile, check_enrollments, check_own_shares, create_enrollment};
 pub use error::{Error, Result};
 pub use extract::{Extractor, extract_manifest};
+pub use import::{PublicShare, PublicShares, import_key_packages};
 pub use key_files::{
     SecretShare, load_key_shares, load_signing_key, save_key_shares, save_signing_key,
 };

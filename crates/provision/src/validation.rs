@@ -81,7 +81,7 @@ fn check_address(field: &str, address: &str) -> Result<(), String> {
 }
 
 /// Surrounding white space would let one organization pass as two.
-pub(crate) fn check_organization(organization: &str) -> Result<(), String> {
+fn check_organization(organization: &str) -> Result<(), String> {
     if !(1..=MAX_ORGANIZATION_BYTES).contains(&organization.len())
         || organization.trim() != organization
         || organization.contains(char::is_control)

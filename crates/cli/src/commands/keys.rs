@@ -1,19 +1,53 @@
 //! `frostproof keys`.
 
-use std::{path::PathBuf, process::ExitCode};
+use std::{
+    path::{Path, PathBuf},
+    process::ExitCode,
+};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use frostproof_protocol::{SigningKey, get_public_key};
-use frostproof_provision::save_signing_key;
+use frostproof_provision::{
+    edition::read_submission,
+    files::{Access, write_json},
+    import_key_packages, load_signing_key, save_signing_key,
+};
+use serde::{Serialize, de::DeserializeOwned};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Create a private key file for a node or a requester, and print its public key
     Generate {
         /// The file to create; it must not exist
-        #[arg(long, value_name = "FILE")]
+        #[arg(long, value_name = "FILE", default_value = "node.key")]
         key_file: PathBuf,
     },
+    /// Print the public key of a key file
+    Show {
+        #[arg(long, value_name = "FILE", default_value = "node.key")]
+        key_file: PathBuf,
+    },
+    /// Add frost-ed25519 key packages to a signer's shares file, and write their public parts
+    Import {
+        /// Holds one JSON key package for each group, named GROUP_ID.json
+        #[arg(value_name = "DIR")]
+        directory: PathBuf,
+        #[command(flatten)]
+        secrets: SignerSecrets,
+        /// Receives the public parts, for the registry
+        #[arg(long, value_name = "FILE", default_value = "public-shares.json")]
+        output: PathBuf,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct SignerSecrets {
+    /// The signer's operator key
+    #[arg(long, value_name = "FILE", default_value = "node.key")]
+    pub key_file: PathBuf,
+    /// The signer's secret shares
+    #[arg(long, value_name = "FILE", default_value = "shares.json")]
+    pub shares_file: PathBuf,
 }
 
 impl Command {
@@ -24,7 +58,36 @@ impl Command {
                 save_signing_key(key_file, &key)?;
                 println!("{}", get_public_key(&key));
             }
+            Self::Show { key_file } => {
+                println!("{}", get_public_key(&load_signing_key(key_file)?));
+            }
+            Self::Import {
+                directory,
+                secrets,
+                output,
+            } => {
+                let operator_key = get_public_key(&load_signing_key(&secrets.key_file)?);
+                let public_shares =
+                    import_key_packages(&directory, operator_key, &secrets.shares_file)?;
+                write_public_output(&output, &public_shares)?;
+                println!(
+                    "Imported {} share(s) into {}. Send {} to the registry.",
+                    public_shares.shares.len(),
+                    secrets.shares_file.display(),
+                    output.display()
+                );
+            }
         }
         Ok(ExitCode::SUCCESS)
     }
+}
+
+/// Replaces only a file of the same kind, so that a mistyped `--output` cannot destroy a secret.
+pub fn write_public_output<T: Serialize + DeserializeOwned>(path: &Path, value: &T) -> Result<()> {
+    ensure!(
+        !path.exists() || read_submission::<T>(path).is_ok(),
+        "--output {} exists and is not an earlier output of this command",
+        path.display()
+    );
+    Ok(write_json(path, Access::Public, value)?)
 }

@@ -1,0 +1,136 @@
+//! A signer's signed acceptance of its groups' descriptors.
+
+use std::collections::{HashMap, HashSet};
+
+use frostproof_protocol::{
+    Enrollment, Group, Manifest, PublicKey, Signed, SignerEntry, SigningKey, get_public_key,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Error, Result, SecretShare,
+    error::{check_all, ensure, summarize_names},
+    files::FILE_VERSION,
+};
+
+/// What a signer sends to the registry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EnrollmentFile {
+    pub version: u32,
+    pub enrollment: Signed<Enrollment>,
+}
+
+/// Returns the groups of each signer, by signer index and then in the order of their ids.
+pub(crate) fn list_groups_by_signer(manifest: &Manifest) -> Vec<Vec<&Group>> {
+    let mut groups_by_signer = vec![Vec::new(); manifest.get_document().signers.len()];
+    for group in manifest.get_groups().values() {
+        for member in &group.descriptor.members {
+            let peer = manifest.get_peer(&member.operator_key);
+            let peer = peer.expect("every member is a listed signer");
+            groups_by_signer[peer.index].push(&**group);
+        }
+    }
+    groups_by_signer
+}
+
+pub(crate) fn sign_enrollment(
+    signer: &SignerEntry,
+    groups: &[&Group],
+    key: &SigningKey,
+) -> Signed<Enrollment> {
+    let enrollment = Enrollment {
+        organization: signer.organization.clone(),
+        operator_key: signer.key,
+        descriptor_hashes: groups.iter().map(|group| group.descriptor_hash).collect(),
+    };
+    Signed::sign(enrollment, key)
+}
+
+/// Returns those of `groups` that `enrollment` does not accept.
+pub(crate) fn list_unenrolled_groups<'a>(
+    enrollment: Option<&Signed<Enrollment>>,
+    groups: &[&'a Group],
+) -> Vec<&'a Group> {
+    let hashes = enrollment.map(|enrollment| &enrollment.body.descriptor_hashes);
+    let hashes: HashSet<_> = hashes.into_iter().flatten().collect();
+    let groups = groups.iter().copied();
+    groups
+        .filter(|group| !hashes.contains(&group.descriptor_hash))
+        .collect()
+}
+
+/// Succeeds if each signer's enrollment accepts all its groups; otherwise names every such signer.
+pub fn check_enrollments(manifest: &Manifest) -> Result<()> {
+    let signers = manifest.get_document().signers.iter();
+    let problems = signers
+        .zip(list_groups_by_signer(manifest))
+        .filter_map(|(signer, groups)| {
+            let groups = list_unenrolled_groups(signer.enrollment.as_ref(), &groups);
+            let ids = summarize_names(groups.iter().map(|group| group.get_id()))?;
+            Some(format!("signer {} has not enrolled in {ids}", signer.name))
+        });
+    check_all("missing enrollments", problems)
+}
+
+/// Checks that `shares` holds the secret of this signer's verifying share in each of its groups that
+/// is not retired. Returns its entry and all its groups.
+pub fn check_own_shares<'a>(
+    manifest: &'a Manifest,
+    operator_key: &PublicKey,
+    shares: &[SecretShare],
+) -> Result<(&'a SignerEntry, Vec<&'a Group>)> {
+    let signer = manifest.get_signer(operator_key).ok_or_else(|| {
+        Error::new(
+            "signers",
+            format_args!("no entry has the key {operator_key}"),
+        )
+    })?;
+    let shares: HashMap<_, _> = shares
+        .iter()
+        .map(|share| (share.group_key, share))
+        .collect();
+    let mut groups = Vec::new();
+    for (id, group) in manifest.get_groups() {
+        let Some((_, member)) = group.descriptor.find_operator(operator_key) else {
+            continue;
+        };
+        let subject = format_args!("group {id}");
+        match shares.get(&group.descriptor.group_key) {
+            Some(share) => ensure!(
+                share.identifier == member.identifier
+                    && share.compute_verifying_share() == member.verifying_share,
+                subject,
+                "the identifier or verifying_share of {} does not match its secret share",
+                signer.name
+            ),
+            None => ensure!(
+                group.retired,
+                subject,
+                "the shares file has no share for its group_key"
+            ),
+        }
+        groups.push(&**group);
+    }
+    Ok((signer, groups))
+}
+
+/// Accepts every group of `manifest`, which must be validated, that lists `key` as a member.
+pub fn create_enrollment(
+    manifest: &Manifest,
+    organization: &str,
+    key: &SigningKey,
+    shares: &[SecretShare],
+) -> Result<EnrollmentFile> {
+    let (signer, groups) = check_own_shares(manifest, &get_public_key(key), shares)?;
+    ensure!(
+        signer.organization == organization,
+        format_args!("signer {}", signer.name),
+        "organization is {:?}, expected {organization:?}",
+        signer.organization
+    );
+    Ok(EnrollmentFile {
+        version: FILE_VERSION,
+        enrollment: sign_enrollment(signer, &groups, key),
+    })
+}

@@ -1,0 +1,127 @@
+//! Imports one organization's `frost-ed25519` key packages.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    path::Path,
+};
+
+use frost_ed25519::keys::KeyPackage;
+use frostproof_protocol::{Identifier, Name, Point, PublicKey};
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use crate::{
+    Result, SecretShare,
+    error::{ResultExt, ensure},
+    files::{Access, FILE_VERSION, list_json_files, parse_file, read_file},
+    load_key_shares, map_in_parallel, save_key_shares,
+};
+
+const MAX_KEY_PACKAGE_BYTES: u64 = 16 << 10;
+const MIN_PACKAGES_PER_THREAD: usize = 256;
+
+/// The public parts of some of one signer's key packages, which it sends to the registry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PublicShares {
+    pub version: u32,
+    pub operator_key: PublicKey,
+    /// By group id.
+    pub shares: BTreeMap<Name, PublicShare>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PublicShare {
+    pub threshold: u16,
+    pub group_key: PublicKey,
+    pub identifier: Identifier,
+    pub verifying_share: Point,
+}
+
+/// Adds the secret share of each `GROUP_ID.json` in `directory` to `shares_file`.
+///
+/// Nothing is written unless every package is valid, and no share already in the file is changed.
+pub fn import_key_packages(
+    directory: &Path,
+    operator_key: PublicKey,
+    shares_file: &Path,
+) -> Result<PublicShares> {
+    let paths = list_json_files(directory)?;
+    ensure!(
+        !paths.is_empty(),
+        directory.display(),
+        "the directory has no key package named GROUP_ID.json"
+    );
+    let mut secret_shares = match shares_file.try_exists().with_path(shares_file)? {
+        true => load_key_shares(shares_file)?,
+        false => Vec::new(),
+    };
+    let stored_keys = secret_shares.iter().map(|share| share.group_key);
+    let stored_indexes: HashMap<_, usize> = stored_keys.zip(0..).collect();
+
+    let packages = map_in_parallel(&paths, MIN_PACKAGES_PER_THREAD, |path| {
+        read_key_package(path)
+    });
+    let mut paths_by_group_key = HashMap::new();
+    let mut shares = BTreeMap::new();
+    for (path, package) in paths.iter().zip(packages) {
+        let (public_share, secret_share) = package?;
+        let file_stem = path.file_stem().unwrap_or_default().to_string_lossy();
+        let group_id: Name = file_stem.parse().with_path(path)?;
+        ensure!(
+            shares.insert(group_id, public_share).is_none(),
+            path.display(),
+            "another file has the same group id"
+        );
+        if let Some(other) = paths_by_group_key.insert(public_share.group_key, path) {
+            let cause = format!("{} has the same verifying_key", other.display());
+            return Err(cause).with_path(path);
+        }
+        match stored_indexes.get(&public_share.group_key) {
+            Some(index) => ensure!(
+                secret_shares[*index] == secret_share,
+                path.display(),
+                "{} already holds a different share for this verifying_key",
+                shares_file.display()
+            ),
+            None => secret_shares.push(secret_share),
+        }
+    }
+    save_key_shares(shares_file, &secret_shares)?;
+    Ok(PublicShares {
+        version: FILE_VERSION,
+        operator_key,
+        shares,
+    })
+}
+
+fn read_key_package(path: &Path) -> Result<(PublicShare, SecretShare)> {
+    let bytes = Zeroizing::new(read_file(path, Access::Secret, MAX_KEY_PACKAGE_BYTES)?);
+    let package: KeyPackage = parse_file(path, Access::Secret, &bytes)?;
+    let convert = |bytes: Vec<u8>| -> [u8; 32] {
+        let bytes = Zeroizing::new(bytes);
+        bytes[..]
+            .try_into()
+            .expect("Ed25519 encodings have 32 bytes")
+    };
+    let group_key = package.verifying_key().serialize().with_path(path)?;
+    let verifying_share = package.verifying_share().serialize().with_path(path)?;
+    let public_share = PublicShare {
+        threshold: *package.min_signers(),
+        group_key: PublicKey(convert(group_key)),
+        identifier: Identifier(convert(package.identifier().serialize())),
+        verifying_share: Point(convert(verifying_share)),
+    };
+    let secret_share = SecretShare {
+        group_key: public_share.group_key,
+        identifier: public_share.identifier,
+        secret: Zeroizing::new(convert(package.signing_share().serialize())),
+    };
+    ensure!(
+        secret_share.compute_verifying_share() == public_share.verifying_share,
+        path.display(),
+        "signing_share does not match verifying_share"
+    );
+    Ok((public_share, secret_share))
+}
