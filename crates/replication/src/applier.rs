@@ -11,6 +11,7 @@ use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::{LogIdOf, SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
 use openraft::{RaftSnapshotBuilder, Snapshot, SnapshotMeta, StoredMembership};
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
 use crate::blocking::run_blocking;
 use crate::state_machine::{AppliedPosition, SnapshotSource, StateMachine};
@@ -99,7 +100,7 @@ struct SharedApplier {
     /// Locked on blocking threads only.
     machine: Mutex<Box<dyn DynStateMachine>>,
     /// Written while `machine` is locked.
-    applied: Mutex<Option<AppliedState>>,
+    applied: watch::Sender<Option<AppliedState>>,
     /// The newest state that is known to be durable.
     persisted: Mutex<Option<AppliedState>>,
 }
@@ -111,18 +112,29 @@ impl Applier {
     /// Blocks.
     pub fn open(machine: impl StateMachine) -> io::Result<Self> {
         Ok(Self(Arc::new(SharedApplier {
-            applied: Mutex::new(machine.load_applied_state()?),
+            applied: watch::Sender::new(machine.load_applied_state()?),
             machine: Mutex::new(Box::new(machine)),
             persisted: Mutex::default(),
         })))
     }
 
     pub fn get_applied_state(&self) -> Option<AppliedState> {
-        self.0.applied.lock().clone()
+        self.0.applied.borrow().clone()
     }
 
     pub fn get_applied_log_id(&self) -> Option<LogId> {
-        self.0.applied.lock().as_ref().map(|state| state.log_id)
+        self.0.applied.borrow().as_ref().map(|state| state.log_id)
+    }
+
+    /// Returns once the entry at `index` is applied.
+    pub async fn wait_for_index(&self, index: u64) {
+        let is_applied = |state: &Option<AppliedState>| {
+            state
+                .as_ref()
+                .is_some_and(|state| state.log_id.index >= index)
+        };
+        // `self` holds the sender, so the channel stays open.
+        let _ = self.0.applied.subscribe().wait_for(is_applied).await;
     }
 
     /// Returns a view of the current state, or `None` if nothing is applied. Blocks.
@@ -169,7 +181,7 @@ impl Applier {
             match machine.load_applied_state()? {
                 Some(state) if Some(state.log_id) == expected_log_id => {
                     applier.record_persisted_state(&state);
-                    *applier.0.applied.lock() = Some(state);
+                    applier.0.applied.send_replace(Some(state));
                     Ok(())
                 }
                 state => Err(io::Error::other(format!(
@@ -242,7 +254,7 @@ impl Applier {
             );
             return Err(io::Error::other(message));
         }
-        *self.0.applied.lock() = Some(state);
+        self.0.applied.send_replace(Some(state));
         let mut responses = responses.into_iter();
         Ok(command_counts
             .into_iter()

@@ -7,12 +7,12 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use openraft::errors::{ClientWriteError, RaftError};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
 use crate::ProposeError;
 use crate::log::ENTRY_BATCH_BYTES;
 use crate::node::{Node, Raft};
-use crate::rpc::{CallError, Request, Response};
+use crate::rpc::{AppliedBatch, CallError, Request, Response};
 use crate::types::CommandBatch;
 
 /// The largest command that `Replica::propose` accepts.
@@ -84,7 +84,9 @@ async fn commit_batch(node: &Node, proposals: Vec<Proposal>) {
         })
         .await;
     let error = match result {
-        Ok(responses) => {
+        Ok(AppliedBatch { index, responses }) => {
+            // The batch is committed, so it succeeds even if this replica lags past the deadline.
+            let _ = timeout_at(deadline, node.storage.applier.wait_for_index(index)).await;
             for (sender, response) in senders.into_iter().zip(responses) {
                 let _ = sender.send(Ok(response));
             }
@@ -103,12 +105,12 @@ async fn commit_at(
     raft: &Raft,
     leader_index: usize,
     batch: CommandBatch,
-) -> Result<Vec<Bytes>, CallError> {
+) -> Result<AppliedBatch, CallError> {
     let Some(leader) = node.network.0.get(&leader_index) else {
         return commit_locally(raft, batch).await;
     };
     match leader.send_request(Request::Propose(batch)).await? {
-        Response::Applied(responses) => Ok(responses),
+        Response::Applied(applied) => Ok(applied),
         _ => Err(CallError::from_unexpected_response()),
     }
 }
@@ -116,9 +118,12 @@ async fn commit_at(
 pub(crate) async fn commit_locally(
     raft: &Raft,
     batch: CommandBatch,
-) -> Result<Vec<Bytes>, CallError> {
+) -> Result<AppliedBatch, CallError> {
     match raft.client_write(batch).await {
-        Ok(response) => Ok(response.data),
+        Ok(response) => Ok(AppliedBatch {
+            index: response.log_id.index,
+            responses: response.data,
+        }),
         // openraft returns this error only before the entry is appended.
         Err(RaftError::APIError(ClientWriteError::ForwardToLeader(error))) => {
             Err(CallError::Rejected(error.to_string()))

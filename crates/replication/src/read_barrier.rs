@@ -25,25 +25,19 @@ pub(crate) async fn serve_barriers(node: &Node, mut queue: mpsc::Receiver<Barrie
 
 pub(crate) async fn wait_for_barrier(node: &Node) -> Result<(), ReadBarrierError> {
     let deadline = Instant::now() + node.config.settings.request_timeout;
-    let (raft, index) = node
-        .call_leader(deadline, async |raft, leader_index| {
-            Ok((raft, get_read_index(node, raft, leader_index).await?))
+    let index = node
+        .call_leader(deadline, |raft, leader_index| {
+            get_read_index(node, raft, leader_index)
         })
         .await
         .map_err(|error| ReadBarrierError(error.to_string()))?;
-    match timeout_at(
-        deadline,
-        raft.wait(None)
-            .applied_index_at_least(Some(index), "read barrier"),
-    )
-    .await
-    {
-        Ok(Ok(_)) => Ok(()),
-        Ok(Err(error)) => Err(ReadBarrierError(error.to_string())),
-        Err(_) => Err(ReadBarrierError(format!(
-            "entry {index} was not applied within request_timeout"
-        ))),
-    }
+    timeout_at(deadline, node.storage.applier.wait_for_index(index))
+        .await
+        .map_err(|_| {
+            ReadBarrierError(format!(
+                "entry {index} was not applied within request_timeout"
+            ))
+        })
 }
 
 async fn get_read_index(node: &Node, raft: &Raft, leader_index: usize) -> Result<u64, CallError> {

@@ -137,8 +137,10 @@ impl Replica {
     /// Commits `command` and returns the response of the leader's state machine.
     ///
     /// `Ok` means that the command is fsynced on a majority. A follower forwards the command, and
-    /// may not have applied it yet on return. Failures are retried for `request_timeout`, so the
-    /// command may be applied more than once, and the response may come from a repetition.
+    /// returns after it has applied the command too, unless that takes past `request_timeout`.
+    ///
+    /// Failures are retried for `request_timeout`, so the command may be applied more than once,
+    /// and the response may come from a repetition.
     /// Concurrent proposals have no defined order.
     pub async fn propose(&self, command: Bytes) -> Result<Bytes, ProposeError> {
         if command.len() > MAX_COMMAND_BYTES {

@@ -80,7 +80,7 @@ pub(crate) enum Response {
         last_log_id: Option<LogId>,
     },
     TransferAccepted,
-    Applied(Vec<Bytes>),
+    Applied(AppliedBatch),
     ReadIndex(u64),
 }
 
@@ -109,6 +109,12 @@ pub(crate) enum FetchResponse {
     Purged,
     /// The log no longer contains the target.
     TargetMissing,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct AppliedBatch {
+    pub index: u64,
+    pub responses: Vec<Bytes>,
 }
 
 pub(super) fn encode_frame(request_id: u64, message: &impl BorshSerialize) -> Bytes {

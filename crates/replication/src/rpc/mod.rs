@@ -7,7 +7,7 @@ mod raft_network;
 mod server;
 
 pub(crate) use client::{CallError, PeerClient};
-pub(crate) use messages::{FetchResponse, ProbeResponse, Request, Response};
+pub(crate) use messages::{AppliedBatch, FetchResponse, ProbeResponse, Request, Response};
 pub(crate) use raft_network::RaftNetwork;
 pub(crate) use server::serve_requests;
 

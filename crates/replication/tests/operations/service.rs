@@ -13,6 +13,13 @@ async fn every_replica_commits_and_reads() {
     let cluster = Cluster::launch(3).await;
     for index in 0..3 {
         cluster.commit_commands(index, 5, 100).await;
+        let applied_count = cluster
+            .get_machine(index)
+            .state
+            .lock()
+            .get_sequence_numbers()
+            .len();
+        assert_eq!(applied_count, cluster.history.get_acknowledged_count());
         cluster.assert_nothing_lost().await;
     }
 }
