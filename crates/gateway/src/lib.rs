@@ -5,13 +5,19 @@
 
 mod announcements;
 mod blame;
+mod config;
 mod context;
 mod dispatch;
+mod driver;
 mod gateway;
+mod hooks;
 mod metrics;
 mod timers;
 mod token_bucket;
 
+pub use config::Config;
 pub use context::{Now, Output};
+pub use driver::{initialize, initialize_with_token, run};
 pub use gateway::Gateway;
+pub use hooks::{Hooks, NoHooks};
 pub use metrics::Metrics;

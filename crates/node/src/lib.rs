@@ -3,12 +3,14 @@
 //!
 //! It knows nothing about signing, and depends on no frostproof crate except the transport.
 
+mod clock;
 mod config;
 mod data_directory;
 mod logging;
 mod metrics;
 mod process;
 
+pub use clock::get_unix_ms;
 pub use config::{ConfigError, load_config, resolve_path};
 pub use data_directory::{DataDirectoryLock, lock_data_directory};
 pub use logging::{LogConfig, LogFormat, LogLevel, init_logging};

@@ -1,0 +1,52 @@
+//! The gateway's configuration file.
+
+use std::{
+    net::SocketAddr,
+    num::{NonZeroU32, NonZeroUsize},
+    path::{Path, PathBuf},
+};
+
+use frostproof_api::HttpOptions;
+use frostproof_node::{LogConfig, load_config, resolve_path};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub manifest: PathBuf,
+    pub key_file: PathBuf,
+    pub data_dir: PathBuf,
+    /// For signers and coordinators.
+    pub listen: SocketAddr,
+    /// For the other gateways.
+    pub replication_listen: SocketAddr,
+    pub http_listen: SocketAddr,
+    /// Serves `/metrics`, `/healthz` and `/readyz` without a token.
+    pub metrics_listen: Option<SocketAddr>,
+    /// Defaults to the number of cores, up to 8.
+    pub worker_threads: Option<NonZeroUsize>,
+    /// Deletes requests this long after they finish, which also frees their idempotency keys.
+    /// Unset keeps them forever. Evidence is never deleted.
+    pub retention_days: Option<NonZeroU32>,
+    #[serde(default)]
+    pub log: LogConfig,
+    #[serde(default)]
+    pub http: HttpOptions,
+}
+
+impl Config {
+    /// Reads a TOML file. Relative paths in it are resolved against its directory.
+    pub fn load(path: impl AsRef<Path>) -> anyhow::Result<Self> {
+        let path = path.as_ref();
+        let mut config: Self = load_config(path)?;
+        for setting in [
+            &mut config.manifest,
+            &mut config.key_file,
+            &mut config.data_dir,
+        ] {
+            *setting = resolve_path(path, setting);
+        }
+        config.http.resolve_paths(path);
+        Ok(config)
+    }
+}

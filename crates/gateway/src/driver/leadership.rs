@@ -1,0 +1,280 @@
+//! Runs the state machine during each term in which this replica leads.
+
+use std::{future::pending, pin::pin, sync::Arc, time::Duration};
+
+use frostproof_node::get_unix_ms;
+use frostproof_protocol::{
+    Manifest, PublicKey, Role,
+    wire::{decode_message, encode_message},
+};
+use frostproof_replication::{Replica, Status};
+use frostproof_store::{ClusterView, Command, StoreEvent, StoreReader};
+use frostproof_transport::LinkEvent;
+use tokio::{
+    sync::{mpsc, watch},
+    task::JoinSet,
+    time::Instant,
+};
+
+use super::{EVENT_CHANNEL_CAPACITY, links::Links};
+use crate::{Gateway, Hooks, Metrics, Now, Output};
+
+const TICK_INTERVAL: Duration = Duration::from_secs(1);
+const PROPOSAL_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+pub(super) struct LeaderDriver<H> {
+    pub(super) replica: Replica,
+    pub(super) reader: StoreReader,
+    pub(super) manifest: watch::Receiver<Arc<Manifest>>,
+    pub(super) cluster_view: watch::Sender<Arc<ClusterView>>,
+    pub(super) retention: Option<Duration>,
+    pub(super) metrics: Metrics,
+    pub(super) hooks: H,
+    pub(super) links: Links,
+    pub(super) started_at: Instant,
+    pub(super) term: Option<Term>,
+}
+
+pub(super) struct Term {
+    number: u64,
+    gateway: Gateway,
+    store_events: mpsc::UnboundedReceiver<StoreEvent>,
+    /// Dropped with the term; the next leader proposes whatever is still needed.
+    proposals: JoinSet<()>,
+}
+
+impl<H: Hooks> LeaderDriver<H> {
+    pub(super) async fn run(mut self, mut link_events: mpsc::Receiver<LinkEvent>) {
+        let mut status = self.replica.watch_status();
+        status.mark_changed();
+        let mut ticker = tokio::time::interval(TICK_INTERVAL);
+        ticker.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        let mut timer = pin!(tokio::time::sleep_until(self.started_at));
+        let mut events = Vec::with_capacity(EVENT_CHANNEL_CAPACITY);
+        loop {
+            let deadline = self.get_deadline();
+            // A timer that fires early costs one empty pass, which is cheaper than a reset per event.
+            if let Some(deadline) =
+                deadline.filter(|deadline| timer.is_elapsed() || *deadline < timer.deadline())
+            {
+                timer.as_mut().reset(deadline);
+            }
+            tokio::select! {
+                biased;
+                Ok(()) = status.changed() => self.handle_status(&status.borrow_and_update()),
+                Ok(()) = self.manifest.changed() => self.handle_manifest(),
+                _ = ticker.tick() => self.handle_tick(),
+                1.. = link_events.recv_many(&mut events, EVENT_CHANNEL_CAPACITY) => {
+                    events.drain(..).for_each(|event| self.handle_link_event(event));
+                }
+                event = receive_store_event(&mut self.term) => self.handle_store_event(event),
+                () = &mut timer, if deadline.is_some() => {}
+            }
+            while let Some(event) = self
+                .term
+                .as_mut()
+                .and_then(|term| term.store_events.try_recv().ok())
+            {
+                self.handle_store_event(Some(event));
+            }
+            if self
+                .get_deadline()
+                .is_some_and(|deadline| deadline <= Instant::now())
+            {
+                self.update_gateway(|gateway, now| gateway.handle_timeout(now));
+            }
+            self.perform_outputs();
+        }
+    }
+
+    fn get_deadline(&self) -> Option<Instant> {
+        Some(self.started_at + self.term.as_ref()?.gateway.get_next_timeout()?)
+    }
+
+    fn get_now(&self) -> Now {
+        Now {
+            monotonic: self.started_at.elapsed(),
+            unix_ms: get_unix_ms(),
+        }
+    }
+
+    fn update_gateway(&mut self, update: impl FnOnce(&mut Gateway, Now)) {
+        let now = self.get_now();
+        if let Some(term) = &mut self.term {
+            update(&mut term.gateway, now);
+        }
+    }
+
+    /// A leader that only lost contact with the majority keeps its term, in case contact resumes.
+    fn handle_status(&mut self, status: &Status) {
+        self.term.take_if(|term| term.number != status.term);
+        let Some(number) = status.leading_term.filter(|_| self.term.is_none()) else {
+            return;
+        };
+        let now = self.get_now();
+        let subscription = self.reader.subscribe();
+        let mut gateway = Gateway::new(
+            number,
+            self.manifest.borrow().clone(),
+            self.reader.clone(),
+            self.metrics.clone(),
+            now,
+        );
+        subscription
+            .initial_events
+            .into_iter()
+            .for_each(|event| gateway.handle_store_event(now, event));
+        // Coordinators first: the announcements to thousands of signers must not delay dispatching.
+        let manifest = self.manifest.borrow().clone();
+        let mut peers: Vec<PublicKey> = self.links.iter_peers().collect();
+        peers.sort_by_cached_key(|peer| manifest.get_coordinator(peer).is_none());
+        peers
+            .into_iter()
+            .for_each(|peer| gateway.handle_connect(now, peer));
+        self.term = Some(Term {
+            number,
+            gateway,
+            store_events: subscription.events,
+            proposals: JoinSet::new(),
+        });
+    }
+
+    fn handle_manifest(&mut self) {
+        let manifest = self.manifest.borrow_and_update().clone();
+        self.update_gateway(|gateway, _| gateway.handle_manifest(manifest));
+    }
+
+    fn handle_tick(&mut self) {
+        let view = self
+            .term
+            .as_ref()
+            .map(|term| term.gateway.create_cluster_view());
+        self.cluster_view
+            .send_replace(Arc::new(view.unwrap_or_default()));
+        let totals = self.reader.get_totals();
+        if let Some(retention) = self
+            .retention
+            .filter(|_| totals.pruned_count < totals.accepted_count)
+        {
+            let finished_before_unix_ms =
+                get_unix_ms().saturating_sub(retention.as_millis() as u64);
+            self.propose_command(&Command::Prune {
+                finished_before_unix_ms,
+            });
+        }
+    }
+
+    fn handle_store_event(&mut self, event: Option<StoreEvent>) {
+        match event {
+            Some(event) => {
+                if let StoreEvent::Excluded(record) = &event {
+                    tracing::warn!(group = %record.group, member = %record.member, evidence_id = %record.evidence_id, "member excluded");
+                } else if let StoreEvent::Banned(record) = &event {
+                    tracing::warn!(coordinator = %record.coordinator, evidence_id = %record.evidence_id, "coordinator banned");
+                }
+                self.update_gateway(|gateway, now| gateway.handle_store_event(now, event));
+            }
+            // Only a follower installs a snapshot.
+            None => self.term = None,
+        }
+    }
+
+    fn handle_link_event(&mut self, event: LinkEvent) {
+        match event {
+            LinkEvent::Connected(link) => {
+                // Outputs name a peer, so they must reach its link before this one replaces it.
+                self.perform_outputs();
+                let peer = PublicKey(link.get_peer_key());
+                let Some(role) = self.manifest.borrow().get_peer(&peer).map(|peer| peer.role)
+                else {
+                    return link.close();
+                };
+                if self.links.insert(link, role) {
+                    self.update_gateway(|gateway, now| gateway.handle_disconnect(now, peer));
+                }
+                self.update_gateway(|gateway, now| gateway.handle_connect(now, peer));
+            }
+            LinkEvent::Disconnected(link_id) => {
+                if let Some(peer) = self.links.remove(link_id) {
+                    self.update_gateway(|gateway, now| gateway.handle_disconnect(now, peer));
+                }
+            }
+            LinkEvent::Frame(link_id, frame) => {
+                let now = self.get_now();
+                let (Some((peer, role)), Some(Term { gateway, .. })) =
+                    (self.links.get_peer(link_id), &mut self.term)
+                else {
+                    return;
+                };
+                let result = match role {
+                    Role::Coordinator => decode_message(&frame)
+                        .map(|message| gateway.handle_coordinator_message(now, peer, message)),
+                    Role::Signer => decode_message(&frame)
+                        .map(|message| gateway.handle_signer_message(now, peer, message)),
+                    Role::Gateway => Ok(()),
+                };
+                if let Err(error) = result {
+                    tracing::warn!(%peer, %error, "closing a link that sent a malformed message");
+                    self.close_link(&peer);
+                }
+            }
+        }
+    }
+
+    fn perform_outputs(&mut self) {
+        while let Some(output) = self
+            .term
+            .as_mut()
+            .and_then(|term| term.gateway.poll_output())
+        {
+            self.hooks.handle_output(&output);
+            let (peers, frame) = match &output {
+                Output::SendToCoordinator(peer, message) => {
+                    (std::slice::from_ref(peer), encode_message(message))
+                }
+                Output::SendToSigners(peers, message) => (&peers[..], encode_message(message)),
+                Output::Propose(command) => {
+                    self.propose_command(command);
+                    continue;
+                }
+                Output::Disconnect(peer) => {
+                    self.close_link(peer);
+                    continue;
+                }
+            };
+            for link in peers.iter().filter_map(|peer| self.links.get_link(peer)) {
+                // A link that cannot take the frame is closed, and its peer is brought up to date
+                // when it reconnects.
+                if link.send(frame.clone()).is_err() {
+                    link.close();
+                }
+            }
+        }
+    }
+
+    fn close_link(&self, peer: &PublicKey) {
+        if let Some(link) = self.links.get_link(peer) {
+            link.close();
+        }
+    }
+
+    fn propose_command(&mut self, command: &Command) {
+        let Some(Term { proposals, .. }) = &mut self.term else {
+            return;
+        };
+        while proposals.try_join_next().is_some() {}
+        let (replica, command) = (self.replica.clone(), command.encode());
+        proposals.spawn(async move {
+            while replica.propose(command.clone()).await.is_err() {
+                tokio::time::sleep(PROPOSAL_RETRY_DELAY).await;
+            }
+        });
+    }
+}
+
+async fn receive_store_event(term: &mut Option<Term>) -> Option<StoreEvent> {
+    match term {
+        Some(term) => term.store_events.recv().await,
+        None => pending().await,
+    }
+}

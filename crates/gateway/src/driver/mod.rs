@@ -1,0 +1,186 @@
+//! The gateway process: starts the store, the replica, the links and the HTTP API.
+
+mod leadership;
+mod links;
+mod setup;
+
+use std::{num::NonZeroUsize, pin::pin, sync::Arc, time::Duration};
+
+use anyhow::Context;
+use frostproof_api::{ApiContext, ApiMetrics, HttpConfig};
+use frostproof_node::{
+    ReloadSignal, disable_core_dumps, init_logging, lock_data_directory, raise_open_file_limit,
+    serve_metrics, wait_for_shutdown,
+};
+use frostproof_protocol::{Manifest, PublicKey, Role, wire::MAX_FRAME_BYTES};
+use frostproof_provision::load_signing_key;
+use frostproof_replication::Replica;
+use frostproof_store::Store;
+use frostproof_transport::{Authorizer, Identity, LinkOptions, spawn_listener};
+use prometheus_client::registry::Registry;
+use tokio::sync::{mpsc, watch};
+
+pub use self::setup::{initialize, initialize_with_token};
+use self::{
+    leadership::LeaderDriver,
+    links::Links,
+    setup::{STATE_DIRECTORY_NAME, build_replica_config, load_gateway_manifest},
+};
+use crate::{Config, Hooks, Metrics};
+
+/// Also the most link events that are handled between two checks of the timers.
+const EVENT_CHANNEL_CAPACITY: usize = 256;
+const MAX_DEFAULT_WORKER_THREADS: NonZeroUsize = NonZeroUsize::new(8).unwrap();
+
+/// Runs a gateway until SIGTERM or SIGINT. SIGHUP reloads the manifest and the HTTPS certificate.
+pub fn run(config: Config, hooks: impl Hooks) -> anyhow::Result<()> {
+    init_logging(&config.log);
+    disable_core_dumps().context("cannot disable core dumps")?;
+    raise_open_file_limit().context("cannot raise the open file limit")?;
+    let _lock = lock_data_directory(&config.data_dir)?;
+    let default_worker_threads =
+        std::thread::available_parallelism()?.min(MAX_DEFAULT_WORKER_THREADS);
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(
+            config
+                .worker_threads
+                .unwrap_or(default_worker_threads)
+                .get(),
+        )
+        .enable_all()
+        .build()?;
+    runtime.block_on(serve(config, hooks))
+}
+
+async fn serve(config: Config, hooks: impl Hooks) -> anyhow::Result<()> {
+    let mut shutdown = pin!(wait_for_shutdown());
+    let mut reload_signal = ReloadSignal::install();
+    let node_key = load_signing_key(&config.key_file)?;
+    let manifest = watch::Sender::new(Arc::new(load_gateway_manifest(&config, None)?));
+    let replica_config = build_replica_config(&config, &manifest.borrow(), node_key.clone())?;
+
+    let describe_failure = || {
+        format!(
+            "cannot open the data in {}; an emptied directory is refilled from the other gateways",
+            config.data_dir.display()
+        )
+    };
+    let store =
+        Store::open(&config.data_dir.join(STATE_DIRECTORY_NAME)).with_context(describe_failure)?;
+    let reader = store.get_reader();
+    let replica = Replica::start(replica_config, store)
+        .await
+        .with_context(describe_failure)?;
+
+    let mut registry = Registry::default();
+    let metrics = Metrics::register(&mut registry);
+    let api_metrics = ApiMetrics::register(&mut registry);
+    let registry = Arc::new(registry);
+    let _metrics_server = match config.metrics_listen {
+        Some(listen) => {
+            let status = replica.watch_status();
+            let is_ready = move || {
+                let status = status.borrow();
+                status.gate.is_open() && status.leader_index.is_some()
+            };
+            Some(
+                serve_metrics(listen, registry.clone(), is_ready)
+                    .await
+                    .with_context(|| format!("cannot bind metrics_listen {listen}"))?,
+            )
+        }
+        None => None,
+    };
+
+    let (event_sender, link_events) = mpsc::channel(EVENT_CHANNEL_CAPACITY);
+    let link_options = LinkOptions {
+        max_frame_bytes: MAX_FRAME_BYTES,
+        ..LinkOptions::default()
+    };
+    let listener = spawn_listener(
+        Identity::new(&node_key),
+        config.listen,
+        create_authorizer(manifest.subscribe()),
+        link_options,
+        event_sender,
+    )
+    .await
+    .with_context(|| format!("cannot bind listen {}", config.listen))?;
+
+    let cluster_view = watch::Sender::default();
+    let api_context = ApiContext {
+        replica: Arc::new(replica.clone()),
+        reader: reader.clone(),
+        manifest: manifest.subscribe(),
+        node_key,
+        registry,
+        metrics: api_metrics,
+        cluster_view: cluster_view.subscribe(),
+        data_dir: config.data_dir.clone(),
+        extra_routes: axum::Router::new(),
+    };
+    let http_config = HttpConfig {
+        listen: config.http_listen,
+        options: config.http.clone(),
+    };
+    let api_server = frostproof_api::serve(http_config, api_context).await?;
+
+    let driver = LeaderDriver {
+        replica: replica.clone(),
+        reader,
+        manifest: manifest.subscribe(),
+        cluster_view,
+        retention: config
+            .retention_days
+            .map(|days| Duration::from_hours(24) * days.get()),
+        metrics,
+        hooks,
+        links: Links::default(),
+        started_at: tokio::time::Instant::now(),
+        term: None,
+    };
+    let mut driver_task = tokio::spawn(driver.run(link_events));
+    tracing::info!(http_listen = %config.http_listen, "gateway started");
+
+    loop {
+        tokio::select! {
+            () = &mut shutdown => break,
+            error = replica.wait_for_failure() => return Err(error).context("the replica stopped"),
+            result = &mut driver_task => return Ok(result?),
+            () = reload_signal.wait_for_reload() => {
+                reload_manifest(&config, &manifest);
+                listener.close_unauthorized_links();
+                if let Err(error) = api_server.reload_certificate() {
+                    tracing::error!(%error, "reload refused; keeping the previous certificate");
+                }
+            }
+        }
+    }
+    api_server.stop().await;
+    replica.shutdown().await;
+    Ok(())
+}
+
+fn create_authorizer(manifest: watch::Receiver<Arc<Manifest>>) -> Authorizer {
+    Arc::new(move |key| {
+        let manifest = manifest.borrow();
+        manifest
+            .get_peer(&PublicKey(*key))
+            .is_some_and(|peer| !peer.retired && peer.role != Role::Gateway)
+    })
+}
+
+/// Blocks only the main thread, which serves no traffic.
+fn reload_manifest(config: &Config, manifest: &watch::Sender<Arc<Manifest>>) {
+    let current = manifest.borrow().clone();
+    match load_gateway_manifest(config, Some(&current)) {
+        Ok(update) => {
+            tracing::info!(serial = update.get_document().serial, "reloaded");
+            manifest.send_replace(Arc::new(update));
+        }
+        Err(error) => tracing::error!(
+            error = format!("{error:#}"),
+            "reload refused; keeping the previous manifest"
+        ),
+    }
+}

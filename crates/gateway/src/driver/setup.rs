@@ -1,0 +1,92 @@
+//! Loads a gateway's files, and creates the cluster.
+
+use anyhow::{Context, bail, ensure};
+use frostproof_api::{create_admin_token_command, generate_token};
+use frostproof_node::lock_data_directory;
+use frostproof_protocol::{Hash, Manifest, Role, SigningKey, get_public_key};
+use frostproof_provision::{load_node_manifest, load_signing_key};
+use frostproof_replication::{Peer, ReplicaConfig, ReplicaSettings};
+
+use crate::Config;
+
+pub(super) const STATE_DIRECTORY_NAME: &str = "state";
+const LOG_DIRECTORY_NAME: &str = "log";
+
+/// Creates the gateway cluster and returns its admin token. Run it once, on one stopped gateway.
+pub fn initialize(config: Config) -> anyhow::Result<String> {
+    let token = generate_token();
+    initialize_with_token(config, &token)?;
+    Ok(token)
+}
+
+pub fn initialize_with_token(config: Config, admin_token: &str) -> anyhow::Result<()> {
+    let _lock = lock_data_directory(&config.data_dir)?;
+    let manifest = load_gateway_manifest(&config, None)?;
+    let replica_config =
+        build_replica_config(&config, &manifest, load_signing_key(&config.key_file)?)?;
+    frostproof_replication::initialize(
+        &replica_config,
+        vec![create_admin_token_command(admin_token).encode()],
+    )
+    .with_context(|| format!("cannot create the cluster in {}", config.data_dir.display()))
+}
+
+/// Refuses a manifest under which an exclusion bundle would not be checkable (P3).
+pub(super) fn load_gateway_manifest(
+    config: &Config,
+    current: Option<&Manifest>,
+) -> anyhow::Result<Manifest> {
+    let manifest = load_node_manifest(&config.manifest, &config.data_dir, current)?;
+    for group in manifest.get_groups().values() {
+        for (member, name) in group.descriptor.members.iter().zip(&group.member_names) {
+            let enrollment = manifest
+                .get_signer(&member.operator_key)
+                .and_then(|signer| signer.enrollment.as_ref());
+            ensure!(
+                enrollment.is_some_and(|enrollment| enrollment
+                    .body
+                    .descriptor_hashes
+                    .contains(&group.descriptor_hash)),
+                "{}: signer {name} has not enrolled in group {}",
+                config.manifest.display(),
+                group.get_id()
+            );
+        }
+    }
+    Ok(manifest)
+}
+
+pub(super) fn build_replica_config(
+    config: &Config,
+    manifest: &Manifest,
+    signing_key: SigningKey,
+) -> anyhow::Result<ReplicaConfig> {
+    let key = get_public_key(&signing_key);
+    let Some(own_entry) = manifest
+        .get_peer(&key)
+        .filter(|peer| peer.role == Role::Gateway)
+    else {
+        bail!(
+            "{} lists no gateway with the key {key} of {}",
+            config.manifest.display(),
+            config.key_file.display()
+        );
+    };
+    let document = manifest.get_document();
+    let peers = (document.gateways.iter())
+        .map(|entry| Peer {
+            name: entry.name.to_string(),
+            address: entry.replication_address.clone(),
+            public_key: entry.key.0,
+        })
+        .collect();
+    Ok(ReplicaConfig {
+        data_dir: config.data_dir.join(LOG_DIRECTORY_NAME),
+        node_index: own_entry.index,
+        peers,
+        listen: config.replication_listen,
+        signing_key,
+        cluster_id: Hash::digest(document.deployment_id.as_bytes()).0,
+        settings: ReplicaSettings::default(),
+    })
+}
