@@ -1,0 +1,304 @@
+//! Connects the state machine to links, timers, signals and the thread pool.
+
+use std::{collections::HashMap, num::NonZeroUsize, sync::Arc, time::Duration};
+
+use anyhow::{Context, ensure};
+use bytes::Bytes;
+use frostproof_node::{
+    ReloadSignal, disable_core_dumps, init_logging, lock_data_directory, raise_open_file_limit,
+    serve_metrics, wait_for_shutdown,
+};
+use frostproof_protocol::{
+    Manifest, PublicKey, Role, get_public_key,
+    wire::{MAX_FRAME_BYTES, decode_message, encode_message},
+};
+use frostproof_provision::{load_node_manifest, load_signing_key};
+use frostproof_transport::{
+    Identity, Link, LinkEvent, LinkId, LinkOptions, ListenerGuard, TaskGuard, spawn_dialer,
+    spawn_listener,
+};
+use prometheus_client::registry::Registry;
+use tokio::{
+    sync::{mpsc, watch},
+    time::Instant,
+};
+
+use crate::{Config, Coordinator, HookedCoordinator, Hooks, Input, JobResult, Output};
+
+const MAX_DEFAULT_WORKER_COUNT: usize = 8;
+const EVENT_QUEUE_LENGTH: usize = 1024;
+/// Holds a whole pool of commitments, which is a signer's largest message.
+const MAX_SIGNER_FRAME_BYTES: usize = 128 << 10;
+
+/// Runs a coordinator until SIGTERM or SIGINT. SIGHUP reloads the manifest.
+pub fn run(config: Config, hooks: impl Hooks) -> anyhow::Result<()> {
+    init_logging(&config.log);
+    config.scheduling.validate()?;
+    disable_core_dumps().context("cannot disable core dumps")?;
+    raise_open_file_limit().context("cannot raise the limit on open files")?;
+    let _lock = lock_data_directory(&config.data_dir)?;
+    let worker_count = match config.worker_threads {
+        Some(count) => count.get(),
+        None => std::thread::available_parallelism()
+            .map_or(1, NonZeroUsize::get)
+            .min(MAX_DEFAULT_WORKER_COUNT),
+    };
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(worker_count)
+        .enable_all()
+        .build()
+        .context("cannot start the runtime")?;
+    // On a worker thread, the driver wakes link tasks and jobs without a system call.
+    runtime.block_on(runtime.spawn(serve(config, hooks)))?
+}
+
+async fn serve(config: Config, hooks: impl Hooks) -> anyhow::Result<()> {
+    let mut shutdown = std::pin::pin!(wait_for_shutdown());
+    let reload_signal = ReloadSignal::install();
+    let key = load_signing_key(&config.key_file)?;
+    let public_key = get_public_key(&key);
+    let manifest = Arc::new(load_node_manifest(
+        &config.manifest,
+        &config.data_dir,
+        None,
+    )?);
+    ensure!(
+        (manifest.get_coordinator(&public_key)).is_some_and(|entry| !entry.retired),
+        "manifest {} lists no active coordinator with the key {public_key} of key_file {}",
+        config.manifest.display(),
+        config.key_file.display()
+    );
+
+    let identity = Identity::new(&key);
+    let (manifest_sender, mut manifests) = watch::channel(manifest.clone());
+    let (signer_sender, mut signer_events) = mpsc::channel(EVENT_QUEUE_LENGTH);
+    let (gateway_sender, mut gateway_events) = mpsc::channel(EVENT_QUEUE_LENGTH);
+    // The state machine bounds the number of unfinished jobs.
+    let (result_sender, mut job_results) = mpsc::unbounded_channel();
+    let listener = listen_for_signers(&config, &identity, manifests.clone(), signer_sender).await?;
+    tokio::spawn(reload_manifests(
+        config.clone(),
+        reload_signal,
+        manifest_sender,
+    ));
+    let connector = hooks.get_connector();
+    let mut dialers: HashMap<(PublicKey, String), TaskGuard> = HashMap::new();
+    let mut update_dialers = |manifest: &Manifest| {
+        let mut old_dialers = std::mem::take(&mut dialers);
+        for gateway in &manifest.get_document().gateways {
+            let target = (gateway.key, gateway.address.clone());
+            let dialer = old_dialers.remove(&target).unwrap_or_else(|| {
+                let options = LinkOptions {
+                    max_frame_bytes: MAX_FRAME_BYTES,
+                    // A restarted gateway may become the leader at once.
+                    max_reconnect_backoff: Duration::from_millis(250),
+                    ..LinkOptions::default()
+                };
+                let (address, events) = (gateway.address.clone(), gateway_sender.clone());
+                let (identity, connector) = (identity.clone(), connector.clone());
+                spawn_dialer(identity, address, gateway.key.0, options, connector, events)
+            });
+            dialers.insert(target, dialer);
+        }
+    };
+    update_dialers(&manifest);
+
+    let coordinator = Coordinator::new(config.scheduling, key, manifest, &mut rand::rng());
+    let metrics = coordinator.get_metrics().clone();
+    let mut _metrics_server = None;
+    if let Some(listen) = config.metrics_listen {
+        let mut registry = Registry::default();
+        metrics.register(&mut registry);
+        let is_ready = move || metrics.has_leader.get() == 1;
+        _metrics_server = Some(serve_metrics(listen, Arc::new(registry), is_ready).await?);
+    }
+    tracing::info!(listen = %listener.get_local_address(), "coordinator started");
+
+    let mut driver = Driver {
+        machine: HookedCoordinator::new(coordinator, hooks),
+        started_at: Instant::now(),
+        links: HashMap::new(),
+        link_peers: HashMap::new(),
+        result_sender,
+    };
+    let mut timer = std::pin::pin!(tokio::time::sleep_until(driver.started_at));
+    let mut is_timer_set = true;
+    loop {
+        tokio::select! {
+            Some(result) = job_results.recv() => {
+                driver.machine.handle_job_result(driver.get_time(), result);
+            }
+            Some(event) = signer_events.recv() => driver.handle_event(Role::Signer, event),
+            Some(event) = gateway_events.recv() => driver.handle_event(Role::Gateway, event),
+            () = &mut timer, if is_timer_set => {
+                is_timer_set = false;
+                // A reply that has already arrived must not count as late.
+                for _ in 0..signer_events.len() {
+                    if let Ok(event) = signer_events.try_recv() {
+                        driver.handle_event(Role::Signer, event);
+                    }
+                }
+                driver.machine.handle_timeout(driver.get_time());
+            }
+            Ok(()) = manifests.changed() => {
+                let manifest = manifests.borrow_and_update().clone();
+                update_dialers(&manifest);
+                listener.close_unauthorized_links();
+                driver.machine.handle_manifest(driver.get_time(), manifest);
+            }
+            () = &mut shutdown => return Ok(()),
+        }
+        driver.flush_outputs();
+        if let Some(timeout) = driver.machine.get_next_timeout() {
+            let deadline = driver.started_at + timeout;
+            if !is_timer_set || deadline < timer.deadline() {
+                timer.as_mut().reset(deadline);
+                is_timer_set = true;
+            }
+        }
+    }
+}
+
+async fn listen_for_signers(
+    config: &Config,
+    identity: &Identity,
+    manifests: watch::Receiver<Arc<Manifest>>,
+    events: mpsc::Sender<LinkEvent>,
+) -> std::io::Result<ListenerGuard> {
+    let is_authorized = Arc::new(move |key: &[u8; 32]| {
+        (manifests.borrow().get_signer(&PublicKey(*key))).is_some_and(|signer| !signer.retired)
+    });
+    let options = LinkOptions {
+        max_frame_bytes: MAX_SIGNER_FRAME_BYTES,
+        max_links_per_peer: 1,
+        ..LinkOptions::default()
+    };
+    spawn_listener(
+        identity.clone(),
+        config.listen,
+        is_authorized,
+        options,
+        events,
+    )
+    .await
+}
+
+async fn reload_manifests(
+    config: Config,
+    mut signal: ReloadSignal,
+    manifests: watch::Sender<Arc<Manifest>>,
+) {
+    loop {
+        signal.wait_for_reload().await;
+        let current = manifests.borrow().clone();
+        let load = || load_node_manifest(&config.manifest, &config.data_dir, Some(&current));
+        match tokio::task::block_in_place(load) {
+            Ok(manifest) => {
+                tracing::info!(serial = manifest.get_document().serial, "manifest reloaded");
+                manifests.send_replace(Arc::new(manifest));
+            }
+            Err(error) => tracing::error!("keeping the current manifest: {error:#}"),
+        }
+    }
+}
+
+struct Driver<H> {
+    machine: HookedCoordinator<H>,
+    started_at: Instant,
+    /// The newest link of each peer.
+    links: HashMap<PublicKey, Link>,
+    link_peers: HashMap<LinkId, PublicKey>,
+    result_sender: mpsc::UnboundedSender<JobResult>,
+}
+
+impl<H: Hooks> Driver<H> {
+    fn get_time(&self) -> Duration {
+        self.started_at.elapsed()
+    }
+
+    fn handle_event(&mut self, role: Role, event: LinkEvent) {
+        let now = self.get_time();
+        match event {
+            LinkEvent::Connected(link) => {
+                let key = PublicKey(link.get_peer_key());
+                if (self.links.get(&key)).is_some_and(|other| other.get_id() > link.get_id()) {
+                    return link.close();
+                }
+                self.close_link(key);
+                // Outputs for the old link must not reach the new one.
+                self.flush_outputs();
+                self.link_peers.insert(link.get_id(), key);
+                self.links.insert(key, link);
+                self.machine.handle_input(now, Input::Connected(key));
+            }
+            LinkEvent::Disconnected(link_id) => {
+                if let Some(&key) = self.link_peers.get(&link_id) {
+                    self.close_link(key);
+                }
+            }
+            LinkEvent::Frame(link_id, frame) => {
+                let Some(&key) = self.link_peers.get(&link_id) else {
+                    return;
+                };
+                let input = if role == Role::Signer {
+                    decode_message(&frame).map(|message| Input::Signer(key, message))
+                } else {
+                    decode_message(&frame).map(|message| Input::Gateway(key, message))
+                };
+                match input {
+                    Ok(input) => self.machine.handle_input(now, input),
+                    Err(error) => {
+                        tracing::warn!(peer_key = %key, %error, "closing a link");
+                        (self
+                            .machine
+                            .get_coordinator()
+                            .get_metrics()
+                            .malformed_messages)
+                            .inc();
+                        self.close_link(key);
+                    }
+                }
+            }
+        }
+    }
+
+    fn close_link(&mut self, key: PublicKey) {
+        if let Some(link) = self.links.remove(&key) {
+            link.close();
+            self.link_peers.remove(&link.get_id());
+            (self.machine).handle_input(self.get_time(), Input::Disconnected(key));
+        }
+    }
+
+    fn send_frame(&self, key: &PublicKey, frame: Bytes) {
+        // A closed link reports `Disconnected`, and a frame that the peer's limit rejects is
+        // handled like silence.
+        if let Some(Err(error)) = self.links.get(key).map(|link| link.send(frame)) {
+            tracing::debug!(peer_key = %key, %error, "cannot send a frame");
+        }
+    }
+
+    fn flush_outputs(&mut self) {
+        while let Some(output) = self.machine.poll_output() {
+            match output {
+                Output::Signers(keys, message) => {
+                    let frame = encode_message(&message);
+                    for key in &keys {
+                        self.send_frame(key, frame.clone());
+                    }
+                }
+                Output::Gateway(key, message) => self.send_frame(&key, encode_message(&message)),
+                Output::CloseLink(key) => {
+                    tracing::warn!(peer_key = %key, "closing a link with too many unsolicited messages");
+                    self.close_link(key);
+                }
+                Output::Event(_) => {}
+            }
+        }
+        while let Some(job) = self.machine.poll_job() {
+            let result_sender = self.result_sender.clone();
+            // A send fails only during shutdown.
+            tokio::spawn(async move { result_sender.send(job.run()).ok() });
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! The inputs and outputs of the state machine. Peers are identified by their public keys.
+
+use frostproof_protocol::{
+    Hash, MemberIndex, PublicKey, RequestId, RoundId,
+    wire::{CoordinatorToGateway, CoordinatorToSigner, GatewayToCoordinator, SignerToCoordinator},
+};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Input {
+    /// A link to a signer or a gateway was established. It replaces that peer's earlier link.
+    Connected(PublicKey),
+    Disconnected(PublicKey),
+    Signer(PublicKey, SignerToCoordinator),
+    Gateway(PublicKey, GatewayToCoordinator),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Output {
+    /// One message for each of these signers.
+    Signers(Vec<PublicKey>, CoordinatorToSigner),
+    Gateway(PublicKey, CoordinatorToGateway),
+    /// This signer exceeded its budget of unsolicited messages.
+    CloseLink(PublicKey),
+    Event(Event),
+}
+
+/// A decision or an observation, for records. It requires no action.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// Members were selected. Bit i of `selected_mask` is member index i.
+    AttemptStarted {
+        request_id: RequestId,
+        descriptor_hash: Hash,
+        round_id: RoundId,
+        selected_mask: u64,
+        kind: AttemptKind,
+    },
+    /// B1 holds for the envelope of `member`.
+    InvalidShareObserved {
+        request_id: RequestId,
+        descriptor_hash: Hash,
+        round_id: RoundId,
+        package_hash: Hash,
+        member: MemberIndex,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum AttemptKind {
+    First,
+    /// Started together with the first attempt, without some of its members.
+    Extra,
+    /// Started after every earlier attempt failed or timed out, with no member that caused that.
+    Retry,
+    /// Started after a backoff. It may reuse members that failed, or use proven cheaters (S2).
+    Fallback,
+    /// Lets a demoted member regain its rank. No request waits for it.
+    Probe,
+}
+
+impl AttemptKind {
+    pub const ALL: [Self; 5] = [
+        Self::First,
+        Self::Extra,
+        Self::Retry,
+        Self::Fallback,
+        Self::Probe,
+    ];
+
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::First => "first",
+            Self::Extra => "extra",
+            Self::Retry => "retry",
+            Self::Fallback => "fallback",
+            Self::Probe => "probe",
+        }
+    }
+}
