@@ -1,0 +1,190 @@
+//! Verifies a bundle together with the descriptor and the enrollments that it relies on.
+
+use std::{collections::HashMap, sync::OnceLock};
+
+use frostproof_evidence::{
+    EquivocationError, ExclusionError, ShareFault, verify_equivocation, verify_exclusion,
+};
+use frostproof_formats::compute_key_id;
+use frostproof_protocol::{
+    EquivocationProof, Evidence, ExclusionBundle, Group, Hash, Manifest, MemberIndex, Name,
+    PublicKey, RequestId, RoundId,
+};
+use frostproof_provision::{validate_group, validate_signer};
+use serde::{Serialize, Serializer};
+
+#[derive(Debug, thiserror::Error)]
+pub enum NotProven {
+    #[error(transparent)]
+    Exclusion(#[from] ExclusionError),
+    #[error(transparent)]
+    Equivocation(#[from] EquivocationError),
+    #[error("the manifest is invalid: {0}")]
+    Manifest(#[from] frostproof_provision::Error),
+    #[error("the manifest has no enrollment in which signer {signer} accepts group {group}")]
+    NotEnrolled { signer: Name, group: Name },
+}
+
+/// What a verified bundle establishes.
+#[derive(Clone, Debug, Serialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum Finding {
+    Exclusion {
+        group: Name,
+        descriptor_hash: Hash,
+        threshold: u8,
+        member_count: usize,
+        required_accuser_count: usize,
+        #[serde(serialize_with = "serialize_fault")]
+        fault: ShareFault,
+        request_id: RequestId,
+        message_sha256: Hash,
+        package_hash: Hash,
+        accused: KeyHolder,
+        accusers: Vec<KeyHolder>,
+        group_key: KeyHolder,
+    },
+    Equivocation {
+        coordinator: KeyHolder,
+        round_id: RoundId,
+        package_hashes: [Hash; 2],
+    },
+}
+
+/// A public key that a finding relies on.
+#[derive(Clone, Debug, Serialize)]
+pub struct KeyHolder {
+    pub role: Role,
+    pub name: Name,
+    /// From the verified enrollment. Only members have one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub organization: Option<String>,
+    pub key: PublicKey,
+    pub fingerprint: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Accused,
+    Accuser,
+    Coordinator,
+    Group,
+}
+
+impl KeyHolder {
+    fn new(role: Role, name: &Name, key: PublicKey) -> Self {
+        Self {
+            role,
+            name: name.clone(),
+            organization: None,
+            key,
+            fingerprint: compute_key_id(&key),
+        }
+    }
+}
+
+type CachedValidation = OnceLock<frostproof_provision::Result<()>>;
+
+/// Validates a manifest entry when a bundle first relies on it, so one bundle costs the same
+/// curve arithmetic with any manifest size.
+pub struct Checker<'a> {
+    manifest: &'a Manifest,
+    group_validations: HashMap<Hash, CachedValidation>,
+    signer_validations: HashMap<PublicKey, CachedValidation>,
+}
+
+impl<'a> Checker<'a> {
+    pub fn new(manifest: &'a Manifest) -> Self {
+        Self {
+            manifest,
+            group_validations: (manifest.get_groups().values())
+                .map(|group| (group.descriptor_hash, OnceLock::new()))
+                .collect(),
+            signer_validations: (manifest.get_document().signers.iter())
+                .map(|signer| (signer.key, OnceLock::new()))
+                .collect(),
+        }
+    }
+
+    pub fn check_evidence(&self, evidence: &Evidence) -> Result<Finding, NotProven> {
+        match evidence {
+            Evidence::Exclusion(bundle) => self.check_exclusion(bundle),
+            Evidence::Equivocation(proof) => self.check_equivocation(proof),
+        }
+    }
+
+    fn check_exclusion(&self, bundle: &ExclusionBundle) -> Result<Finding, NotProven> {
+        let exclusion = verify_exclusion(self.manifest, bundle)?;
+        let group = exclusion.get_group();
+        self.group_validations[&group.descriptor_hash]
+            .get_or_init(|| validate_group(group))
+            .clone()?;
+        let accused = self.check_enrollment(group, exclusion.get_accused_index(), Role::Accused)?;
+        let accusers = (exclusion.get_accuser_indexes().iter())
+            .map(|&member_index| self.check_enrollment(group, member_index, Role::Accuser))
+            .collect::<Result<_, _>>()?;
+        Ok(Finding::Exclusion {
+            group: group.get_id().clone(),
+            descriptor_hash: group.descriptor_hash,
+            threshold: group.descriptor.threshold,
+            member_count: group.descriptor.members.len(),
+            required_accuser_count: group.descriptor.get_required_accuser_count(),
+            fault: exclusion.get_conviction().get_fault(),
+            request_id: bundle.proof.package.request_id,
+            message_sha256: Hash::digest(&bundle.proof.package.message),
+            package_hash: bundle.proof.envelope.body.package_hash,
+            accused,
+            accusers,
+            group_key: KeyHolder::new(Role::Group, group.get_id(), group.descriptor.group_key),
+        })
+    }
+
+    fn check_enrollment(
+        &self,
+        group: &Group,
+        member_index: MemberIndex,
+        role: Role,
+    ) -> Result<KeyHolder, NotProven> {
+        let operator_key = group.descriptor.members[usize::from(member_index)].operator_key;
+        let signer = (self.manifest.get_signer(&operator_key))
+            .expect("a descriptor takes its operator keys from the manifest's signers");
+        self.signer_validations[&operator_key]
+            .get_or_init(|| validate_signer(signer))
+            .clone()?;
+        let enrollment = (signer.enrollment.as_ref().map(|signed| &signed.body))
+            .filter(|enrollment| {
+                enrollment
+                    .descriptor_hashes
+                    .contains(&group.descriptor_hash)
+            })
+            .ok_or_else(|| NotProven::NotEnrolled {
+                signer: signer.name.clone(),
+                group: group.get_id().clone(),
+            })?;
+        Ok(KeyHolder {
+            organization: Some(enrollment.organization.clone()),
+            ..KeyHolder::new(role, &signer.name, operator_key)
+        })
+    }
+
+    fn check_equivocation(&self, proof: &EquivocationProof) -> Result<Finding, NotProven> {
+        let equivocation = verify_equivocation(self.manifest, proof)?;
+        Ok(Finding::Equivocation {
+            coordinator: KeyHolder::new(
+                Role::Coordinator,
+                equivocation.get_coordinator_name(),
+                equivocation.get_coordinator_key(),
+            ),
+            round_id: equivocation.get_round_id(),
+            package_hashes: [proof.first, proof.second].map(|header| header.body.package_hash),
+        })
+    }
+}
+
+fn serialize_fault<S: Serializer>(fault: &ShareFault, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_str(match fault {
+        ShareFault::NonCanonicalScalar => "non_canonical_scalar",
+        ShareFault::EquationFailed => "equation_failed",
+    })
+}

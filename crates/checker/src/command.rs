@@ -1,0 +1,111 @@
+//! The command line of `frostproof-check`.
+
+use std::{
+    ffi::OsString,
+    io::{self, BufWriter, Write},
+    path::PathBuf,
+    process::ExitCode,
+};
+
+use clap::Parser;
+use frostproof_protocol::ManifestDocument;
+use frostproof_provision::{map_in_parallel, read_manifest};
+use serde::Serialize;
+
+use crate::{BundleReport, Checker, Outcome, escape_control_characters};
+
+const REPORT_VERSION: u32 = 1;
+const MIN_BUNDLES_PER_THREAD: usize = 4;
+
+/// Verifies frostproof evidence bundles offline, and explains what each one proves.
+#[derive(Parser)]
+#[command(
+    name = "frostproof-check",
+    version,
+    after_help = "Exit status: 0 all bundles are proven, 1 a bundle is not proven, 2 unreadable input or bad usage."
+)]
+struct Arguments {
+    /// The manifest, or an extract with its enrollments
+    #[arg(long, value_name = "FILE")]
+    manifest: PathBuf,
+    /// Print one JSON document instead of text
+    #[arg(long)]
+    json: bool,
+    /// Bundle files
+    #[arg(value_name = "BUNDLE", required = true)]
+    bundles: Vec<PathBuf>,
+}
+
+#[derive(Serialize)]
+struct JsonReport<'a> {
+    version: u32,
+    deployment_id: &'a str,
+    manifest_serial: u64,
+    bundles: &'a [BundleReport],
+}
+
+/// Runs the program. The first of `arguments` is its name.
+pub fn run_from(arguments: impl IntoIterator<Item = impl Into<OsString> + Clone>) -> ExitCode {
+    let outcome = check_bundles(&Arguments::parse_from(arguments)).unwrap_or_else(|cause| {
+        eprintln!("error: {}", escape_control_characters(&cause));
+        Outcome::Unreadable
+    });
+    ExitCode::from(outcome as u8)
+}
+
+fn check_bundles(arguments: &Arguments) -> Result<Outcome, String> {
+    let manifest = read_manifest(&arguments.manifest).map_err(|error| error.to_string())?;
+    let checker = Checker::new(&manifest);
+    let reports = map_in_parallel(&arguments.bundles, MIN_BUNDLES_PER_THREAD, |path| {
+        checker.check_file(path)
+    });
+    let write_reports = if arguments.json {
+        write_json
+    } else {
+        write_text
+    };
+    let mut output = BufWriter::new(io::stdout().lock());
+    match write_reports(&mut output, manifest.get_document(), &reports)
+        .and_then(|()| output.flush())
+    {
+        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => {
+            Err(format!("cannot write the report: {error}"))
+        }
+        _ => Ok((reports.iter()).fold(Outcome::Proven, |worst, report| worst.max(report.verdict))),
+    }
+}
+
+fn write_json(
+    output: &mut dyn Write,
+    manifest: &ManifestDocument,
+    reports: &[BundleReport],
+) -> io::Result<()> {
+    let report = JsonReport {
+        version: REPORT_VERSION,
+        deployment_id: &manifest.deployment_id,
+        manifest_serial: manifest.serial,
+        bundles: reports,
+    };
+    serde_json::to_writer_pretty(&mut *output, &report)?;
+    writeln!(output)
+}
+
+fn write_text(
+    output: &mut dyn Write,
+    manifest: &ManifestDocument,
+    reports: &[BundleReport],
+) -> io::Result<()> {
+    for report in reports {
+        writeln!(output, "{report}")?;
+    }
+    let proven_count = (reports.iter())
+        .filter(|report| report.verdict == Outcome::Proven)
+        .count();
+    writeln!(
+        output,
+        "{proven_count} of {} bundles proven against manifest serial {} of deployment {}.",
+        reports.len(),
+        manifest.serial,
+        manifest.deployment_id
+    )
+}

@@ -1,0 +1,13 @@
+//! The offline checker: verifies bundles against a manifest, and explains what they prove.
+//!
+//! The evidence crate decides guilt. This crate adds the checks of the manifest entries that a
+//! verdict relies on. It depends on no role and opens no socket.
+
+mod checker;
+mod command;
+mod explanation;
+mod report;
+
+pub use checker::{Checker, Finding, KeyHolder, NotProven, Role};
+pub use command::run_from;
+pub use report::{BundleReport, Outcome, escape_control_characters};
