@@ -19,6 +19,10 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run a small local cluster with dealer keys, and print how to use it
+    Dev(commands::dev::Command),
+    #[command(flatten)]
+    Node(commands::node::Command),
     /// Generate node keys and import key shares
     #[command(subcommand)]
     Keys(commands::keys::Command),
@@ -30,6 +34,8 @@ enum Command {
 /// Runs the command line `arguments`, whose first item is the program name.
 pub fn run_from(arguments: impl IntoIterator<Item = impl Into<OsString> + Clone>) -> ExitCode {
     let result = match Arguments::parse_from(arguments).command {
+        Command::Dev(command) => command.run(),
+        Command::Node(command) => command.run(),
         Command::Keys(command) => command.run(),
         Command::Manifest(command) => command.run(),
     };

@@ -49,7 +49,8 @@ struct NodePlan {
 }
 
 impl Cluster {
-    /// Writes a new cluster into `directory`. Its keys and its token follow from the seed.
+    /// Writes a new cluster into `directory`, and initializes `gateway-0`. The keys and the token
+    /// follow from the seed.
     pub fn create(directory: impl AsRef<Path>, options: &ClusterOptions) -> Result<Self> {
         let directory = directory.as_ref();
         ensure!(
@@ -103,6 +104,13 @@ impl Cluster {
         })
         .into_iter()
         .collect::<Result<()>>()?;
+        if let Some(plan) = local_plans
+            .first()
+            .filter(|plan| plan.node == cluster.nodes[0])
+        {
+            let config = frostproof_gateway::Config::load(&plan.node.config)?;
+            frostproof_gateway::initialize_with_token(config, &cluster.token)?;
+        }
         cluster.save()?;
         Ok(cluster)
     }

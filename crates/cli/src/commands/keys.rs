@@ -6,6 +6,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
+use frostproof_formats::compute_key_id;
 use frostproof_protocol::{SigningKey, get_public_key};
 use frostproof_provision::{
     edition::read_submission,
@@ -56,10 +57,10 @@ impl Command {
             Self::Generate { key_file } => {
                 let key = SigningKey::from_bytes(&rand::random());
                 save_signing_key(key_file, &key)?;
-                println!("{}", get_public_key(&key));
+                print_public_key(&key);
             }
             Self::Show { key_file } => {
-                println!("{}", get_public_key(&load_signing_key(key_file)?));
+                print_public_key(&load_signing_key(key_file)?);
             }
             Self::Import {
                 directory,
@@ -80,6 +81,13 @@ impl Command {
         }
         Ok(ExitCode::SUCCESS)
     }
+}
+
+/// Standard output gets only the key, for scripts. The offline checker prints the same fingerprint.
+fn print_public_key(key: &SigningKey) {
+    let public_key = get_public_key(key);
+    println!("{public_key}");
+    eprintln!("Fingerprint: {}", compute_key_id(&public_key));
 }
 
 /// Replaces only a file of the same kind, so that a mistyped `--output` cannot destroy a secret.
