@@ -1,0 +1,235 @@
+use std::ops::Range;
+
+use frostproof_evidence::{
+    fixture::{FixtureRound, derive_node_key},
+    verify_exclusion,
+};
+use frostproof_gateway::Output;
+use frostproof_protocol::{wire::*, *};
+use frostproof_store::{RefusalCode, RequestResult};
+
+use crate::harness::{Harness, get_node_key};
+
+fn create_round(harness: &Harness, message: &[u8], counter: u64) -> FixtureRound {
+    harness
+        .fixture
+        .create_round("group-0", 0..10, message, counter)
+}
+
+fn submit_transcript(harness: &mut Harness, round: &FixtureRound, proof: &InvalidShareProof) {
+    let transcript = Transcript {
+        header: round.header,
+        package: round.package.clone(),
+        envelopes: vec![proof.envelope],
+    };
+    harness.send_as_coordinator(
+        harness.coordinators[0],
+        CoordinatorToGateway::Transcript(Box::new(transcript)),
+    );
+}
+
+fn send_accusation(
+    harness: &mut Harness,
+    round: &FixtureRound,
+    proof: &InvalidShareProof,
+    sender: usize,
+    accuser: usize,
+) {
+    let members = &round.group.descriptor.members;
+    let answer = CaseAnswer::Accuse(Box::new(
+        round.sign_accusation(proof, members[accuser].identifier),
+    ));
+    harness.send_as_signer(
+        members[sender].operator_key,
+        SignerToGateway::CaseAnswer {
+            case_id: proof.compute_hash(),
+            answer,
+        },
+    );
+}
+
+fn send_accusations(
+    harness: &mut Harness,
+    round: &FixtureRound,
+    proof: &InvalidShareProof,
+    members: Range<usize>,
+) {
+    members.for_each(|member| send_accusation(harness, round, proof, member, member));
+}
+
+fn report_header(harness: &mut Harness, reporter: &str, header: Signed<RoundHeader>) {
+    harness.send_as_signer(
+        get_node_key(reporter),
+        SignerToGateway::Headers(vec![header]),
+    );
+}
+
+fn get_exclusion_count(harness: &Harness) -> usize {
+    harness.reader.read_exclusions(<[_]>::len)
+}
+
+#[test]
+fn exclusion_needs_six_distinct_accusers_and_survives_a_leader_change() {
+    let mut harness = Harness::new();
+    let round = create_round(&harness, b"m", 0);
+    let proof = round.create_invalid_proof(0);
+    submit_transcript(&mut harness, &round, &proof);
+    send_accusations(&mut harness, &round, &proof, 1..4);
+    harness.outputs.clear();
+    harness.change_leader();
+    assert!(harness.outputs.iter().any(|output| matches!(output, Output::SendToSigners(keys, GatewayToSigner::Case(_)) if keys.len() == 15)));
+
+    send_accusations(&mut harness, &round, &proof, 0..6);
+    send_accusations(&mut harness, &round, &proof, 1..6);
+    send_accusation(&mut harness, &round, &proof, 6, 1);
+    send_accusation(&mut harness, &round, &proof, 7, 8);
+    harness.advance_clock(500);
+    assert_eq!(get_exclusion_count(&harness), 0);
+
+    send_accusations(&mut harness, &round, &proof, 9..10);
+    harness.advance_clock(99);
+    assert_eq!(get_exclusion_count(&harness), 0);
+    harness.advance_clock(1);
+    let evidence_id = harness
+        .reader
+        .read_exclusions(|records| records[0].evidence_id);
+    let Some(Evidence::Exclusion(bundle)) = harness.reader.get_evidence(&evidence_id).unwrap()
+    else {
+        panic!("the bundle is missing");
+    };
+    assert_eq!(bundle.accusations.len(), 6);
+    assert_eq!(
+        verify_exclusion(&harness.manifest, &bundle)
+            .unwrap()
+            .get_accused_index(),
+        0
+    );
+}
+
+#[test]
+fn valid_shares_open_no_case_and_exhaust_the_submitters_budget() {
+    let mut harness = Harness::new();
+    let round = create_round(&harness, b"m", 0);
+    let proof = round.create_proof(0, round.shares[0]);
+    for _ in 0..100 {
+        submit_transcript(&mut harness, &round, &proof);
+    }
+    send_accusations(&mut harness, &round, &proof, 1..15);
+    harness.advance_clock(200);
+    assert_eq!(harness.reader.get_totals().evidence_bytes, 0);
+    assert_eq!(harness.metrics.share_verifications.get(), 8);
+}
+
+#[test]
+fn equivocation_that_is_known_before_or_during_a_case_blames_no_member() {
+    for is_reported_first in [true, false] {
+        let mut harness = Harness::new();
+        let (round, other) = (
+            create_round(&harness, b"m", 0),
+            create_round(&harness, b"n", 0),
+        );
+        let proof = round.create_invalid_proof(0);
+        if is_reported_first {
+            report_header(&mut harness, "signer-3", other.header);
+        }
+        submit_transcript(&mut harness, &round, &proof);
+        send_accusations(&mut harness, &round, &proof, 1..10);
+        if !is_reported_first {
+            report_header(&mut harness, "signer-3", other.header);
+        }
+        harness.advance_clock(200);
+        assert_eq!(
+            (
+                get_exclusion_count(&harness),
+                harness.reader.list_bans().len()
+            ),
+            (0, 1)
+        );
+        assert_eq!(harness.reader.get_open_case_count(), 0);
+    }
+}
+
+#[test]
+fn equivocation_of_an_already_banned_coordinator_still_dismisses_its_case() {
+    let mut harness = Harness::new();
+    let round = create_round(&harness, b"m", 0);
+    submit_transcript(&mut harness, &round, &round.create_invalid_proof(0));
+    for (message, counter, open_case_count) in [(b"a", 1, 1), (b"b", 1, 1), (b"n", 0, 0)] {
+        let header = create_round(&harness, message, counter).header;
+        report_header(&mut harness, "signer-3", header);
+        assert_eq!(harness.reader.get_open_case_count(), open_case_count);
+    }
+    assert_eq!(harness.reader.get_totals().evidence_count, 1);
+}
+
+#[test]
+fn forged_or_flooded_reports_neither_ban_nor_hide_equivocation() {
+    let mut harness = Harness::new();
+    let (round, other) = (
+        create_round(&harness, b"m", 0),
+        create_round(&harness, b"n", 0),
+    );
+    let forged = Signed::sign(other.header.body, &derive_node_key("signer-1"));
+    for (reporter, header) in [
+        ("signer-1", forged),
+        ("signer-2", round.header),
+        ("signer-1", forged),
+    ] {
+        report_header(&mut harness, reporter, header);
+    }
+    for counter in 1..20_000 {
+        let mut filler = forged;
+        filler.body.round_id.counter = counter;
+        report_header(&mut harness, "signer-1", filler);
+    }
+    assert_eq!(
+        (
+            harness.reader.list_bans().len(),
+            harness.metrics.rejected_submissions.get()
+        ),
+        (0, 2)
+    );
+    report_header(&mut harness, "signer-3", other.header);
+    assert_eq!(harness.reader.list_bans().len(), 1);
+}
+
+#[test]
+fn sixth_exclusion_refuses_pending_requests_and_bundles_reach_members_only() {
+    let mut harness = Harness::new();
+    let id = harness.submit_request("group-0", "a", u64::MAX);
+    let round = create_round(&harness, b"m", 0);
+    for cheater in 0..6 {
+        assert_eq!(harness.get_result(id), None);
+        let proof = round.create_invalid_proof(cheater);
+        submit_transcript(&mut harness, &round, &proof);
+        send_accusations(&mut harness, &round, &proof, 0..15);
+    }
+    assert!(matches!(
+        harness.get_result(id),
+        Some(RequestResult::Refused {
+            code: RefusalCode::GroupBelowThreshold,
+            ..
+        })
+    ));
+
+    harness.change_leader();
+    let evidence_ids = harness
+        .reader
+        .read_exclusions(|records| vec![records[0].evidence_id]);
+    for (signer, is_member) in [("signer-14", true), ("signer-15", false)] {
+        harness.outputs.clear();
+        harness.send_as_signer(
+            get_node_key(signer),
+            SignerToGateway::FetchEvidence {
+                evidence_ids: evidence_ids.clone(),
+            },
+        );
+        assert_eq!(
+            matches!(
+                harness.outputs[..],
+                [Output::SendToSigners(_, GatewayToSigner::Evidence(_))]
+            ),
+            is_member
+        );
+    }
+}

@@ -1,0 +1,214 @@
+use frostproof_evidence::fixture::derive_member_key;
+use frostproof_protocol::{wire::*, *};
+use frostproof_store::{RefusalCode, RequestResult};
+
+use crate::harness::Harness;
+
+const NO_DEADLINE: u64 = u64::MAX;
+
+fn get_refusal_code(harness: &Harness, id: RequestId) -> Option<RefusalCode> {
+    match harness.get_result(id)? {
+        RequestResult::Refused { code, .. } => Some(code),
+        result => panic!("expected a refusal, got {result:?}"),
+    }
+}
+
+#[test]
+fn invalid_signature_is_not_stored_and_the_next_coordinator_signs() {
+    let mut harness = Harness::new();
+    let request_id = harness.submit_request("group-1", "a", NO_DEADLINE);
+    let (first, _) = harness.dispatches.pop_front().unwrap();
+    harness.send_as_coordinator(
+        first,
+        CoordinatorToGateway::Signed {
+            request_id,
+            signature: Signature([1; 64]),
+            attempt_count: 1,
+            attempts: vec![],
+        },
+    );
+    assert_eq!(harness.get_result(request_id), None);
+    let second = harness.dispatches.pop_front().unwrap();
+    assert_ne!(second.0, first);
+    harness.return_signature(&second);
+    assert!(matches!(
+        harness.get_result(request_id),
+        Some(RequestResult::Signed { .. })
+    ));
+}
+
+#[test]
+fn unanswered_request_cycles_through_all_coordinators_and_survives_a_leader_change() {
+    let mut harness = Harness::new();
+    let id = harness.submit_request("group-1", "a", NO_DEADLINE);
+    harness.advance_clock(20_000);
+    let targets: Vec<_> = harness.dispatches.drain(..).map(|(key, _)| key).collect();
+    assert!(
+        (5..12).contains(&targets.len()),
+        "{} dispatches",
+        targets.len()
+    );
+    assert!(targets.windows(2).all(|pair| pair[0] != pair[1]));
+    harness.change_leader();
+    assert_eq!(harness.dispatches.pop_front().unwrap().1.request_id, id);
+}
+
+#[test]
+fn disconnect_moves_requests_without_a_timeout() {
+    let mut harness = Harness::new();
+    harness.submit_request("group-1", "a", NO_DEADLINE);
+    let (first, _) = harness.dispatches.pop_front().unwrap();
+    harness.gateway.handle_disconnect(harness.get_now(), first);
+    harness.process_outputs();
+    assert_ne!(harness.dispatches.pop_front().unwrap().0, first);
+}
+
+#[test]
+fn paused_coordinator_gets_no_requests() {
+    let mut harness = Harness::new();
+    harness.paused_coordinator = Some(harness.coordinators[0]);
+    harness.advance_clock(400);
+    for index in 0..10 {
+        harness.submit_request("group-1", &index.to_string(), NO_DEADLINE);
+    }
+    assert_eq!(
+        harness
+            .dispatches
+            .iter()
+            .filter(|(key, _)| *key == harness.coordinators[1])
+            .count(),
+        10
+    );
+}
+
+#[test]
+fn coordinator_that_drops_requests_is_demoted_and_regains_its_share() {
+    let mut harness = Harness::new();
+    let faulty = harness.coordinators[0];
+    let mut request_count = 0;
+    let mut count_dispatches = |harness: &mut Harness, count: usize, is_dropping: bool| {
+        let mut faulty_count = 0;
+        for _ in 0..count {
+            request_count += 1;
+            harness.submit_request("group-1", &request_count.to_string(), NO_DEADLINE);
+            harness.advance_clock(5);
+            while let Some(dispatch) = harness.dispatches.pop_front() {
+                faulty_count += usize::from(dispatch.0 == faulty);
+                if !(is_dropping && dispatch.0 == faulty) {
+                    harness.return_signature(&dispatch);
+                }
+            }
+        }
+        faulty_count
+    };
+    assert_eq!(count_dispatches(&mut harness, 100, false), 50);
+    assert!(count_dispatches(&mut harness, 1000, true) < 20);
+    assert_eq!(harness.metrics.coordinator_demotions.get(), 1);
+    count_dispatches(&mut harness, 1500, false);
+    assert_eq!(count_dispatches(&mut harness, 100, false), 50);
+}
+
+#[test]
+fn large_release_does_not_delay_another_group() {
+    let mut harness = Harness::new();
+    for index in 0..6000 {
+        harness.submit_request("group-1", &index.to_string(), NO_DEADLINE);
+    }
+    let small = harness.submit_request("group-2", "small", NO_DEADLINE);
+    assert!(harness.dispatches.len() < 1000);
+    assert_eq!(harness.dispatches.back().unwrap().1.request_id, small);
+    while let Some(dispatch) = harness.dispatches.pop_front() {
+        harness.return_signature(&dispatch);
+    }
+    assert_eq!(harness.reader.get_totals().signed_count, 6001);
+}
+
+#[test]
+fn deadline_refuses_only_after_every_coordinator_had_a_full_timeout() {
+    let mut harness = Harness::new();
+    let id = harness.submit_request("group-1", "a", 1000);
+    harness.advance_clock(1000);
+    harness.dispatches.clear();
+    while harness
+        .coordinators
+        .iter()
+        .any(|key| harness.dispatches.iter().all(|(target, _)| target != key))
+    {
+        assert_eq!(get_refusal_code(&harness, id), None);
+        harness.advance_clock(1);
+    }
+    harness.advance_clock(4990);
+    assert_eq!(get_refusal_code(&harness, id), None);
+    harness.advance_clock(20);
+    assert_eq!(
+        get_refusal_code(&harness, id),
+        Some(RefusalCode::DeadlineExceeded)
+    );
+}
+
+#[test]
+fn policy_refusal_needs_six_verified_declines() {
+    let mut harness = Harness::new();
+    let request_id = harness.submit_request("group-1", "a", NO_DEADLINE);
+    let (first, dispatch) = harness.dispatches.pop_front().unwrap();
+    let group = harness.manifest.get_group("group-1").unwrap().clone();
+    let body = PolicyDecline {
+        descriptor_hash: group.descriptor_hash,
+        statement_hash: dispatch.statement.compute_hash(),
+        reason: PolicyReason::NameNotAllowed,
+    };
+    let sign_decline = |index: u8, body| {
+        Signed::sign(
+            body,
+            &derive_member_key(
+                &group,
+                &group.descriptor.members[usize::from(index)].identifier,
+            ),
+        )
+    };
+    let mut declines: Vec<_> = [0, 1, 2, 3, 4, 4]
+        .map(|index| (index, sign_decline(index, body)))
+        .into();
+    declines.push((5, sign_decline(4, body)));
+    harness.send_as_coordinator(
+        first,
+        CoordinatorToGateway::PolicyDeclined {
+            request_id,
+            declines,
+        },
+    );
+    let (second, _) = harness.dispatches.pop_front().unwrap();
+    let declines = vec![(
+        5,
+        sign_decline(
+            5,
+            PolicyDecline {
+                statement_hash: Hash([0; 32]),
+                ..body
+            },
+        ),
+    )];
+    harness.send_as_coordinator(
+        second,
+        CoordinatorToGateway::PolicyDeclined {
+            request_id,
+            declines,
+        },
+    );
+    assert_eq!(get_refusal_code(&harness, request_id), None);
+
+    harness.advance_clock(1000);
+    let (third, _) = harness.dispatches.pop_front().unwrap();
+    let declines = vec![(5, sign_decline(5, body))];
+    harness.send_as_coordinator(
+        third,
+        CoordinatorToGateway::PolicyDeclined {
+            request_id,
+            declines,
+        },
+    );
+    assert_eq!(
+        get_refusal_code(&harness, request_id),
+        Some(RefusalCode::PolicyDeclined)
+    );
+}

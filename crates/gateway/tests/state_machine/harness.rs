@@ -1,0 +1,217 @@
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use frostproof_evidence::fixture::{Fixture, derive_node_key};
+use frostproof_gateway::{Gateway, Metrics, Now, Output};
+use frostproof_protocol::{wire::*, *};
+use frostproof_replication::AppliedPosition;
+use frostproof_store::*;
+use tokio::sync::mpsc;
+
+/// `group-0` has real shares. The key of `group-1` and `group-2` is a plain Ed25519 key, so that a
+/// scripted coordinator can sign.
+pub struct Harness {
+    pub fixture: Fixture,
+    pub manifest: Arc<Manifest>,
+    pub gateway: Gateway,
+    pub metrics: Metrics,
+    pub reader: StoreReader,
+    pub coordinators: [PublicKey; 2],
+    pub paused_coordinator: Option<PublicKey>,
+    pub dispatches: VecDeque<(PublicKey, Dispatch)>,
+    pub outputs: Vec<Output>,
+    pub elapsed: Duration,
+    store: Store<MemoryBackend>,
+    events: mpsc::UnboundedReceiver<StoreEvent>,
+    log_index: u64,
+}
+
+pub fn get_node_key(name: &str) -> PublicKey {
+    get_public_key(&derive_node_key(name))
+}
+
+impl Harness {
+    pub fn new() -> Self {
+        let fixture = Fixture::new(3, 16, 10, 15);
+        let mut document = fixture.manifest.get_document().clone();
+        for group in &mut document.groups[1..] {
+            group.group_key = get_node_key(&group.id);
+        }
+        let manifest = Arc::new(Manifest::new(document).unwrap());
+        let store = Store::create_in_memory();
+        let (reader, metrics) = (store.get_reader(), Metrics::default());
+        let now = Now {
+            monotonic: Duration::ZERO,
+            unix_ms: 0,
+        };
+        let mut harness = Self {
+            gateway: Gateway::new(0, manifest.clone(), reader.clone(), metrics.clone(), now),
+            events: reader.subscribe().events,
+            coordinators: ["coordinator-0", "coordinator-1"].map(get_node_key),
+            paused_coordinator: None,
+            dispatches: VecDeque::new(),
+            outputs: Vec::new(),
+            elapsed: Duration::ZERO,
+            log_index: 0,
+            fixture,
+            manifest,
+            metrics,
+            reader,
+            store,
+        };
+        harness.change_leader();
+        harness
+    }
+
+    pub fn get_now(&self) -> Now {
+        Now {
+            monotonic: self.elapsed,
+            unix_ms: self.elapsed.as_millis() as u64,
+        }
+    }
+
+    pub fn change_leader(&mut self) {
+        let now = self.get_now();
+        let subscription = self.reader.subscribe();
+        self.events = subscription.events;
+        self.gateway = Gateway::new(
+            self.log_index + 1,
+            self.manifest.clone(),
+            self.reader.clone(),
+            self.metrics.clone(),
+            now,
+        );
+        for event in subscription.initial_events {
+            self.gateway.handle_store_event(now, event);
+        }
+        let signers = self
+            .manifest
+            .get_document()
+            .signers
+            .iter()
+            .map(|signer| signer.key);
+        for peer in self.coordinators.into_iter().chain(signers) {
+            self.gateway.handle_connect(now, peer);
+        }
+        self.process_outputs();
+    }
+
+    pub fn submit_request(&mut self, group: &str, label: &str, deadline_unix_ms: u64) -> RequestId {
+        let group: Name = group.parse().unwrap();
+        let statement = Statement::Raw {
+            payload: label.as_bytes().to_vec().into(),
+        };
+        let id = derive_request_id(&group, label);
+        let header = RequestHeader {
+            id,
+            group,
+            idempotency_key: None,
+            release: None,
+            priority: Priority::Normal,
+            statement_hash: statement.compute_hash(),
+            authorization: RequesterSignature {
+                requester_key: PublicKey([0; 32]),
+                signature: Signature([0; 64]),
+            },
+            accepted_at_unix_ms: 0,
+            deadline_unix_ms,
+        };
+        self.commit_command(Command::Submit(Arc::new(Request { header, statement })));
+        self.process_outputs();
+        id
+    }
+
+    pub fn get_result(&self, id: RequestId) -> Option<RequestResult> {
+        Some(
+            self.reader
+                .get_request(&id)
+                .unwrap()
+                .unwrap()
+                .outcome?
+                .result,
+        )
+    }
+
+    pub fn return_signature(&mut self, (coordinator, dispatch): &(PublicKey, Dispatch)) {
+        let group = self
+            .manifest
+            .get_group_by_hash(&dispatch.descriptor_hash)
+            .unwrap();
+        let signature = sign_message(
+            &derive_node_key(group.get_id()),
+            &frostproof_formats::build_message(&dispatch.statement),
+        );
+        self.send_as_coordinator(
+            *coordinator,
+            CoordinatorToGateway::Signed {
+                request_id: dispatch.request_id,
+                signature,
+                attempt_count: 1,
+                attempts: vec![],
+            },
+        );
+    }
+
+    pub fn send_as_coordinator(&mut self, sender: PublicKey, message: CoordinatorToGateway) {
+        self.gateway
+            .handle_coordinator_message(self.get_now(), sender, message);
+        self.process_outputs();
+    }
+
+    pub fn send_as_signer(&mut self, sender: PublicKey, message: SignerToGateway) {
+        self.gateway
+            .handle_signer_message(self.get_now(), sender, message);
+        self.process_outputs();
+    }
+
+    pub fn advance_clock(&mut self, duration_ms: u64) {
+        for _ in 0..duration_ms {
+            self.elapsed += Duration::from_millis(1);
+            for coordinator in self.coordinators {
+                if Some(coordinator) != self.paused_coordinator {
+                    self.send_as_coordinator(
+                        coordinator,
+                        CoordinatorToGateway::Heartbeat {
+                            ready_signer_count: 15,
+                        },
+                    );
+                }
+            }
+        }
+    }
+
+    pub fn process_outputs(&mut self) {
+        loop {
+            match self.gateway.poll_output() {
+                Some(Output::Propose(command)) => self.commit_command(*command),
+                Some(Output::SendToCoordinator(key, GatewayToCoordinator::Dispatch(dispatch))) => {
+                    self.dispatches.push_back((key, *dispatch))
+                }
+                Some(output) => self.outputs.push(output),
+                None if self
+                    .gateway
+                    .get_next_timeout()
+                    .is_some_and(|time| time <= self.elapsed) =>
+                {
+                    self.gateway.handle_timeout(self.get_now())
+                }
+                None => return,
+            }
+        }
+    }
+
+    fn commit_command(&mut self, command: Command) {
+        self.log_index += 1;
+        self.store
+            .apply_commands(
+                vec![command],
+                AppliedPosition {
+                    index: self.log_index,
+                    metadata: vec![],
+                },
+            )
+            .unwrap();
+        while let Ok(event) = self.events.try_recv() {
+            self.gateway.handle_store_event(self.get_now(), event);
+        }
+    }
+}
