@@ -12,6 +12,10 @@ use crate::problem::Problem;
 const MAX_WAIT_SECONDS: f64 = 300.0;
 const DEFAULT_PAGE_SIZE: usize = 100;
 const MAX_PAGE_SIZE: usize = 1000;
+/// These count as absent, so `?cursor=` requests the first page.
+const EMPTY_PARAMETERS: [&str; 6] = [
+    "cursor=", "format=", "group=", "release=", "state=", "wait=",
+];
 
 pub(crate) struct Path<T>(pub T);
 
@@ -26,17 +30,13 @@ impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequestParts<S> for Path<T>
     }
 }
 
-/// A parameter with an empty value counts as absent, so `?cursor=` requests the first page.
 pub(crate) struct Query<T>(pub T);
 
 impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Query<T> {
     type Rejection = Problem;
 
     async fn from_request_parts(parts: &mut Parts, _state: &S) -> Result<Self, Problem> {
-        let has_value = |pair: &&str| {
-            pair.split_once('=')
-                .is_none_or(|(_, value)| !value.is_empty())
-        };
+        let has_value = |pair: &&str| !EMPTY_PARAMETERS.contains(pair);
         let pairs: Vec<_> = parts
             .uri
             .query()

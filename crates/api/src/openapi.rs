@@ -44,6 +44,12 @@ pub(crate) fn complete_document(document: &utoipa::openapi::OpenApi) -> Value {
         json!({"requests": {"type": "array", "maxItems": MAX_BATCH_REQUEST_COUNT, "items": {"$ref": "#/components/schemas/BatchItem"}}}),
         json!({}),
     );
+    components["schemas"]["NewToken"]["properties"]["name"] =
+        describe_label(json!("string"), MAX_LABEL_BYTES);
+    components["schemas"]["NewToken"]["anyOf"] = json!([
+        {"properties": {"admin": {"const": false}}},
+        {"properties": {"groups": {"type": "null"}}},
+    ]);
     for path in iterate_values(&mut document["paths"]) {
         iterate_values(path).for_each(describe_errors);
     }
@@ -114,14 +120,15 @@ fn describe_object(mut required: Value, mut optional: Value) -> Value {
     json!({"type": "object", "required": names, "properties": required, "additionalProperties": false})
 }
 
+fn describe_label(types: Value, max_bytes: usize) -> Value {
+    json!({
+        "type": types, "minLength": 1, "maxLength": max_bytes, "pattern": r"^[^\x00-\x1f\x7f-\x9f]+$",
+        "description": format!("At most {max_bytes} bytes of UTF-8."),
+    })
+}
+
 /// The valid combinations of the fields of `request_body::RequestBody`.
 fn describe_request(is_batch_item: bool) -> Value {
-    let describe_label = |types: Value, max_bytes: usize| {
-        json!({
-            "type": types, "minLength": 1, "maxLength": max_bytes, "pattern": r"^[^\x00-\x1f\x7f-\x9f]+$",
-            "description": format!("At most {max_bytes} bytes of UTF-8."),
-        })
-    };
     let describe_hex = |byte_count: usize| json!({"type": "string", "pattern": format!("^[0-9a-fA-F]{{{}}}$", 2 * byte_count)});
     let statement_label = describe_label(json!("string"), frostproof_formats::MAX_LABEL_BYTES);
     let optional_label = describe_label(json!(["string", "null"]), MAX_LABEL_BYTES);

@@ -43,9 +43,10 @@ pub(crate) enum ErrorCode {
 impl ErrorCode {
     fn get_status(self) -> StatusCode {
         match self {
-            Self::MalformedRequest | Self::FormatNotAllowed => StatusCode::BAD_REQUEST,
+            Self::MalformedRequest => StatusCode::BAD_REQUEST,
             Self::Unauthenticated => StatusCode::UNAUTHORIZED,
             Self::Forbidden
+            | Self::FormatNotAllowed
             | Self::AuthorizationRequired
             | Self::InvalidAuthorization
             | Self::GroupRetired => StatusCode::FORBIDDEN,

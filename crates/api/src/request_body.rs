@@ -34,7 +34,8 @@ struct RequestBody {
     hash_algorithm: Option<DigestAlgorithm>,
     digest: Option<Base64Bytes>,
     authorization: Option<RequesterSignature>,
-    deadline_seconds: Option<u64>,
+    /// JSON has one number type, so `30.0` is as valid as `30`.
+    deadline_seconds: Option<f64>,
     priority: Option<Priority>,
     release: Option<String>,
 }
@@ -96,18 +97,14 @@ impl RequestBody {
                 .as_deref()
                 .map_or(Ok(()), |label| validate_label(field, label))?;
         }
-        let deadline_seconds = self.deadline_seconds.unwrap_or(DEFAULT_DEADLINE_SECONDS);
-        if !(1..=MAX_DEADLINE_SECONDS).contains(&deadline_seconds) {
-            return Err(Problem::from_malformed(format!(
-                "deadline_seconds is {deadline_seconds}: expected 1 to {MAX_DEADLINE_SECONDS}"
-            )));
-        }
         Ok(NewRequest {
             group: take_required("group", &mut self.group)?,
             idempotency_key: self.idempotency_key,
             statement,
             authorization: self.authorization,
-            deadline_seconds,
+            deadline_seconds: self
+                .deadline_seconds
+                .map_or(Ok(DEFAULT_DEADLINE_SECONDS), validate_deadline)?,
             priority: self.priority.unwrap_or_default(),
             release: self.release,
         })
@@ -149,6 +146,15 @@ fn take_required<T>(field: &str, value: &mut Option<T>) -> Result<T, Problem> {
     value
         .take()
         .ok_or_else(|| Problem::from_malformed(format!("missing field `{field}`")))
+}
+
+fn validate_deadline(seconds: f64) -> Result<u64, Problem> {
+    if seconds.fract() == 0.0 && (1.0..=MAX_DEADLINE_SECONDS as f64).contains(&seconds) {
+        return Ok(seconds as u64);
+    }
+    Err(Problem::from_malformed(format!(
+        "deadline_seconds is {seconds}: expected an integer from 1 to {MAX_DEADLINE_SECONDS}"
+    )))
 }
 
 /// Checks an idempotency key, a release label or a token name.

@@ -4,7 +4,16 @@
 //!
 //! The listener and the dialers each run on a thread of their own, and the figures cover both ends.
 
-use std::{collections::HashMap, error::Error, fs, sync::Arc, thread, time::Duration};
+use std::{
+    collections::HashMap,
+    error::Error,
+    fs,
+    io::{Read, Write},
+    net::{TcpListener, TcpStream},
+    sync::Arc,
+    thread,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use ed25519_dalek::SigningKey;
@@ -46,6 +55,23 @@ async fn echo_frames(mut events: mpsc::Receiver<LinkEvent>) {
     }
 }
 
+/// The floor: the same exchange over blocking TCP sockets, without TLS or a runtime.
+fn measure_plain_tcp() -> Result<Duration> {
+    let listener = TcpListener::bind("127.0.0.1:0")?;
+    let mut client = TcpStream::connect(listener.local_addr()?)?;
+    let (mut server, _) = listener.accept()?;
+    let mut buffer = [0; FRAME_BYTES];
+    thread::spawn(move || {
+        while server.read_exact(&mut buffer).is_ok() && server.write_all(&buffer).is_ok() {}
+    });
+    let initial_cpu_time = read_cpu_time()?;
+    for _ in 0..EXCHANGE_COUNT {
+        client.write_all(&buffer)?;
+        client.read_exact(&mut buffer)?;
+    }
+    Ok((read_cpu_time()? - initial_cpu_time) / EXCHANGE_COUNT as u32)
+}
+
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
     let parse_argument = |index, default| {
@@ -55,6 +81,10 @@ async fn main() -> Result<()> {
     };
     let link_count: usize = parse_argument(1, 400)?;
     let idle_duration = Duration::from_secs(parse_argument(2, 40)? as u64);
+    println!(
+        "{:.1?} of CPU per exchange over one plain TCP connection",
+        measure_plain_tcp()?
+    );
     let identity = Identity::new(&SigningKey::from_bytes(&rand::random()));
     let options = LinkOptions {
         max_links_per_peer: link_count,

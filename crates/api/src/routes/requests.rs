@@ -165,7 +165,7 @@ pub(super) async fn list_attempts(
 pub(super) struct ListQuery {
     group: Option<String>,
     release: Option<String>,
-    #[param(inline)]
+    #[param(value_type = Option<String>, pattern = "^(pending|signed|refused|)$")]
     state: Option<RequestState>,
     /// The `next_cursor` of the previous page.
     #[param(value_type = Option<String>, pattern = "^[0-9]{0,18}$")]

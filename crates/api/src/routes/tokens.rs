@@ -30,7 +30,6 @@ const MAX_TOKEN_BODY_BYTES: usize = 1 << 20;
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields, expecting = "a JSON object")]
 struct NewToken {
-    #[schema(min_length = 1, max_length = 512)]
     name: String,
     /// Null grants all groups, including future ones. The field is required, so that this is explicit.
     #[serde(deserialize_with = "Option::deserialize")]

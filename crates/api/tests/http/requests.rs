@@ -216,7 +216,7 @@ async fn malformed_input_names_field_and_cause() {
         (json!({"deadline_seconds": 0}), "deadline_seconds is 0"),
         (
             json!({"deadline_seconds": u64::MAX}),
-            "deadline_seconds is 18446744073709551615",
+            "deadline_seconds is 18446744073709",
         ),
         (json!({"release": "a\nb"}), "contains a control character"),
         (json!({"idempotency_key": "key"}), "Idempotency-Key header"),
@@ -259,7 +259,7 @@ async fn malformed_input_names_field_and_cause() {
     client
         .post(SUBMIT_PATH, json!({"format": "raw", "payload": ""}))
         .await
-        .expect_problem(400, "format_not_allowed");
+        .expect_problem(403, "format_not_allowed");
     client
         .get("/v1/unknown")
         .await
