@@ -2,6 +2,7 @@
 //!
 //! This crate owns argument parsing and terminal output. It may depend on every crate but the lab.
 
+mod client_commands;
 pub mod cluster;
 mod commands;
 
@@ -19,6 +20,8 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    #[command(flatten)]
+    Client(Box<client_commands::Command>),
     /// Run a small local cluster with dealer keys, and print how to use it
     Dev(commands::dev::Command),
     #[command(flatten)]
@@ -36,6 +39,7 @@ pub fn run_from(arguments: impl IntoIterator<Item = impl Into<OsString> + Clone>
     let result = match Arguments::parse_from(arguments).command {
         Command::Dev(command) => command.run(),
         Command::Node(command) => command.run(),
+        Command::Client(command) => command.run(),
         Command::Keys(command) => command.run(),
         Command::Manifest(command) => command.run(),
     };

@@ -1,0 +1,50 @@
+//! The options that say how to reach the gateways.
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::{Result, ensure};
+use frostproof_client::{Client, ClientOptions};
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Connection")]
+pub struct Connection {
+    /// Gateway URLs, separated by commas
+    #[arg(
+        long = "url",
+        env = "FROSTPROOF_URL",
+        value_name = "URL",
+        value_delimiter = ','
+    )]
+    urls: Vec<String>,
+    /// Bearer token. Prefer the variable: other users can read a command line
+    #[arg(long, env = "FROSTPROOF_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+    /// PEM certificates to trust instead of the system's
+    #[arg(long, env = "FROSTPROOF_CA_FILE", value_name = "FILE")]
+    ca_file: Option<PathBuf>,
+    /// Give up after this long [default: 600 for signing, 15 for each look-up]
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..))]
+    timeout_seconds: Option<u64>,
+}
+
+impl Connection {
+    pub fn get_signing_timeout(&self) -> Duration {
+        Duration::from_secs(self.timeout_seconds.unwrap_or(600))
+    }
+
+    pub fn build_options(&self) -> Result<ClientOptions> {
+        let urls = self.urls.iter().filter(|url| !url.trim().is_empty());
+        let mut options = ClientOptions::new(urls, self.token.as_deref());
+        ensure!(
+            !options.gateway_urls.is_empty(),
+            "no gateway is given: set FROSTPROOF_URL or pass --url"
+        );
+        options.ca_file = self.ca_file.clone();
+        options.lookup_timeout = Duration::from_secs(self.timeout_seconds.unwrap_or(15));
+        Ok(options)
+    }
+
+    pub fn create_client(&self) -> Result<Client> {
+        Ok(Client::new(self.build_options()?)?)
+    }
+}

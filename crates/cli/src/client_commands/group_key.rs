@@ -1,0 +1,54 @@
+//! The options that pin a group key.
+
+use std::{path::PathBuf, sync::Arc};
+
+use anyhow::{Context, Result};
+use frostproof_formats::parse_public_key;
+use frostproof_protocol::{Group, Name, PublicKey};
+use frostproof_provision::{
+    files::{Access, read_file},
+    read_manifest, validate_group,
+};
+
+const MAX_KEY_FILE_BYTES: u64 = 16 << 10;
+
+#[derive(clap::Args)]
+pub struct KeyPin {
+    /// Verify under the key in this PEM, OpenSSH or hex file, not the one that a gateway reports
+    #[arg(long, value_name = "FILE", conflicts_with = "manifest")]
+    public_key: Option<PathBuf>,
+    /// Verify under the group's key in this manifest, not the one that a gateway reports
+    #[arg(long, value_name = "FILE", requires = "group")]
+    manifest: Option<PathBuf>,
+}
+
+#[derive(Default)]
+pub struct Pinned {
+    pub key: Option<PublicKey>,
+    /// Set if the key is from a manifest.
+    pub group: Option<Arc<Group>>,
+}
+
+impl KeyPin {
+    pub fn load_key(&self, group_id: Option<&Name>) -> Result<Pinned> {
+        if let Some(path) = &self.public_key {
+            let bytes = read_file(path, Access::Public, MAX_KEY_FILE_BYTES)?;
+            let key = parse_public_key(&String::from_utf8_lossy(&bytes))
+                .with_context(|| path.display().to_string())?;
+            return Ok(Pinned {
+                key: Some(key),
+                group: None,
+            });
+        }
+        let Some((path, group_id)) = self.manifest.as_ref().zip(group_id) else {
+            return Ok(Pinned::default());
+        };
+        let group = (read_manifest(path)?.get_group(group_id).cloned())
+            .with_context(|| format!("{}: the manifest has no group {group_id}", path.display()))?;
+        validate_group(&group).with_context(|| path.display().to_string())?;
+        Ok(Pinned {
+            key: Some(group.descriptor.group_key),
+            group: Some(group),
+        })
+    }
+}

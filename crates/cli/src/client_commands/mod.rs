@@ -1,0 +1,67 @@
+//! The commands that call the HTTP API or verify its results, one file each.
+
+mod connection;
+mod evidence;
+mod exclusions;
+mod group_key;
+mod groups;
+mod output;
+mod public_key;
+mod requests;
+mod sign;
+mod sign_report;
+mod signature_path;
+mod status;
+mod tokens;
+mod verify;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::Subcommand;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Sign files, and write each verified signature beside its file
+    Sign(sign::Arguments),
+    /// Verify the signatures of files
+    Verify(verify::Arguments),
+    /// Print a group's public key
+    PublicKey(public_key::Arguments),
+    /// Show a gateway's view of the cluster
+    Status(status::Arguments),
+    /// List groups, or show one group's members
+    Groups(groups::Arguments),
+    /// List requests, or show one
+    Requests(requests::Arguments),
+    /// List excluded members and banned coordinators
+    Exclusions(exclusions::Arguments),
+    /// Export evidence for an outside checker
+    #[command(subcommand)]
+    Evidence(evidence::Command),
+    /// Issue, list and revoke tokens, with the admin token
+    #[command(subcommand)]
+    Tokens(tokens::Command),
+}
+
+impl Command {
+    pub fn run(self) -> Result<ExitCode> {
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()?;
+        runtime.block_on(async {
+            match self {
+                Self::Sign(arguments) => return arguments.run().await,
+                Self::Verify(arguments) => return arguments.run().await,
+                Self::PublicKey(arguments) => arguments.run().await,
+                Self::Status(arguments) => arguments.run().await,
+                Self::Groups(arguments) => arguments.run().await,
+                Self::Requests(arguments) => arguments.run().await,
+                Self::Exclusions(arguments) => arguments.run().await,
+                Self::Evidence(command) => command.run().await,
+                Self::Tokens(command) => command.run().await,
+            }
+            .map(|()| ExitCode::SUCCESS)
+        })
+    }
+}

@@ -1,0 +1,88 @@
+//! `frostproof requests`.
+
+use anyhow::Result;
+use frostproof_client::{RequestFilter, RequestState, RequestStatus};
+use frostproof_protocol::{Name, RequestId};
+use serde_json::{Value, json};
+
+use super::{connection::Connection, output::*};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Show this request
+    #[arg(conflicts_with_all = ["group", "release", "state", "limit"])]
+    id: Option<RequestId>,
+    /// Only requests of this group
+    #[arg(long)]
+    group: Option<Name>,
+    /// Only requests with this release label
+    #[arg(long, value_name = "LABEL")]
+    release: Option<String>,
+    /// Only requests in this state
+    #[arg(long, value_parser = ["pending", "signed", "refused"])]
+    state: Option<String>,
+    /// The most requests to list, newest first
+    #[arg(long, value_name = "COUNT", default_value_t = 100)]
+    limit: usize,
+    #[command(flatten)]
+    output: OutputOptions,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Arguments {
+    pub async fn run(self) -> Result<()> {
+        let client = self.connection.create_client()?;
+        if let Some(id) = &self.id {
+            let request = client.get_request(id).await?;
+            return self
+                .output
+                .print_result(&request, || format_fields(&request));
+        }
+        let filter = RequestFilter {
+            group: self.group,
+            release: self.release,
+            state: self.state,
+        };
+        let (mut requests, mut cursor) = (Vec::new(), None);
+        loop {
+            let page = client.list_requests(&filter, cursor.as_deref()).await?;
+            requests.extend(page.items);
+            cursor = page.next_cursor;
+            if cursor.is_none() || requests.len() > self.limit {
+                break;
+            }
+        }
+        let is_truncated = requests.len() > self.limit;
+        requests.truncate(self.limit);
+        self.output.print_result(
+            &json!({"items": requests, "truncated": is_truncated}),
+            || {
+                let headings = ["ID", "GROUP", "STATE", "ACCEPTED", "RELEASE"];
+                format_table(headings, requests.iter().map(format_row))
+            },
+        )?;
+        if is_truncated {
+            eprintln!(
+                "More than {} requests match. Raise --limit to list more.",
+                self.limit
+            );
+        }
+        Ok(())
+    }
+}
+
+fn format_row(request: &RequestStatus) -> [String; 5] {
+    let fields = &request.other_fields;
+    [
+        request.id.to_string(),
+        request.group.to_string(),
+        match &request.state {
+            RequestState::Pending => "pending".to_owned(),
+            RequestState::Signed { .. } => "signed".to_owned(),
+            RequestState::Refused { code, .. } => format!("refused ({code})"),
+        },
+        format_time(fields.get("accepted_at_unix_ms").and_then(Value::as_u64)),
+        format_value(fields.get("release")),
+    ]
+}

@@ -1,0 +1,111 @@
+//! `frostproof tokens`.
+
+use anyhow::Result;
+use frostproof_client::{TokenInfo, TokenScope};
+use frostproof_protocol::Name;
+use serde_json::{Value, json};
+
+use super::{connection::Connection, output::*};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Issue a token and print it. It cannot be shown again
+    Issue {
+        /// A description of the token's holder
+        #[arg(long)]
+        name: String,
+        #[command(flatten)]
+        scope: ScopeArguments,
+        #[command(flatten)]
+        output: OutputOptions,
+        #[command(flatten)]
+        connection: Connection,
+    },
+    /// List the tokens that are not revoked
+    List {
+        #[command(flatten)]
+        output: OutputOptions,
+        #[command(flatten)]
+        connection: Connection,
+    },
+    /// Revoke a token
+    Revoke {
+        /// The token's id, as `tokens list` prints it
+        id: String,
+        #[command(flatten)]
+        connection: Connection,
+    },
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+pub struct ScopeArguments {
+    /// Grant this group. Repeat it, or separate groups by commas
+    #[arg(long = "group", value_name = "GROUP", value_delimiter = ',')]
+    groups: Vec<Name>,
+    /// Grant all groups, including future ones
+    #[arg(long)]
+    all_groups: bool,
+    /// Grant all groups and the management of tokens
+    #[arg(long)]
+    admin: bool,
+}
+
+impl Command {
+    pub async fn run(self) -> Result<()> {
+        match self {
+            Self::Issue {
+                name,
+                scope,
+                output,
+                connection,
+            } => {
+                let scope = match scope {
+                    ScopeArguments { admin: true, .. } => TokenScope::Admin,
+                    ScopeArguments {
+                        all_groups: true, ..
+                    } => TokenScope::AllGroups,
+                    ScopeArguments { groups, .. } => TokenScope::Groups(groups),
+                };
+                let issued = connection
+                    .create_client()?
+                    .issue_token(&name, &scope)
+                    .await?;
+                eprintln!("Issued the token with the id {:?}.", issued.id);
+                output.print_result(&issued, || format!("{}\n", issued.token))
+            }
+            Self::List { output, connection } => {
+                let tokens = connection.create_client()?.list_tokens().await?;
+                output.print_result(&json!({"items": tokens}), || {
+                    format_table(
+                        ["ID", "NAME", "ISSUED", "SCOPE"],
+                        tokens.iter().map(format_row),
+                    )
+                })
+            }
+            Self::Revoke { id, connection } => {
+                connection.create_client()?.revoke_token(&id).await?;
+                eprintln!("Revoked the token with the id {id:?}.");
+                Ok(())
+            }
+        }
+    }
+}
+
+fn format_row(token: &TokenInfo) -> [String; 4] {
+    [
+        token.id.clone(),
+        token.name.clone(),
+        format_time(
+            token
+                .other_fields
+                .get("created_at_unix_ms")
+                .and_then(Value::as_u64),
+        ),
+        match &token.groups {
+            Some(groups) => format_value(Some(&json!(groups))),
+            None if token.admin => "(admin)".to_owned(),
+            None => "(all groups)".to_owned(),
+        },
+    ]
+}

@@ -1,0 +1,113 @@
+//! `frostproof verify`.
+
+use std::{
+    path::{Path, PathBuf},
+    process::ExitCode,
+};
+
+use anyhow::{Context, Result, ensure};
+use frostproof_check::escape_control_characters;
+use frostproof_formats::{FILE_NAMESPACE, compute_key_id};
+use frostproof_protocol::{Format, Name, PublicKey};
+use frostproof_provision::map_in_parallel;
+use serde::Serialize;
+
+use super::{connection::Connection, group_key::KeyPin, output::OutputOptions, signature_path::*};
+
+/// Never `raw`: the signature in any envelope is also a raw signature, of a file that holds the
+/// envelope's message.
+const DEFAULT_FORMATS: [Format; 2] = [Format::Dsse, Format::Sshsig];
+
+#[derive(clap::Args)]
+#[command(after_help = "Exit status: 0 all verified, 1 not verified, 2 bad usage.")]
+pub struct Arguments {
+    /// The group that signed. Without --public-key or --manifest, a gateway supplies its key
+    #[arg(long, required_unless_present = "public_key")]
+    group: Option<Name>,
+    #[command(flatten)]
+    key_pin: KeyPin,
+    /// dsse, sshsig or raw [default: dsse if FILE.dsse.json exists, else sshsig]
+    #[arg(long, value_parser = parse_format)]
+    format: Option<Format>,
+    /// The expected namespace of an sshsig signature
+    #[arg(long, default_value = FILE_NAMESPACE)]
+    namespace: String,
+    /// The signature file, if it is not beside the one FILE
+    #[arg(long, value_name = "FILE")]
+    signature: Option<PathBuf>,
+    /// The signed files. Signature files of other files in the list are skipped
+    #[arg(value_name = "FILE", required = true)]
+    files: Vec<PathBuf>,
+    #[command(flatten)]
+    output: OutputOptions,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(Serialize)]
+struct FileReport {
+    file: String,
+    verified: bool,
+    detail: Option<String>,
+}
+
+impl Arguments {
+    pub async fn run(self) -> Result<ExitCode> {
+        ensure!(
+            self.signature.is_none() || self.files.len() == 1,
+            "--signature applies to one FILE, but {} are given",
+            self.files.len()
+        );
+        let group_key = match self.key_pin.load_key(self.group.as_ref())?.key {
+            Some(key) => key,
+            None => {
+                let group = self.group.as_ref().context("--group is missing")?;
+                self.connection
+                    .create_client()?
+                    .get_group_key(group)
+                    .await?
+            }
+        };
+        let key_id = compute_key_id(&group_key);
+        let reports = map_in_parallel(&select_signed_files(&self.files), 1, |path| {
+            let result = self.verify_path(path, &group_key);
+            FileReport {
+                file: path.display().to_string(),
+                verified: result.is_ok(),
+                detail: result.err().map(|error| format!("{error:#}")),
+            }
+        });
+        let format_line = |report: &FileReport| {
+            let line = match &report.detail {
+                None => format!("{}: verified under {key_id}", report.file),
+                Some(detail) => format!("{}: FAILED: {detail}", report.file),
+            };
+            escape_control_characters(&line) + "\n"
+        };
+        let document = serde_json::json!({"key_id": key_id, "files": reports});
+        self.output
+            .print_result(&document, || reports.iter().map(format_line).collect())?;
+        Ok(ExitCode::from(u8::from(
+            reports.iter().any(|report| !report.verified),
+        )))
+    }
+
+    fn verify_path(&self, path: &Path, group_key: &PublicKey) -> Result<()> {
+        let formats = self
+            .format
+            .as_ref()
+            .map_or(&DEFAULT_FORMATS[..], std::slice::from_ref);
+        let candidates = formats
+            .iter()
+            .map(|format| build_signature_path(path, *format));
+        let signature_path = (self.signature.clone())
+            .or_else(|| candidates.clone().find(|candidate| candidate.exists()))
+            .with_context(|| {
+                format!(
+                    "found no signature file: expected {:?}",
+                    Vec::from_iter(candidates)
+                )
+            })?;
+        verify_file(path, &signature_path, formats, &self.namespace, group_key)
+    }
+}
