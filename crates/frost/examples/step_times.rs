@@ -16,8 +16,10 @@ use curve25519_dalek::Scalar;
 use frostproof_frost::{Commitment, MessageSigner, Round, SignatureVerifier};
 use rand::RngExt;
 
-const ROUND_COUNT: usize = 300;
+const ROUND_COUNT: usize = 320;
 const THRESHOLD: usize = 10;
+/// The signer generates its replacement nonces in batches of this size.
+const NONCE_BATCH_SIZE: usize = 8;
 const MESSAGE_BYTES: usize = 300;
 const SIGNED_OBJECT_BYTES: usize = 110;
 const EVICTION_BYTES: usize = 4 << 20;
@@ -40,7 +42,7 @@ impl Samples {
 }
 
 /// Returns each step's name, calls per signature and median duration in microseconds.
-fn measure_steps(eviction_bytes: usize) -> Vec<(&'static str, usize, f64)> {
+fn measure_steps(eviction_bytes: usize) -> Vec<(&'static str, f64, f64)> {
     let rng = &mut rand::rng();
     let identifiers = rand::seq::index::sample(rng, 15, THRESHOLD)
         .into_iter()
@@ -62,6 +64,7 @@ fn measure_steps(eviction_bytes: usize) -> Vec<(&'static str, usize, f64)> {
     };
     let mut samples = Samples::default();
     let (mut nonces, _) = set.generate_nonces(rng);
+    let mut pools: [Vec<_>; THRESHOLD] = Default::default();
     for _ in 0..ROUND_COUNT {
         let message: [u8; MESSAGE_BYTES] = rng.random();
         let object: [u8; SIGNED_OBJECT_BYTES] = rng.random();
@@ -84,7 +87,12 @@ fn measure_steps(eviction_bytes: usize) -> Vec<(&'static str, usize, f64)> {
             Round::from_commitments(&set.group_key, &message, &pooled).unwrap()
         });
         let mut shares = Vec::new();
-        for (member, nonce) in set.members.iter().zip(std::mem::take(&mut nonces)) {
+        for ((member, pool), nonce) in set
+            .members
+            .iter()
+            .zip(&mut pools)
+            .zip(std::mem::take(&mut nonces))
+        {
             evict_caches();
             assert!(
                 samples.time_step("signer: verify authorization, header", || {
@@ -101,9 +109,12 @@ fn measure_steps(eviction_bytes: usize) -> Vec<(&'static str, usize, f64)> {
                 round.sign(nonce, &member.key_share).unwrap()
             }));
             samples.time_step("signer: sign envelope", || signers[0].sign(&object));
-            nonces.extend(samples.time_step("signer: generate nonce", || {
-                member.nonce_generator.generate(1, rng)
-            }));
+            if pool.is_empty() {
+                *pool = samples.time_step("signer: generate a batch of nonces", || {
+                    member.nonce_generator.generate(NONCE_BATCH_SIZE, rng)
+                });
+            }
+            nonces.extend(pool.pop());
         }
         evict_caches();
         let signature = samples.time_step("coordinator: aggregate", || {
@@ -118,7 +129,7 @@ fn measure_steps(eviction_bytes: usize) -> Vec<(&'static str, usize, f64)> {
             durations.sort_by(f64::total_cmp);
             (
                 name,
-                durations.len() / ROUND_COUNT,
+                durations.len() as f64 / ROUND_COUNT as f64,
                 durations[durations.len() / 2],
             )
         })
@@ -136,6 +147,6 @@ fn main() {
         println!("{name:38}{call_count:6}{warm_us:10.1}{cold_us:10.1}");
     }
     let [warm_us, cold_us]: [f64; 2] =
-        [warm, cold].map(|steps| steps.iter().map(|step| step.1 as f64 * step.2).sum());
+        [warm, cold].map(|steps| steps.iter().map(|step| step.1 * step.2).sum());
     println!("{:44}{warm_us:10.0}{cold_us:10.0}", "total per signature");
 }
