@@ -103,10 +103,12 @@ impl PendingRequest {
     }
 
     /// P1.
-    pub(super) fn verify_signature(&self, group: &Group, signature: &Signature) -> bool {
-        SignatureVerifier::new(&group.descriptor.group_key.0).is_ok_and(|verifier| {
-            verifier.verify(&build_message(&self.request.statement), &signature.0)
-        })
+    pub(super) fn verify_signature(
+        &self,
+        verifier: &SignatureVerifier,
+        signature: &Signature,
+    ) -> bool {
+        verifier.verify(&build_message(&self.request.statement), &signature.0)
     }
 
     /// Keeps the declines that verify, and stops at the first that does not.

@@ -1,5 +1,6 @@
 //! Handles what coordinators answer, and finishes requests.
 
+use frostproof_frost::SignatureVerifier;
 use frostproof_protocol::{
     MemberIndex, PolicyDecline, PublicKey, RequestId, Signature, Signed,
     wire::{AttemptSummary, GatewayToCoordinator, MAX_ATTEMPT_SUMMARY_COUNT},
@@ -32,7 +33,12 @@ impl Dispatcher {
         if !pending.take_expected_answer(&sender) {
             return;
         }
-        if !pending.verify_signature(group, &signature) {
+        let verifier = (self.verifiers.entry(group.descriptor.group_key.0))
+            .or_insert_with_key(|key| SignatureVerifier::new(key).ok());
+        if !verifier
+            .as_ref()
+            .is_some_and(|verifier| pending.verify_signature(verifier, &signature))
+        {
             context.metrics.invalid_results.inc();
             tracing::warn!(coordinator = %coordinator.name, request = %id, "the returned signature does not verify");
             return self.handle_failure(context, sender, id);
