@@ -12,8 +12,7 @@ use std::hint::black_box;
 use std::time::Instant;
 
 use common::SigningSet;
-use curve25519_dalek::Scalar;
-use frostproof_frost::{Commitment, MessageSigner, Round, SignatureVerifier};
+use frostproof_frost::{MessageSigner, Round, SignatureVerifier};
 use rand::RngExt;
 
 const ROUND_COUNT: usize = 320;
@@ -44,9 +43,7 @@ impl Samples {
 /// Returns each step's name, calls per signature and median duration in microseconds.
 fn measure_steps(eviction_bytes: usize) -> Vec<(&'static str, f64, f64)> {
     let rng = &mut rand::rng();
-    let identifiers = rand::seq::index::sample(rng, 15, THRESHOLD)
-        .into_iter()
-        .map(|index| Scalar::from(index as u64 + 1));
+    let identifiers = (0..THRESHOLD).map(|_| common::generate_scalar(rng));
     let set = SigningSet::generate(THRESHOLD, identifiers.collect(), rng);
     let group_verifier = SignatureVerifier::new(&set.group_key).unwrap();
     let secret_keys: [[u8; 32]; 2] = rng.random();
@@ -75,16 +72,8 @@ fn measure_steps(eviction_bytes: usize) -> Vec<(&'static str, f64, f64)> {
         let signatures = signers
             .each_ref()
             .map(|signer| samples.time_step("sign authorization, header", || signer.sign(&object)));
-        let commitments: Vec<_> = (list.iter())
-            .map(|entry| {
-                samples.time_step("coordinator: decode commitment", || {
-                    Commitment::decode(&entry.1).unwrap()
-                })
-            })
-            .collect();
-        let pooled: Vec<_> = list.iter().map(|entry| entry.0).zip(&commitments).collect();
         let round = samples.time_step("coordinator: build round", || {
-            Round::from_commitments(&set.group_key, &message, &pooled).unwrap()
+            Round::from_wire(&set.group_key, &message, &list).unwrap()
         });
         let mut shares = Vec::new();
         for ((member, pool), nonce) in set
