@@ -7,6 +7,8 @@
 pub mod audit;
 mod config;
 mod driver;
+#[cfg(feature = "fixture")]
+pub mod fixture;
 mod hooks;
 mod keyring;
 mod machine;

@@ -3,6 +3,8 @@
 mod reader;
 mod record;
 mod segment;
+#[cfg(test)]
+mod tests;
 mod writer;
 
 pub use reader::{AuditError, Entry, LogSummary, TornTail, read_log};

@@ -1,0 +1,175 @@
+use std::{fs, path::Path};
+
+use frostproof_protocol::{Hash, PublicKey};
+use tempfile::TempDir;
+
+use super::{segment::get_segment_path, writer::MAX_SEGMENT_BYTES, *};
+
+fn open_log(directory: &Path) -> LogWriter {
+    LogWriter::open(directory, PublicKey([1; 32]), 0).unwrap()
+}
+
+fn append_counts(writer: &mut LogWriter, counts: impl IntoIterator<Item = u64>) {
+    let create_record = |count| Record {
+        unix_ms: 5,
+        event: Event::Repeated {
+            group: "group-0".parse().unwrap(),
+            statement_hash: Hash([2; 32]),
+            decline_reason: None,
+            count,
+        },
+    };
+    let records: Vec<_> = counts.into_iter().map(create_record).collect();
+    writer.append_records(&records).unwrap();
+    writer.reserve_space(0).unwrap();
+}
+
+fn read_counts(directory: &Path) -> Result<(Vec<u64>, LogSummary), AuditError> {
+    let mut counts = Vec::new();
+    let summary = read_log(directory, |entry| {
+        if let Event::Repeated { count, .. } = entry.record.event {
+            counts.push(count);
+        }
+    })?;
+    Ok((counts, summary))
+}
+
+/// Returns a log of the counts 0 to `record_count - 1`, and the text of its segment.
+fn create_log(record_count: u64) -> (TempDir, String) {
+    let directory = tempfile::tempdir().unwrap();
+    append_counts(&mut open_log(directory.path()), 0..record_count);
+    let text = fs::read_to_string(get_segment_path(directory.path(), 1)).unwrap();
+    (directory, text)
+}
+
+fn overwrite_segment(directory: &TempDir, bytes: impl AsRef<[u8]>) {
+    fs::write(get_segment_path(directory.path(), 1), bytes).unwrap();
+}
+
+#[test]
+fn continues_the_segment_after_a_restart_without_growing_it() {
+    let (directory, text) = create_log(2);
+    append_counts(&mut open_log(directory.path()), 2..4);
+    let (counts, summary) = read_counts(directory.path()).unwrap();
+    assert_eq!(counts, [0, 1, 2, 3]);
+    assert_eq!((summary.segment_count, summary.record_count), (1, 5));
+    assert_eq!(summary.torn_tails, []);
+    let metadata = fs::metadata(get_segment_path(directory.path(), 1)).unwrap();
+    assert_eq!(metadata.len(), text.len() as u64);
+}
+
+#[test]
+fn hashes_lines_as_documented() {
+    let (_directory, text) = create_log(1);
+    let mut previous_hash = Hash([0; 32]);
+    let lines: Vec<_> = text.trim_end().lines().collect();
+    for line in &lines {
+        let record = &line[84..line.len() - 1];
+        previous_hash = Hash::digest(&[&previous_hash.0, record.as_bytes()].concat());
+        assert_eq!(
+            *line,
+            format!(r#"{{"hash":"{previous_hash}","record":{record}}}"#)
+        );
+    }
+    assert_eq!(lines.len(), 2);
+    assert!(lines[0].contains(r#""event":"segment","version":1,"#));
+}
+
+#[test]
+fn recovers_from_a_write_torn_at_any_sector() {
+    let (_, text) = create_log(20);
+    let batch_start = text.find('\n').unwrap() + 1;
+    let batch_end = text.trim_end().len();
+    for sector_index in 0..batch_end.div_ceil(512) {
+        for padding in [b' ', 0] {
+            let (directory, _) = create_log(0);
+            let mut bytes = text.clone().into_bytes();
+            let lost_start = batch_start.max(512 * sector_index);
+            bytes[lost_start..512 * (sector_index + 1)].fill(padding);
+            overwrite_segment(&directory, &bytes);
+            append_counts(&mut open_log(directory.path()), [99]);
+
+            let (counts, summary) = read_counts(directory.path()).unwrap();
+            let intact_count = text[..lost_start].matches('\n').count() as u64 - 1;
+            assert_eq!(counts, Vec::from_iter((0..intact_count).chain([99])));
+            assert_eq!(summary.torn_tails.len(), 1);
+            assert_eq!(fs::read(&summary.torn_tails[0].path).unwrap(), bytes);
+        }
+    }
+}
+
+#[test]
+fn detects_changed_removed_and_reordered_lines_also_after_a_restart() {
+    let changes: [fn(&mut Vec<String>); 3] = [
+        |lines| lines[2] = lines[2].replace("group-0", "group-1"),
+        |lines| drop(lines.remove(2)),
+        |lines| lines.swap(2, 3),
+    ];
+    for change in changes {
+        let (directory, text) = create_log(3);
+        let mut lines = text.split('\n').map(str::to_owned).collect();
+        change(&mut lines);
+        overwrite_segment(&directory, lines.join("\n"));
+        append_counts(&mut open_log(directory.path()), [99]);
+        let error = read_counts(directory.path()).unwrap_err();
+        assert!(
+            matches!(error, AuditError::Modified { line: 3, .. }),
+            "{error}"
+        );
+    }
+}
+
+#[test]
+fn reads_a_copy_with_crlf_line_ends() {
+    let (directory, text) = create_log(3);
+    let expected = read_counts(directory.path()).unwrap();
+    overwrite_segment(&directory, text.replace('\n', "\r\n"));
+    assert_eq!(read_counts(directory.path()).unwrap(), expected);
+}
+
+#[test]
+fn chains_segments_and_detects_a_missing_one() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut writer = open_log(directory.path());
+    let mut record_count = 0;
+    while !get_segment_path(directory.path(), 3).exists() {
+        append_counts(&mut writer, record_count..record_count + 10_000);
+        record_count += 10_000;
+        assert!(record_count * 100 < 3 * MAX_SEGMENT_BYTES);
+    }
+    let (counts, summary) = read_counts(directory.path()).unwrap();
+    assert!(counts.into_iter().eq(0..record_count));
+    assert_eq!((summary.segment_count, summary.continues_from), (3, None));
+
+    fs::remove_file(get_segment_path(directory.path(), 2)).unwrap();
+    assert!(matches!(
+        read_counts(directory.path()),
+        Err(AuditError::Gap { .. })
+    ));
+    fs::remove_file(get_segment_path(directory.path(), 1)).unwrap();
+    assert!(
+        read_counts(directory.path())
+            .unwrap()
+            .1
+            .continues_from
+            .is_some()
+    );
+}
+
+#[test]
+fn refuses_a_later_version() {
+    let (directory, _) = create_log(0);
+    let event = Event::Segment {
+        version: 2,
+        operator_key: PublicKey([1; 32]),
+        previous_hash: Hash([0; 32]),
+    };
+    let mut bytes = Vec::new();
+    segment::encode_line(&Hash([0; 32]), &Record { unix_ms: 0, event }, &mut bytes);
+    overwrite_segment(&directory, bytes);
+    assert!(matches!(
+        read_counts(directory.path()),
+        Err(AuditError::Version { version: 2, .. })
+    ));
+    assert!(LogWriter::open(directory.path(), PublicKey([1; 32]), 0).is_err());
+}

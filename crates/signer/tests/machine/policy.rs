@@ -1,0 +1,238 @@
+//! The organization's policy, and the records of the audit log.
+
+use std::time::Duration;
+
+use frostproof_protocol::{
+    Authorization, Canonical, PolicyReason, Statement, verify_signature,
+    wire::{DeclineReason::*, SignRequest},
+};
+use frostproof_signer::{PolicyVerdict, audit::Event, fixture::create_statement};
+
+use super::*;
+
+const HOOK_POLICY: &str = "hook.program = 'unused'";
+
+fn start_with_policy(policy: &str) -> Harness {
+    let options = SignerOptions {
+        policy: toml::from_str(policy).unwrap(),
+        ..SignerOptions::default()
+    };
+    Harness::start(create_peers(2), options)
+}
+
+fn request_statement(harness: &mut Harness, group_index: usize, statement: Statement) -> Reply {
+    let commitment = harness.get_pool(0).pop_front().unwrap();
+    let request = (harness.peers).create_request(0, group_index, commitment, statement);
+    harness.submit_request(0, &request)
+}
+
+#[track_caller]
+fn assert_policy_decline(reply: &Reply, reason: PolicyReason) {
+    assert!(
+        matches!(reply.outcome, RoundOutcome::PolicyDecline(decline) if decline.body.reason == reason),
+        "{reply:?}"
+    );
+    assert!(reply.replacement.is_some());
+}
+
+/// Returns the request and the id of its query.
+fn start_hook_query(harness: &mut Harness, file_name: &str) -> (SignRequest, u64) {
+    let request = harness.create_request(0, file_name);
+    harness.queue_request(0, &request);
+    harness.run_until_idle();
+    let (query_id, query) = harness.hook_queries.pop().unwrap();
+    assert_eq!(query.names, [file_name]);
+    (request, query_id)
+}
+
+fn finish_hook_query(
+    harness: &mut Harness,
+    query_id: u64,
+    verdict: PolicyVerdict,
+) -> Option<Reply> {
+    (harness.signer).handle_policy_verdict(harness.now, query_id, verdict);
+    harness.run_until_idle();
+    harness.replies.pop()
+}
+
+#[test]
+fn signs_and_logs_policy_decline() {
+    let mut harness = start_with_policy("default.requesters = ['gateway-0']");
+    let mut request = harness.create_request(0, "a");
+    let RoundOutcome::PolicyDecline(decline) = harness.submit_request(0, &request).outcome else {
+        panic!("expected a policy decline");
+    };
+    decline.verify(&harness.signer.get_operator_key()).unwrap();
+    assert_eq!(decline.body.descriptor_hash, request.descriptor_hash);
+    assert_eq!(
+        decline.body.statement_hash,
+        request.statement.compute_hash()
+    );
+    assert_eq!(decline.body.reason, PolicyReason::RequesterNotAllowed);
+
+    request = harness.create_request(0, "a");
+    Peers::authorize_request(&mut request, &harness.peers.deployment.gateway_keys[0]);
+    expect_share(&harness.submit_request(0, &request));
+    harness.advance_time(Duration::from_secs(1));
+    assert!(matches!(
+        harness.audit_events[..],
+        [Event::Declined { .. }, Event::Signed { .. }]
+    ));
+}
+
+#[test]
+fn signs_no_policy_decline_for_an_unauthorized_statement() {
+    let mut harness = start_with_policy("default.formats = []");
+    let mut request = harness.create_request(0, "a");
+    request.authorization.signature.0[0] ^= 1;
+    assert_declined(&harness.submit_request(0, &request), Unauthorized);
+}
+
+#[test]
+fn group_rule_replaces_only_the_same_default_rule() {
+    let mut harness = start_with_policy(
+        "default = { formats = ['sshsig'], name_patterns = ['a*'] }
+         groups.group-1.formats = ['dsse']",
+    );
+    let reply = request_statement(&mut harness, 0, create_statement("a"));
+    assert_policy_decline(&reply, PolicyReason::FormatNotAllowed);
+    expect_share(&request_statement(&mut harness, 1, create_statement("a")));
+    let reply = request_statement(&mut harness, 1, create_statement("b"));
+    assert_policy_decline(&reply, PolicyReason::NameNotAllowed);
+}
+
+#[test]
+fn requires_every_name_to_match_and_at_least_one_name() {
+    let mut harness = start_with_policy("default.name_patterns = ['left-pad-*.tgz', 'is-od?']");
+    let mut request_subjects = |subjects: &str| {
+        let statement = Statement::Dsse {
+            payload_type: "application/vnd.in-toto+json".to_owned(),
+            payload: format!(r#"{{"subject":[{subjects}]}}"#).into(),
+        };
+        request_statement(&mut harness, 0, statement)
+    };
+    expect_share(&request_subjects(
+        r#"{"name":"left-pad-1.3.0.tgz"},{"name":"is-odd"}"#,
+    ));
+    for subjects in [
+        r#"{"name":"is-odd"},{"name":"other"}"#,
+        r#"{"name":"left-pad-1.tgz.exe"}"#,
+        r#"{"name":"is-odd"},{}"#,
+        "",
+        "not JSON",
+    ] {
+        assert_policy_decline(&request_subjects(subjects), PolicyReason::NameNotAllowed);
+    }
+}
+
+#[test]
+fn rate_limit_is_transient_and_ignores_replays() {
+    let mut harness = start_with_policy("rate_limit = { statements_per_minute = 60, burst = 2 }");
+    for file_name in ["a", "a", "a", "b"] {
+        expect_share(&request_share(&mut harness, 0, file_name));
+    }
+    assert_declined(&request_share(&mut harness, 1, "c"), RateLimited);
+    harness.advance_time(Duration::from_secs(1));
+    expect_share(&request_share(&mut harness, 1, "c"));
+}
+
+#[test]
+fn pending_hook_query_blocks_no_other_round() {
+    let mut harness = start_with_policy(HOOK_POLICY);
+    let [slow, allowed, failed] =
+        ["a", "b", "c"].map(|name| start_hook_query(&mut harness, name).1);
+    expect_share(&finish_hook_query(&mut harness, allowed, PolicyVerdict::Allow).unwrap());
+    let reply = finish_hook_query(&mut harness, failed, PolicyVerdict::Unavailable).unwrap();
+    assert_declined(&reply, HookUnavailable);
+    // A second attempt of an allowed statement needs no query.
+    expect_share(&request_share(&mut harness, 1, "b"));
+    let reply = finish_hook_query(&mut harness, slow, PolicyVerdict::Deny).unwrap();
+    assert_policy_decline(&reply, PolicyReason::DeniedByHook);
+    assert_eq!(
+        finish_hook_query(&mut harness, slow, PolicyVerdict::Allow),
+        None
+    );
+}
+
+#[test]
+fn hook_verdict_cannot_revive_a_nonce() {
+    let mut harness = start_with_policy(HOOK_POLICY);
+    let (request, first_id) = start_hook_query(&mut harness, "a");
+    harness.get_pool(0).push_front(request.commitments[0].1);
+    let [second_id, third_id] = ["b", "c"].map(|name| start_hook_query(&mut harness, name).1);
+    expect_share(&finish_hook_query(&mut harness, second_id, PolicyVerdict::Allow).unwrap());
+    let reply = finish_hook_query(&mut harness, first_id, PolicyVerdict::Allow).unwrap();
+    assert_declined(&reply, UnknownCommitment);
+    harness.reconnect_coordinator(0);
+    assert_eq!(
+        finish_hook_query(&mut harness, third_id, PolicyVerdict::Allow),
+        None
+    );
+}
+
+#[test]
+fn reload_applies_new_policy_to_waiting_and_approved_statements() {
+    let mut harness = start_with_policy(HOOK_POLICY);
+    let [approved, waiting] = ["a", "b"].map(|name| start_hook_query(&mut harness, name).1);
+    expect_share(&finish_hook_query(&mut harness, approved, PolicyVerdict::Allow).unwrap());
+    let policy = toml::from_str(&format!("{HOOK_POLICY}\ndefault.name_patterns = ['a']")).unwrap();
+    (harness.signer).handle_reload(harness.now, harness.peers.create_keyring(0), policy);
+    let reply = finish_hook_query(&mut harness, waiting, PolicyVerdict::Allow).unwrap();
+    assert_policy_decline(&reply, PolicyReason::NameNotAllowed);
+    start_hook_query(&mut harness, "a");
+}
+
+#[test]
+fn declines_while_the_audit_log_is_unavailable() {
+    let mut harness = start_signer();
+    harness.signer.set_audit_log_available(false);
+    assert_declined(&request_share(&mut harness, 0, "a"), AuditLogUnavailable);
+    harness.signer.set_audit_log_available(true);
+    expect_share(&request_share(&mut harness, 0, "a"));
+}
+
+#[test]
+fn logs_a_repeated_statement_once_with_a_count() {
+    let mut harness = start_signer();
+    for _ in 0..50 {
+        expect_share(&request_share(&mut harness, 0, "a"));
+        harness.advance_time(Duration::from_millis(100));
+    }
+    let [Event::Signed { statement }] = &harness.audit_events[..] else {
+        panic!("{:?}", harness.audit_events);
+    };
+    let authorization = Authorization {
+        descriptor_hash: harness.peers.get_group(0).descriptor_hash,
+        statement_hash: statement.statement_hash,
+    };
+    let (requester_key, signature) = (
+        statement.authorization.requester_key,
+        statement.authorization.signature,
+    );
+    verify_signature(
+        &requester_key,
+        &authorization.to_canonical_bytes(),
+        &signature,
+    )
+    .unwrap();
+    assert_eq!(statement.names, ["a"]);
+
+    harness.advance_time(Duration::from_secs(60));
+    assert!(matches!(
+        harness.audit_events[1..],
+        [Event::Repeated { count: 49, .. }]
+    ));
+}
+
+#[test]
+fn shutdown_emits_buffered_records() {
+    let mut harness = start_signer();
+    request_share(&mut harness, 0, "a");
+    request_share(&mut harness, 1, "a");
+    harness.signer.handle_shutdown(harness.now);
+    harness.run_until_idle();
+    assert!(matches!(
+        harness.audit_events[..],
+        [Event::Signed { .. }, Event::Repeated { count: 1, .. }]
+    ));
+}
