@@ -1,0 +1,268 @@
+//! The driver, in a process of its own.
+
+mod benchmark;
+mod cluster;
+
+use std::{fs, time::Duration};
+
+use frostproof_evidence::parse_bundle_json;
+use frostproof_protocol::{
+    Canonical, PolicyReason,
+    wire::{
+        DeclineReason::*,
+        GatewayToSigner,
+        RoundOutcome::{Decline, PolicyDecline, Share},
+        SignerToGateway, decode_message, encode_message,
+    },
+};
+use frostproof_provision::{save_key_shares, save_manifest};
+use frostproof_signer::{Config, NoHooks};
+use rustix::process::Signal;
+
+use self::cluster::{CONFIG_VARIABLE, Cluster, wait_for};
+
+#[test]
+#[ignore = "the child process of the other tests"]
+fn run_signer_process() -> anyhow::Result<()> {
+    frostproof_signer::run(Config::load(std::env::var(CONFIG_VARIABLE)?)?, NoHooks)
+}
+
+async fn wait_until(is_done: impl Fn() -> bool) {
+    wait_for(async {
+        while !is_done() {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn signs_reports_and_logs_then_flushes_on_sigterm() {
+    let mut cluster = Cluster::start("worker_threads = 2").await;
+    assert!(matches!(cluster.request_share(0, "a").await, Share(_)));
+    let report = decode_message(&cluster.gateway.receive_frame().await).unwrap();
+    assert!(matches!(report, SignerToGateway::Headers(headers) if headers.len() == 1));
+    wait_until(|| cluster.read_logged_names() == ["a"]).await;
+
+    assert!(matches!(cluster.request_share(1, "b").await, Share(_)));
+    cluster.send_signal(Signal::TERM);
+    assert!(cluster.wait_for_exit().await.success());
+    assert_eq!(cluster.read_logged_names(), ["a", "b"]);
+}
+
+#[tokio::test]
+async fn restarts_after_sigkill_and_declines_old_commitments() {
+    let mut cluster = Cluster::start("").await;
+    let request = cluster.create_request(0, "a");
+    cluster.send_signal(Signal::KILL);
+    cluster.wait_for_exit().await;
+    cluster.start_signer().await;
+    cluster.send_request(request);
+    assert_eq!(
+        cluster.receive_message().await,
+        Some(Decline(UnknownCommitment))
+    );
+    assert!(matches!(cluster.request_share(0, "a").await, Share(_)));
+}
+
+#[tokio::test]
+async fn reconnects_with_a_new_pool_after_a_malformed_frame() {
+    let mut cluster = Cluster::start("").await;
+    let request = cluster.create_request(0, "a");
+    cluster.coordinator.send_frame([0xff; 9]);
+    cluster.accept_pool().await;
+    cluster.send_request(request);
+    assert_eq!(
+        cluster.receive_message().await,
+        Some(Decline(UnknownCommitment))
+    );
+}
+
+#[tokio::test]
+async fn stops_with_a_corrupt_share() {
+    let mut cluster = Cluster::create("");
+    let mut shares = cluster.peers.deployment.shares[0].clone();
+    shares[3].secret[0] ^= 1;
+    save_key_shares(cluster.get_path("shares.json"), &shares).unwrap();
+    cluster.spawn_signer();
+    cluster
+        .wait_for_log("the key share of group group-3 is invalid")
+        .await;
+    assert!(!cluster.wait_for_exit().await.success());
+}
+
+#[tokio::test]
+async fn names_an_invalid_setting() {
+    for (settings, expected) in [
+        ("policy.default.name_pattern = []", "name_pattern"),
+        (
+            "limits.initial_pool_size = 5000",
+            "limits.initial_pool_size is 5000",
+        ),
+        ("limits.rounds_per_second = 0", "limits.rounds_per_second"),
+        (
+            "limits.bytes_per_second = 1000",
+            "limits.bytes_per_second is 1000",
+        ),
+    ] {
+        let cluster = Cluster::create(settings);
+        let error = format!(
+            "{:#}",
+            Config::load(cluster.get_path("signer.toml")).unwrap_err()
+        );
+        assert!(error.contains(expected), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn reloads_manifest_and_policy_and_keeps_its_pool() {
+    let mut cluster = Cluster::create("");
+    let manifest_path = cluster.get_path("manifest.json");
+    let mut document = cluster.peers.deployment.document.clone();
+    let last_group = document.groups.pop().unwrap();
+    save_manifest(&manifest_path, &document).unwrap();
+    cluster.start_signer().await;
+    assert_eq!(cluster.request_share(23, "a").await, Decline(UnknownGroup));
+
+    fs::write(&manifest_path, "{").unwrap();
+    cluster.send_signal(Signal::HUP);
+    cluster.wait_for_log("reload refused").await;
+    assert!(matches!(cluster.request_share(0, "b").await, Share(_)));
+
+    document.groups.push(last_group);
+    document.serial += 1;
+    save_manifest(&manifest_path, &document).unwrap();
+    cluster.write_config("policy.default.name_patterns = ['a']");
+    cluster.send_signal(Signal::HUP);
+    cluster.wait_for_log("reloaded").await;
+    assert!(matches!(cluster.request_share(23, "a").await, Share(_)));
+    assert!(matches!(
+        cluster.request_share(0, "b").await,
+        PolicyDecline(_)
+    ));
+}
+
+#[tokio::test]
+async fn runs_the_policy_hook_beside_other_rounds() {
+    let mut cluster = Cluster::start(
+        r#"[policy.hook]
+        program = "/bin/sh"
+        timeout_ms = 100000
+        arguments = ["-c", '''case "$(cat)" in
+            *'"names":["slow"]'*) while kill -0 $PPID; do sleep 0.1; done;;
+            *'"names":["allowed"]'*) printf 'allow\r\n';;
+            *'"names":["denied"]'*) echo deny;;
+            *'"names":["failed"]'*) echo allow; exit 1;;
+            *'"names":["verbose"]'*) yes allow;;
+        esac''']"#,
+    )
+    .await;
+    let request = cluster.create_request(0, "slow");
+    cluster.send_request(request);
+    assert!(matches!(
+        cluster.request_share(0, "allowed").await,
+        Share(_)
+    ));
+    let outcome = cluster.request_share(0, "denied").await;
+    assert!(
+        matches!(outcome, PolicyDecline(item) if item.body.reason == PolicyReason::DeniedByHook)
+    );
+    for file_name in ["failed", "verbose", "silent"] {
+        assert_eq!(
+            cluster.request_share(0, file_name).await,
+            Decline(HookUnavailable)
+        );
+    }
+}
+
+#[tokio::test]
+async fn declines_when_the_policy_hook_times_out_or_is_missing() {
+    for (settings, cause) in [
+        (
+            "program = '/bin/sleep', arguments = ['600'], timeout_ms = 50",
+            "timeout_ms (50)",
+        ),
+        ("program = 'missing'", "cannot start the program"),
+    ] {
+        let mut cluster = Cluster::start(&format!("policy.hook = {{ {settings} }}")).await;
+        assert_eq!(
+            cluster.request_share(0, "a").await,
+            Decline(HookUnavailable)
+        );
+        cluster.wait_for_log(cause).await;
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn declines_on_a_full_disk_and_loses_no_record() {
+    use rustix::process::{Resource, Rlimit, getrlimit, prlimit};
+
+    let mut cluster = Cluster::start("").await;
+    let original_limit = getrlimit(Resource::Fsize);
+    let zero_limit = Rlimit {
+        current: Some(0),
+        ..original_limit
+    };
+    prlimit(Some(cluster.get_pid()), Resource::Fsize, zero_limit).unwrap();
+    assert!(matches!(cluster.request_share(0, "a").await, Share(_)));
+    cluster.wait_for_log("cannot write the audit log").await;
+    assert_eq!(
+        cluster.request_share(0, "b").await,
+        Decline(AuditLogUnavailable)
+    );
+
+    prlimit(Some(cluster.get_pid()), Resource::Fsize, original_limit).unwrap();
+    cluster.wait_for_log("writable again").await;
+    assert_eq!(cluster.read_logged_names(), ["a"]);
+    assert!(matches!(cluster.request_share(0, "b").await, Share(_)));
+}
+
+#[tokio::test]
+async fn declines_on_a_blocked_disk_and_still_observes() {
+    let mut cluster = Cluster::create("");
+    // Reading a named pipe that nobody writes blocks like a hung disk.
+    fs::create_dir_all(cluster.get_path("data/audit")).unwrap();
+    let mut command = std::process::Command::new("mkfifo");
+    assert!(
+        command
+            .arg(cluster.get_path("data/audit/00000001.jsonl"))
+            .status()
+            .unwrap()
+            .success()
+    );
+    cluster.start_signer().await;
+    let request = cluster.create_request(0, "a");
+    let case = cluster.peers.create_case(&request, 3).unwrap();
+    cluster.send_request(request);
+    assert_eq!(
+        cluster.receive_message().await,
+        Some(Decline(AuditLogUnavailable))
+    );
+
+    cluster
+        .gateway
+        .send_frame(encode_message(&GatewayToSigner::Case(Box::new(case))));
+    cluster.wait_for_log("accusing a member").await;
+}
+
+#[tokio::test]
+async fn keeps_the_bundle_of_its_own_exclusion() {
+    let mut cluster = Cluster::start("").await;
+    let request = cluster.create_request(0, "a");
+    let case = cluster.peers.create_case(&request, 0).unwrap();
+    let evidence = cluster.peers.create_exclusion(case.proof);
+    cluster
+        .gateway
+        .send_frame(encode_message(&GatewayToSigner::Evidence(evidence.clone())));
+    cluster.wait_for_log("this signer is excluded").await;
+    let path = cluster.get_path(&format!(
+        "data/evidence/exclusion-{}.json",
+        evidence.compute_hash()
+    ));
+    wait_until(|| path.exists()).await;
+    assert_eq!(
+        parse_bundle_json(&fs::read(path).unwrap()).unwrap(),
+        evidence
+    );
+}
