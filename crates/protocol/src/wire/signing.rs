@@ -15,7 +15,7 @@ pub const MAX_POOL_SIZE: usize = 1024;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum CoordinatorToSigner {
-    /// Grows the pool of this link. The signer stops at [`MAX_POOL_SIZE`].
+    /// Grows the pool of this link. Beyond [`MAX_POOL_SIZE`], the signer drops its oldest nonces.
     RequestCommitments {
         count: u16,
     },

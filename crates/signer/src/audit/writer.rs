@@ -22,6 +22,8 @@ use super::{
 
 /// Bounds the time of a restart, which scans only the last segment.
 pub(super) const MAX_SEGMENT_BYTES: u64 = 16 << 20;
+/// Bounds the size of the write buffer.
+const RECORDS_PER_WRITE: usize = 64;
 const MIN_PREALLOCATED_BYTES: u64 = 64 << 10;
 const MAX_PREALLOCATED_BYTES: u64 = 1 << 20;
 
@@ -91,14 +93,17 @@ impl LogWriter {
         if records.is_empty() {
             return Ok(());
         }
-        let mut bytes = Vec::new();
-        let head_hash = (records.iter()).fold(self.head_hash, |previous_hash, record| {
-            encode_line(&previous_hash, record, &mut bytes)
-        });
-        self.file.write_all_at(&bytes, self.written_bytes)?;
+        let (mut head_hash, mut offset) = (self.head_hash, self.written_bytes);
+        for chunk in records.chunks(RECORDS_PER_WRITE) {
+            let mut bytes = Vec::new();
+            for record in chunk {
+                head_hash = encode_line(&head_hash, record, &mut bytes);
+            }
+            self.file.write_all_at(&bytes, offset)?;
+            offset += bytes.len() as u64;
+        }
         self.file.sync_data()?;
-        self.head_hash = head_hash;
-        self.written_bytes += bytes.len() as u64;
+        (self.head_hash, self.written_bytes) = (head_hash, offset);
         self.allocated_bytes = self.allocated_bytes.max(self.written_bytes);
         Ok(())
     }

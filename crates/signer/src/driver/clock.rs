@@ -1,6 +1,8 @@
 //! The system clocks.
 
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
+
+use frostproof_node::get_unix_ms;
 
 use crate::Time;
 
@@ -24,9 +26,4 @@ impl Clock {
     pub fn get_instant(&self, monotonic: Duration) -> Instant {
         self.origin + monotonic
     }
-}
-
-pub(super) fn get_unix_ms() -> u64 {
-    let elapsed = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    elapsed.as_millis() as u64
 }

@@ -8,11 +8,11 @@ use std::{
     time::{Duration, Instant},
 };
 
+use frostproof_node::get_unix_ms;
 use frostproof_protocol::PublicKey;
 use frostproof_provision::files::{Access, replace_file};
 use prometheus_client::metrics::counter::Counter;
 
-use super::clock::get_unix_ms;
 use crate::audit::{AUDIT_DIRECTORY, LogWriter, Record};
 
 const EVIDENCE_DIRECTORY: &str = "evidence";

@@ -31,6 +31,8 @@ pub(super) struct NonceSource {
 struct PooledNonce {
     nonce: Nonce,
     expires_at: Duration,
+    /// Orders the offers of one pool.
+    offer_number: u64,
 }
 
 impl NonceSource {
@@ -47,7 +49,11 @@ impl NonceSource {
         // The jitter keeps signers that started together from replacing their pools together.
         let expires_at = now + self.lifetime.mul_f64(self.rng.random_range(0.75..1.0));
         (self.generator.generate(count, &mut self.rng).into_iter())
-            .map(|nonce| PooledNonce { nonce, expires_at })
+            .map(|nonce| PooledNonce {
+                nonce,
+                expires_at,
+                offer_number: 0,
+            })
             .collect()
     }
 }
@@ -64,6 +70,7 @@ pub(super) struct NoncePool {
     grace_ends_at: Option<Duration>,
     /// Commitments that are still to be offered.
     owed_count: usize,
+    offer_count: u64,
     must_replace_pool: bool,
     has_offered: bool,
     is_closed: bool,
@@ -95,7 +102,7 @@ impl NoncePool {
 
     pub fn request_commitments(&mut self, count: usize) {
         if !self.is_closed {
-            self.owed_count = (self.owed_count + count).min(MAX_POOL_SIZE - self.offered.len());
+            self.owed_count = (self.owed_count + count).min(MAX_POOL_SIZE);
         }
     }
 
@@ -125,13 +132,13 @@ impl NoncePool {
         Some(entry?.nonce)
     }
 
-    /// Offers one nonce in exchange for a consumed one, unless the pool is full or closed.
+    /// Offers one nonce in exchange for a consumed one, unless the pool is closed.
     pub fn create_replacement(
         &mut self,
         now: Duration,
         source: &mut NonceSource,
     ) -> Option<WireCommitment> {
-        if self.is_closed || self.offered.len() + self.owed_count >= MAX_POOL_SIZE {
+        if self.is_closed {
             return None;
         }
         if self.reserve.is_empty() {
@@ -190,7 +197,19 @@ impl NoncePool {
         nonces
     }
 
-    fn offer(&mut self, entry: PooledNonce) -> WireCommitment {
+    /// A full pool drops its oldest nonce. Coordinators use commitments in order, so that one is
+    /// most likely lost, and keeping it would starve the link.
+    fn offer(&mut self, mut entry: PooledNonce) -> WireCommitment {
+        if self.offered.len() >= MAX_POOL_SIZE
+            && let Some((&oldest, _)) = self
+                .offered
+                .iter()
+                .min_by_key(|(_, entry)| entry.offer_number)
+        {
+            self.offered.remove(&oldest);
+        }
+        entry.offer_number = self.offer_count;
+        self.offer_count += 1;
         let commitment = entry.nonce.get_commitment();
         self.offered.insert(commitment, entry);
         commitment

@@ -109,14 +109,16 @@ fn keeps_a_pool_that_is_in_use() {
 }
 
 #[test]
-fn bounds_pool_size_and_serves_a_deeper_burst() {
+fn drops_oldest_nonces_of_a_full_pool_and_serves_a_deeper_burst() {
     let mut harness = start_signer();
-    for _ in 0..3 {
-        let count = u16::MAX;
-        harness.queue_from_coordinator(0, CoordinatorToSigner::RequestCommitments { count });
-        harness.run_until_idle();
-        assert_eq!(harness.get_pool(0).len(), MAX_POOL_SIZE);
+    let count = u16::MAX;
+    harness.queue_from_coordinator(0, CoordinatorToSigner::RequestCommitments { count });
+    harness.run_until_idle();
+    for _ in 0..16 {
+        assert_declined(&request_share(&mut harness, 0, "a"), UnknownCommitment);
     }
+    assert_eq!(harness.get_pool(0).len(), MAX_POOL_SIZE);
+
     for _ in 0..3 {
         for index in 0..MAX_POOL_SIZE {
             let request = harness.create_request(0, &index.to_string());

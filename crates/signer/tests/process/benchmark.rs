@@ -82,7 +82,8 @@ async fn measure_cost_per_round() {
         let mut cluster = Cluster::start(&settings).await;
         measure_rounds(&mut cluster, 1, 24, Duration::from_millis(250)).await;
         measure_rounds(&mut cluster, 1, 2000, Duration::from_millis(1)).await;
-        let message = CoordinatorToSigner::RequestCommitments { count: u16::MAX };
+        let count = (MAX_POOL_SIZE - cluster.pool.len()) as u16;
+        let message = CoordinatorToSigner::RequestCommitments { count };
         cluster.coordinator.send_frame(encode_message(&message));
         while cluster.pool.len() < MAX_POOL_SIZE {
             cluster.receive_message().await;
