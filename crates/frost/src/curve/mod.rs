@@ -46,6 +46,7 @@ pub struct ShareEquation<'a, A: Arithmetic> {
     pub commitment: &'a [A::Point; 2],
     pub binding_factor: &'a Scalar,
     /// `GroupCommitment::own_binding_term`, if it belongs to this participant.
+    #[cfg_attr(not(target_arch = "x86_64"), expect(dead_code))]
     pub binding_term: Option<&'a A::Point>,
     /// The challenge times the Lagrange coefficient.
     pub weighted_challenge: &'a Scalar,
