@@ -262,7 +262,8 @@ impl NodePlan {
     }
 }
 
-fn merge_tables(target: &mut Table, source: &Table) {
+/// Merges tables recursively. Any other value of `source`, an array too, replaces that of `target`.
+pub fn merge_tables(target: &mut Table, source: &Table) {
     for (key, value) in source {
         match (target.get_mut(key), value) {
             (Some(Value::Table(target)), Value::Table(source)) => merge_tables(target, source),

@@ -13,7 +13,7 @@ mod ports;
 mod supervisor;
 
 pub use description::{Cluster, GroupInfo, Node, NodeRole};
-pub use layout::ClusterOptions;
+pub use layout::{ClusterOptions, merge_tables};
 pub use ports::reserve_ports;
 pub use rustix::process::Signal;
 pub use supervisor::Supervisor;

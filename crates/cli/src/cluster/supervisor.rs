@@ -160,7 +160,13 @@ impl Supervisor {
         }
     }
 
-    fn check_no_exit(&mut self) -> Result<()> {
+    /// Returns whether the node has been started, and has been neither killed nor reaped.
+    pub fn is_running(&self, name: &str) -> bool {
+        (self.get_node_index(name)).is_ok_and(|index| self.children.contains_key(&index))
+    }
+
+    /// Fails, with the end of its log, if a node has exited since nodes were last reaped.
+    pub fn check_no_exit(&mut self) -> Result<()> {
         if let Some((name, status)) = self.reap_exited_nodes().first() {
             let log_tail = read_log_tail(self.cluster.get_node(name)?);
             bail!("node {name} ended with {status}; {log_tail}");

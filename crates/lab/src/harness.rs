@@ -1,0 +1,278 @@
+//! A running cluster of real processes, for `up`, the scenarios, the demo and the tests.
+//! It needs a multi-threaded tokio runtime.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::PathBuf,
+    sync::Mutex,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use frostproof::cluster::{Cluster, Node, NodeRole, Signal, Supervisor};
+use frostproof_client::Client;
+use frostproof_provision::files::{Access, write_json};
+use tokio::task::block_in_place;
+
+use crate::{
+    adversary::{BehaviorEntry, validate_behaviors},
+    clock::get_unix_ms,
+    directory::{
+        BEHAVIORS_FILE_NAME, HISTORY_FILE_NAME, create_client, create_load_target, write_time_zero,
+    },
+    http::create_client_builder,
+    load::{LoadOptions, LoadReport, Workload, run_load},
+    node::build_node_command,
+    usage::{Usage, UsageMeter},
+};
+
+/// Generous, because it only bounds failures, and machines may be heavily loaded.
+pub const WAIT_TIMEOUT: Duration = Duration::from_secs(180);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug, Default)]
+pub struct StartOptions {
+    /// The `frostproof-lab` executable. The default is the current one.
+    pub program: Option<PathBuf>,
+    pub behaviors: Vec<BehaviorEntry>,
+    /// Added to the links of the signers whose index is not a multiple of 3.
+    pub round_trip_ms: f64,
+    pub record: bool,
+    /// Starts only the nodes of this machine.
+    pub host: Option<String>,
+}
+
+/// Dropping it kills the nodes.
+pub struct Harness {
+    /// As it was when the nodes were first started.
+    pub cluster: Cluster,
+    pub client: Client,
+    host: Option<String>,
+    supervisor: Mutex<Supervisor>,
+    meter: Mutex<UsageMeter>,
+    probe_client: reqwest::Client,
+}
+
+impl Harness {
+    /// Starts the nodes. They are not ready yet.
+    pub fn spawn(cluster: Cluster, options: &StartOptions) -> Result<Self> {
+        validate_behaviors(&options.behaviors, &cluster)?;
+        let round_trip_ms = options.round_trip_ms;
+        ensure!(
+            (0.0..=60_000.0).contains(&round_trip_ms),
+            "round_trip_ms is {round_trip_ms}: expected 0 to 60000"
+        );
+        let host = options.host.as_ref();
+        let is_local = |node: &Node| host.is_none_or(|host| *host == node.host);
+        if let Some(host) = host {
+            ensure!(
+                cluster.nodes.iter().any(is_local),
+                "host is {host:?}: no node runs there"
+            );
+        }
+        let directory = cluster.directory.clone();
+        write_json(
+            &directory.join(BEHAVIORS_FILE_NAME),
+            Access::Public,
+            &options.behaviors,
+        )?;
+        let program = options
+            .program
+            .clone()
+            .map_or_else(std::env::current_exe, Ok)?;
+        let mut supervisor = Supervisor::new(cluster)?;
+        supervisor.start_nodes(|node| {
+            is_local(node).then(|| build_node_command(&program, &directory, node, options))
+        })?;
+        let cluster = supervisor.get_cluster().clone();
+        Ok(Self {
+            client: create_client(&cluster)?,
+            cluster,
+            host: options.host.clone(),
+            supervisor: Mutex::new(supervisor),
+            meter: Mutex::new(UsageMeter::start([])),
+            probe_client: create_client_builder().timeout(PROBE_TIMEOUT).build()?,
+        })
+    }
+
+    /// Starts the nodes, and returns once each is serving.
+    pub async fn start(cluster: Cluster, options: &StartOptions) -> Result<Self> {
+        let harness = Self::spawn(cluster, options)?;
+        harness.wait_until_ready().await?;
+        Ok(harness)
+    }
+
+    /// Waits for every running node, and fails if one has exited by itself.
+    pub async fn wait_until_ready(&self) -> Result<()> {
+        // The supervisor's wait blocks, so it only gives the verdict, with the log of a failed node.
+        let deadline = Instant::now() + WAIT_TIMEOUT;
+        for node in self.cluster.nodes.iter().filter(|node| self.is_local(node)) {
+            while self.is_node_running(node)
+                && !self.is_node_ready(node).await
+                && Instant::now() < deadline
+            {
+                self.supervise(Supervisor::check_no_exit)?;
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        }
+        let timeout = deadline.saturating_duration_since(Instant::now());
+        self.supervise(|supervisor| supervisor.wait_until_ready(timeout))
+    }
+
+    fn is_node_running(&self, node: &Node) -> bool {
+        self.supervise(|supervisor| supervisor.is_running(&node.name))
+    }
+
+    /// Signs `package_count` new packages in one batch, and fails unless every signature verifies.
+    pub async fn sign_release(&self, group: &str, package_count: usize) -> Result<()> {
+        let workload = Workload {
+            group: Some(group.to_owned()),
+            rate: 0.0,
+            duration_s: 0.001,
+            release_size: package_count,
+            release_interval_s: 0.001,
+            timeout_s: WAIT_TIMEOUT.as_secs_f64(),
+            ..Workload::default()
+        };
+        let report = self.run_load(&workload).await?;
+        ensure!(
+            report.is_everything_signed(),
+            "the release is incomplete:\n{report}"
+        );
+        Ok(())
+    }
+
+    /// Appends to the cluster's client history.
+    pub async fn run_load(&self, workload: &Workload) -> Result<LoadReport> {
+        let options = LoadOptions {
+            seed: rand::random(),
+            start_unix_ms: None,
+            history_path: Some(&self.cluster.directory.join(HISTORY_FILE_NAME)),
+        };
+        run_load(&create_load_target(&self.cluster)?, workload, options).await
+    }
+
+    pub async fn is_node_ready(&self, node: &Node) -> bool {
+        let url = format!("http://{}/readyz", node.get_metrics_address());
+        let response = self
+            .probe_client
+            .get(url)
+            .header("connection", "close")
+            .send();
+        response
+            .await
+            .is_ok_and(|response| response.status().is_success())
+    }
+
+    pub fn is_local(&self, node: &Node) -> bool {
+        self.host.as_ref().is_none_or(|host| *host == node.host)
+    }
+
+    /// Activates the behaviors now.
+    pub fn arm(&self) -> Result<()> {
+        write_time_zero(&self.cluster.directory, get_unix_ms())
+    }
+
+    /// Sends SIGKILL and waits for the exit.
+    pub fn kill_node(&self, name: &str) -> Result<()> {
+        self.sample_usage(|node| node.name == name);
+        self.supervise(|supervisor| supervisor.kill_node(name))
+    }
+
+    /// Kills the node if it is running, and starts it again. It is not ready yet.
+    pub fn restart_node(&self, name: &str) -> Result<()> {
+        self.kill_node(name)?;
+        self.supervise(|supervisor| supervisor.restart_node(name))
+    }
+
+    /// Kills the node and empties its data directory.
+    pub fn wipe_node(&self, name: &str) -> Result<()> {
+        self.kill_node(name)?;
+        let data_dir = &self.cluster.get_node(name)?.data_dir;
+        block_in_place(|| fs::remove_dir_all(data_dir).and_then(|()| fs::create_dir(data_dir)))
+            .with_context(|| format!("cannot empty {}", data_dir.display()))
+    }
+
+    pub fn pause_node(&self, name: &str) -> Result<()> {
+        self.supervise(|supervisor| supervisor.send_signal(name, Signal::STOP))
+    }
+
+    pub fn resume_node(&self, name: &str) -> Result<()> {
+        self.supervise(|supervisor| supervisor.send_signal(name, Signal::CONT))
+    }
+
+    pub async fn wait_for_leader(&self) -> Result<String> {
+        let get_leader = async || Ok(self.client.get_status().await?.leader);
+        Ok(wait_until("a gateway leads", get_leader).await?.to_string())
+    }
+
+    /// Describes the nodes that have exited since the last call without being killed here.
+    pub fn reap_exited_nodes(&self) -> Vec<String> {
+        let exits = self.supervise(Supervisor::reap_exited_nodes).into_iter();
+        Vec::from_iter(exits.map(|(name, status)| format!("{name} ended with {status}")))
+    }
+
+    /// Starts a new interval for [`Harness::measure_usage`].
+    pub fn reset_usage(&self) {
+        let meter = UsageMeter::start(self.list_processes(|_| true));
+        *self.meter.lock().expect("no holder has panicked") = meter;
+    }
+
+    /// Updates the peak memory of the selected nodes.
+    pub fn sample_usage(&self, is_selected: impl Fn(&Node) -> bool) {
+        let processes = self.list_processes(is_selected);
+        let mut meter = self.meter.lock().expect("no holder has panicked");
+        meter.sample_processes(processes);
+    }
+
+    /// Returns the usage by role since [`Harness::reset_usage`], killed processes included.
+    pub fn measure_usage(&self) -> BTreeMap<String, Usage> {
+        self.sample_usage(|_| true);
+        let meter = self.meter.lock().expect("no holder has panicked");
+        meter.get_usage_by_label()
+    }
+
+    /// Sends SIGTERM to the nodes and waits for them.
+    pub fn stop(self) {
+        let supervisor = self.supervisor.into_inner();
+        block_in_place(|| supervisor.expect("no holder has panicked").stop());
+    }
+
+    pub fn list_node_names(&self, role: NodeRole) -> Vec<&str> {
+        let nodes = self.cluster.nodes.iter().filter(|node| node.role == role);
+        nodes.map(|node| node.name.as_str()).collect()
+    }
+
+    /// Runs `operation` on the supervisor, for anything that has no method here.
+    pub fn supervise<T>(&self, operation: impl FnOnce(&mut Supervisor) -> T) -> T {
+        block_in_place(|| operation(&mut self.supervisor.lock().expect("no holder has panicked")))
+    }
+
+    fn list_processes(&self, is_selected: impl Fn(&Node) -> bool) -> Vec<(String, u32)> {
+        self.supervise(|supervisor| {
+            let nodes = supervisor.get_cluster().nodes.iter();
+            nodes
+                .filter(|node| self.is_local(node) && is_selected(node))
+                .filter_map(|node| Some((node.role.as_str().to_owned(), node.pid?)))
+                .collect()
+        })
+    }
+}
+
+/// Repeats `probe` until it returns a value or an error, for at most [`WAIT_TIMEOUT`].
+pub async fn wait_until<T>(
+    condition: &str,
+    mut probe: impl AsyncFnMut() -> Result<Option<T>>,
+) -> Result<T> {
+    let deadline = Instant::now() + WAIT_TIMEOUT;
+    while Instant::now() < deadline {
+        let result = probe().await;
+        if let Some(value) = result.with_context(|| format!("while waiting until {condition}"))? {
+            return Ok(value);
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    bail!("timed out after {WAIT_TIMEOUT:?} while waiting until {condition}")
+}

@@ -1,0 +1,135 @@
+//! The chain as a signer's hooks.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::Result;
+use frostproof_protocol::{
+    Case, CommitmentPackage, Group, PackageCommitment, PublicKey, RoundHeader, ShareEnvelope,
+    Signed,
+    wire::{CaseAnswer, RoundOutcome, SignerToCoordinator},
+};
+use frostproof_signer::{Actions, Hooks, Incoming, Outgoing, SignedRound};
+use frostproof_transport::Connector;
+
+use super::{Chain, Effect, HookContext, Role, Time, recorder};
+use crate::adversary::Behavior;
+
+pub struct SignerRole;
+
+impl Role for SignerRole {
+    type Incoming = Incoming;
+    type Outgoing = SignerPacket;
+}
+
+/// An outgoing message, with its round if it carries an envelope.
+#[derive(Clone, Debug)]
+pub struct SignerPacket {
+    pub message: Outgoing,
+    pub round: Option<EnvelopeRound>,
+}
+
+#[derive(Clone, Debug)]
+pub struct EnvelopeRound {
+    pub group: Arc<Group>,
+    pub package: CommitmentPackage,
+    pub header: Signed<RoundHeader>,
+    /// This signer's entry of `package.commitments`.
+    pub commitment: PackageCommitment,
+    /// Set by a behavior that makes the envelope convict its sender.
+    pub injected_invalid: bool,
+}
+
+impl SignerPacket {
+    pub fn get_share_mut(&mut self) -> Option<(&mut Signed<ShareEnvelope>, &mut EnvelopeRound)> {
+        match &mut self.message {
+            Outgoing::Coordinator(SignerToCoordinator::Reply {
+                outcome: RoundOutcome::Share(envelope),
+                ..
+            }) => Some((envelope, self.round.as_mut()?)),
+            _ => None,
+        }
+    }
+}
+
+impl From<Outgoing> for SignerPacket {
+    fn from(message: Outgoing) -> Self {
+        Self {
+            message,
+            round: None,
+        }
+    }
+}
+
+impl Chain<SignerRole> {
+    pub fn for_signer(context: HookContext) -> Result<Self> {
+        let mut chain = Self::build(context, Behavior::create_signer_adversary)?;
+        if chain.context.is_recording {
+            chain.push_stage(recorder::EnvelopeRecorder);
+        }
+        Ok(chain)
+    }
+
+    fn apply_effects(&mut self, now: Time, actions: &mut Actions) {
+        while let Some((peer, effect)) = self.poll_effect(now) {
+            match effect {
+                Effect::Deliver(message) => actions.deliver(peer, message),
+                Effect::Send(packet) => actions.send(peer, packet.message),
+            }
+        }
+    }
+}
+
+impl Hooks for Chain<SignerRole> {
+    fn get_connector(&self) -> Arc<dyn Connector> {
+        self.context.connector.clone()
+    }
+
+    fn intercept_incoming(
+        &mut self,
+        now: Time,
+        peer: PublicKey,
+        message: Incoming,
+        actions: &mut Actions,
+    ) {
+        self.push_effect(peer, Effect::Deliver(message));
+        self.apply_effects(now, actions);
+    }
+
+    fn intercept_outgoing(
+        &mut self,
+        now: Time,
+        peer: PublicKey,
+        message: Outgoing,
+        round: Option<SignedRound<'_>>,
+        actions: &mut Actions,
+    ) {
+        let round = round.map(|round| EnvelopeRound {
+            group: round.group.clone(),
+            package: round.package.clone(),
+            header: *round.header,
+            commitment: *round.commitment,
+            injected_invalid: false,
+        });
+        self.push_effect(peer, Effect::Send(SignerPacket { message, round }));
+        self.apply_effects(now, actions);
+    }
+
+    fn observe_case(&mut self, now: Time, case: &Case, answer: &CaseAnswer) {
+        if self.context.is_recording {
+            recorder::record_case(&self.context, now, case, answer);
+        }
+    }
+
+    fn observe_disconnect(&mut self, _now: Time, peer: PublicKey) {
+        self.drop_delayed_effects(peer);
+    }
+
+    fn get_next_timeout(&self) -> Option<Duration> {
+        self.get_next_deadline()
+    }
+
+    fn handle_timeout(&mut self, now: Time, actions: &mut Actions) {
+        self.expire_timers(now);
+        self.apply_effects(now, actions);
+    }
+}

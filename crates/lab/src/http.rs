@@ -1,0 +1,10 @@
+//! The lab's own HTTP clients, which speak plain HTTP and never use a proxy.
+
+use reqwest::ClientBuilder;
+
+pub fn create_client_builder() -> ClientBuilder {
+    // reqwest needs a provider even without TLS. An error means that one is installed.
+    #[expect(deprecated, reason = "ring is the provider of this workspace")]
+    let _ = rustls::crypto::ring::default_provider().install_default();
+    ClientBuilder::new().no_proxy().tls_certs_only([])
+}

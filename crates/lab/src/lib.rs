@@ -1,0 +1,24 @@
+//! The lab: clusters of real processes, adversaries, load and benchmarks. It runs on Linux.
+//!
+//! It executes itself for each node. All malicious behavior lives here, in hooks, so that the
+//! production binary has none. This crate may depend on every other, and none depends on it.
+
+pub mod adversary;
+pub mod clock;
+mod commands;
+pub mod delay;
+pub mod directory;
+pub mod faults;
+pub mod harness;
+pub mod history;
+pub mod hooks;
+pub mod http;
+pub mod json_lines;
+pub mod load;
+mod node;
+pub mod records;
+pub mod scenario;
+pub mod stats;
+pub mod usage;
+
+pub use commands::run_from;

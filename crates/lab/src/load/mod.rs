@@ -1,0 +1,158 @@
+//! The open-loop load generator. Requests are sent at their scheduled times whatever the cluster
+//! does, and latency runs from that time to the verified signature.
+
+mod gateways;
+mod payload;
+mod report;
+mod submitter;
+mod workload;
+
+use std::{
+    path::Path,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use ed25519_dalek::VerifyingKey;
+use futures::StreamExt;
+use tokio::{runtime::Handle, sync::mpsc};
+use tokio_util::sync::CancellationToken;
+
+pub use payload::{PAYLOAD_TYPE, build_message, build_payload, is_signature_valid};
+pub use report::{LoadReport, Outcome, Percentiles, Sample};
+use submitter::Submitter;
+pub use workload::Workload;
+use workload::{Submission, SubmissionKind};
+
+use crate::{clock::get_unix_time, history::HistoryWriter};
+
+const PREFILL_BATCH_SIZE: usize = 100;
+const PREFILL_CONCURRENCY: usize = 32;
+
+/// All that the load generator knows about a cluster.
+#[derive(Clone, Debug)]
+pub struct LoadTarget {
+    pub gateway_urls: Vec<String>,
+    pub token: String,
+    pub groups: Vec<TargetGroup>,
+}
+
+#[derive(Clone, Debug)]
+pub struct TargetGroup {
+    pub id: String,
+    pub key: VerifyingKey,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LoadOptions<'a> {
+    pub seed: u64,
+    /// Time zero of the schedule. The default is now.
+    pub start_unix_ms: Option<u64>,
+    /// The client history is appended to this file.
+    pub history_path: Option<&'a Path>,
+}
+
+/// Returns when every request has a result or has timed out. Needs a multi-threaded runtime.
+pub async fn run_load(
+    target: &LoadTarget,
+    workload: &Workload,
+    options: LoadOptions<'_>,
+) -> Result<LoadReport> {
+    let submitter = Arc::new(create_submitter(target, workload, options.history_path)?);
+    let now = get_unix_time();
+    let start_time = options.start_unix_ms.map_or(now, Duration::from_millis);
+    let late_ms = now.saturating_sub(start_time).as_millis();
+    ensure!(late_ms < 100, "the start time passed {late_ms} ms ago");
+    let time_zero = Instant::now() + start_time.saturating_sub(now);
+
+    // The schedule bounds this channel.
+    let (sender, mut receiver) = mpsc::unbounded_channel();
+    let cancellation = CancellationToken::new();
+    let _cancel_on_drop = cancellation.clone().drop_guard();
+    let (schedule, shared_submitter) = (workload.clone(), submitter.clone());
+    let runtime = Handle::current();
+    // A thread sleeps with microsecond precision, and a tokio timer with millisecond precision.
+    let scheduler = std::thread::spawn(move || {
+        let mut sequence = 0;
+        let group_count = shared_submitter.groups.len();
+        for submission in schedule.generate_submissions(group_count, options.seed) {
+            let scheduled_at = time_zero + submission.offset;
+            std::thread::sleep(scheduled_at.saturating_duration_since(Instant::now()));
+            if cancellation.is_cancelled() {
+                return;
+            }
+            let first_sequence = sequence;
+            sequence += submission.payload_sizes.len() as u64;
+            let (submitter, sender) = (shared_submitter.clone(), sender.clone());
+            runtime.spawn(async move {
+                let sample =
+                    submitter.run_submission(submission, first_sequence, scheduled_at.into());
+                // The receiver is gone only if the run was cancelled.
+                let _ = sender.send(sample.await);
+            });
+        }
+    });
+    let duration = Duration::from_secs_f64(workload.duration_s);
+    tokio::time::sleep_until((time_zero + duration).into()).await;
+    let mut samples = Vec::new();
+    while receiver.recv_many(&mut samples, usize::MAX).await > 0 {}
+    ensure!(scheduler.join().is_ok(), "the load scheduler panicked");
+    let submitter = Arc::into_inner(submitter).context("a submission is still running")?;
+    if let Some(history) = submitter.history {
+        history.close().context("cannot write the client history")?;
+    }
+    let start_unix_ms = start_time.as_millis() as u64;
+    Ok(LoadReport::new(start_unix_ms, duration, samples))
+}
+
+/// Stores `request_count` signed requests of `payload_bytes` each, in a closed loop.
+pub async fn prefill_store(
+    target: &LoadTarget,
+    request_count: usize,
+    payload_bytes: usize,
+) -> Result<()> {
+    let submitter = Arc::new(create_submitter(target, &Workload::default(), None)?);
+    let submit_batch = |first_sequence: usize| {
+        let batch_size = PREFILL_BATCH_SIZE.min(request_count - first_sequence);
+        let submission = Submission {
+            offset: Duration::ZERO,
+            group_index: first_sequence / PREFILL_BATCH_SIZE % submitter.groups.len(),
+            payload_sizes: vec![payload_bytes; batch_size],
+            kind: SubmissionKind::Release,
+        };
+        let (submitter, now) = (submitter.clone(), Instant::now().into());
+        tokio::spawn(submitter.run_submission(submission, first_sequence as u64, now))
+    };
+    let mut batches = futures::stream::iter((0..request_count).step_by(PREFILL_BATCH_SIZE))
+        .map(submit_batch)
+        .buffer_unordered(PREFILL_CONCURRENCY);
+    while let Some(sample) = batches.next().await {
+        let outcomes = sample?.outcomes;
+        if let Some(outcome) = outcomes.iter().find(|outcome| **outcome != Outcome::Signed) {
+            anyhow::bail!("a request of the prefill ended as {outcome:?}");
+        }
+    }
+    Ok(())
+}
+
+fn create_submitter(
+    target: &LoadTarget,
+    workload: &Workload,
+    history_path: Option<&Path>,
+) -> Result<Submitter> {
+    workload.validate()?;
+    let mut groups = target.groups.clone();
+    if let Some(id) = &workload.group {
+        groups.retain(|group| group.id == *id);
+        ensure!(!groups.is_empty(), "group is {id:?}: no such group");
+    }
+    ensure!(!groups.is_empty(), "the cluster has no groups");
+    Ok(Submitter {
+        gateways: gateways::GatewayPool::new(&target.gateway_urls, &target.token, workload.http1)?,
+        groups,
+        history: history_path.map(HistoryWriter::open).transpose()?,
+        key_prefix: hex::encode(rand::random::<[u8; 5]>()),
+        timeout: Duration::from_secs_f64(workload.timeout_s),
+    })
+}

@@ -1,0 +1,350 @@
+//! Takes one submission from its first call to its verified results, across gateway failures.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Result, ensure};
+use base64::{Engine, engine::general_purpose::STANDARD};
+use reqwest::Method;
+use serde::Deserialize;
+use serde_json::json;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::{
+    Outcome, Sample, Submission, SubmissionKind, TargetGroup,
+    gateways::{Call, GatewayPool, WAIT_S},
+    payload::{PAYLOAD_TYPE, build_message, build_payload, is_signature_valid},
+};
+use crate::{
+    clock::get_unix_ms,
+    history::{HistoryEvent, HistoryWriter, Reply, RequestState},
+};
+
+const RETRY_BACKOFF_STEP: Duration = Duration::from_millis(10);
+const MAX_RETRY_BACKOFF: Duration = Duration::from_millis(100);
+
+pub struct Submitter {
+    pub gateways: GatewayPool,
+    pub groups: Vec<TargetGroup>,
+    pub history: Option<HistoryWriter>,
+    /// Random, so that keys and payloads are new even when a seed is repeated on one cluster.
+    pub key_prefix: String,
+    pub timeout: Duration,
+}
+
+struct Request {
+    key: String,
+    payload_bytes: usize,
+    /// The newest reply, except that a reply without an `id` never replaces an acknowledgement.
+    reply: Reply,
+    outcome: Option<Outcome>,
+}
+
+impl Submitter {
+    /// `first_sequence` numbers the first request of the submission.
+    pub async fn run_submission(
+        self: Arc<Self>,
+        submission: Submission,
+        first_sequence: u64,
+        scheduled_at: Instant,
+    ) -> Sample {
+        let send_delay = scheduled_at.elapsed();
+        let submit = async || {
+            let requests = self.submit_requests(&submission, first_sequence, scheduled_at);
+            (requests.await, scheduled_at.elapsed())
+        };
+        let ((requests, latency), duplicate) = match submission.kind {
+            SubmissionKind::Single | SubmissionKind::Release => (submit().await, None),
+            SubmissionKind::Repeated => (submit().await, Some(submit().await.0)),
+            SubmissionKind::Concurrent => {
+                let (original, duplicate) = tokio::join!(submit(), submit());
+                (original, Some(duplicate.0))
+            }
+        };
+        let mut outcomes: Vec<_> = requests.iter().map(Request::get_outcome).collect();
+        if let Some(duplicate) = duplicate {
+            if duplicate[0].get_outcome().is_violation() {
+                outcomes[0] = duplicate[0].get_outcome();
+            } else if are_replies_inconsistent(&requests[0].reply, &duplicate[0].reply) {
+                outcomes[0] = Outcome::Inconsistent;
+            }
+        }
+        let attempt_counts = requests.iter().filter_map(|item| item.reply.attempt_count);
+        Sample {
+            offset: submission.offset,
+            group_index: submission.group_index,
+            is_release: submission.kind == SubmissionKind::Release,
+            send_delay,
+            elapsed: latency,
+            attempt_count: attempt_counts.map(u64::from).sum(),
+            outcomes,
+        }
+    }
+
+    async fn submit_requests(
+        &self,
+        submission: &Submission,
+        first_sequence: u64,
+        scheduled_at: Instant,
+    ) -> Vec<Request> {
+        let group = &self.groups[submission.group_index];
+        let mut requests: Vec<_> = (first_sequence..)
+            .zip(&submission.payload_sizes)
+            .map(|(sequence, payload_bytes)| Request {
+                key: format!("{}-{sequence}", self.key_prefix),
+                payload_bytes: *payload_bytes,
+                reply: Reply::default(),
+                outcome: None,
+            })
+            .collect();
+        for request in &requests {
+            self.record_event(|unix_ms| HistoryEvent::Sent {
+                unix_ms,
+                group: group.id.clone(),
+                key: request.key.clone(),
+                payload_bytes: request.payload_bytes,
+            });
+        }
+        let is_batch = submission.kind == SubmissionKind::Release;
+        let calls = self.call_until_finished(group, &mut requests, is_batch);
+        // A request that has no outcome at the deadline is missing.
+        let _ = timeout_at(scheduled_at + self.timeout, calls).await;
+        requests
+    }
+
+    async fn call_until_finished(
+        &self,
+        group: &TargetGroup,
+        requests: &mut [Request],
+        is_batch: bool,
+    ) {
+        let mut backoff = Duration::ZERO;
+        let release = requests[0].key.clone();
+        loop {
+            let is_unfinished = |request: &&mut Request| request.outcome.is_none();
+            let mut unfinished: Vec<_> = requests.iter_mut().filter(is_unfinished).collect();
+            if unfinished.is_empty() {
+                return;
+            }
+            if !backoff.is_zero() {
+                sleep(backoff).await;
+            }
+            backoff = (backoff + RETRY_BACKOFF_STEP).min(MAX_RETRY_BACKOFF);
+
+            let call = match is_batch {
+                true => run_computation(true, || build_batch_call(group, &release, &unfinished)),
+                false => build_single_call(group, unfinished[0]),
+            };
+            let gateway_index = self.gateways.select_gateway();
+            let response = self.gateways.send_call(gateway_index, call).await;
+            run_computation(is_batch, || {
+                let replies = response.and_then(|(status, body)| {
+                    parse_replies(status, &body, is_batch, unfinished.len())
+                });
+                self.apply_replies(group, &mut unfinished, gateway_index, replies);
+            });
+        }
+    }
+
+    fn apply_replies(
+        &self,
+        group: &TargetGroup,
+        requests: &mut [&mut Request],
+        gateway_index: usize,
+        replies: Result<Vec<Reply>>,
+    ) {
+        for (index, request) in requests.iter_mut().enumerate() {
+            let key = || request.key.clone();
+            self.record_event(|unix_ms| match &replies {
+                Ok(replies) => HistoryEvent::Received {
+                    unix_ms,
+                    key: key(),
+                    gateway_index,
+                    reply: replies[index].clone(),
+                },
+                Err(error) => HistoryEvent::Failed {
+                    unix_ms,
+                    key: key(),
+                    gateway_index,
+                    error: error.root_cause().to_string(),
+                },
+            });
+            if let Ok(replies) = &replies {
+                request.apply_reply(group, &replies[index]);
+            }
+        }
+    }
+
+    fn record_event(&self, create_event: impl FnOnce(u64) -> HistoryEvent) {
+        if let Some(history) = &self.history {
+            history.append_event(create_event(get_unix_ms()));
+        }
+    }
+}
+
+impl Request {
+    fn get_outcome(&self) -> Outcome {
+        self.outcome.unwrap_or(Outcome::Missing)
+    }
+
+    fn encode_payload(&self) -> String {
+        STANDARD.encode(build_payload(&self.key, self.payload_bytes))
+    }
+
+    fn apply_reply(&mut self, group: &TargetGroup, reply: &Reply) {
+        let is_acknowledged = self.reply.id.is_some();
+        self.outcome = match (reply.state, reply.status) {
+            _ if are_replies_inconsistent(&self.reply, reply) => Some(Outcome::Inconsistent),
+            (Some(RequestState::Signed), _) => {
+                let message = build_message(&self.key, self.payload_bytes);
+                let signature = reply.signature.as_deref().unwrap_or_default();
+                Some(match is_signature_valid(&group.key, &message, signature) {
+                    true => Outcome::Signed,
+                    false => Outcome::InvalidSignature,
+                })
+            }
+            (Some(RequestState::Refused), _) => Some(Outcome::Refused),
+            (Some(RequestState::Pending), _) | (None, 408 | 500..) => None,
+            (None, 404) if is_acknowledged => Some(Outcome::Lost),
+            (None, 429) if is_acknowledged => None,
+            (None, 429) => Some(Outcome::Throttled),
+            (None, _) => Some(Outcome::Rejected),
+        };
+        if reply.id.is_some() || !is_acknowledged {
+            self.reply = reply.clone();
+        }
+    }
+}
+
+/// Keeps the milliseconds of work on a batch from delaying the single requests of this worker.
+fn run_computation<T>(is_long: bool, compute: impl FnOnce() -> T) -> T {
+    match is_long {
+        true => tokio::task::block_in_place(compute),
+        false => compute(),
+    }
+}
+
+fn are_replies_inconsistent(first: &Reply, second: &Reply) -> bool {
+    let are_different = |first: &Option<String>, second: &Option<String>| {
+        first.is_some() && second.is_some() && first != second
+    };
+    let is_final = |reply: &Reply| {
+        reply
+            .state
+            .is_some_and(|state| state != RequestState::Pending)
+    };
+    are_different(&first.id, &second.id)
+        || are_different(&first.signature, &second.signature)
+        || (is_final(first) && is_final(second) && first.state != second.state)
+}
+
+/// An acknowledged request is looked up and not sent again, which would hide its loss.
+fn build_single_call(group: &TargetGroup, request: &Request) -> Call {
+    match &request.reply.id {
+        Some(id) => Call {
+            method: Method::GET,
+            path: format!("/v1/requests/{id}?wait={WAIT_S}"),
+            idempotency_key: None,
+            body: Default::default(),
+        },
+        None => Call {
+            method: Method::POST,
+            path: format!("/v1/groups/{}/requests?wait={WAIT_S}", group.id),
+            idempotency_key: Some(request.key.clone()),
+            body: format!(
+                r#"{{"format":"dsse","payload_type":"{PAYLOAD_TYPE}","payload":"{}"}}"#,
+                request.encode_payload()
+            )
+            .into(),
+        },
+    }
+}
+
+fn build_batch_call(group: &TargetGroup, release: &str, requests: &[&mut Request]) -> Call {
+    let build_item = |request: &&mut Request| {
+        json!({
+            "group": group.id,
+            "idempotency_key": request.key,
+            "release": release,
+            "format": "dsse",
+            "payload_type": PAYLOAD_TYPE,
+            "payload": request.encode_payload(),
+        })
+    };
+    let items: serde_json::Value = requests.iter().map(build_item).collect();
+    Call {
+        method: Method::POST,
+        path: format!("/v1/batches?wait={WAIT_S}"),
+        idempotency_key: None,
+        body: format!(r#"{{"requests":{items}}}"#).into(),
+    }
+}
+
+/// Returns one reply for each request.
+fn parse_replies(
+    status: u16,
+    body: &[u8],
+    is_batch: bool,
+    request_count: usize,
+) -> Result<Vec<Reply>> {
+    #[derive(Deserialize)]
+    struct BatchResponse {
+        results: Vec<Reply>,
+    }
+    if is_batch && status < 300 {
+        let BatchResponse { results } = serde_json::from_slice(body)?;
+        let result_count = results.len();
+        ensure!(
+            result_count == request_count,
+            "{result_count} results for a batch of {request_count} requests"
+        );
+        return Ok(results);
+    }
+    let reply = Reply {
+        status,
+        ..serde_json::from_slice(body)?
+    };
+    Ok(vec![reply; request_count])
+}
+
+#[cfg(test)]
+mod tests {
+    use ed25519_dalek::{Signer, SigningKey};
+
+    use super::*;
+
+    /// Returns the outcome of a request that is acknowledged as `a` and then gets `reply`.
+    fn judge_second_reply(reply: serde_json::Value) -> Option<Outcome> {
+        let group = TargetGroup {
+            id: "group-0".to_owned(),
+            key: SigningKey::from_bytes(&[1; 32]).verifying_key(),
+        };
+        let mut request = Request {
+            key: "key".to_owned(),
+            payload_bytes: 200,
+            reply: Reply::default(),
+            outcome: None,
+        };
+        for reply in [json!({"status": 202, "id": "a", "state": "pending"}), reply] {
+            request.apply_reply(&group, &serde_json::from_value(reply).unwrap());
+        }
+        request.outcome
+    }
+
+    #[test]
+    fn broken_promises_are_detected() {
+        let sign_with = |id: &str, secret: u8| {
+            let signature = SigningKey::from_bytes(&[secret; 32]).sign(&build_message("key", 200));
+            let signature = STANDARD.encode(signature.to_bytes());
+            json!({"status": 200, "id": id, "state": "signed", "signature": signature})
+        };
+        for (reply, expected) in [
+            (sign_with("a", 1), Some(Outcome::Signed)),
+            (sign_with("a", 2), Some(Outcome::InvalidSignature)),
+            (sign_with("b", 1), Some(Outcome::Inconsistent)),
+            (json!({"status": 404}), Some(Outcome::Lost)),
+            (json!({"status": 503}), None),
+        ] {
+            assert_eq!(judge_second_reply(reply), expected);
+        }
+    }
+}

@@ -1,0 +1,3 @@
+fn main() -> std::process::ExitCode {
+    frostproof_lab::run_from(std::env::args_os())
+}

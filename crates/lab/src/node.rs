@@ -1,0 +1,133 @@
+//! The command line of a node process, and what it runs.
+
+use std::{
+    path::{Path, PathBuf},
+    process::ExitCode,
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Result, bail};
+use frostproof::cluster::{Node, NodeRole};
+use frostproof_protocol::json::parse_json;
+use frostproof_provision::{load_signing_key, read_manifest};
+use frostproof_transport::{Connector, TcpConnector};
+
+use crate::{
+    delay::DelayingConnector,
+    directory::{RECORDS_DIRECTORY_NAME, read_time_zero},
+    harness::StartOptions,
+    hooks::{Chain, HookContext},
+    records::create_file_sink,
+};
+
+/// The command line holds the node's behaviors, so that running it again restores them.
+pub fn build_node_command(
+    program: &Path,
+    directory: &Path,
+    node: &Node,
+    options: &StartOptions,
+) -> Vec<String> {
+    let mut command = node.build_command(program);
+    command.insert(1, "node".to_owned());
+    let signer_index = node.name.strip_prefix("signer-");
+    let signer_index = signer_index.and_then(|index| index.parse::<usize>().ok());
+    if options.round_trip_ms > 0.0 && signer_index.is_some_and(|index| index % 3 != 0) {
+        command.push(format!("--round-trip-ms={}", options.round_trip_ms));
+    }
+    let entries = options.behaviors.iter();
+    let entries: Vec<_> = entries.filter(|entry| *entry.node == *node.name).collect();
+    let is_recording = options.record && node.role != NodeRole::Gateway;
+    if is_recording || !entries.is_empty() {
+        command.push(format!("--dir={}", directory.display()));
+        command.push(format!("--name={}", node.name));
+        command.push(format!("--behaviors={}", serde_json::json!(entries)));
+        command.extend(is_recording.then(|| "--record".to_owned()));
+    }
+    command
+}
+
+#[derive(clap::Args)]
+pub struct NodeArguments {
+    role: String,
+    #[arg(long)]
+    config: PathBuf,
+    #[arg(long)]
+    round_trip_ms: Option<f64>,
+    #[arg(long, requires = "name")]
+    dir: Option<PathBuf>,
+    #[arg(long, default_value = "")]
+    name: String,
+    /// A JSON array
+    #[arg(long, default_value = "[]")]
+    behaviors: String,
+    #[arg(long)]
+    record: bool,
+}
+
+/// An honest signer on delayed links.
+struct ConnectorHooks(Arc<dyn Connector>);
+
+impl frostproof_signer::Hooks for ConnectorHooks {
+    fn get_connector(&self) -> Arc<dyn Connector> {
+        self.0.clone()
+    }
+}
+
+impl NodeArguments {
+    pub fn run(self) -> Result<ExitCode> {
+        match (self.role.as_str(), &self.dir, self.round_trip_ms) {
+            (role, None, None) => {
+                let prefix = ["frostproof", role, "--config"].map(Path::new);
+                return Ok(frostproof::run_from(
+                    prefix.into_iter().chain([&*self.config]),
+                ));
+            }
+            ("signer", None, Some(_)) => {
+                let config = frostproof_signer::Config::load(&self.config)?;
+                frostproof_signer::run(config, ConnectorHooks(self.create_connector()?))?;
+            }
+            ("signer", Some(directory), _) => {
+                let config = frostproof_signer::Config::load(&self.config)?;
+                let context = self.create_context(directory, &config.key_file, &config.manifest)?;
+                frostproof_signer::run(config, Chain::for_signer(context)?)?;
+            }
+            ("coordinator", Some(directory), _) => {
+                let config = frostproof_coordinator::Config::load(&self.config)?;
+                let context = self.create_context(directory, &config.key_file, &config.manifest)?;
+                frostproof_coordinator::run(config, Chain::for_coordinator(context)?)?;
+            }
+            (role, ..) => bail!("role is {role:?}, which does not take these options"),
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+
+    fn create_connector(&self) -> Result<Arc<dyn Connector>> {
+        Ok(match self.round_trip_ms {
+            None => Arc::new(TcpConnector),
+            Some(round_trip_ms) => Arc::new(DelayingConnector {
+                round_trip: Duration::try_from_secs_f64(round_trip_ms / 1000.0)?,
+            }),
+        })
+    }
+
+    fn create_context(
+        &self,
+        directory: &Path,
+        key_file: &Path,
+        manifest: &Path,
+    ) -> Result<HookContext> {
+        let directory = directory.to_owned();
+        Ok(HookContext {
+            key: load_signing_key(key_file)?,
+            manifest: Arc::new(read_manifest(manifest)?),
+            behaviors: parse_json(self.behaviors.as_bytes())?,
+            rng: rand::make_rng(),
+            sink: create_file_sink(directory.join(RECORDS_DIRECTORY_NAME), self.name.clone()),
+            get_time_zero: Box::new(move || read_time_zero(&directory)),
+            get_unix_ms: Box::new(|_| frostproof_node::get_unix_ms()),
+            is_recording: self.record,
+            connector: self.create_connector()?,
+        })
+    }
+}

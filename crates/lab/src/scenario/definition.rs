@@ -1,0 +1,194 @@
+//! The scenario file: what to start, what to inject, and which figures have targets.
+
+use anyhow::{Context, Result, bail, ensure};
+use frostproof::cluster::merge_tables;
+use rand::{Rng, RngExt, seq::index};
+use serde::{Deserialize, Serialize};
+
+use super::Figures;
+use crate::{
+    adversary::BehaviorEntry,
+    directory::{NodeSettings, Topology},
+    faults::{Fault, RandomFaults},
+    load::Workload,
+};
+
+const SCENARIO_VERSION: u32 = 1;
+
+/// The stages run in the order of the fields from `idle_s` to `load`. Time zero, for behaviors and
+/// faults, is the start of `load`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Scenario {
+    pub version: u32,
+    pub description: String,
+    pub seed: u64,
+    pub topology: Topology,
+    pub settings: NodeSettings,
+    pub round_trip_ms: f64,
+    /// As `up --record`.
+    pub record: bool,
+    /// Scrapes every node each second, which costs the nodes CPU time.
+    pub sample_metrics: bool,
+    /// Seconds for which the cluster is measured without load.
+    pub idle_s: f64,
+    pub prefill: Option<Prefill>,
+    /// Seconds of unmeasured load without releases.
+    pub warm_up_s: f64,
+    pub capacity: Option<CapacitySearch>,
+    pub load: Workload,
+    pub behaviors: Vec<BehaviorRule>,
+    pub faults: Vec<Fault>,
+    pub random_faults: Vec<RandomFaults>,
+    /// Times the peer libraries after the load.
+    pub measure_peers: bool,
+    pub targets: Vec<Target>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Prefill {
+    pub request_count: usize,
+    pub payload_bytes: usize,
+}
+
+/// Finds the highest rate whose p99 stays within `p99_ms`, starting from `load.rate`. The measured
+/// load then runs at `load_factor` times that rate.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CapacitySearch {
+    pub p99_ms: f64,
+    pub step_s: f64,
+    pub load_factor: f64,
+}
+
+/// An entry of the behaviors file in which `signer_fraction` may replace `node`. The rules of a
+/// scenario draw disjoint sets of signers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BehaviorRule {
+    pub signer_fraction: Option<f64>,
+    /// Draws `start_ms` for each node uniformly from the duration of the load.
+    #[serde(default)]
+    pub random_start: bool,
+    #[serde(flatten)]
+    pub entry: serde_json::Map<String, serde_json::Value>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Target {
+    pub id: String,
+    pub figure: String,
+    pub at_most: Option<Limit>,
+    pub at_least: Option<Limit>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(untagged, deny_unknown_fields)]
+pub enum Limit {
+    Absolute(f64),
+    /// `times` the figure named `of`, plus `plus`.
+    Relative {
+        times: f64,
+        of: String,
+        #[serde(default)]
+        plus: f64,
+    },
+}
+
+impl Limit {
+    /// Returns NaN if the limit refers to a figure that was not measured.
+    pub fn compute_value(&self, figures: &Figures) -> f64 {
+        match self {
+            Self::Absolute(value) => *value,
+            Self::Relative { times, of, plus } => times * figures.get_value(of) + plus,
+        }
+    }
+}
+
+impl Scenario {
+    /// Merges the defaults, `text`, and `overrides`, in that order.
+    pub fn parse(text: &str, overrides: &[toml::Table]) -> Result<Self> {
+        let mut table: toml::Table = include_str!("../../scenarios/defaults.toml").parse()?;
+        merge_tables(&mut table, &text.trim_start_matches('\u{feff}').parse()?);
+        for setting in overrides {
+            merge_tables(&mut table, setting);
+        }
+        let scenario: Self = table.try_into()?;
+        scenario.validate()?;
+        Ok(scenario)
+    }
+
+    fn validate(&self) -> Result<()> {
+        let version = self.version;
+        ensure!(
+            version == SCENARIO_VERSION,
+            "version is {version}, but this release reads scenario version {SCENARIO_VERSION}"
+        );
+        self.load.validate()?;
+        for (name, value) in [
+            ("round_trip_ms", self.round_trip_ms),
+            ("idle_s", self.idle_s),
+            ("warm_up_s", self.warm_up_s),
+        ] {
+            ensure!(
+                (0.0..=1e6).contains(&value),
+                "{name} is {value}: expected 0 to 1000000"
+            );
+        }
+        for target in &self.targets {
+            if target.at_most.is_some() == target.at_least.is_some() {
+                bail!(
+                    "target {}: expected one of at_most and at_least",
+                    target.figure
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Sets the duration of the load, and moves the timed events in proportion.
+    pub fn scale_duration(&mut self, duration_s: f64) -> Result<()> {
+        let factor = duration_s / self.load.duration_s;
+        self.load.duration_s = duration_s;
+        self.load.release_interval_s *= factor;
+        for fault in &mut self.faults {
+            fault.at_s *= factor;
+        }
+        for rule in &mut self.behaviors {
+            if let Some(value) = rule.entry.get_mut("start_ms")
+                && let Some(start_ms) = value.as_f64()
+            {
+                *value = ((start_ms * factor) as u64).into();
+            }
+        }
+        self.load.validate()
+    }
+
+    pub fn draw_behaviors(&self, rng: &mut impl Rng) -> Result<Vec<BehaviorEntry>> {
+        let signer_count = self.topology.signers;
+        let mut signer_indexes = index::sample(rng, signer_count, signer_count).into_iter();
+        let mut entries = Vec::new();
+        for (rule_index, rule) in self.behaviors.iter().enumerate() {
+            let nodes = match rule.signer_fraction {
+                None => vec![None],
+                Some(fraction) => signer_indexes
+                    .by_ref()
+                    .take((fraction * signer_count as f64).ceil() as usize)
+                    .map(|index| Some(format!("signer-{index}")))
+                    .collect(),
+            };
+            for node in nodes {
+                let mut fields = rule.entry.clone();
+                fields.extend(node.map(|node| ("node".to_owned(), node.into())));
+                if rule.random_start {
+                    let start_ms = rng.random_range(0.0..self.load.duration_s) * 1000.0;
+                    fields.insert("start_ms".to_owned(), (start_ms as u64).into());
+                }
+                let entry = serde_json::from_value(fields.into());
+                entries.push(entry.with_context(|| format!("behaviors[{rule_index}]"))?);
+            }
+        }
+        Ok(entries)
+    }
+}

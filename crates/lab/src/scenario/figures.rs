@@ -1,0 +1,219 @@
+//! The named numbers of a run, and how each is derived.
+
+use std::{
+    collections::{BTreeMap, HashSet},
+    path::Path,
+    time::Duration,
+};
+
+use anyhow::Result;
+use frostproof_client::{Equivocation, Exclusion};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    faults::{Fault, FaultRecord},
+    load::{LoadReport, Outcome, Percentiles, Sample},
+    records::{InjectionRecord, read_records},
+    usage::Usage,
+};
+
+/// A fault can delay the requests in flight, and those sent soon after it has ended.
+const FAULT_WINDOW_LEAD_S: f64 = 1.0;
+const FAULT_WINDOW_TAIL_S: f64 = 3.0;
+
+/// `None`, or `null` in JSON, is infinite. A figure that was not measured is absent.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Figures(pub BTreeMap<String, Option<f64>>);
+
+impl Figures {
+    /// Ignores NaN.
+    pub fn insert(&mut self, name: impl Into<String>, value: f64) {
+        if !value.is_nan() {
+            self.0
+                .insert(name.into(), value.is_finite().then_some(value));
+        }
+    }
+
+    /// Returns NaN for a figure that was not measured.
+    pub fn get_value(&self, name: &str) -> f64 {
+        let value = self.0.get(name);
+        value.map_or(f64::NAN, |value| value.unwrap_or(f64::INFINITY))
+    }
+
+    fn insert_percentiles(&mut self, name: &str, percentiles: Percentiles) {
+        if percentiles.count > 0 {
+            self.insert(format!("{name}.count"), percentiles.count as f64);
+            self.insert(format!("{name}.p50_ms"), percentiles.p50_ms);
+            self.insert(format!("{name}.p99_ms"), percentiles.p99_ms);
+            self.insert(format!("{name}.p999_ms"), percentiles.p999_ms);
+            self.insert(format!("{name}.max_ms"), percentiles.max_ms);
+        }
+    }
+
+    pub(super) fn add_load(&mut self, load: &LoadReport) {
+        self.insert_percentiles("latency", load.latency);
+        self.insert_percentiles("release_latency", load.release_latency);
+        self.insert("send_delay.p99_ms", load.send_delay.p99_ms);
+        self.insert("signed_per_s", load.signed_per_s);
+        self.insert("attempts_per_signature", load.attempts_per_signature);
+        let [signed_count, throttled_count] =
+            [Outcome::Signed, Outcome::Throttled].map(|outcome| load.get_count(outcome) as f64);
+        self.insert("signed_count", signed_count);
+        self.insert("throttled_count", throttled_count);
+        let other_count = load.request_count as f64 - signed_count - throttled_count;
+        self.insert("neither_signed_nor_throttled_count", other_count);
+
+        let (releases, singles): (Vec<_>, Vec<_>) =
+            load.samples.iter().partition(|sample| sample.is_release);
+        if releases.is_empty() {
+            return;
+        }
+        let (mut during, mut between) = (Vec::new(), Vec::new());
+        for sample in singles {
+            let is_concurrent = |release: &&&Sample| {
+                (release.offset..release.offset + release.elapsed).contains(&sample.offset)
+            };
+            match releases.iter().find(is_concurrent) {
+                Some(release) if release.group_index == sample.group_index => {}
+                Some(_) => during.push(sample),
+                None => between.push(sample),
+            }
+        }
+        self.insert_percentiles("latency_during_releases", during.into_iter().collect());
+        self.insert_percentiles("latency_between_releases", between.into_iter().collect());
+    }
+
+    /// The added wait of a fault is the longest latency around it, less the median of the run.
+    pub(super) fn add_faults(
+        &mut self,
+        load: &LoadReport,
+        faults: &[Fault],
+        records: &[FaultRecord],
+    ) {
+        let compute_latency = |from_s: f64, to_s: f64| -> Percentiles {
+            let samples = load.samples.iter().filter(|sample| !sample.is_release);
+            samples
+                .filter(|sample| (from_s..to_s).contains(&sample.offset.as_secs_f64()))
+                .collect()
+        };
+        let named_faults = faults
+            .iter()
+            .filter_map(|fault| Some((fault.name.as_ref()?, fault)));
+        let first_s = named_faults
+            .clone()
+            .map(|(_, fault)| fault.at_s)
+            .reduce(f64::min);
+        if let Some(first_s) = first_s {
+            let latency = compute_latency(0.0, first_s - FAULT_WINDOW_LEAD_S);
+            self.insert_percentiles("latency_before_faults", latency);
+        }
+        for (name, fault) in named_faults {
+            let end_s = fault.at_s + fault.duration_s.unwrap_or(0.0) + FAULT_WINDOW_TAIL_S;
+            let latency = compute_latency(fault.at_s - FAULT_WINDOW_LEAD_S, end_s);
+            self.insert(
+                format!("{name}.added_wait_ms"),
+                latency.max_ms - load.latency.p50_ms,
+            );
+        }
+        for record in records {
+            if let (Some(name), Some(recovery_s)) = (&record.fault.name, record.recovery_s) {
+                self.insert(format!("{name}.recovery_s"), recovery_s);
+            }
+        }
+    }
+
+    /// `nodes` is by role. Only the nodes count toward `cpu_ms_per_signature`.
+    pub(super) fn add_usage(&mut self, nodes: &BTreeMap<String, Usage>, load_generator_cpu_s: f64) {
+        let ms_per_cpu_s = 1000.0 / self.get_value("signed_count");
+        let mut total = Usage::default();
+        for (role, usage) in nodes {
+            total.add_usage(usage);
+            self.insert(
+                format!("{role}.cpu_ms_per_signature"),
+                usage.get_cpu_s() * ms_per_cpu_s,
+            );
+            self.insert(format!("{role}.max_resident_mb"), usage.max_resident_mb);
+        }
+        self.insert("cpu_ms_per_signature", total.get_cpu_s() * ms_per_cpu_s);
+        self.insert(
+            "system_cpu_ms_per_signature",
+            total.system_cpu_s * ms_per_cpu_s,
+        );
+        self.insert(
+            "load_generator.cpu_ms_per_signature",
+            load_generator_cpu_s * ms_per_cpu_s,
+        );
+    }
+
+    /// `totals` holds the time of each scrape and the cumulative count.
+    pub(super) fn add_share_verifications(&mut self, totals: &[(Duration, u64)]) {
+        for (name, interval_count) in [("max_per_s", 1), ("max_10s_mean_per_s", 10)] {
+            let rates = totals.iter().zip(totals.iter().skip(interval_count));
+            let rates = rates
+                .map(|(start, end)| (end.1 - start.1) as f64 / (end.0 - start.0).as_secs_f64());
+            self.insert(
+                format!("share_verifications.{name}"),
+                rates.fold(f64::NAN, f64::max),
+            );
+        }
+    }
+
+    /// Measures from the first invalid share of each (member, group), and from the first
+    /// equivocation of each coordinator. One that is never punished counts as infinite. Invalid
+    /// shares of equivocated rounds are left out, since P6 forbids blame for them.
+    pub(super) fn add_blame_delays(
+        &mut self,
+        records_directory: &Path,
+        exclusions: &[Exclusion],
+        bans: &[Equivocation],
+    ) -> Result<()> {
+        let injections = read_records::<InjectionRecord>(records_directory)?;
+        let list_injections = |behavior: &'static str| {
+            let nodes = injections.iter();
+            nodes
+                .flat_map(|(node, records)| {
+                    records.iter().map(move |record| (node.as_str(), record))
+                })
+                .filter(move |(_, record)| record.behavior == behavior)
+        };
+        let (mut equivocated_rounds, mut ban_starts) = (HashSet::new(), BTreeMap::new());
+        for (node, record) in list_injections("equivocate") {
+            equivocated_rounds.insert(&record.round_id);
+            ban_starts.entry(node).or_insert(record.unix_ms);
+        }
+        let mut exclusion_starts = BTreeMap::new();
+        for (node, record) in list_injections("invalid_share") {
+            if !equivocated_rounds.contains(&record.round_id) {
+                exclusion_starts
+                    .entry((node, &*record.group))
+                    .or_insert(record.unix_ms);
+            }
+        }
+        let exclusion_ends = exclusions.iter();
+        let exclusion_ends =
+            exclusion_ends.map(|item| ((&*item.member, &*item.group), item.excluded_at_unix_ms));
+        let ban_ends = bans
+            .iter()
+            .map(|item| (&*item.coordinator, item.banned_at_unix_ms));
+        self.insert_percentiles(
+            "exclusion_delay",
+            compute_delays(exclusion_starts, exclusion_ends),
+        );
+        self.insert_percentiles("ban_delay", compute_delays(ban_starts, ban_ends));
+        self.insert("exclusion_count", exclusions.len() as f64);
+        self.insert("ban_count", bans.len() as f64);
+        Ok(())
+    }
+}
+
+fn compute_delays<K: Ord>(
+    starts_ms: BTreeMap<K, u64>,
+    ends_ms: impl Iterator<Item = (K, u64)>,
+) -> Percentiles {
+    let ends_ms: BTreeMap<_, _> = ends_ms.collect();
+    let compute_delay = |(key, start_ms)| match ends_ms.get(&key) {
+        Some(end_ms) => *end_ms as f64 - start_ms as f64,
+        None => f64::INFINITY,
+    };
+    starts_ms.into_iter().map(compute_delay).collect()
+}

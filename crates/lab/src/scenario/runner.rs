@@ -1,0 +1,387 @@
+//! Runs a scenario's stages, on this machine's own cluster or against one on other machines.
+
+use std::{
+    num::NonZeroU32,
+    path::{Path, PathBuf},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result};
+use frostproof::cluster::{Cluster, NodeRole};
+use frostproof_client::{Client, Exclusion};
+use frostproof_evidence::parse_bundle_json;
+use frostproof_peers::{measure_crrl, measure_frost_ed25519};
+use frostproof_protocol::Evidence;
+use frostproof_provision::files::{Access, write_json};
+use rand::{SeedableRng, rngs::StdRng};
+use tokio::time::sleep;
+
+use super::{Figures, REPORT_VERSION, Report, Scenario, capacity::search_capacity};
+use crate::{
+    adversary::{BehaviorEntry, validate_behaviors},
+    clock::{get_unix_ms, sleep_until_unix_ms},
+    directory::{
+        BEHAVIORS_FILE_NAME, HISTORY_FILE_NAME, Placement, create_client, create_cluster,
+        create_load_target, write_time_zero,
+    },
+    faults::{Fault, inject_faults, validate_faults},
+    harness::{Harness, StartOptions},
+    load::{LoadOptions, LoadReport, LoadTarget, Outcome, Workload, prefill_store, run_load},
+    stats::{SHARE_VERIFICATIONS_METRIC, Scraper, sum_metric},
+    usage::{Usage, read_machine_cpu_s},
+};
+
+pub const FAULTS_FILE_NAME: &str = "faults.json";
+const PEER_SIGNATURE_COUNT: NonZeroU32 = NonZeroU32::new(200).unwrap();
+/// Leaves time to arm the behaviors and to take the first samples.
+const START_DELAY_MS: u64 = 1000;
+/// Lets the cases of the last requests finish.
+const BLAME_SETTLING_TIME: Duration = Duration::from_secs(3);
+
+/// A scenario with its random choices made. They depend only on its seed.
+pub struct Plan {
+    scenario: Scenario,
+    cluster: Cluster,
+    behaviors: Vec<BehaviorEntry>,
+    faults: Vec<Fault>,
+}
+
+/// The state of one run.
+struct Run<'a> {
+    plan: &'a Plan,
+    /// `None` if the nodes run elsewhere.
+    harness: Option<&'a Harness>,
+    target: LoadTarget,
+    figures: Figures,
+    violations: Vec<String>,
+}
+
+impl Plan {
+    /// Writes the cluster, `behaviors.json` and `faults.json` into `directory`.
+    pub fn prepare(scenario: Scenario, directory: &Path, placement: &Placement) -> Result<Self> {
+        let (topology, settings) = (&scenario.topology, scenario.settings.clone());
+        let cluster = create_cluster(directory, topology, scenario.seed, placement, settings)?;
+        let plan = Self::draw(scenario, cluster)?;
+        write_json(
+            &directory.join(BEHAVIORS_FILE_NAME),
+            Access::Public,
+            &plan.behaviors,
+        )?;
+        write_json(
+            &directory.join(FAULTS_FILE_NAME),
+            Access::Public,
+            &plan.faults,
+        )?;
+        Ok(plan)
+    }
+
+    pub fn draw(scenario: Scenario, cluster: Cluster) -> Result<Self> {
+        let mut rng = StdRng::seed_from_u64(scenario.seed);
+        let behaviors = scenario.draw_behaviors(&mut rng)?;
+        validate_behaviors(&behaviors, &cluster)?;
+        let mut faults = scenario.faults.clone();
+        for rule in &scenario.random_faults {
+            rule.extend_schedule(&mut faults, &cluster, scenario.load.duration_s, &mut rng)?;
+        }
+        validate_faults(&faults, &cluster)?;
+        Ok(Self {
+            scenario,
+            cluster,
+            behaviors,
+            faults,
+        })
+    }
+
+    /// Starts the nodes with `program`, runs the scenario, and stops them.
+    pub async fn run_locally(&self, program: Option<PathBuf>) -> Result<Report> {
+        let options = StartOptions {
+            program,
+            behaviors: self.behaviors.clone(),
+            round_trip_ms: self.scenario.round_trip_ms,
+            record: self.scenario.record,
+            host: None,
+        };
+        eprintln!("starting {} nodes", self.cluster.nodes.len());
+        let started_at = Instant::now();
+        let harness = Harness::start(self.cluster.clone(), &options).await?;
+        let startup_s = started_at.elapsed().as_secs_f64();
+        let mut report = self.run_stages(Some(&harness), None).await?;
+        harness.stop();
+        report.figures.insert("startup_s", startup_s);
+        self.finish_report(report)
+    }
+
+    /// Drives nodes that `up` runs elsewhere and that are armed for `start_unix_ms`.
+    pub async fn run_attached(&self, start_unix_ms: u64) -> Result<Report> {
+        self.finish_report(self.run_stages(None, Some(start_unix_ms)).await?)
+    }
+
+    async fn run_stages(
+        &self,
+        harness: Option<&Harness>,
+        start_unix_ms: Option<u64>,
+    ) -> Result<Report> {
+        let mut run = Run {
+            plan: self,
+            harness,
+            target: create_load_target(&self.cluster)?,
+            figures: Figures::default(),
+            violations: Vec::new(),
+        };
+        let workload = run.run_preliminary_stages().await?;
+        run.run_measured_load(&workload, start_unix_ms).await
+    }
+
+    fn finish_report(&self, mut report: Report) -> Result<Report> {
+        if self.scenario.measure_peers {
+            for (name, time) in [
+                (
+                    "peers.frost-ed25519_ms",
+                    measure_frost_ed25519(PEER_SIGNATURE_COUNT)?,
+                ),
+                ("peers.crrl_ms", measure_crrl(PEER_SIGNATURE_COUNT)?),
+            ] {
+                report.figures.insert(name, time.as_secs_f64() * 1000.0);
+            }
+        }
+        report.evaluate(&self.cluster.directory)?;
+        Ok(report)
+    }
+}
+
+impl Run<'_> {
+    /// Returns the workload to measure.
+    async fn run_preliminary_stages(&mut self) -> Result<Workload> {
+        let scenario = &self.plan.scenario;
+        if let Some(harness) = self.harness.filter(|_| scenario.idle_s > 0.0) {
+            eprintln!("idling for {} s", scenario.idle_s);
+            harness.reset_usage();
+            sleep(Duration::from_secs_f64(scenario.idle_s)).await;
+            let cpu_s: f64 = harness.measure_usage().values().map(Usage::get_cpu_s).sum();
+            self.figures.insert("idle_cores", cpu_s / scenario.idle_s);
+        }
+        if let Some(prefill) = &scenario.prefill {
+            eprintln!("storing {} requests", prefill.request_count);
+            prefill_store(&self.target, prefill.request_count, prefill.payload_bytes).await?;
+        }
+        let mut workload = scenario.load.clone();
+        let create_step = |rate, duration_s| Workload {
+            rate,
+            duration_s,
+            release_size: 0,
+            ..scenario.load.clone()
+        };
+        if scenario.warm_up_s > 0.0 {
+            let step = create_step(workload.rate, scenario.warm_up_s);
+            self.run_step("warm-up", &step).await?;
+        }
+        if let Some(search) = &scenario.capacity {
+            let is_sustained = async |rate| {
+                let load = self
+                    .run_step("search", &create_step(rate, search.step_s))
+                    .await?;
+                Ok(load.latency.p99_ms <= search.p99_ms)
+            };
+            let capacity = search_capacity(workload.rate, is_sustained).await?;
+            self.figures.insert("capacity_per_s", capacity);
+            workload.rate = capacity * search.load_factor;
+        }
+        Ok(workload)
+    }
+
+    async fn run_step(&mut self, label: &str, workload: &Workload) -> Result<LoadReport> {
+        // Another seed, so that the measured load does not repeat this sequence of groups.
+        let load = self
+            .offer_load(workload, !self.plan.scenario.seed, None)
+            .await?;
+        eprintln!("{label} at {:.0}/s: {}", workload.rate, load.latency);
+        self.record_violations(&load);
+        Ok(load)
+    }
+
+    async fn offer_load(
+        &self,
+        workload: &Workload,
+        seed: u64,
+        start_unix_ms: Option<u64>,
+    ) -> Result<LoadReport> {
+        let history_path = self.plan.cluster.directory.join(HISTORY_FILE_NAME);
+        let options = LoadOptions {
+            seed,
+            start_unix_ms,
+            history_path: Some(&history_path),
+        };
+        run_load(&self.target, workload, options).await
+    }
+
+    fn record_violations(&mut self, load: &LoadReport) {
+        for (outcome, count) in &load.outcome_counts {
+            if Outcome::is_violation(*outcome) {
+                self.violations
+                    .push(format!("{count} requests ended as {outcome:?}"));
+            }
+        }
+    }
+
+    async fn run_measured_load(
+        mut self,
+        workload: &Workload,
+        start_unix_ms: Option<u64>,
+    ) -> Result<Report> {
+        let Plan {
+            scenario,
+            cluster,
+            faults,
+            behaviors,
+        } = self.plan;
+        eprintln!(
+            "measuring {:.0}/s for {} s",
+            workload.rate, workload.duration_s
+        );
+        let zero_unix_ms = start_unix_ms.unwrap_or(get_unix_ms() + START_DELAY_MS);
+        let end_unix_ms = zero_unix_ms + (workload.duration_s * 1000.0) as u64;
+        write_time_zero(&cluster.directory, zero_unix_ms)?;
+        let scraper = Scraper::new()?;
+        let inject = async {
+            match self.harness {
+                Some(harness) => inject_faults(harness, faults, zero_unix_ms, end_unix_ms).await,
+                None => Ok(Vec::new()),
+            }
+        };
+        let ((load, figures), fault_records, verification_totals) = tokio::try_join!(
+            self.offer_metered_load(workload, zero_unix_ms),
+            inject,
+            self.sample_each_second(&scraper, zero_unix_ms, end_unix_ms),
+        )?;
+        self.record_violations(&load);
+        self.figures.0.extend(figures.0);
+        self.figures.add_faults(&load, faults, &fault_records);
+        self.figures.add_share_verifications(&verification_totals);
+        self.figures.insert("round_trip_ms", scenario.round_trip_ms);
+        self.figures.insert("duration_s", workload.duration_s);
+        self.figures.insert("offered_per_s", workload.rate);
+
+        if !behaviors.is_empty() {
+            sleep(BLAME_SETTLING_TIME).await;
+        }
+        self.violations.extend(
+            self.harness
+                .iter()
+                .flat_map(|harness| harness.reap_exited_nodes()),
+        );
+        let client = create_client(cluster)?;
+        let exclusions = client
+            .list_exclusions()
+            .await
+            .context("cannot list the exclusions")?;
+        let stats = scraper.collect_stats(&cluster.nodes).await;
+        if scenario.sample_metrics && stats.metrics.contains_key(NodeRole::Gateway.as_str()) {
+            let stored_bytes = stats.max_evidence_bytes_per_gateway as f64;
+            let overhead_bytes =
+                stored_bytes - sum_message_bytes(&client, &exclusions).await? as f64;
+            self.figures.insert("evidence.bytes", stored_bytes);
+            self.figures.insert(
+                "evidence.bytes_per_exclusion_beyond_message",
+                overhead_bytes / exclusions.len() as f64,
+            );
+        }
+        Ok(Report {
+            version: REPORT_VERSION,
+            scenario: scenario.clone(),
+            violations: self.violations,
+            targets: Vec::new(),
+            figures: self.figures,
+            load: serde_json::to_value(load)?,
+            faults: fault_records,
+            exclusions,
+            equivocations: client.list_equivocations().await?,
+            metrics: stats
+                .metrics
+                .into_iter()
+                .map(|(role, series)| (role.to_owned(), series))
+                .collect(),
+        })
+    }
+
+    /// Runs the load, and measures CPU time until its last result.
+    async fn offer_metered_load(
+        &self,
+        workload: &Workload,
+        zero_unix_ms: u64,
+    ) -> Result<(LoadReport, Figures)> {
+        let read_own_cpu_s = || {
+            Usage::read_process(std::process::id())
+                .unwrap_or_default()
+                .get_cpu_s()
+        };
+        self.harness.inspect(|harness| harness.reset_usage());
+        let (started_at, initial_own_s, initial_machine_s) =
+            (Instant::now(), read_own_cpu_s(), read_machine_cpu_s()?);
+        let load = self
+            .offer_load(workload, self.plan.scenario.seed, Some(zero_unix_ms))
+            .await?;
+        let mut figures = Figures::default();
+        figures.add_load(&load);
+        if let Some(harness) = self.harness {
+            let (own_s, machine_s) = (
+                read_own_cpu_s() - initial_own_s,
+                read_machine_cpu_s()? - initial_machine_s,
+            );
+            let usage = harness.measure_usage();
+            let nodes_s: f64 = usage.values().map(Usage::get_cpu_s).sum();
+            let elapsed_s = started_at.elapsed().as_secs_f64();
+            figures.add_usage(&usage, own_s);
+            figures.insert("node_cores", nodes_s / elapsed_s);
+            figures.insert(
+                "other_cores",
+                ((machine_s - nodes_s - own_s) / elapsed_s).max(0.0),
+            );
+        }
+        Ok((load, figures))
+    }
+
+    /// Tracks peak memory. With `sample_metrics`, returns the cumulative share verifications.
+    async fn sample_each_second(
+        &self,
+        scraper: &Scraper,
+        zero_unix_ms: u64,
+        end_unix_ms: u64,
+    ) -> Result<Vec<(Duration, u64)>> {
+        let nodes = &self.plan.cluster.nodes;
+        let (mut totals, mut total) = (Vec::new(), 0);
+        let mut node_counts = vec![0; nodes.len()];
+        for unix_ms in (zero_unix_ms..=end_unix_ms).step_by(1000) {
+            if get_unix_ms() > unix_ms + 500 {
+                continue;
+            }
+            sleep_until_unix_ms(unix_ms).await;
+            if let Some(harness) = self.harness {
+                harness.sample_usage(|node| node.role != NodeRole::Signer);
+            }
+            if self.plan.scenario.sample_metrics {
+                let scraped_at = crate::clock::get_unix_time();
+                let texts = scraper.scrape_nodes(nodes).await;
+                for (previous_count, text) in node_counts.iter_mut().zip(texts) {
+                    let Some(text) = text else { continue };
+                    let count = sum_metric(&text, SHARE_VERIFICATIONS_METRIC);
+                    // A restarted node counts from zero.
+                    total += count.checked_sub(*previous_count).unwrap_or(count);
+                    *previous_count = count;
+                }
+                totals.push((scraped_at, total));
+            }
+        }
+        Ok(totals)
+    }
+}
+
+async fn sum_message_bytes(client: &Client, exclusions: &[Exclusion]) -> Result<usize> {
+    let mut byte_count = 0;
+    for exclusion in exclusions {
+        let bundle = client.get_evidence(&exclusion.evidence_id).await?;
+        if let Evidence::Exclusion(bundle) = parse_bundle_json(&bundle)? {
+            byte_count += bundle.proof.package.message.len();
+        }
+    }
+    Ok(byte_count)
+}
