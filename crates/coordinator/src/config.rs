@@ -90,7 +90,7 @@ impl Default for SchedulingConfig {
             pool_size: 8,
             timeout_margin_ms: 15,
             retry_budget_percent: 30,
-            extra_sets: ExtraSets::Never,
+            extra_sets: ExtraSets::Doubtful,
             extra_set_rate: 500,
             doubt_threshold_ms: 1000,
             ping_interval_ms: 30_000,

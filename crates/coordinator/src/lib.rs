@@ -14,6 +14,8 @@ mod metrics;
 mod round;
 mod selection;
 mod signer;
+#[cfg(test)]
+mod tests;
 mod timeout_margin;
 mod token_bucket;
 

@@ -162,16 +162,30 @@ impl Coordinator {
         }
     }
 
-    /// Two-round protocol only: the first t members that answer form the signing set.
-    pub(super) fn record_first_round_answer(&mut self, request_serial: u64, member: MemberIndex) {
+    /// Two-round protocol only: the first t members that answer form the signing set. Demoted
+    /// members count only if fewer than t others exist.
+    pub(super) fn record_first_round_answer(
+        &mut self,
+        now: Duration,
+        request_serial: u64,
+        member: MemberIndex,
+    ) {
         let Some(request) = self.requests.get_mut(&request_serial) else {
             return;
         };
         request.answered_mask |= 1 << member;
-        let threshold = self.groups[request.group_index].get_threshold();
+        let group = &self.groups[request.group_index];
+        let threshold = group.get_threshold();
+        let mut counted_mask: u64 = (group.signer_indices.iter().enumerate())
+            .map(|(member, signer_index)| (member, &self.signers[*signer_index]))
+            .filter(|(_, signer)| signer.link.is_ready && !signer.demotion.is_demoted(now))
+            .fold(0, |mask, (member, _)| mask | 1 << member);
+        if (counted_mask.count_ones() as usize) < threshold {
+            counted_mask = u64::MAX;
+        }
         if request.attempt_count == 0
             && matches!(request.state, RequestState::Backoff(_))
-            && request.answered_mask.count_ones() as usize >= threshold
+            && (request.answered_mask & counted_mask).count_ones() as usize >= threshold
         {
             self.enqueue_request(request_serial, Class::Retry);
         }

@@ -210,7 +210,7 @@ impl Coordinator {
             let has_answered = has_member(request.answered_mask, member);
             let mut health = signer.get_health(now, margin);
             if is_two_round && !has_answered {
-                health = health.max(Health::Demoted);
+                health = Health::Unresponsive;
             }
             let has_capacity = link.has_capacity(may_use_reserve);
             if !has_capacity {

@@ -127,7 +127,7 @@ impl Coordinator {
             self.request_commitments(now, signer_index, missing_count);
         }
         for (request_serial, member) in waiters {
-            self.record_first_round_answer(request_serial, member);
+            self.record_first_round_answer(now, request_serial, member);
         }
         self.wake_waiting_groups(signer_index);
         let solicited_count = solicited_count.max(waiter_count);

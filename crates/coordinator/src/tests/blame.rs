@@ -1,0 +1,213 @@
+//! Invalid shares, failure reports and the limits of P4.
+
+use frostproof_evidence::{PackageJudge, Verdict, verify_header};
+use frostproof_protocol::{
+    Hash, MemberIndex, Transcript,
+    wire::{CoordinatorToGateway, GatewayToCoordinator},
+};
+
+use super::{
+    network::{Cryptography, Network, create_single_set_config, ms},
+    scripted_signer::Behavior,
+};
+use crate::{Event, selection::has_member};
+
+/// Members 0 to 9 are the first choice.
+fn start_network() -> Network {
+    let mut network = Network::new(create_single_set_config());
+    network.set_round_trip(0..10, ms(10));
+    network.start();
+    network
+}
+
+fn list_transcripts(network: &Network) -> Vec<Transcript> {
+    (network.gateway_messages.iter())
+        .filter_map(|message| match message {
+            CoordinatorToGateway::Transcript(transcript) => Some((**transcript).clone()),
+            _ => None,
+        })
+        .collect()
+}
+
+/// Returns the members that the reported transcripts convict.
+fn list_convicted_members(network: &Network) -> Vec<MemberIndex> {
+    let mut members = Vec::new();
+    for transcript in list_transcripts(network) {
+        verify_header(&network.manifest, &transcript.header, &transcript.package).unwrap();
+        let judge = PackageJudge::new(network.get_group(0), &transcript.package).unwrap();
+        for envelope in &transcript.envelopes {
+            match judge.judge(envelope) {
+                Verdict::Invalid(proof) => members.push(proof.get_accused_index()),
+                verdict => panic!("a reported envelope has the verdict {verdict:?}"),
+            }
+        }
+    }
+    members.sort_unstable();
+    members.dedup();
+    members
+}
+
+#[test]
+fn reports_five_cheaters_of_one_set_and_never_selects_them_again() {
+    let mut network = start_network();
+    network.set_behavior(0..5, Behavior::InvalidShare);
+    assert_eq!(network.sign_request().attempt_count, 2);
+    assert_eq!(list_convicted_members(&network), [0, 1, 2, 3, 4]);
+    let observations = (network.events.iter())
+        .filter(|(_, event)| matches!(event, Event::InvalidShareObserved { .. }));
+    assert_eq!(observations.count(), 5);
+    for _ in 0..5 {
+        network.run_for(ms(30_000));
+        network.sign_request();
+    }
+    assert!(
+        network.signers[..5]
+            .iter()
+            .all(|signer| signer.package_count == 1)
+    );
+}
+
+#[test]
+fn reports_a_cheater_with_a_silent_or_declining_accomplice() {
+    for behavior in [Behavior::WithholdShares, Behavior::Decline] {
+        let mut network = start_network();
+        network.set_behavior(0..1, behavior);
+        network.set_behavior(1..2, Behavior::InvalidShare);
+        network.submit_requests(0, 1);
+        network.run_for(ms(1));
+        // No later attempt reveals the cheater.
+        let request_id = network.requests[0].dispatch.request_id;
+        network.broadcast_from_gateway(GatewayToCoordinator::Cancel { request_id });
+        network.run_for(ms(200));
+        assert_eq!(network.list_attempts().len(), 1);
+        assert_eq!(list_convicted_members(&network), [1]);
+    }
+}
+
+#[test]
+fn reports_an_invalid_share_that_arrives_after_the_signature() {
+    let mut network = start_network();
+    network.set_behavior(3..4, Behavior::InvalidShare);
+    network.signers[3].busy_until = network.now + ms(3000);
+    network.sign_request();
+    assert_eq!(list_transcripts(&network), []);
+    network.run_for(ms(3000));
+    assert_eq!(list_convicted_members(&network), [3]);
+}
+
+#[test]
+fn unprovable_misconduct_demotes_and_is_never_reported() {
+    for behavior in [Behavior::InvalidEnvelope, Behavior::WrongPackageHash] {
+        let mut network = start_network();
+        network.set_behavior(0..2, behavior);
+        // Each of the two members fails at most one attempt.
+        assert!((2..=3).contains(&network.sign_request().attempt_count));
+        for _ in 0..20 {
+            assert_eq!(network.sign_request().attempt_count, 1);
+        }
+        assert_eq!(list_transcripts(&network), []);
+    }
+}
+
+#[test]
+fn resends_a_transcript_until_it_is_acknowledged() {
+    let mut network = start_network();
+    network.set_behavior(0..1, Behavior::InvalidShare);
+    network.sign_request();
+    network.broadcast_from_gateway(GatewayToCoordinator::Leader { term: 2 });
+    assert_eq!(list_transcripts(&network).len(), 2);
+    network.run_for(ms(1500));
+    assert_eq!(list_transcripts(&network).len(), 3);
+    let package_hash = list_transcripts(&network)[0].header.body.package_hash;
+    network.broadcast_from_gateway(GatewayToCoordinator::TranscriptAcknowledged { package_hash });
+    network.run_for(ms(5000));
+    assert_eq!(list_transcripts(&network).len(), 3);
+}
+
+#[test]
+fn starts_two_further_attempts_and_then_waits_one_second_for_the_case() {
+    let mut network = Network::new(create_single_set_config());
+    network.set_round_trip(0..9, ms(1));
+    for (index, round_trip) in (9..15).zip([10, 16, 24, 36, 54, 80]) {
+        network.signers[index].round_trip = ms(round_trip);
+    }
+    network.set_behavior(9..14, Behavior::InvalidShare);
+    network.start();
+    network.sign_request();
+    let start_times: Vec<_> = network
+        .list_attempts()
+        .iter()
+        .map(|attempt| attempt.0)
+        .collect();
+    assert_eq!(start_times.len(), 6);
+    assert!(start_times[2] - start_times[0] < ms(50));
+    assert_eq!(start_times[3] - start_times[1], ms(1000));
+}
+
+#[test]
+fn open_case_holds_its_request_until_it_is_closed() {
+    let mut network = start_network();
+    let request_index = network.create_request(0, Default::default());
+    let case_id = Hash([1; 32]);
+    network.broadcast_from_gateway(GatewayToCoordinator::CaseOpened {
+        case_id,
+        descriptor_hash: network.get_group(0).descriptor_hash,
+        accused: 2,
+        request_id: network.requests[request_index].dispatch.request_id,
+    });
+    network.dispatch_request(0, request_index);
+    network.run_for(ms(300));
+    assert_eq!(network.list_attempts(), []);
+    network.broadcast_from_gateway(GatewayToCoordinator::CaseClosed { case_id });
+    assert!(!has_member(network.list_attempts()[0].1, 2));
+}
+
+#[test]
+fn cheater_of_another_group_is_the_last_choice_but_still_used() {
+    let mut network = Network::with_groups(create_single_set_config(), 2, 15, Cryptography::Real);
+    network.set_round_trip(0..1, ms(1));
+    network.start();
+    network.broadcast_from_gateway(GatewayToCoordinator::Excluded {
+        descriptor_hash: network.get_group(1).descriptor_hash,
+        member: 0,
+    });
+    network.sign_request();
+    assert_eq!(network.signers[0].package_count, 0);
+    network.set_behavior(1..6, Behavior::WithholdShares);
+    network.sign_request();
+    let package_count = network.signers[0].package_count;
+    assert!(package_count > 0);
+
+    network.submit_requests(1, 1);
+    network.run_for(ms(30_000));
+    assert_eq!(network.signers[0].package_count, package_count);
+}
+
+#[test]
+fn cheater_in_a_burst_costs_one_report_and_few_checks() {
+    let mut network = start_network();
+    network.set_behavior(0..1, Behavior::InvalidShare);
+    network.submit_requests(0, 100);
+    network.wait_until_signed();
+    assert!(network.signers[0].package_count > 10);
+    assert_eq!(list_transcripts(&network).len(), 1);
+    assert!(network.get_metrics().share_verifications.get() < 200);
+}
+
+#[test]
+fn share_checks_stay_within_the_token_bucket() {
+    let mut network = Network::with_groups(
+        create_single_set_config(),
+        400,
+        1000,
+        Cryptography::Modelled,
+    );
+    network.start();
+    network.set_behavior(0..100, Behavior::InvalidEnvelope);
+    for group_index in 0..400 {
+        network.submit_requests(group_index, 2);
+    }
+    network.run_for(ms(1000));
+    let check_count = network.get_metrics().share_verifications.get();
+    assert!((300..=900).contains(&check_count), "{check_count} checks");
+}

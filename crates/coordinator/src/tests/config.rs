@@ -1,0 +1,43 @@
+//! The configuration file.
+
+use crate::{Config, ExtraSets};
+
+const REQUIRED_SETTINGS: &str = r#"
+manifest = "manifest.json"
+key_file = "node.key"
+data_dir = "data"
+listen = "127.0.0.1:0"
+[scheduling]
+"#;
+
+fn load_with_setting(setting: &str) -> anyhow::Result<Config> {
+    let directory = tempfile::tempdir()?;
+    let path = directory.path().join("coordinator.toml");
+    std::fs::write(&path, format!("{REQUIRED_SETTINGS}{setting}"))?;
+    Config::load(path)
+}
+
+#[test]
+fn resolves_paths_and_reads_settings() {
+    let config = load_with_setting("extra_sets = \"always\"").unwrap();
+    assert!(config.manifest.is_absolute());
+    assert_eq!(config.scheduling.extra_sets, ExtraSets::Always);
+}
+
+#[test]
+fn errors_name_the_setting() {
+    for (setting, expected) in [
+        ("pool_sise = 4", "pool_sise"),
+        (
+            "pool_size = 65",
+            "`scheduling.pool_size` is 65, expected 0 to 64",
+        ),
+        (
+            "max_live_attempts = 0",
+            "`scheduling.max_live_attempts` is 0",
+        ),
+    ] {
+        let message = format!("{:#}", load_with_setting(setting).unwrap_err());
+        assert!(message.contains(expected), "{message}");
+    }
+}

@@ -1,0 +1,141 @@
+//! Leader changes, refusals, bans, manifest updates and messages from the wrong role.
+
+use std::sync::Arc;
+
+use frostproof_protocol::{
+    Hash, Manifest, get_public_key,
+    wire::{CoordinatorToGateway, GatewayToCoordinator},
+};
+use frostproof_provision::dealer::{DealerOptions, Deployment};
+
+use super::{
+    network::{Cryptography, Network, create_single_set_config, ms},
+    scripted_signer::Behavior,
+};
+use crate::{Input, SchedulingConfig};
+
+fn count_unable_messages(network: &Network) -> usize {
+    (network.gateway_messages.iter())
+        .filter(|message| matches!(message, CoordinatorToGateway::Unable { .. }))
+        .count()
+}
+
+#[test]
+fn repeated_dispatch_starts_no_second_attempt() {
+    let mut network = Network::new(create_single_set_config());
+    network.start();
+    network.submit_requests(0, 1);
+    network.dispatch_request(0, 0);
+    network.wait_until_signed();
+    assert_eq!(network.list_attempts().len(), 1);
+}
+
+#[test]
+fn only_the_gateway_with_the_highest_term_dispatches() {
+    let mut network = Network::new(create_single_set_config());
+    network.start();
+    let announce = |key, term| Input::Gateway(key, GatewayToCoordinator::Leader { term });
+    network.deliver_input(0, announce(network.get_signer_key(0), 9));
+    network.deliver_input(0, announce(network.get_gateway_key(1), 0));
+    network.sign_request();
+
+    network.submit_requests(0, 1);
+    network.deliver_input(0, announce(network.get_gateway_key(1), 2));
+    network.submit_requests(0, 1);
+    network.run_for(ms(1000));
+    assert_eq!(
+        (network.signed_count, network.list_attempts().len()),
+        (1, 2)
+    );
+}
+
+#[test]
+fn reports_unable_once_and_signs_when_a_tenth_member_connects() {
+    let mut network = Network::new(create_single_set_config());
+    network.start();
+    for signer_index in 0..6 {
+        network.deliver_input(0, Input::Disconnected(network.get_signer_key(signer_index)));
+    }
+    network.submit_requests(0, 1);
+    network.run_for(ms(10_000));
+    assert_eq!(
+        (count_unable_messages(&network), network.signed_count),
+        (1, 0)
+    );
+    network.connect_signer(0);
+    network.wait_until_signed();
+}
+
+#[test]
+fn reports_six_policy_declines() {
+    let mut network = Network::new(create_single_set_config());
+    network.set_behavior(0..6, Behavior::PolicyDecline);
+    network.start();
+    network.submit_requests(0, 1);
+    network.run_for(ms(1000));
+    let declines = network
+        .gateway_messages
+        .iter()
+        .find_map(|message| match message {
+            CoordinatorToGateway::PolicyDeclined { declines, .. } => Some(declines),
+            _ => None,
+        });
+    assert_eq!(declines.unwrap().len(), 6);
+    for (member, decline) in declines.unwrap() {
+        decline
+            .verify(&network.get_signer_key(usize::from(*member)))
+            .unwrap();
+    }
+}
+
+#[test]
+fn reports_unable_for_a_full_queue_an_unknown_group_and_its_own_ban() {
+    let mut network = Network::new(SchedulingConfig {
+        max_pending_requests: 2,
+        ..create_single_set_config()
+    });
+    network.start();
+    network.submit_requests(0, 3);
+    network.run_for(ms(1000));
+    assert_eq!(
+        (count_unable_messages(&network), network.signed_count),
+        (1, 2)
+    );
+
+    network.requests[2].dispatch.descriptor_hash = Hash([0; 32]);
+    network.dispatch_request(0, 2);
+    assert_eq!(count_unable_messages(&network), 2);
+
+    let coordinator_key = get_public_key(network.coordinators[0].get_signing_key());
+    network.broadcast_from_gateway(GatewayToCoordinator::Banned { coordinator_key });
+    network.submit_requests(0, 1);
+    assert_eq!(count_unable_messages(&network), 3);
+}
+
+#[test]
+fn manifest_update_adds_a_group_with_its_earlier_exclusion_and_retires_a_signer() {
+    let generate_deployment = |group_count| {
+        let options = DealerOptions {
+            group_count,
+            ..DealerOptions::default()
+        };
+        Deployment::generate(&options).unwrap()
+    };
+    let (old_deployment, mut deployment) = (generate_deployment(1), generate_deployment(2));
+    deployment.document.signers[1].retired = true;
+    let config = create_single_set_config();
+    let mut network = Network::with_deployment(config.clone(), &deployment, Cryptography::Real, 1);
+    network.coordinators =
+        Network::with_deployment(config, &old_deployment, Cryptography::Real, 1).coordinators;
+    network.set_round_trip(0..2, ms(1));
+    network.start();
+    network.broadcast_from_gateway(GatewayToCoordinator::Excluded {
+        descriptor_hash: network.get_group(1).descriptor_hash,
+        member: 0,
+    });
+    let manifest = Arc::new(Manifest::new(deployment.document).unwrap());
+    network.coordinators[0].handle_manifest(network.now, manifest);
+    network.submit_requests(1, 1);
+    network.wait_until_signed();
+    assert_eq!(network.list_attempts()[0].1 & 0b11, 0);
+}

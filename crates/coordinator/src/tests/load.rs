@@ -1,0 +1,178 @@
+//! Bursts, fairness, saturation and memory bounds.
+
+use frostproof_protocol::{Priority, wire::SignerToCoordinator};
+
+use super::{
+    network::{Cryptography, Network, create_single_set_config, ms},
+    scripted_signer::Behavior,
+};
+use crate::{Input, SchedulingConfig};
+
+fn start_model(group_count: usize, signer_count: usize) -> Network {
+    let config = create_single_set_config();
+    let mut network =
+        Network::with_groups(config, group_count, signer_count, Cryptography::Modelled);
+    network.start();
+    network
+}
+
+#[test]
+fn burst_far_deeper_than_the_pool_takes_few_round_trips() {
+    let mut network = Network::new(SchedulingConfig::default());
+    network.start();
+    let burst = network.submit_requests(0, 500);
+    network.wait_until_signed();
+    assert!(network.get_max_latency(burst) < ms(320));
+    // A commitment that is used twice would be declined.
+    assert_eq!(network.get_metrics().declines.get(), 0);
+    assert_eq!(network.get_metrics().member_timeouts.get(), 0);
+}
+
+#[test]
+fn huge_release_does_not_delay_other_groups() {
+    // In the first case both groups have the same signers.
+    for (signer_count, max_latency) in [(15, ms(180)), (100, ms(85))] {
+        let mut network = start_model(2, signer_count);
+        let burst = network.submit_requests(0, 6000);
+        for _ in 0..20 {
+            network.run_for(ms(50));
+            network.submit_requests(1, 1);
+        }
+        network.wait_until_signed();
+        assert!(network.get_max_latency(6000..6020) < max_latency);
+        assert!(network.get_max_latency(burst) < ms(1500));
+        assert_eq!(network.get_metrics().member_timeouts.get(), 0);
+    }
+}
+
+#[test]
+fn burst_finishes_despite_five_failing_members() {
+    for behavior in [
+        Behavior::Silent,
+        Behavior::WithholdShares,
+        Behavior::WithholdCommitments,
+        Behavior::Decline,
+        Behavior::InvalidEnvelope,
+    ] {
+        let mut network = start_model(1, 15);
+        network.set_behavior(0..5, behavior);
+        let burst = network.submit_requests(0, 500);
+        network.wait_until_signed();
+        let latency = network.get_max_latency(burst);
+        assert!(latency < ms(1000), "{behavior:?}: {latency:?}");
+    }
+}
+
+#[test]
+fn backfill_yields_to_normal_requests_and_still_progresses() {
+    let mut network = start_model(1, 15);
+    for _ in 0..3000 {
+        let request_index = network.create_request(0, Priority::Backfill);
+        network.dispatch_request(0, request_index);
+    }
+    let normal_requests = network.submit_requests(0, 3000);
+    network.wait_until_signed();
+    let normal_latency = network.get_max_latency(normal_requests);
+    let early_backfill_count = (network.requests[..3000].iter())
+        .filter(|request| request.latency.unwrap() < normal_latency)
+        .count();
+    assert!(
+        (20..600).contains(&early_backfill_count),
+        "{early_backfill_count}"
+    );
+}
+
+#[test]
+fn saturated_signers_cause_no_retry_storm() {
+    let mut network = start_model(200, 500);
+    network.mean_wakeup_delay = ms(100);
+    for index in 0..10_000 {
+        network.submit_requests(index % 200, 1);
+        network.run_for(ms(1));
+    }
+    network.wait_until_signed();
+    let attempt_count = network.list_attempts().len();
+    assert!(attempt_count < 11_000, "{attempt_count} attempts");
+    network.mean_wakeup_delay = ms(0);
+    network.run_for(ms(3000));
+    assert_eq!(
+        network.get_metrics().timeout_margin_microseconds.get(),
+        15_000
+    );
+}
+
+#[test]
+fn stuck_group_holds_bounded_memory_and_leaves_retries_to_others() {
+    let mut network = start_model(2, 1000);
+    let descriptor = network.get_group(0).descriptor.clone();
+    for member in &descriptor.members[..6] {
+        let signer_index = network
+            .manifest
+            .get_peer(&member.operator_key)
+            .unwrap()
+            .index;
+        network.signers[signer_index].behavior = Behavior::WithholdShares;
+    }
+    network.submit_requests(0, 6000);
+    for _ in 0..60 {
+        network.run_for(ms(500));
+        assert!(network.get_metrics().retained_attempts.get() < 6 * 400);
+    }
+    let descriptor = network.get_group(1).descriptor.clone();
+    for member in &descriptor.members[..3] {
+        let signer_index = network
+            .manifest
+            .get_peer(&member.operator_key)
+            .unwrap()
+            .index;
+        network.signers[signer_index].behavior = Behavior::Silent;
+    }
+    let request_indices = network.submit_requests(1, 1);
+    network.run_for(ms(400));
+    assert!(network.get_max_latency(request_indices.clone()) < ms(400));
+    assert!(network.requests[request_indices.start].attempt_count > 1);
+}
+
+#[test]
+fn forgets_attempts_that_silent_members_never_answer() {
+    let mut network = start_model(1, 15);
+    network.set_behavior(0..5, Behavior::Silent);
+    network.submit_requests(0, 50);
+    network.wait_until_signed();
+    network.run_for(ms(1000));
+    assert!(network.get_metrics().retained_attempts.get() > 0);
+    network.run_for(ms(11_000));
+    assert_eq!(network.get_metrics().retained_attempts.get(), 0);
+    assert_eq!(network.get_metrics().live_attempts.get(), 0);
+}
+
+#[test]
+fn closes_the_link_of_a_flooding_signer() {
+    let mut network = start_model(1, 15);
+    let key = network.get_signer_key(0);
+    for _ in 0..100 {
+        let message = SignerToCoordinator::Commitments {
+            commitments: vec![[[0; 32]; 2]; 1000],
+            replaces_pool: false,
+        };
+        network.deliver_input(0, Input::Signer(key, message));
+    }
+    assert_eq!(network.closed_links, [key]);
+    assert_eq!(network.sign_request().attempt_count, 1);
+}
+
+#[test]
+fn same_seed_replays_the_same_attempts() {
+    let run_scenario = || {
+        let mut network = start_model(20, 50);
+        network.mean_wakeup_delay = ms(5);
+        network.set_behavior(0..3, Behavior::WithholdShares);
+        for index in 0..400 {
+            network.submit_requests(index % 20, 2);
+            network.run_for(ms(1));
+        }
+        network.wait_until_signed();
+        network.events
+    };
+    assert_eq!(run_scenario(), run_scenario());
+}

@@ -1,0 +1,10 @@
+//! The state machine joined with scripted signers and a scripted gateway, in virtual time.
+
+mod blame;
+mod config;
+mod gateway;
+mod load;
+mod network;
+mod scripted_signer;
+mod stragglers;
+mod wave_model;

@@ -1,0 +1,485 @@
+//! Coordinators, scripted signers and the gateway's end of their links, on one virtual clock.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    ops::Range,
+    rc::Rc,
+    sync::Arc,
+    time::Duration,
+};
+
+use frostproof_formats::build_message;
+use frostproof_protocol::{
+    Group, Manifest, Priority, PublicKey, RequestId, RequesterSignature, Signature, Statement,
+    get_public_key, verify_signature,
+    wire::{
+        CoordinatorToGateway, CoordinatorToSigner, Dispatch, GatewayToCoordinator,
+        SignerToCoordinator,
+    },
+};
+use frostproof_provision::dealer::{DealerOptions, Deployment};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+use super::scripted_signer::{Behavior, INITIAL_POOL_SIZE, MODEL_VALID_SHARE, ScriptedSigner};
+use crate::{
+    AttemptKind, Coordinator, Event, ExtraSets, Input, Job, JobResult, Metrics, Output,
+    PreparedRound, RoundInput, SchedulingConfig,
+    job::{Outcome, ShareStatus, Work},
+};
+
+const PREPARE_TIME: Duration = Duration::from_micros(150);
+const OTHER_JOB_TIME: Duration = Duration::from_micros(50);
+
+pub fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+/// Returns the default settings with one signing set per attempt, as in ROAST.
+pub fn create_single_set_config() -> SchedulingConfig {
+    SchedulingConfig {
+        extra_sets: ExtraSets::Never,
+        ..SchedulingConfig::default()
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Cryptography {
+    Real,
+    /// Shares are constants, so that many thousands of requests run in a second.
+    Modelled,
+}
+
+enum Delivery {
+    ToSigner(usize, Rc<CoordinatorToSigner>),
+    ToCoordinator(Input),
+    JobResult(JobResult),
+}
+
+pub struct RequestRecord {
+    pub dispatch: Dispatch,
+    pub dispatched_at: Duration,
+    pub latency: Option<Duration>,
+    pub attempt_count: u32,
+}
+
+pub struct Network {
+    pub now: Duration,
+    pub rng: StdRng,
+    pub manifest: Arc<Manifest>,
+    pub coordinators: Vec<Coordinator>,
+    pub signers: Vec<ScriptedSigner>,
+    pub requests: Vec<RequestRecord>,
+    pub signed_count: usize,
+    pub events: Vec<(Duration, Event)>,
+    /// All but `Signed` and `Heartbeat`.
+    pub gateway_messages: Vec<CoordinatorToGateway>,
+    pub closed_links: Vec<PublicKey>,
+    /// Requests for commitments, and pings.
+    pub control_message_count: usize,
+    /// The mean of an exponentially distributed delay before an idle signer runs.
+    pub mean_wakeup_delay: Duration,
+    cryptography: Cryptography,
+    signer_indices: HashMap<PublicKey, usize>,
+    /// By coordinator index and round counter. Modelled rounds all use the first real one.
+    rounds: HashMap<(usize, u64), Arc<PreparedRound>>,
+    model_round: Option<Arc<PreparedRound>>,
+    deliveries: BTreeMap<(Duration, u64), (usize, Delivery)>,
+    delivery_count: u64,
+}
+
+impl Network {
+    /// Creates one coordinator and one group, in which signer i is member i.
+    pub fn new(config: SchedulingConfig) -> Self {
+        Self::with_groups(config, 1, 15, Cryptography::Real)
+    }
+
+    pub fn with_groups(
+        config: SchedulingConfig,
+        group_count: usize,
+        signer_count: usize,
+        cryptography: Cryptography,
+    ) -> Self {
+        let options = DealerOptions {
+            group_count,
+            signer_count,
+            coordinator_count: 1,
+            ..DealerOptions::default()
+        };
+        Self::with_deployment(
+            config,
+            &Deployment::generate(&options).unwrap(),
+            cryptography,
+            1,
+        )
+    }
+
+    pub fn with_deployment(
+        config: SchedulingConfig,
+        deployment: &Deployment,
+        cryptography: Cryptography,
+        seed: u64,
+    ) -> Self {
+        let manifest = Arc::new(Manifest::new(deployment.document.clone()).unwrap());
+        let mut rng = StdRng::seed_from_u64(seed);
+        let coordinators = (deployment.coordinator_keys.iter())
+            .map(|key| Coordinator::new(config.clone(), key.clone(), manifest.clone(), &mut rng))
+            .collect();
+        let signers = (deployment.signer_keys.iter().zip(&deployment.shares))
+            .map(|(key, shares)| {
+                let shares = (cryptography == Cryptography::Real).then(|| shares.clone());
+                ScriptedSigner::new(key.clone(), shares)
+            })
+            .collect();
+        Self {
+            now: Duration::ZERO,
+            rng,
+            manifest,
+            coordinators,
+            signers,
+            requests: Vec::new(),
+            signed_count: 0,
+            events: Vec::new(),
+            gateway_messages: Vec::new(),
+            closed_links: Vec::new(),
+            control_message_count: 0,
+            mean_wakeup_delay: Duration::ZERO,
+            cryptography,
+            signer_indices: (deployment.signer_keys.iter().map(get_public_key).zip(0..)).collect(),
+            rounds: HashMap::new(),
+            model_round: None,
+            deliveries: BTreeMap::new(),
+            delivery_count: 0,
+        }
+    }
+
+    pub fn set_behavior(&mut self, signer_indices: Range<usize>, behavior: Behavior) {
+        for signer in &mut self.signers[signer_indices] {
+            signer.behavior = behavior;
+        }
+    }
+
+    pub fn set_round_trip(&mut self, signer_indices: Range<usize>, round_trip: Duration) {
+        for signer in &mut self.signers[signer_indices] {
+            signer.round_trip = round_trip;
+        }
+    }
+
+    /// Announces a leader, connects all signers and lets the first pings return.
+    pub fn start(&mut self) {
+        self.broadcast_from_gateway(GatewayToCoordinator::Leader { term: 1 });
+        for signer_index in 0..self.signers.len() {
+            self.connect_signer(signer_index);
+        }
+        self.run_for(ms(4000));
+    }
+
+    /// Starts new links, as after a restart of the signer.
+    pub fn connect_signer(&mut self, signer_index: usize) {
+        let key = self.get_signer_key(signer_index);
+        self.signers[signer_index].nonces.clear();
+        for coordinator_index in 0..self.coordinators.len() {
+            self.deliver_input(coordinator_index, Input::Connected(key));
+            let signer = &mut self.signers[signer_index];
+            let message = SignerToCoordinator::Commitments {
+                commitments: signer.create_commitments(INITIAL_POOL_SIZE, &mut self.rng),
+                replaces_pool: false,
+            };
+            self.deliver_input(coordinator_index, Input::Signer(key, message));
+        }
+    }
+
+    pub fn get_signer_key(&self, signer_index: usize) -> PublicKey {
+        get_public_key(&self.signers[signer_index].key)
+    }
+
+    pub fn get_gateway_key(&self, gateway_index: usize) -> PublicKey {
+        self.manifest.get_document().gateways[gateway_index].key
+    }
+
+    pub fn get_group(&self, group_index: usize) -> &Arc<Group> {
+        self.manifest
+            .get_group(&format!("group-{group_index}"))
+            .unwrap()
+    }
+
+    pub fn get_metrics(&self) -> &Metrics {
+        self.coordinators[0].get_metrics()
+    }
+
+    /// Returns the start time, the member mask and the kind of each attempt.
+    pub fn list_attempts(&self) -> Vec<(Duration, u64, AttemptKind)> {
+        (self.events.iter())
+            .filter_map(|&(time, event)| match event {
+                Event::AttemptStarted {
+                    selected_mask,
+                    kind,
+                    ..
+                } => Some((time, selected_mask, kind)),
+                Event::InvalidShareObserved { .. } => None,
+            })
+            .collect()
+    }
+
+    pub fn broadcast_from_gateway(&mut self, message: GatewayToCoordinator) {
+        for coordinator_index in 0..self.coordinators.len() {
+            let input = Input::Gateway(self.get_gateway_key(0), message.clone());
+            self.deliver_input(coordinator_index, input);
+        }
+    }
+
+    /// Returns the index of a new request, which is not dispatched yet.
+    pub fn create_request(&mut self, group_index: usize, priority: Priority) -> usize {
+        let request_id = RequestId((self.requests.len() as u128).to_le_bytes());
+        let dispatch = Dispatch {
+            request_id,
+            descriptor_hash: self.get_group(group_index).descriptor_hash,
+            statement: Statement::Dsse {
+                payload_type: "text/plain".to_owned(),
+                payload: request_id.to_string().into(),
+            },
+            authorization: RequesterSignature {
+                requester_key: self.get_gateway_key(0),
+                signature: Signature([0; 64]),
+            },
+            priority,
+        };
+        self.requests.push(RequestRecord {
+            dispatch,
+            dispatched_at: self.now,
+            latency: None,
+            attempt_count: 0,
+        });
+        self.requests.len() - 1
+    }
+
+    pub fn dispatch_request(&mut self, coordinator_index: usize, request_index: usize) {
+        let dispatch = Box::new(self.requests[request_index].dispatch.clone());
+        let message = GatewayToCoordinator::Dispatch(dispatch);
+        self.deliver_input(
+            coordinator_index,
+            Input::Gateway(self.get_gateway_key(0), message),
+        );
+    }
+
+    /// Dispatches new requests to the first coordinator, and returns their indices.
+    pub fn submit_requests(&mut self, group_index: usize, count: usize) -> Range<usize> {
+        for _ in 0..count {
+            let request_index = self.create_request(group_index, Priority::Normal);
+            self.dispatch_request(0, request_index);
+        }
+        self.requests.len() - count..self.requests.len()
+    }
+
+    /// Signs one request in the first group.
+    pub fn sign_request(&mut self) -> &RequestRecord {
+        let request_index = self.submit_requests(0, 1).start;
+        self.wait_until_signed();
+        &self.requests[request_index]
+    }
+
+    pub fn get_max_latency(&self, request_indices: Range<usize>) -> Duration {
+        let requests = self.requests[request_indices].iter();
+        requests
+            .map(|request| request.latency.unwrap())
+            .max()
+            .unwrap()
+    }
+
+    pub fn wait_until_signed(&mut self) {
+        let deadline = self.now + ms(120_000);
+        while self.signed_count < self.requests.len() {
+            assert!(
+                self.run_next_event(deadline),
+                "{} of {} requests are signed",
+                self.signed_count,
+                self.requests.len()
+            );
+        }
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        self.run_until(self.now + duration);
+    }
+
+    pub fn run_until(&mut self, deadline: Duration) {
+        while self.run_next_event(deadline) {}
+        self.now = deadline;
+    }
+
+    /// Returns false if no event is due by `deadline`.
+    fn run_next_event(&mut self, deadline: Duration) -> bool {
+        let next_timeout = (self.coordinators.iter().zip(0..))
+            .filter_map(|(coordinator, index)| Some((coordinator.get_next_timeout()?, index)))
+            .min()
+            .filter(|(time, _)| *time <= deadline);
+        let limit = next_timeout.map_or(deadline, |(time, _)| time);
+        if let Some(entry) = self
+            .deliveries
+            .first_entry()
+            .filter(|entry| entry.key().0 <= limit)
+        {
+            let ((time, _), (coordinator_index, delivery)) = entry.remove_entry();
+            self.now = self.now.max(time);
+            self.handle_delivery(coordinator_index, delivery);
+        } else if let Some((time, coordinator_index)) = next_timeout {
+            self.now = self.now.max(time);
+            self.coordinators[coordinator_index].handle_timeout(self.now);
+            self.flush_outputs(coordinator_index);
+        } else {
+            return false;
+        }
+        true
+    }
+
+    pub fn deliver_input(&mut self, coordinator_index: usize, input: Input) {
+        self.coordinators[coordinator_index].handle_input(self.now, input);
+        self.flush_outputs(coordinator_index);
+    }
+
+    fn schedule_delivery(&mut self, time: Duration, coordinator_index: usize, delivery: Delivery) {
+        self.delivery_count += 1;
+        (self.deliveries).insert((time, self.delivery_count), (coordinator_index, delivery));
+    }
+
+    fn handle_delivery(&mut self, coordinator_index: usize, delivery: Delivery) {
+        match delivery {
+            Delivery::ToCoordinator(input) => self.deliver_input(coordinator_index, input),
+            Delivery::JobResult(result) => {
+                self.coordinators[coordinator_index].handle_job_result(self.now, result);
+                self.flush_outputs(coordinator_index);
+            }
+            Delivery::ToSigner(signer_index, message) => {
+                let package = match &*message {
+                    CoordinatorToSigner::Sign(request) => (self.model_round.as_ref())
+                        .or_else(|| {
+                            self.rounds
+                                .get(&(coordinator_index, request.round_id.counter))
+                        })
+                        .map(|round| (&round.package, round.header.body.package_hash)),
+                    _ => None,
+                };
+                let delay = self
+                    .mean_wakeup_delay
+                    .mul_f64(-(1.0 - self.rng.random::<f64>()).ln());
+                let signer = &mut self.signers[signer_index];
+                if signer.busy_until < self.now {
+                    signer.busy_until = self.now + delay;
+                }
+                if let Some(reply) =
+                    signer.handle_message(&message, package, &self.manifest, &mut self.rng)
+                {
+                    let time = signer.busy_until + signer.round_trip / 2;
+                    let input = Input::Signer(get_public_key(&signer.key), reply);
+                    self.schedule_delivery(time, coordinator_index, Delivery::ToCoordinator(input));
+                }
+            }
+        }
+    }
+
+    fn flush_outputs(&mut self, coordinator_index: usize) {
+        while let Some(job) = self.coordinators[coordinator_index].poll_job() {
+            let duration = match job.work {
+                Work::Prepare(..) => PREPARE_TIME,
+                _ => OTHER_JOB_TIME,
+            };
+            let result = match self.cryptography {
+                Cryptography::Real => job.run(),
+                Cryptography::Modelled => self.model_job(job),
+            };
+            if let (Cryptography::Real, Outcome::Prepared(round)) =
+                (self.cryptography, &result.outcome)
+            {
+                (self.rounds).insert((coordinator_index, result.round_counter), round.clone());
+            }
+            self.schedule_delivery(
+                self.now + duration,
+                coordinator_index,
+                Delivery::JobResult(result),
+            );
+        }
+        while let Some(output) = self.coordinators[coordinator_index].poll_output() {
+            match output {
+                Output::Signers(keys, message) => {
+                    let is_control = !matches!(message, CoordinatorToSigner::Sign(_));
+                    self.control_message_count += usize::from(is_control);
+                    let message = Rc::new(message);
+                    for key in keys {
+                        let signer_index = self.signer_indices[&key];
+                        let time = self.now + self.signers[signer_index].round_trip / 2;
+                        let delivery = Delivery::ToSigner(signer_index, message.clone());
+                        self.schedule_delivery(time, coordinator_index, delivery);
+                    }
+                }
+                Output::Gateway(_, message) => self.handle_gateway_message(message),
+                Output::CloseLink(key) => self.closed_links.push(key),
+                Output::Event(event) => self.events.push((self.now, event)),
+            }
+        }
+    }
+
+    fn handle_gateway_message(&mut self, message: CoordinatorToGateway) {
+        match message {
+            CoordinatorToGateway::Heartbeat { .. } => {}
+            CoordinatorToGateway::Signed {
+                request_id,
+                signature,
+                attempt_count,
+                ..
+            } => {
+                let request = &mut self.requests[u128::from_le_bytes(request_id.0) as usize];
+                if self.cryptography == Cryptography::Real {
+                    let group = self
+                        .manifest
+                        .get_group_by_hash(&request.dispatch.descriptor_hash);
+                    let message = build_message(&request.dispatch.statement);
+                    verify_signature(&group.unwrap().descriptor.group_key, &message, &signature)
+                        .unwrap();
+                }
+                if request.latency.is_none() {
+                    request.latency = Some(self.now - request.dispatched_at);
+                    request.attempt_count = attempt_count;
+                    self.signed_count += 1;
+                }
+            }
+            message => self.gateway_messages.push(message),
+        }
+    }
+
+    /// An invalid share is reported as malformed, because only the judge can build a proof.
+    fn model_job(&mut self, job: Job) -> JobResult {
+        let outcome = match job.work {
+            Work::Prepare(input, header_signer) => {
+                let template = self.model_round.get_or_insert_with(|| {
+                    let mut signer =
+                        ScriptedSigner::new(self.signers[0].key.clone(), Some(Vec::new()));
+                    let commitments = vec![(0, signer.create_commitments(1, &mut self.rng)[0])];
+                    let input = RoundInput {
+                        commitments,
+                        ..input.clone()
+                    };
+                    Arc::new(input.prepare(&header_signer).unwrap())
+                });
+                Outcome::Prepared(Arc::new(PreparedRound {
+                    input,
+                    ..(**template).clone()
+                }))
+            }
+            Work::Aggregate(_, shares) => {
+                let is_valid = shares.iter().all(|share| *share == MODEL_VALID_SHARE);
+                Outcome::Aggregated(is_valid.then_some(Signature([0; 64])))
+            }
+            Work::CheckShares(_, envelopes) => Outcome::SharesChecked(
+                (envelopes.iter())
+                    .map(|(_, envelope)| match envelope.body.share.0 {
+                        MODEL_VALID_SHARE => ShareStatus::Valid,
+                        _ => ShareStatus::Malformed,
+                    })
+                    .collect(),
+            ),
+        };
+        JobResult {
+            round_counter: job.round_counter,
+            outcome,
+        }
+    }
+}

@@ -1,0 +1,266 @@
+//! A virtual-time model of the reference wave around the real state machine.
+//!
+//! It has no gateway commits and no shared CPU, and a ban takes effect at once. The results are in
+//! `journal/coordinator-stragglers.md`.
+
+use std::time::Duration;
+
+use frostproof_protocol::{Priority, wire::GatewayToCoordinator};
+use frostproof_provision::dealer::{DealerOptions, Deployment};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+use super::{
+    network::{Cryptography, Network, create_single_set_config, ms},
+    scripted_signer::Behavior,
+};
+use crate::{ExtraSets, Input, SchedulingConfig};
+
+const GROUP_COUNT: usize = 4000;
+const SIGNER_COUNT: usize = 2500;
+const WAVE_SECONDS: f64 = 60.0;
+const REQUESTS_PER_SECOND: f64 = 900.0;
+const RELEASE_SIZE: usize = 500;
+const FAULTY_SIGNER_COUNT: usize = SIGNER_COUNT / 100;
+/// Requests in groups of this popularity rank or worse arrive less than once in 10 s.
+const COLD_GROUP_RANK: usize = 1000;
+
+#[derive(Clone, Copy)]
+enum Action {
+    Request {
+        group_index: usize,
+    },
+    Release {
+        group_index: usize,
+    },
+    Pause {
+        signer_index: usize,
+        duration: Duration,
+    },
+    Misbehave {
+        signer_index: usize,
+        behavior: Behavior,
+    },
+    RemoveCoordinator,
+}
+
+fn generate_actions(seed: u64) -> Vec<(f64, Action)> {
+    let mut rng = StdRng::seed_from_u64(seed);
+    let cumulative_weights: Vec<f64> = (1..=GROUP_COUNT)
+        .scan(0.0, |sum, rank| {
+            *sum += 1.0 / rank as f64;
+            Some(*sum)
+        })
+        .collect();
+    let mut actions = vec![
+        (20.0, Action::RemoveCoordinator),
+        (40.0, Action::RemoveCoordinator),
+    ];
+    let mut time = 0.0;
+    while time < WAVE_SECONDS {
+        let weight = rng.random_range(0.0..cumulative_weights[GROUP_COUNT - 1]);
+        let group_index = cumulative_weights.partition_point(|sum| *sum < weight);
+        actions.push((time, Action::Request { group_index }));
+        time -= (1.0 - rng.random::<f64>()).ln() / REQUESTS_PER_SECOND;
+    }
+    for release_index in 0..6 {
+        let group_index = rng.random_range(0..GROUP_COUNT);
+        actions.push((
+            5.0 + 10.0 * f64::from(release_index),
+            Action::Release { group_index },
+        ));
+    }
+    for _ in 0..FAULTY_SIGNER_COUNT {
+        for behavior in [Behavior::InvalidShare, Behavior::WithholdShares] {
+            let signer_index = rng.random_range(0..SIGNER_COUNT);
+            let action = Action::Misbehave {
+                signer_index,
+                behavior,
+            };
+            actions.push((rng.random_range(0.0..WAVE_SECONDS), action));
+        }
+        let mut time = 0.0;
+        while time < WAVE_SECONDS {
+            let seconds = rng.random_range(0.5..5.0);
+            let signer_index = rng.random_range(0..SIGNER_COUNT);
+            let duration = Duration::from_secs_f64(seconds);
+            actions.push((
+                time,
+                Action::Pause {
+                    signer_index,
+                    duration,
+                },
+            ));
+            time += seconds;
+        }
+    }
+    actions.sort_by(|left, right| left.0.total_cmp(&right.0));
+    actions
+}
+
+/// Returns one row of the table. With `has_affinity`, each group stays on one coordinator.
+fn run_wave(
+    deployment: &Deployment,
+    config: SchedulingConfig,
+    has_affinity: bool,
+    seed: u64,
+) -> String {
+    let mut network = Network::with_deployment(config, deployment, Cryptography::Modelled, seed);
+    network.mean_wakeup_delay = Duration::from_micros(300);
+    for signer in network.signers.iter_mut().step_by(3) {
+        signer.round_trip = Duration::from_micros(100);
+    }
+    network.start();
+    network.run_for(ms(30_000));
+    network.control_message_count = 0;
+    let started_at = network.now;
+    let mut coordinator_count = network.coordinators.len();
+    // The group index and the coordinator index of each request.
+    let mut placements = Vec::new();
+    let (mut wave_requests, mut releases) = (Vec::new(), Vec::new());
+    let choose_coordinator = |group_index: usize, request_index: usize, coordinator_count| {
+        (if has_affinity {
+            group_index
+        } else {
+            request_index
+        }) % coordinator_count
+    };
+    for (time, action) in generate_actions(seed) {
+        network.run_until(started_at + Duration::from_secs_f64(time));
+        let first_index = network.requests.len();
+        let (group_index, request_count) = match action {
+            Action::Request { group_index } => {
+                wave_requests.push(first_index);
+                (group_index, 1)
+            }
+            Action::Release { group_index } => {
+                releases.push(first_index..first_index + RELEASE_SIZE);
+                (group_index, RELEASE_SIZE)
+            }
+            Action::Pause {
+                signer_index,
+                duration,
+            } => {
+                network.signers[signer_index].busy_until = network.now + duration;
+                continue;
+            }
+            Action::Misbehave {
+                signer_index,
+                behavior,
+            } => {
+                network.signers[signer_index].behavior = behavior;
+                continue;
+            }
+            Action::RemoveCoordinator => {
+                coordinator_count -= 1;
+                let message = GatewayToCoordinator::Leader { term: 2 };
+                network.deliver_input(
+                    coordinator_count,
+                    Input::Gateway(network.get_gateway_key(0), message),
+                );
+                for (index, &(group_index, coordinator_index)) in placements.iter().enumerate() {
+                    if coordinator_index == coordinator_count
+                        && network.requests[index].latency.is_none()
+                    {
+                        network.dispatch_request(
+                            choose_coordinator(group_index, index, coordinator_count),
+                            index,
+                        );
+                    }
+                }
+                continue;
+            }
+        };
+        for _ in 0..request_count {
+            let index = network.create_request(group_index, Priority::Normal);
+            let coordinator_index = choose_coordinator(group_index, index, coordinator_count);
+            placements.push((group_index, coordinator_index));
+            network.dispatch_request(coordinator_index, index);
+        }
+    }
+    network.wait_until_signed();
+
+    let compute_percentiles = |min_group_index: usize| {
+        let mut latencies: Vec<_> = (wave_requests.iter())
+            .filter(|index| placements[**index].0 >= min_group_index)
+            .filter_map(|index| network.requests[*index].latency)
+            .collect();
+        latencies.sort_unstable();
+        [500, 990, 999].map(|permille| latencies[latencies.len() * permille / 1000].as_millis())
+    };
+    let [p50, p99, p999] = compute_percentiles(0);
+    let [cold_p50, cold_p99, _] = compute_percentiles(COLD_GROUP_RANK);
+    let release_time = releases
+        .into_iter()
+        .map(|release| network.get_max_latency(release))
+        .max();
+    let slow_count = (wave_requests.iter())
+        .filter(|index| network.requests[**index].latency > Some(ms(110)))
+        .count();
+    format!(
+        "{p50} | {p99} | {p999} | {:.2} | {cold_p50} | {cold_p99} | {} | {:.2} | {:.1}",
+        100.0 * slow_count as f64 / wave_requests.len() as f64,
+        release_time.unwrap().as_millis(),
+        network.list_attempts().len() as f64 / network.requests.len() as f64,
+        network.control_message_count as f64 / network.requests.len() as f64,
+    )
+}
+
+#[test]
+#[ignore = "prints a table for the journal; run with --release and --nocapture"]
+fn every_design_signs_the_whole_reference_wave() {
+    let deployment = Deployment::generate(&DealerOptions {
+        group_count: GROUP_COUNT,
+        signer_count: SIGNER_COUNT,
+        coordinator_count: 4,
+        ..DealerOptions::default()
+    })
+    .unwrap();
+    type Change = fn(&mut SchedulingConfig);
+    let designs: [(&str, Change); 12] = [
+        ("two rounds", |config| config.pool_size = 0),
+        ("timeout", |_| {}),
+        ("timeout, margin 5", |config| config.timeout_margin_ms = 5),
+        ("timeout, margin 40", |config| config.timeout_margin_ms = 40),
+        ("timeout, budget 0%", |config| {
+            config.retry_budget_percent = 0
+        }),
+        ("pings 1000 ms", |config| config.ping_interval_ms = 1000),
+        ("pings 250 ms", |config| config.ping_interval_ms = 250),
+        ("three sets", |config| {
+            (config.extra_sets, config.extra_set_rate) = (ExtraSets::Always, 10_000);
+        }),
+        ("doubtful 500", |config| {
+            (config.extra_sets, config.doubt_threshold_ms) = (ExtraSets::Doubtful, 500);
+        }),
+        ("doubtful 1000", |config| {
+            (config.extra_sets, config.doubt_threshold_ms) = (ExtraSets::Doubtful, 1000);
+        }),
+        ("doubtful 2000", |config| {
+            (config.extra_sets, config.doubt_threshold_ms) = (ExtraSets::Doubtful, 2000);
+        }),
+        ("doubtful 4000", |config| {
+            (config.extra_sets, config.doubt_threshold_ms) = (ExtraSets::Doubtful, 4000);
+        }),
+    ];
+    println!(
+        "design | affinity | seed | p50 | p99 | p99.9 | % over 110 ms | cold p50 | cold p99 | \
+         slowest release | attempts | control messages"
+    );
+    for (name, change) in designs {
+        let mut config = create_single_set_config();
+        change(&mut config);
+        std::thread::scope(|scope| {
+            let runs = [(true, 1), (true, 2), (true, 3), (false, 1)].map(|(has_affinity, seed)| {
+                let (deployment, config) = (&deployment, config.clone());
+                let thread = scope.spawn(move || run_wave(deployment, config, has_affinity, seed));
+                (has_affinity, seed, thread)
+            });
+            for (has_affinity, seed, thread) in runs {
+                println!(
+                    "{name} | {has_affinity} | {seed} | {}",
+                    thread.join().unwrap()
+                );
+            }
+        });
+    }
+}
