@@ -6,12 +6,13 @@ use axum::{
     extract::FromRequestParts,
     http::{header, request::Parts},
 };
+use frostproof_node::get_unix_ms;
 use frostproof_protocol::{Group, Hash, Name};
 use frostproof_store::{Command, TokenRecord, TokenScope};
 use tokio::time::{Instant, timeout};
 
 use crate::{
-    context::{Api, get_unix_ms},
+    context::Api,
     problem::{ErrorCode, Problem},
 };
 

@@ -1,10 +1,6 @@
 //! The state that all handlers share.
 
-use std::{
-    path::PathBuf,
-    sync::Arc,
-    time::{Duration, SystemTime, UNIX_EPOCH},
-};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use axum::Router;
 use frostproof_protocol::{Group, Manifest, SigningKey};
@@ -98,10 +94,4 @@ impl Api {
             .await
             .map_err(|error| Problem::new(ErrorCode::Unavailable, error.to_string()))?
     }
-}
-
-pub(crate) fn get_unix_ms() -> u64 {
-    SystemTime::now()
-        .duration_since(UNIX_EPOCH)
-        .map_or(0, |elapsed| elapsed.as_millis() as u64)
 }

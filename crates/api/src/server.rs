@@ -11,9 +11,18 @@ use std::{
     time::Duration,
 };
 
-use axum::Router;
+use axum::{
+    Router,
+    body::HttpBody,
+    http::{HeaderValue, Request, Version, header},
+    response::Response,
+};
 use frostproof_transport::{BoxedStream, bind_tcp_listener};
-use hyper::service::{Service, service_fn};
+use futures::TryFutureExt;
+use hyper::{
+    body::Incoming,
+    service::{Service, service_fn},
+};
 use hyper_util::{
     rt::{TokioExecutor, TokioIo, TokioTimer},
     server::conn::auto,
@@ -171,9 +180,16 @@ impl Server {
             None => Box::new(stream),
         };
         let has_request = AtomicBool::new(false);
-        let service = service_fn(|request| {
+        let service = service_fn(|request: Request<Incoming>| {
             has_request.store(true, Ordering::Relaxed);
-            self.service.call(request)
+            let has_http1_body =
+                request.version() < Version::HTTP_2 && !request.body().is_end_stream();
+            self.service.call(request).map_ok(move |mut response| {
+                if has_http1_body {
+                    close_after_rejection(&mut response);
+                }
+                response
+            })
         });
         let mut connection = pin!(self.http.serve_connection(TokioIo::new(stream), service));
         // A child token has its own lock, so connections do not contend when they poll it.
@@ -191,5 +207,16 @@ impl Server {
             () = shutdown.cancelled() => connection.as_mut().graceful_shutdown(),
         }
         connection.await
+    }
+}
+
+/// hyper closes an HTTP/1 connection whose request body is unread, but does not announce it, and
+/// the client's next call on that connection would fail.
+fn close_after_rejection(response: &mut Response) {
+    // 409, 422 and 429 always follow a complete read.
+    if matches!(response.status().as_u16(), 400..=408 | 413 | 503) {
+        response
+            .headers_mut()
+            .insert(header::CONNECTION, HeaderValue::from_static("close"));
     }
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use frostproof_node::get_unix_ms;
 use frostproof_protocol::{
     Authorization, Canonical, Group, Hash, RequestId, RequesterSignature, Statement,
     get_public_key, sign_message, verify_signature,
@@ -14,7 +15,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::{
     admission::Reservation,
     authentication::Caller,
-    context::{Api, get_unix_ms},
+    context::Api,
     problem::{ErrorCode, Problem},
     request_body::NewRequest,
 };

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::{Json, extract::State, http::header, response::IntoResponse};
-use frostproof_node::{METRICS_CONTENT_TYPE, encode_metrics};
+use frostproof_node::{METRICS_CONTENT_TYPE, encode_metrics, get_unix_ms};
 use frostproof_protocol::{Manifest, get_public_key};
 use frostproof_store::ClusterView;
 use serde::Serialize;
@@ -11,7 +11,7 @@ use utoipa::ToSchema;
 
 use crate::{
     authentication::DiagnosticCaller,
-    context::{Api, get_unix_ms},
+    context::Api,
     problem::{ErrorCode, Problem},
 };
 

@@ -112,6 +112,7 @@ async fn client_that_writes_whole_body_first_receives_413() {
         let mut response = String::new();
         stream.read_to_string(&mut response).await.unwrap();
         assert!(response.starts_with("HTTP/1.1 413"), "{response}");
+        assert!(response.contains("connection: close"), "{response}");
     }
 }
 
