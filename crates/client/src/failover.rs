@@ -291,8 +291,9 @@ fn create_header_value(name: &str, value: &str) -> Result<HeaderValue, Error> {
 }
 
 fn read_certificates(path: &std::path::Path) -> io::Result<Vec<Certificate>> {
-    let certificates =
-        Certificate::from_pem_bundle(&std::fs::read(path)?).map_err(io::Error::other)?;
+    let text = std::fs::read_to_string(path)?;
+    let certificates = Certificate::from_pem_bundle(text.trim_start_matches('\u{feff}').as_bytes())
+        .map_err(io::Error::other)?;
     if certificates.is_empty() {
         return Err(io::Error::other("the file holds no PEM certificate"));
     }

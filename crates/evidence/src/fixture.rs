@@ -42,6 +42,13 @@ pub fn derive_member_key(group: &Group, identifier: &Identifier) -> SigningKey {
     derive_node_key(&group.member_names[usize::from(member_index)])
 }
 
+/// Returns the challenge that the message and the commitments of `package` yield.
+pub fn compute_package_challenge(group: &Group, package: &CommitmentPackage) -> ScalarBytes {
+    ReferenceRound::new(&group.descriptor.group_key, package)
+        .unwrap()
+        .get_challenge()
+}
+
 /// Replaces the enrollment of each signer by one that accepts its groups in `document`.
 pub fn enroll_signers(document: &mut ManifestDocument) {
     let manifest = Manifest::new(document.clone()).unwrap();

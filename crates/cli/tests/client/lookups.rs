@@ -1,0 +1,123 @@
+//! `frostproof status`, `groups`, `requests` and `tokens`, and HTTPS.
+
+use std::fs;
+
+use frostproof_provision::files::{Access, replace_file};
+
+use crate::harness::*;
+
+#[test]
+fn shows_status_groups_and_pages_of_requests() {
+    let harness = Harness::start_default();
+    let files = harness.write_files("package", 1010);
+    harness.run_command(&format!("sign --group group-0 --release a&b=c {files}"), 0);
+    let report = harness.run_json_command(
+        "sign --group group-1 --format sshsig --backfill package-0",
+        0,
+    );
+    let id = report["files"][0]["request_id"].as_str().unwrap();
+
+    assert_eq!(
+        harness
+            .list_request_ids("--release a&b=c --state signed")
+            .len(),
+        1010
+    );
+    assert_eq!(harness.list_request_ids("--group group-1"), [id]);
+    let newest = harness.run_command("requests --limit 1", 0);
+    assert_contains(&newest.stdout, id);
+    assert_eq!(newest.stdout.lines().count(), 2);
+    assert_contains(&newest.stderr, "More than 1 requests match");
+    let request = harness.run_json_command(&format!("requests {id}"), 0);
+    assert_eq!(
+        [&request["state"], &request["priority"]],
+        ["signed", "backfill"]
+    );
+    assert_contains(
+        &harness.run_command(&format!("requests {id}"), 0).stdout,
+        "attempt_count",
+    );
+    assert_contains(
+        &harness
+            .run_command(&format!("requests {}", "0".repeat(32)), 1)
+            .stderr,
+        "HTTP 404",
+    );
+
+    assert_eq!(
+        harness.run_json_command("status", 0)["accepted_request_count"],
+        1011
+    );
+    assert_contains(
+        &harness.run_command("status", 0).stdout,
+        "gateway-0, gateway-1, gateway-2",
+    );
+    assert_eq!(
+        collect_sorted(&harness.run_json_command("groups", 0)["items"], "id"),
+        ["group-0", "group-1"]
+    );
+    assert_contains(&harness.run_command("groups", 0).stdout, "3 of 5");
+    assert_contains(&harness.run_command("groups group-1", 0).stdout, "signer-4");
+}
+
+#[test]
+fn token_works_in_its_groups_until_it_is_revoked() {
+    let mut harness = Harness::start_default();
+    harness.write_files("package", 1);
+    harness.run_command("tokens issue --name pipeline", 2);
+    let issued = harness.run_json_command("tokens issue --name pipeline --group group-0", 0);
+    let [token_id, token] = ["id", "token"].map(|field| issued[field].as_str().unwrap());
+    let listing = harness.run_command("tokens list", 0).stdout;
+    assert_contains(&listing, token_id);
+    assert!(!listing.contains(token));
+    let second_admin_token = harness
+        .run_command("tokens issue --name operator --admin", 0)
+        .stdout;
+
+    harness.token = token.to_owned();
+    assert_contains(
+        &harness
+            .run_command("sign --group group-1 package-0", 1)
+            .stderr,
+        "HTTP 403",
+    );
+    harness.run_command("sign --group group-0 package-0", 0);
+    assert_contains(&harness.run_command("tokens list", 1).stderr, "HTTP 403");
+
+    harness.token = second_admin_token;
+    harness.run_command(&format!("tokens revoke {token_id}"), 0);
+    harness.token = token.to_owned();
+    assert_contains(&harness.run_command("groups", 1).stderr, "HTTP 401");
+    harness.run_command("public-key --group group-0", 0);
+}
+
+#[test]
+fn signs_over_https_only_with_the_right_ca_file() {
+    let [trusted, other] =
+        [(); 2].map(|()| rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap());
+    let directory = tempfile::tempdir().unwrap();
+    let [certificate_file, key_file] = ["certificate.pem", "key.pem"]
+        .map(|name| directory.path().join(name).display().to_string());
+    fs::write(&certificate_file, trusted.cert.pem()).unwrap();
+    let key_pem = trusted.signing_key.serialize_pem();
+    replace_file(key_file.as_ref(), Access::Secret, key_pem.as_bytes()).unwrap();
+    let mut harness = Harness::start_with(|options| {
+        let settings = toml::toml! {
+            [http.tls]
+            certificate_file = certificate_file
+            key_file = key_file
+        };
+        options.settings.insert("gateway".into(), settings);
+    });
+    for url in &mut harness.cluster.gateway_urls {
+        *url = url.replace("http:", "https:");
+    }
+    let resaved_pem = format!("\u{feff}{}", trusted.cert.pem().replace('\n', "\r\n"));
+    fs::write(harness.get_path("trusted.pem"), resaved_pem).unwrap();
+    fs::write(harness.get_path("other.pem"), other.cert.pem()).unwrap();
+    harness.write_files("package", 1);
+
+    let output = harness.run_command("sign --group group-0 --ca-file other.pem package-0", 1);
+    assert_contains(&output.stderr, "no gateway has a trusted certificate");
+    harness.run_command("sign --group group-0 --ca-file trusted.pem package-0", 0);
+}

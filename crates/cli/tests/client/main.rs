@@ -1,0 +1,7 @@
+//! The client library and the client commands, against clusters of real processes.
+
+mod evidence;
+mod harness;
+mod library;
+mod lookups;
+mod signing;

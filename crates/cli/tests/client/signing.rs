@@ -1,0 +1,201 @@
+//! `frostproof sign`, `verify` and `public-key`.
+
+use std::{fs, process::Stdio};
+
+use frostproof::cluster::NodeRole;
+use frostproof_protocol::Format;
+
+use crate::harness::*;
+
+#[test]
+fn signs_and_verifies_files_in_both_formats() {
+    let harness = Harness::start_default();
+    let files = harness.write_files("package", 3);
+    for (format, extension, key_format) in [("dsse", "dsse.json", "pem"), ("sshsig", "sig", "ssh")]
+    {
+        let command = format!("sign --group group-0 --format {format} {files}");
+        let signature_name = format!("package-1.{extension}");
+        assert_contains(&harness.run_command(&command, 0).stdout, &signature_name);
+        let key = harness.run_command(
+            &format!("public-key --group group-0 --format {key_format}"),
+            0,
+        );
+        fs::write(harness.get_path("group.pub"), key.stdout).unwrap();
+        harness.run_command(
+            &format!("verify --public-key group.pub --format {format} {files}"),
+            0,
+        );
+
+        // A damaged signature file is restored from the same request, and is not itself signed.
+        let signature = fs::read(harness.get_path(&signature_name)).unwrap();
+        fs::write(harness.get_path(&signature_name), "").unwrap();
+        let rerun = harness.run_json_command(&format!("{command} {signature_name} package-0"), 0);
+        assert_eq!(
+            collect_sorted(&rerun["files"], "state"),
+            ["already_signed", "already_signed", "signed"]
+        );
+        assert_eq!(
+            fs::read(harness.get_path(&signature_name)).unwrap(),
+            signature
+        );
+    }
+    assert_eq!(harness.list_request_ids("").len(), 6);
+
+    harness.run_command("verify --group group-1 package-0", 1);
+    fs::write(harness.get_path("package-1"), "modified").unwrap();
+    let report = harness.run_json_command(&format!("verify --group group-0 {files}"), 1);
+    let verified = [0, 1, 2].map(|index| report["files"][index]["verified"].as_bool().unwrap());
+    assert_eq!(verified, [true, false, true]);
+    harness.run_command(&format!("sign --group group-0 {files}"), 0);
+    harness.run_command(
+        &format!("verify --manifest cluster/manifest.json --group group-0 {files}"),
+        0,
+    );
+}
+
+#[test]
+fn raw_signature_verifies_only_when_that_format_is_requested() {
+    let harness = Harness::start_with(|options| options.dealer.formats = vec![Format::Raw]);
+    harness.write_files("note", 1);
+    fs::write(harness.get_path("large"), vec![0; (1 << 20) + 1]).unwrap();
+    let output = harness.run_command("sign --group group-0 --format raw note-0 large", 1);
+    assert_contains(
+        &output.stderr,
+        "not signed: large: payload is larger than the limit",
+    );
+    harness.run_command("verify --group group-0 --format raw note-0", 0);
+    assert_contains(
+        &harness
+            .run_command("verify --group group-0 note-0", 1)
+            .stdout,
+        "needs --format raw",
+    );
+    assert_contains(
+        &harness.run_command("sign --group group-0 note-0", 1).stderr,
+        "format_not_allowed",
+    );
+}
+
+#[test]
+fn wrong_pinned_key_or_input_fails_and_names_the_cause() {
+    let harness = Harness::start_default();
+    harness.write_files("package", 2);
+    fs::write(
+        harness.get_path("other.pub"),
+        harness.cluster.groups[1].public_key.to_string(),
+    )
+    .unwrap();
+    let output = harness.run_command("sign --group group-0 --public-key other.pub package-0", 1);
+    assert_contains(&output.stderr, "does not verify under the group key");
+    assert!(!harness.get_path("package-0.dsse.json").exists());
+
+    let output = harness.run_command("sign --group group-0 missing cluster package-1", 1);
+    assert_contains(&output.stderr, "not signed: missing: No such file");
+    assert_contains(&output.stderr, "not signed: cluster: Is a directory");
+    assert_eq!(output.stdout, "package-1.dsse.json\n");
+    assert_contains(
+        &harness
+            .run_command("sign --group group-9 package-0", 1)
+            .stderr,
+        "HTTP 404",
+    );
+    harness.run_command("sign --group group-0 --format pgp package-0", 2);
+}
+
+#[test]
+fn only_a_listed_requester_key_authorizes() {
+    let harness = Harness::start_default();
+    harness.write_files("package", 1);
+    let command = "sign --group group-0 --manifest cluster/manifest.json package-0 --requester-key";
+    let output = harness.run_command(&format!("{command} cluster/nodes/signer-0/node.key"), 1);
+    assert_contains(&output.stderr, "HTTP 403");
+    harness.run_command(&format!("{command} cluster/client-0.key"), 0);
+}
+
+#[test]
+fn killed_sign_reattaches_to_its_pending_requests() {
+    let mut harness = Harness::start_default();
+    harness.kill_signers();
+    let command = format!(
+        "sign --group group-0 --release 1.0 {}",
+        harness.write_files("package", 20)
+    );
+    let mut process = harness
+        .create_command(&command)
+        .stdout(Stdio::null())
+        .spawn()
+        .unwrap();
+    wait_until(|| harness.list_request_ids("--state pending").len() == 20);
+    process.kill().unwrap();
+    process.wait().unwrap();
+    let pending_ids = harness.list_request_ids("--state pending");
+
+    harness.restart_signers();
+    let report = harness.run_json_command(&command, 0);
+    assert_eq!(collect_sorted(&report["files"], "request_id"), pending_ids);
+    assert_eq!(harness.list_request_ids(""), pending_ids);
+}
+
+#[test]
+fn throttled_release_lists_what_is_missing_and_resumes() {
+    let mut harness = Harness::start_with(|options| {
+        let settings = toml::toml! { http.admission.max_pending_requests_per_group = 10 };
+        options.settings.insert("gateway".into(), settings);
+    });
+    let first_files = harness.write_files("first", 5);
+    harness.run_command(&format!("sign --group group-0 {first_files}"), 0);
+    harness.kill_signers();
+    let files = format!("{first_files} {}", harness.write_files("second", 30));
+    let command = format!("sign --group group-0 {files}");
+    let mut stderr = String::new();
+    wait_until(|| {
+        stderr = harness
+            .run_command(&format!("{command} --timeout-seconds 3"), 4)
+            .stderr;
+        stderr.contains("HTTP 429")
+    });
+    for index in 0..30 {
+        assert_contains(&stderr, &format!("not signed: second-{index}: timed out"));
+    }
+    assert_contains(&stderr, "5 already signed, 30 timed out");
+    assert!(harness.list_request_ids("").len() < 35);
+
+    harness.restart_signers();
+    harness.run_command(&command, 0);
+    harness.run_command(&format!("verify --group group-0 {files}"), 0);
+    assert_eq!(harness.list_request_ids("").len(), 35);
+}
+
+#[test]
+fn refusal_is_final_until_retry_refused_submits_one_new_request() {
+    let mut harness = Harness::start_with(|options| {
+        let settings = toml::toml! { policy.default.name_patterns = ["stable-*"] };
+        options.settings.insert("signer".into(), settings);
+    });
+    let files = [
+        harness.write_files("stable", 1),
+        harness.write_files("nightly", 1),
+    ]
+    .join(" ");
+    let command = format!("sign --group group-0 {files}");
+    let retry_command = format!("{command} --retry-refused");
+    assert_contains(&harness.run_command(&command, 3).stderr, "policy_declined");
+    harness.run_command(&retry_command, 3);
+    assert_eq!(harness.list_request_ids("--state refused").len(), 2);
+
+    for node in harness
+        .cluster
+        .nodes
+        .iter()
+        .filter(|node| node.role == NodeRole::Signer)
+    {
+        let config = fs::read_to_string(&node.config).unwrap();
+        fs::write(&node.config, config.replace("stable-*", "*")).unwrap();
+    }
+    harness.restart_signers();
+    harness.run_command(&command, 3);
+    harness.run_command(&retry_command, 0);
+    fs::remove_file(harness.get_path("nightly-0.dsse.json")).unwrap();
+    harness.run_command(&retry_command, 0);
+    assert_eq!(harness.list_request_ids("").len(), 4);
+}
