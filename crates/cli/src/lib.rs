@@ -32,6 +32,9 @@ enum Command {
     /// Build, enroll in and check editions of the manifest
     #[command(subcommand)]
     Manifest(commands::manifest::Command),
+    /// Verify and search a signer's audit log
+    #[command(subcommand)]
+    Audit(commands::audit::Command),
 }
 
 /// Runs the command line `arguments`, whose first item is the program name.
@@ -41,6 +44,7 @@ pub fn run_from(arguments: impl IntoIterator<Item = impl Into<OsString> + Clone>
         Command::Node(command) => command.run(),
         Command::Client(command) => command.run(),
         Command::Keys(command) => command.run(),
+        Command::Audit(command) => command.run(),
         Command::Manifest(command) => command.run(),
     };
     result.unwrap_or_else(|error| {

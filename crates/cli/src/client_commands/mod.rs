@@ -5,7 +5,7 @@ mod evidence;
 mod exclusions;
 mod group_key;
 mod groups;
-mod output;
+pub(crate) mod output;
 mod public_key;
 mod requests;
 mod sign;

@@ -1,5 +1,6 @@
 //! The commands that set up and run nodes, one file each.
 
+pub mod audit;
 pub mod dev;
 pub mod keys;
 pub mod manifest;
