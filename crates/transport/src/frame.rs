@@ -105,6 +105,19 @@ impl FrameDecoder {
     }
 }
 
+/// Returns the complete frames of a stream that arrives as `chunks`, and whether it had no error.
+#[cfg(feature = "fuzzing")]
+pub fn split_frames<'a>(
+    chunks: impl IntoIterator<Item = &'a [u8]>,
+    max_frame_bytes: usize,
+) -> (Vec<Bytes>, bool) {
+    let mut decoder = FrameDecoder::new(max_frame_bytes);
+    let is_valid = chunks
+        .into_iter()
+        .all(|chunk| decoder.push_bytes(chunk).is_ok());
+    (decoder.frames.into(), is_valid)
+}
+
 /// Pops the first frame, and releases the capacity that a burst left in an emptied queue.
 pub(crate) fn pop_and_shrink(frames: &mut VecDeque<Bytes>) -> Option<Bytes> {
     const IDLE_CAPACITY: usize = 32;

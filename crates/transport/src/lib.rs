@@ -21,6 +21,8 @@ mod tests;
 mod tls;
 
 pub use dialer::spawn_dialer;
+#[cfg(feature = "fuzzing")]
+pub use frame::split_frames;
 pub use link::{Link, LinkEvent, LinkId, SendError};
 pub use listener::{Authorizer, ListenerGuard, spawn_listener, spawn_listener_with_acceptor};
 pub use options::LinkOptions;

@@ -1,0 +1,22 @@
+//! Writes each fuzz target's seed inputs to `fuzz/corpus/TARGET/`.
+
+use std::{fs, io, path::Path};
+
+use frostproof_fuzzing::{bundles, frames, manifests, signer};
+
+fn main() -> io::Result<()> {
+    let corpus_directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../fuzz/corpus");
+    for (target, inputs) in [
+        ("bundles", bundles::create_seed_inputs()),
+        ("frames", frames::create_seed_inputs()),
+        ("manifests", manifests::create_seed_inputs()),
+        ("signer", signer::create_seed_inputs()),
+    ] {
+        let directory = corpus_directory.join(target);
+        fs::create_dir_all(&directory)?;
+        for (index, input) in inputs.iter().enumerate() {
+            fs::write(directory.join(format!("seed-{index}")), input)?;
+        }
+    }
+    Ok(())
+}

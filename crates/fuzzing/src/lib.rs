@@ -1,0 +1,10 @@
+//! The properties that the fuzz targets in `fuzz/` and this crate's seeded tests share.
+//!
+//! Each module has `check_input`, which panics if arbitrary bytes violate its properties, and
+//! `create_seed_inputs`, which returns valid inputs to mutate. No production crate depends on it.
+
+pub mod bundles;
+mod deployment;
+pub mod frames;
+pub mod manifests;
+pub mod signer;
