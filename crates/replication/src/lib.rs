@@ -21,6 +21,8 @@ mod snapshot_transfer;
 mod state_machine;
 mod status;
 mod storage;
+#[cfg(test)]
+mod storage_contract_tests;
 mod types;
 
 pub use config::{Peer, ReplicaConfig, ReplicaSettings};

@@ -8,6 +8,8 @@ mod pool;
 mod raft_storage;
 mod recovery;
 mod segment;
+#[cfg(test)]
+mod tests;
 mod writer;
 
 use std::io;

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 
 /// A command of `length` bytes that repeats `id`.
 pub fn build_command(id: u64, length: usize) -> Bytes {
-    id.to_le_bytes().into_iter().cycle().take(length).collect()
+    Bytes::from(id.to_le_bytes().repeat(length.div_ceil(8))).slice(..length)
 }
 
 /// Returns the id of an intact command.

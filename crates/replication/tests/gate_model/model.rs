@@ -1,0 +1,485 @@
+//! A model of Raft with the boot gate, in which any restart may bring back an old or empty disk.
+//!
+//! Each simplification allows more behaviors than the implementation has:
+//!
+//! - A log is identified by its last entry, because a ballot has one leader and so one log.
+//! - A candidate may pick any higher ballot that no other replica has used.
+//! - An append may arrive after any delay, even after its leader has crashed. A vote or an
+//!   acknowledgement still counts after its sender has restarted.
+//! - An old disk holds any log that existed up to the replica's ballot, with the lowest vote.
+//! - The first sweep takes no time. What remains of G2 is that a sweep starts again when a peer
+//!   restarts before it is probed.
+//! - A copy may read from any peer, and may be abandoned at any time.
+//!
+//! Replicas do not refer to each other by index, so sorting them removes all symmetric states.
+
+use stateright::{Model, Property};
+
+use crate::state::{Ballot, EntryId, MAX_ENTRY_COUNT, Phase, Replica, State};
+
+pub const NOTHING_LOST: &str = "no committed entry is lost";
+pub const ONE_LEADER: &str = "no ballot is won twice";
+
+/// The first field is the index of the acting replica in the sorted state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action {
+    Campaign(usize, Ballot),
+    Grant(usize, Ballot),
+    Propose(usize),
+    Flush(usize),
+    Append {
+        index: usize,
+        ballot: Ballot,
+        last: EntryId,
+    },
+    Compact(usize),
+    Restart(usize),
+    RestartWithOldDisk {
+        index: usize,
+        last: EntryId,
+    },
+    Probe {
+        index: usize,
+        peer: usize,
+    },
+    CopyEntry {
+        index: usize,
+        peer: usize,
+    },
+    CopySnapshot {
+        index: usize,
+        peer: usize,
+    },
+    AbandonCopy(usize),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct GateModel<const N: usize> {
+    /// G1: how many peers a sweep asks.
+    pub probe_count: usize,
+    /// G2.
+    pub sweeps_twice: bool,
+    /// G3.
+    pub persists_vote: bool,
+    /// G4.
+    pub copies_log: bool,
+    pub max_stale_count: usize,
+    pub ballot_count: u8,
+    pub entries_per_ballot: u8,
+    pub restart_count: u8,
+    pub compaction_count: u8,
+    /// Allows one campaign per ballot, after the previous ballot has committed, and restarts only
+    /// between the first election and the last. This shortens the search for a counterexample, and
+    /// must not be used to show that there is none.
+    pub has_serial_elections: bool,
+}
+
+impl<const N: usize> GateModel<N> {
+    /// The gate as implemented, with a minority of stale disks.
+    pub fn new(ballot_count: u8, restart_count: u8) -> Self {
+        Self {
+            probe_count: N - 1,
+            sweeps_twice: true,
+            persists_vote: true,
+            copies_log: true,
+            max_stale_count: N / 2,
+            ballot_count,
+            entries_per_ballot: 1,
+            restart_count,
+            compaction_count: 1,
+            has_serial_elections: false,
+        }
+    }
+
+    fn get_ballot(&self, entry: EntryId) -> Ballot {
+        entry.div_ceil(self.entries_per_ballot)
+    }
+
+    fn list_raft_actions(&self, state: &State<N>, index: usize, actions: &mut Vec<Action>) {
+        let replica = &state.replicas[index];
+        for ballot in replica.vote + 1..=self.ballot_count {
+            let is_unused = state.count_replicas(|other| other.owned & (1 << ballot) != 0) == 0;
+            let is_allowed = if self.has_serial_elections {
+                is_unused && ballot == self.get_ballot(state.committed) + 1
+            } else {
+                is_unused || replica.owned & (1 << ballot) != 0
+            };
+            if is_allowed {
+                actions.push(Action::Campaign(index, ballot));
+            }
+        }
+        for candidate in state
+            .replicas
+            .iter()
+            .filter(|other| other.phase == Phase::Candidate)
+        {
+            if candidate.vote >= replica.vote
+                && candidate.last >= replica.last
+                && replica.granted & (1 << candidate.vote) == 0
+            {
+                actions.push(Action::Grant(index, candidate.vote));
+            }
+        }
+        if let Phase::Leader { flushed } = replica.phase {
+            actions.extend((flushed != replica.last).then_some(Action::Flush(index)));
+            actions.extend(
+                (!replica.last.is_multiple_of(self.entries_per_ballot))
+                    .then_some(Action::Propose(index)),
+            );
+        }
+        for entry in state.list_created_entries().skip(1) {
+            let ballot = self.get_ballot(entry);
+            if ballot >= replica.vote && replica.owned & (1 << ballot) == 0 {
+                actions.extend(state.list_entries(entry).map(|last| Action::Append {
+                    index,
+                    ballot,
+                    last,
+                }));
+            }
+        }
+        if state.compaction_count < self.compaction_count
+            && state.committed != replica.purged
+            && state.contains_entry(replica.last, state.committed)
+        {
+            actions.push(Action::Compact(index));
+        }
+    }
+
+    /// Mirrors `catch_up::answer_fetch`.
+    fn get_copy_action(
+        state: &State<N>,
+        index: usize,
+        peer: usize,
+        target: EntryId,
+    ) -> Option<Action> {
+        let source = &state.replicas[peer];
+        if !state.contains_entry(state.replicas[index].purged, source.purged) {
+            return Some(Action::CopySnapshot { index, peer });
+        }
+        state
+            .contains_entry(source.last, target)
+            .then_some(Action::CopyEntry { index, peer })
+    }
+
+    fn restart_replica(&self, state: &mut State<N>, index: usize) {
+        state.restart_count += 1;
+        if let Phase::Leader { flushed } = state.replicas[index].phase {
+            // An applied entry outlives the log's unflushed tail.
+            state.replicas[index].last = flushed.max(state.replicas[index].purged);
+        }
+        state.replicas[index].phase = Phase::Follower;
+        for other in 0..N {
+            if let Phase::Probing { sweep_bit, .. } = state.replicas[other].phase
+                && self.sweeps_twice
+                && state.replicas[index].probed_by & sweep_bit == 0
+            {
+                state.start_sweep(other, sweep_bit);
+            }
+        }
+        state.start_sweep(index, state.find_free_sweep_bit());
+    }
+
+    fn probe_peer(&self, state: &mut State<N>, index: usize, peer: usize) {
+        let Phase::Probing {
+            sweep_bit,
+            highest_vote,
+            target,
+        } = state.replicas[index].phase
+        else {
+            unreachable!()
+        };
+        state.replicas[peer].probed_by |= sweep_bit;
+        let highest_vote = highest_vote
+            .max(state.replicas[peer].vote)
+            .max(state.replicas[index].vote);
+        let target = target
+            .max(state.replicas[peer].last)
+            .max(state.replicas[index].last);
+        let is_complete =
+            state.count_replicas(|replica| replica.probed_by & sweep_bit != 0) == self.probe_count;
+        let replica = &mut state.replicas[index];
+        if !is_complete {
+            replica.phase = Phase::Probing {
+                sweep_bit,
+                highest_vote,
+                target,
+            };
+            return;
+        }
+        if self.persists_vote {
+            replica.vote = highest_vote;
+        }
+        replica.phase = Phase::Copying {
+            target: if self.copies_log { target } else { 0 },
+        };
+    }
+
+    fn apply_action(&self, state: &mut State<N>, action: Action) {
+        match action {
+            Action::Campaign(index, ballot) => {
+                let replica = &mut state.replicas[index];
+                (replica.phase, replica.vote) = (Phase::Candidate, ballot);
+                replica.owned |= 1 << ballot;
+                replica.granted |= 1 << ballot;
+            }
+            Action::Grant(index, ballot) => {
+                let replica = &mut state.replicas[index];
+                (replica.phase, replica.vote) = (Phase::Follower, ballot);
+                replica.granted |= 1 << ballot;
+            }
+            Action::Propose(index) => {
+                let last = state.replicas[index].last;
+                state.parents[last as usize + 1] = Some(last);
+                state.replicas[index].last += 1;
+            }
+            Action::Flush(index) => {
+                let last = state.replicas[index].last;
+                state.replicas[index].phase = Phase::Leader { flushed: last };
+                self.acknowledge_entries(state, index, last);
+            }
+            Action::Append {
+                index,
+                ballot,
+                last,
+            } => {
+                (state.replicas[index].phase, state.replicas[index].vote) =
+                    (Phase::Follower, ballot);
+                state.store_entry(index, last);
+                self.acknowledge_entries(state, index, last);
+            }
+            Action::Compact(index) => {
+                state.compaction_count += 1;
+                state.replicas[index].purged = state.committed;
+            }
+            Action::Restart(index) => self.restart_replica(state, index),
+            Action::RestartWithOldDisk { index, last } => {
+                self.restart_replica(state, index);
+                let replica = &mut state.replicas[index];
+                (replica.vote, replica.last, replica.purged, replica.is_stale) =
+                    (self.get_ballot(last), last, 0, true);
+            }
+            Action::Probe { index, peer } => self.probe_peer(state, index, peer),
+            Action::CopyEntry { index, .. } => {
+                let Replica {
+                    phase: Phase::Copying { target },
+                    last,
+                    ..
+                } = state.replicas[index]
+                else {
+                    unreachable!()
+                };
+                let first_missing = state
+                    .list_entries(target)
+                    .filter(|entry| !state.contains_entry(last, *entry))
+                    .last();
+                state.store_entry(index, first_missing.unwrap());
+            }
+            Action::CopySnapshot { index, peer } => {
+                let snapshot = state.replicas[peer].purged;
+                state.store_entry(index, snapshot);
+                state.replicas[index].purged = snapshot;
+            }
+            Action::AbandonCopy(index) => state.start_sweep(index, state.find_free_sweep_bit()),
+        }
+    }
+
+    /// A leader counts acknowledgements only for entries of its own ballot.
+    fn acknowledge_entries(&self, state: &mut State<N>, index: usize, last: EntryId) {
+        let vote = state.replicas[index].vote;
+        let entries = state
+            .list_entries(last)
+            .filter(|entry| self.get_ballot(*entry) == vote);
+        state.replicas[index].acknowledged |= entries.fold(0, |bits, entry| bits | 1 << entry);
+    }
+
+    /// Takes the steps that need no message: winning an election, committing, opening the gate.
+    fn settle_replica(&self, state: &mut State<N>, index: usize) {
+        let Replica {
+            phase, vote, last, ..
+        } = state.replicas[index];
+        match phase {
+            Phase::Candidate
+                if state.count_replicas(|replica| replica.granted & (1 << vote) != 0) > N / 2 =>
+            {
+                let entry = (vote - 1) * self.entries_per_ballot + 1;
+                if state.parents[entry as usize].is_some() || entry <= last {
+                    state.has_reused_ballot = true;
+                    return;
+                }
+                state.parents[entry as usize] = Some(last);
+                (state.replicas[index].phase, state.replicas[index].last) =
+                    (Phase::Leader { flushed: last }, entry);
+            }
+            Phase::Leader { .. } => {
+                let has_majority = |entry: &EntryId| {
+                    state.count_replicas(|replica| replica.acknowledged & (1 << entry) != 0) > N / 2
+                };
+                let entry = state
+                    .list_entries(last)
+                    .filter(|entry| self.get_ballot(*entry) == vote)
+                    .find(has_majority);
+                match entry {
+                    Some(entry) if state.contains_entry(entry, state.committed) => {
+                        state.committed = entry
+                    }
+                    Some(entry) => {
+                        state.has_lost_entry |= !state.contains_entry(state.committed, entry)
+                    }
+                    None => {}
+                }
+            }
+            Phase::Copying { target } if last >= target => {
+                (state.replicas[index].phase, state.replicas[index].is_stale) =
+                    (Phase::Follower, false);
+            }
+            _ => {}
+        }
+    }
+
+    /// Clears the bits that no live candidate, leader or sweep can read, and sorts the replicas.
+    fn normalize_state(&self, state: &mut State<N>) {
+        let (mut granted, mut acknowledged, mut probed_by) = (0, 0, 0);
+        for replica in &state.replicas {
+            match replica.phase {
+                Phase::Candidate => granted |= 1 << replica.vote,
+                Phase::Leader { .. } => {
+                    let is_open = |entry: &EntryId| {
+                        self.get_ballot(*entry) == replica.vote
+                            && !state.contains_entry(state.committed, *entry)
+                    };
+                    acknowledged |= state
+                        .list_entries(replica.last)
+                        .filter(is_open)
+                        .fold(0, |bits, entry| bits | 1 << entry);
+                }
+                Phase::Probing { sweep_bit, .. } => probed_by |= sweep_bit,
+                Phase::Follower | Phase::Copying { .. } => {}
+            }
+        }
+        for replica in &mut state.replicas {
+            replica.granted &= granted;
+            replica.acknowledged &= acknowledged;
+            replica.probed_by &= probed_by;
+        }
+        state.replicas.sort_unstable();
+    }
+}
+
+impl<const N: usize> Model for GateModel<N> {
+    type State = State<N>;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State<N>> {
+        assert!(usize::from(self.ballot_count * self.entries_per_ballot) < MAX_ENTRY_COUNT);
+        let replica = Replica {
+            phase: Phase::Follower,
+            vote: 0,
+            last: 0,
+            purged: 0,
+            is_stale: false,
+            owned: 0,
+            granted: 0,
+            acknowledged: 0,
+            probed_by: 0,
+        };
+        vec![State {
+            replicas: [replica; N],
+            parents: [None; MAX_ENTRY_COUNT],
+            committed: 0,
+            restart_count: 0,
+            compaction_count: 0,
+            has_lost_entry: false,
+            has_reused_ballot: false,
+        }]
+    }
+
+    fn actions(&self, state: &State<N>, actions: &mut Vec<Action>) {
+        if state.has_lost_entry || state.has_reused_ballot {
+            return;
+        }
+        for (index, replica) in state.replicas.iter().enumerate() {
+            if index > 0 && state.replicas[index - 1] == *replica {
+                continue;
+            }
+            let peers = (0..N).filter(|peer| *peer != index);
+            match replica.phase {
+                Phase::Probing { sweep_bit, .. } => {
+                    let unprobed =
+                        peers.filter(|peer| state.replicas[*peer].probed_by & sweep_bit == 0);
+                    actions.extend(unprobed.map(|peer| Action::Probe { index, peer }));
+                }
+                Phase::Copying { target } => {
+                    actions.extend(
+                        peers.filter_map(|peer| Self::get_copy_action(state, index, peer, target)),
+                    );
+                    actions.push(Action::AbandonCopy(index));
+                }
+                _ => self.list_raft_actions(state, index, actions),
+            }
+            let is_between_elections = || {
+                state.parents[1].is_some()
+                    && state.count_replicas(|other| other.vote == self.ballot_count) == 0
+            };
+            if state.restart_count < self.restart_count
+                && (!self.has_serial_elections || is_between_elections())
+            {
+                actions.push(Action::Restart(index));
+                if replica.is_stale
+                    || state.count_replicas(|other| other.is_stale) < self.max_stale_count
+                {
+                    let logs = state
+                        .list_created_entries()
+                        .filter(|last| self.get_ballot(*last) <= replica.vote);
+                    actions.extend(logs.map(|last| Action::RestartWithOldDisk { index, last }));
+                }
+            }
+        }
+    }
+
+    fn next_state(&self, previous: &State<N>, action: Action) -> Option<State<N>> {
+        let mut state = *previous;
+        self.apply_action(&mut state, action);
+        (0..N).for_each(|index| self.settle_replica(&mut state, index));
+        self.normalize_state(&mut state);
+        (state != *previous).then_some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        let mut properties = vec![
+            Property::<Self>::always(NOTHING_LOST, |_, state| !state.has_lost_entry),
+            Property::<Self>::always(ONE_LEADER, |_, state| !state.has_reused_ballot),
+            // A new sweep finds this peer, so with all replicas up, no gate stays closed.
+            Property::<Self>::always(
+                "the peer with the highest log can serve a copy",
+                |_, state| {
+                    let peer = (0..N)
+                        .max_by_key(|peer| state.replicas[*peer].last)
+                        .unwrap();
+                    let source = &state.replicas[peer];
+                    state.contains_entry(source.last, source.purged)
+                        && (0..N).all(|index| {
+                            Self::get_copy_action(state, index, peer, source.last).is_some()
+                        })
+                },
+            ),
+            Property::<Self>::sometimes(
+                "the last ballot commits after every restart",
+                |model, state| {
+                    state.restart_count == model.restart_count
+                        && model.get_ballot(state.committed) == model.ballot_count
+                        && state.replicas.iter().all(Replica::is_open)
+                },
+            ),
+        ];
+        if self.compaction_count > 0 {
+            properties.push(Property::<Self>::sometimes(
+                "a snapshot is copied from a compacted peer",
+                |_, state| {
+                    state.count_replicas(|replica| replica.purged > 0)
+                        > usize::from(state.compaction_count)
+                },
+            ));
+        }
+        properties
+    }
+}

@@ -1,0 +1,287 @@
+//! Replicas on turmoil's simulated network and clock, with real files and one client per replica.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use frostproof_replication::{ProposeError, Replica, ReplicaConfig, Status, initialize};
+use frostproof_transport::{Acceptor, BoxedStream, Connector, StreamFuture};
+use tempfile::TempDir;
+use turmoil::Sim;
+use turmoil::net::{TcpListener, TcpStream};
+
+use crate::support::{
+    TestMachine, build_command, build_configs, copy_directory, enable_logging, get_node_directory,
+    get_node_name, parse_response,
+};
+
+const PORT: u16 = 7000;
+const COMMAND_BYTES: usize = 4000;
+
+/// Ends a test that hangs. It is real time, because a snapshot is read by a real thread.
+const TEST_TIMEOUT: Duration = Duration::from_secs(120);
+
+struct SimulatedConnector;
+
+impl Connector for SimulatedConnector {
+    fn connect<'a>(&'a self, address: &'a str) -> StreamFuture<'a> {
+        Box::pin(async move { Ok(Box::new(TcpStream::connect(address).await?) as BoxedStream) })
+    }
+}
+
+struct SimulatedAcceptor(TcpListener);
+
+impl Acceptor for SimulatedAcceptor {
+    async fn accept(&mut self) -> io::Result<(BoxedStream, SocketAddr)> {
+        let (stream, address) = self.0.accept().await?;
+        Ok((Box::new(stream), address))
+    }
+
+    fn get_local_address(&self) -> io::Result<SocketAddr> {
+        self.0.local_addr()
+    }
+}
+
+/// What the clients have observed.
+#[derive(Default)]
+struct History {
+    next_id: u64,
+    /// The sequence number of each acknowledged command.
+    acknowledged: BTreeMap<u64, u64>,
+    not_accepted: BTreeSet<u64>,
+    /// By node index: successful commits, each followed by a successful check of the state.
+    round_counts: BTreeMap<usize, usize>,
+    nodes: BTreeMap<usize, (Replica, TestMachine)>,
+}
+
+/// Alternates between a proposal and a read that must show all earlier acknowledged commands.
+async fn run_client(
+    node_index: usize,
+    replica: &Replica,
+    machine: &TestMachine,
+    history: &RefCell<History>,
+) -> ! {
+    loop {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+        history.borrow_mut().next_id += 1;
+        let id = history.borrow().next_id;
+        let result = replica.propose(build_command(id, COMMAND_BYTES)).await;
+        match &result {
+            Ok(response) => drop(
+                history
+                    .borrow_mut()
+                    .acknowledged
+                    .insert(id, parse_response(response)),
+            ),
+            Err(ProposeError::NotAccepted(_)) => drop(history.borrow_mut().not_accepted.insert(id)),
+            Err(ProposeError::OutcomeUnknown(_)) => {}
+        }
+
+        let acknowledged = history.borrow().acknowledged.clone();
+        if replica.read_barrier().await.is_err() {
+            continue;
+        }
+        let applied = machine.state.lock().get_sequence_numbers();
+        for (id, sequence_number) in &acknowledged {
+            assert_eq!(
+                applied.get(id),
+                Some(sequence_number),
+                "command {id} on replica {node_index}"
+            );
+        }
+        let mut history = history.borrow_mut();
+        assert_eq!(
+            history
+                .not_accepted
+                .iter()
+                .find(|id| applied.contains_key(id)),
+            None,
+            "applied but not accepted"
+        );
+        *history.round_counts.entry(node_index).or_default() += usize::from(result.is_ok());
+    }
+}
+
+async fn run_host(config: ReplicaConfig, history: Rc<RefCell<History>>) -> turmoil::Result {
+    let node_index = config.node_index;
+    let machine = TestMachine::open(get_node_directory(&config));
+    let acceptor = SimulatedAcceptor(TcpListener::bind((Ipv4Addr::UNSPECIFIED, PORT)).await?);
+    let replica = Replica::start_with_network(
+        config,
+        machine.clone(),
+        Arc::new(SimulatedConnector),
+        acceptor,
+    )
+    .await?;
+    history
+        .borrow_mut()
+        .nodes
+        .insert(node_index, (replica.clone(), machine.clone()));
+    tokio::select! {
+        error = replica.wait_for_failure() => Err(error.into()),
+        never = run_client(node_index, &replica, &machine, &history) => never,
+    }
+}
+
+pub struct Cluster {
+    sim: Sim<'static>,
+    configs: Vec<ReplicaConfig>,
+    history: Rc<RefCell<History>>,
+    directory: TempDir,
+}
+
+impl Cluster {
+    /// Returns once every replica has committed a command. `seed` sets the network's delays.
+    pub fn launch(replica_count: usize, seed: u64) -> Self {
+        enable_logging();
+        let directory = TempDir::new().unwrap();
+        let addresses: Vec<_> = (0..replica_count)
+            .map(|index| format!("{}:{PORT}", get_node_name(index)))
+            .collect();
+        let configs = build_configs(directory.path(), &addresses);
+        initialize(&configs[0], Vec::new()).unwrap();
+        let mut sim = turmoil::Builder::new()
+            .rng_seed(seed)
+            .tick_duration(Duration::from_millis(2))
+            .max_message_latency(Duration::from_millis(10))
+            .tcp_capacity(4096)
+            .simulation_duration(Duration::MAX)
+            .build();
+        let history = Rc::<RefCell<History>>::default();
+        for config in &configs {
+            let (config, history) = (config.clone(), history.clone());
+            sim.host(get_node_name(config.node_index), move || {
+                run_host(config.clone(), history.clone())
+            });
+        }
+        let mut cluster = Self {
+            sim,
+            configs,
+            history,
+            directory,
+        };
+        cluster.assert_all_replicas_serve();
+        cluster
+    }
+
+    pub fn run_until(&mut self, description: &str, is_done: impl Fn(&Self) -> bool) {
+        let start = Instant::now();
+        while !is_done(self) {
+            assert!(start.elapsed() < TEST_TIMEOUT, "timed out: {description}");
+            self.sim.step().unwrap();
+        }
+    }
+
+    /// `duration` is simulated time.
+    pub fn run_for(&mut self, duration: Duration) {
+        let end = self.sim.elapsed() + duration;
+        self.run_until("simulated delay", |cluster| cluster.sim.elapsed() >= end);
+    }
+
+    pub fn get_round_count(&self, index: usize) -> usize {
+        self.history
+            .borrow()
+            .round_counts
+            .get(&index)
+            .copied()
+            .unwrap_or_default()
+    }
+
+    /// Runs until the client of replica `index` has completed `count` more rounds.
+    pub fn run_rounds(&mut self, index: usize, count: usize) {
+        let expected_count = self.get_round_count(index) + count;
+        self.run_until("client rounds", |cluster| {
+            cluster.get_round_count(index) >= expected_count
+        });
+    }
+
+    /// The second round starts after the call, so its read covers everything acknowledged so far.
+    pub fn assert_all_replicas_serve(&mut self) {
+        (0..self.configs.len()).for_each(|index| self.run_rounds(index, 2));
+    }
+
+    /// Returns the default status for a stopped replica.
+    pub fn get_status(&self, index: usize) -> Status {
+        let history = self.history.borrow();
+        history
+            .nodes
+            .get(&index)
+            .map(|(replica, _)| replica.watch_status().borrow().clone())
+            .unwrap_or_default()
+    }
+
+    pub fn get_installed_snapshot_count(&self, index: usize) -> u64 {
+        self.history.borrow().nodes[&index]
+            .1
+            .state
+            .lock()
+            .installed_snapshot_count
+    }
+
+    /// Returns the leader's index, and the indexes of the other replicas.
+    pub fn wait_for_leader(&mut self) -> (usize, Vec<usize>) {
+        let indexes = 0..self.configs.len();
+        let find_leader = |cluster: &Self| {
+            indexes
+                .clone()
+                .find(|index| cluster.get_status(*index).leading_term.is_some())
+        };
+        self.run_until("leader", |cluster| find_leader(cluster).is_some());
+        let leader = find_leader(self).unwrap();
+        (leader, indexes.filter(|index| *index != leader).collect())
+    }
+
+    pub fn crash_node(&mut self, index: usize) {
+        self.sim.crash(get_node_name(index));
+        self.history.borrow_mut().nodes.remove(&index);
+    }
+
+    pub fn start_node(&mut self, index: usize) {
+        self.sim.bounce(get_node_name(index));
+    }
+
+    /// Drops what `source` sends to `destination`.
+    pub fn block_traffic(&self, source: usize, destination: usize) {
+        self.sim
+            .partition_oneway(get_node_name(source), get_node_name(destination));
+    }
+
+    pub fn isolate_node(&self, index: usize) {
+        for other in (0..self.configs.len()).filter(|other| *other != index) {
+            self.sim
+                .partition(get_node_name(index), get_node_name(other));
+        }
+    }
+
+    pub fn heal_network(&self) {
+        for first in 0..self.configs.len() {
+            (0..first)
+                .for_each(|second| self.sim.repair(get_node_name(first), get_node_name(second)));
+        }
+    }
+
+    pub fn back_up_disk(&self, index: usize) {
+        copy_directory(
+            get_node_directory(&self.configs[index]),
+            &self.directory.path().join(index.to_string()),
+        );
+    }
+
+    pub fn restore_disk(&self, index: usize) {
+        copy_directory(
+            &self.directory.path().join(index.to_string()),
+            get_node_directory(&self.configs[index]),
+        );
+    }
+
+    pub fn erase_disk(&self, index: usize) {
+        let directory = get_node_directory(&self.configs[index]);
+        std::fs::remove_dir_all(directory)
+            .and_then(|()| std::fs::create_dir(directory))
+            .unwrap();
+    }
+}
