@@ -81,6 +81,7 @@ pub struct InjectionRecord {
     pub unix_ms: u64,
     pub group: Name,
     pub request_id: RequestId,
+    /// Empty if the behavior acts on the request, before any round.
     pub round_id: String,
     /// As in the behaviors file.
     pub behavior: String,

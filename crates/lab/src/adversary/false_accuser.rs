@@ -7,11 +7,11 @@ use frostproof_protocol::{
     ShareEnvelope, Signed, Transcript, get_public_key,
     wire::{CaseAnswer, GatewayToSigner, SignerToGateway},
 };
-use frostproof_signer::{Incoming, Outgoing};
+use frostproof_signer::Incoming;
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
-use super::invalid_share::draw_scalar;
+use super::{leader::Leader, tampering::draw_scalar};
 use crate::hooks::{EnvelopeRound, Interceptor, SignerPacket, SignerRole, Step};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -21,7 +21,7 @@ pub struct FalseAccuser {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub victim: Option<Name>,
     #[serde(skip)]
-    leader: Option<PublicKey>,
+    leader: Leader,
 }
 
 impl Interceptor<SignerRole> for FalseAccuser {
@@ -31,18 +31,14 @@ impl Interceptor<SignerRole> for FalseAccuser {
         peer: PublicKey,
         message: Incoming,
     ) {
-        match &message {
-            Incoming::Gateway(GatewayToSigner::Leader { .. }) => self.leader = Some(peer),
-            Incoming::Gateway(GatewayToSigner::Case(case)) => {
-                let manifest = step.node.manifest.clone();
-                if let Some(group) = manifest.get_group_by_hash(&case.proof.package.descriptor_hash)
-                    && let Some(victim) = self.draw_victim(step, group)
-                    && victim != case.proof.envelope.body.identifier
-                {
-                    send_accusation(step, peer, group, victim, case.proof.compute_hash());
-                }
-            }
-            _ => {}
+        self.leader.observe_message(peer, &message);
+        let manifest = step.node.manifest.clone();
+        if let Incoming::Gateway(GatewayToSigner::Case(case)) = &message
+            && let Some(group) = manifest.get_group_by_hash(&case.proof.package.descriptor_hash)
+            && let Some(victim) = self.draw_victim(step, group)
+            && victim != case.proof.envelope.body.identifier
+        {
+            send_accusation(step, peer, group, victim, case.proof.compute_hash());
         }
         step.deliver(peer, message);
     }
@@ -53,7 +49,7 @@ impl Interceptor<SignerRole> for FalseAccuser {
         peer: PublicKey,
         packet: SignerPacket,
     ) {
-        if let (Some(round), Some(leader)) = (&packet.round, self.leader)
+        if let (Some(round), Some(leader)) = (&packet.round, self.leader.get_key())
             && let Some(victim) = self.draw_victim(step, &round.group)
         {
             frame_victim(step, leader, round, victim);
@@ -94,17 +90,13 @@ fn frame_victim(
         envelope: Signed::sign(body, &step.node.key),
     };
     let proof_hash = proof.compute_hash();
-    let transcript = SignerToGateway::Transcript(Box::new(Transcript {
+    let transcript = Transcript {
         header: round.header,
         package: proof.package,
         envelopes: vec![proof.envelope],
-    }));
-    step.record_injection(
-        &round.group,
-        round.package.request_id,
-        &round.package.round_id,
-    );
-    step.send(leader, Outgoing::Gateway(transcript).into());
+    };
+    step.record_round_injection(round);
+    step.send_transcript(leader, transcript);
     send_accusation(step, leader, &round.group, victim, proof_hash);
 }
 
@@ -115,21 +107,18 @@ fn send_accusation(
     victim: Identifier,
     proof_hash: Hash,
 ) {
-    let Some((_, accuser)) = group
-        .descriptor
-        .find_operator(&get_public_key(&step.node.key))
-    else {
+    let Some(accuser) = step.find_own_identifier(group) else {
         return;
     };
     let accusation = Accusation {
         descriptor_hash: group.descriptor_hash,
         accused: victim,
-        accuser: accuser.identifier,
+        accuser,
         proof_hash,
     };
     let message = SignerToGateway::CaseAnswer {
         case_id: proof_hash,
         answer: CaseAnswer::Accuse(Box::new(Signed::sign(accusation, &step.node.key))),
     };
-    step.send(gateway, Outgoing::Gateway(message).into());
+    step.send_to_gateway(gateway, message);
 }

@@ -3,11 +3,34 @@
 //! To add one, write an [`Interceptor`] in its own file, whose deserialized fields are its
 //! settings, and list it in `define_behaviors!`.
 
+mod accusation_flood;
+mod altered_commitments;
+mod cancelling_share;
+mod decline;
+mod decoy_proof;
+mod drop_request;
 mod equivocate;
 mod false_accuser;
+mod false_failure_report;
+mod forged_envelope;
+mod forged_header;
+mod hidden_cheater;
+mod hide_share;
+mod ignore_case;
+mod invalid_commitment;
 mod invalid_share;
+mod invalid_signature;
+mod invented_package_hash;
+mod late_equivocation;
+mod leader;
+mod replay_authorization;
+mod sequential_colluder;
 mod silent;
 mod slow;
+mod slow_result;
+mod tampering;
+mod unauthorized_message;
+mod wrong_challenge;
 
 use anyhow::{Context, Result, ensure};
 use frostproof::cluster::{Cluster, NodeRole};
@@ -86,14 +109,49 @@ macro_rules! define_behaviors {
 
 define_behaviors! {
     signer: [
+        accusation_flood::AccusationFlood,
+        cancelling_share::CancellingShare,
+        decline::Decline,
+        decoy_proof::DecoyProof,
         false_accuser::FalseAccuser,
+        forged_envelope::ForgedEnvelope,
+        forged_header::ForgedHeader,
+        hidden_cheater::HiddenCheater,
+        ignore_case::IgnoreCase,
+        invalid_commitment::InvalidCommitment,
         invalid_share::InvalidShare,
+        invented_package_hash::InventedPackageHash,
+        sequential_colluder::SequentialColluder,
         silent::Silent,
         slow::Slow,
     ],
     coordinator: [
+        altered_commitments::AlteredCommitments,
+        drop_request::DropRequest,
         equivocate::Equivocate,
+        false_failure_report::FalseFailureReport,
+        hide_share::HideShare,
+        invalid_signature::InvalidSignature,
+        late_equivocation::LateEquivocation,
+        replay_authorization::ReplayAuthorization,
+        slow_result::SlowResult,
+        unauthorized_message::UnauthorizedMessage,
+        wrong_challenge::WrongChallenge,
     ],
+}
+
+impl Behavior {
+    /// Returns the other nodes that the settings name.
+    fn list_named_nodes(&self) -> Vec<&Name> {
+        match self {
+            Self::CancellingShare(adversary) => vec![&adversary.partner],
+            Self::DecoyProof(adversary) => adversary.accomplice.iter().collect(),
+            Self::FalseAccuser(adversary) => adversary.victim.iter().collect(),
+            Self::HiddenCheater(adversary) => vec![&adversary.cheater, &adversary.accomplice],
+            Self::SequentialColluder(adversary) => adversary.colluders.iter().collect(),
+            _ => Vec::new(),
+        }
+    }
 }
 
 /// Checks each entry's values, and its names against `cluster`.
@@ -115,10 +173,8 @@ pub fn validate_behaviors(entries: &[BehaviorEntry], cluster: &Cluster) -> Resul
             let is_known = cluster.groups.iter().any(|group| *group.id == **id);
             ensure!(is_known, "the cluster has no group {id}");
         }
-        if let Behavior::FalseAccuser(adversary) = &entry.behavior
-            && let Some(victim) = &adversary.victim
-        {
-            cluster.get_node(victim).context("victim")?;
+        for node in entry.behavior.list_named_nodes() {
+            cluster.get_node(node).context(name)?;
         }
         Ok(())
     };

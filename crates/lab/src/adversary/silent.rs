@@ -35,11 +35,7 @@ impl Interceptor<SignerRole> for Silent {
             return step.send(peer, packet);
         }
         if let Some(round) = &packet.round {
-            step.record_injection(
-                &round.group,
-                round.package.request_id,
-                &round.package.round_id,
-            );
+            step.record_round_injection(round);
         }
         if let Outgoing::Coordinator(SignerToCoordinator::Reply {
             replacement: Some(commitment),

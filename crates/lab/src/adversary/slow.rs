@@ -26,9 +26,8 @@ impl Interceptor<SignerRole> for Slow {
         packet: SignerPacket,
     ) {
         let mut delay_ms = 0;
-        if let Some(round) = &packet.round
-            && step.draw_trigger(Some(round.group.get_id()))
-        {
+        if let Some(round) = step.draw_round(&packet) {
+            step.record_round_injection(round);
             let jitter_ms = step.node.rng.random_range(0..=self.jitter_ms);
             delay_ms = u64::from(self.delay_ms) + u64::from(jitter_ms);
         }

@@ -106,12 +106,21 @@ impl<R: Role> Step<'_, R> {
     }
 
     pub fn record_injection(&self, group: &Group, request_id: RequestId, round_id: &RoundId) {
+        self.write_injection(group, request_id, format_round_id(round_id));
+    }
+
+    /// For misbehavior that precedes the request's rounds.
+    pub fn record_request_injection(&self, group: &Group, request_id: RequestId) {
+        self.write_injection(group, request_id, String::new());
+    }
+
+    fn write_injection(&self, group: &Group, request_id: RequestId, round_id: String) {
         if let Some(entry) = self.entry {
             (self.node.sink)(Record::Injection(InjectionRecord {
                 unix_ms: self.now.unix_ms,
                 group: group.get_id().clone(),
                 request_id,
-                round_id: format_round_id(round_id),
+                round_id,
                 behavior: entry.behavior.get_name().to_owned(),
             }));
         }
