@@ -62,9 +62,13 @@ pub async fn run_load(
     let submitter = Arc::new(create_submitter(target, workload, options.history_path)?);
     let now = get_unix_time();
     let start_time = options.start_unix_ms.map_or(now, Duration::from_millis);
-    let late_ms = now.saturating_sub(start_time).as_millis();
-    ensure!(late_ms < 100, "the start time passed {late_ms} ms ago");
-    let time_zero = Instant::now() + start_time.saturating_sub(now);
+    // A late start counts toward the latency, like any other delay of the generator.
+    let lateness = now.saturating_sub(start_time);
+    ensure!(
+        lateness < submitter.timeout,
+        "the start time passed {lateness:.0?} ago"
+    );
+    let time_zero = Instant::now() + start_time.saturating_sub(now) - lateness;
 
     // The schedule bounds this channel.
     let (sender, mut receiver) = mpsc::unbounded_channel();

@@ -1,0 +1,240 @@
+//! The `frostproof-lab` command line, as scripts use it.
+
+use std::{fs, path::Path, process::Stdio};
+
+use frostproof::cluster::Cluster;
+use frostproof_lab::{
+    directory::create_client,
+    harness::{WAIT_TIMEOUT, wait_until},
+    usage::Usage,
+};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+use tokio::{
+    io::{AsyncBufReadExt, BufReader},
+    process::{Child, Command},
+    time::timeout,
+};
+
+use crate::support::{PROGRAM, TestDirectory};
+
+fn create_command(directory: &Path, arguments: &str) -> Command {
+    let mut command = Command::new(PROGRAM);
+    command
+        .args(arguments.split(' '))
+        .current_dir(directory)
+        .kill_on_drop(true);
+    command
+}
+
+/// Returns the standard output of a command that must succeed.
+async fn run_command(directory: &Path, arguments: &str) -> String {
+    let output = create_command(directory, arguments).output().await.unwrap();
+    let [stdout, stderr] =
+        [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+    assert!(output.status.success(), "{arguments}: {stdout}{stderr}");
+    stdout.into_owned()
+}
+
+async fn run_json_command(directory: &Path, arguments: &str) -> Value {
+    serde_json::from_str(&run_command(directory, arguments).await).unwrap()
+}
+
+async fn start_up(directory: &Path, arguments: &str) -> Child {
+    let mut child = create_command(directory, arguments)
+        .stdout(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let mut lines = BufReader::new(child.stdout.as_mut().unwrap()).lines();
+    let line = timeout(2 * WAIT_TIMEOUT, lines.next_line())
+        .await
+        .unwrap()
+        .unwrap();
+    assert_eq!(line.as_deref(), Some("ready"));
+    child
+}
+
+fn send_signal(pid: u32, signal: Signal) {
+    kill_process(Pid::from_raw(pid.cast_signed()).unwrap(), signal).unwrap();
+}
+
+#[tokio::test]
+async fn demo_verifies_both_bundles() {
+    let directory = TestDirectory::create();
+    let output = run_command(&directory.get_path(), "demo --dir .").await;
+    assert_eq!(
+        output.matches("1 of 1 bundles proven").count(),
+        2,
+        "{output}"
+    );
+}
+
+#[tokio::test]
+async fn behavior_waits_for_arm_and_survives_a_restart_by_the_recorded_command() {
+    let directory = TestDirectory::create();
+    let path = &directory.get_path();
+    let behaviors = json!([{"node": "signer-0", "behavior": "invalid_share"}]);
+    fs::write(path.join("b.json"), format!("\u{feff}{behaviors}\r\n")).unwrap();
+    run_command(
+        path,
+        "init --dir c --groups 1 --signers 15 --coordinators 1 --gateways 1 --seed 5",
+    )
+    .await;
+    let mut up = start_up(
+        path,
+        "up --dir c --behaviors b.json --round-trip-ms 40 --record",
+    )
+    .await;
+    let cluster = Cluster::load(path.join("c")).unwrap();
+    let client = create_client(&cluster).unwrap();
+
+    let load = "load --dir c --rate 50 --duration-s 1 --timeout-s 180 --json -";
+    let report = run_json_command(path, &format!("{load} --http1")).await;
+    assert!(
+        report["latency"]["p50_ms"].as_f64().unwrap() >= 40.0,
+        "{report}"
+    );
+    let stats = run_json_command(path, "stats --dir c").await;
+    assert_eq!(
+        (&stats["node_count"], &stats["evidence_bytes"]),
+        (&json!(17), &json!(0))
+    );
+    assert!(
+        stats["self_checks"].as_u64().unwrap() >= 10 * report["request_count"].as_u64().unwrap()
+    );
+
+    let cheater = cluster.get_node("signer-0").unwrap();
+    send_signal(cheater.pid.unwrap(), Signal::KILL);
+    let has_ended = async || {
+        Ok(Usage::read_process(cheater.pid.unwrap())
+            .is_none()
+            .then_some(()))
+    };
+    wait_until("the signer has ended", has_ended).await.unwrap();
+    let mut command = Command::new(&cheater.command[0]);
+    command
+        .args(&cheater.command[1..])
+        .stderr(Stdio::null())
+        .kill_on_drop(true);
+    let _restarted = command.spawn().unwrap();
+    run_command(path, "arm --dir c").await;
+    let get_exclusion = async || {
+        run_command(path, load).await;
+        Ok(client.list_exclusions().await?.pop())
+    };
+    let exclusion = wait_until("the cheater is excluded", get_exclusion)
+        .await
+        .unwrap();
+    assert_eq!(&*exclusion.member, "signer-0");
+    let stats = run_json_command(path, "stats --dir c").await;
+    assert!(
+        stats["share_verifications"].as_u64().unwrap() >= 6,
+        "{stats}"
+    );
+    assert!(stats["evidence_bytes"].as_u64().unwrap() > 0, "{stats}");
+
+    send_signal(up.id().unwrap(), Signal::TERM);
+    assert!(up.wait().await.unwrap().success());
+    for node in &cluster.nodes {
+        assert!(
+            Usage::read_process(node.pid.unwrap()).is_none(),
+            "{}",
+            node.name
+        );
+    }
+}
+
+#[tokio::test]
+async fn behavior_for_an_unknown_node_is_refused() {
+    let directory = TestDirectory::create();
+    let path = &directory.get_path();
+    fs::write(
+        path.join("b.json"),
+        r#"[{"node": "signer-15", "behavior": "slow"}]"#,
+    )
+    .unwrap();
+    run_command(path, "init --dir c").await;
+    let output = create_command(path, "up --dir c --behaviors b.json")
+        .output()
+        .await
+        .unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    let expected = "error: behaviors[0]: the cluster has no node signer-15\n";
+    assert_eq!(String::from_utf8_lossy(&output.stderr), expected);
+}
+
+#[tokio::test]
+async fn small_wave_reports_each_target() {
+    let directory = TestDirectory::create();
+    let arguments = "run wave --dir . --groups 8 --signers 30 --rate 40 --duration-s 6 --json - \
+        --set warm_up_s=0 --set load.release_size=10 --set load.timeout_s=180";
+    let report = run_json_command(&directory.get_path(), arguments).await;
+    let figures = &report["figures"];
+    assert_eq!(
+        figures["signed_count"].as_f64(),
+        report["load"]["request_count"].as_f64()
+    );
+    assert_eq!(figures["release_latency.count"], 6.0);
+    assert!(figures["signer.cpu_ms_per_signature"].as_f64().unwrap() > 0.0);
+    assert!(
+        report["targets"][0]["is_met"].is_boolean(),
+        "{}",
+        report["targets"]
+    );
+    let faults = report["faults"].as_array().unwrap();
+    assert!(
+        faults
+            .iter()
+            .any(|record| record["fault"]["node"] == "coordinator-0")
+    );
+    let repeated = run_json_command(&directory.get_path(), "report --dir . --json -").await;
+    assert_eq!(repeated["targets"], report["targets"]);
+}
+
+/// Two loopback addresses stand for two machines, each with its own directory.
+#[tokio::test]
+async fn scenario_runs_on_separate_hosts() {
+    let directory = TestDirectory::create();
+    let path = &directory.get_path();
+    fs::write(
+        path.join("hosts"),
+        "127.0.0.2\n127.0.0.3 signer coordinator\n",
+    )
+    .unwrap();
+    let scenario = r#"
+        topology = { groups = 2, signers = 15, coordinators = 2, gateways = 1 }
+        warm_up_s = 0
+        load = { rate = 30, duration_s = 2, timeout_s = 180 }
+        faults = [{ name = "crash", at_s = 1, node = "coordinator-1", action = "kill" }]
+    "#;
+    fs::write(path.join("s.toml"), scenario).unwrap();
+    // No other test binds these addresses, but another run of this test may.
+    let base_port = frostproof::cluster::reserve_ports(23).unwrap()[0];
+    for (name, host) in [("a", "127.0.0.2"), ("b", "127.0.0.3")] {
+        let placement = format!("--hosts hosts --host {host} --base-port {base_port}");
+        run_command(
+            path,
+            &format!("run s.toml --prepare --dir {name} {placement}"),
+        )
+        .await;
+    }
+    let (_first, mut second) = tokio::join!(
+        start_up(path, "up --dir a --host 127.0.0.2 --faults a/faults.json"),
+        start_up(path, "up --dir b --host 127.0.0.3 --faults b/faults.json"),
+    );
+    let start_unix_ms = frostproof_lab::clock::get_unix_ms() + 2000;
+    let attach = format!("run s.toml --dir a --attach-at {start_unix_ms} --json -");
+    let arm = format!("arm --dir b --at {start_unix_ms}");
+    let (report, _) = tokio::join!(run_json_command(path, &attach), run_command(path, &arm));
+    assert_eq!(
+        report["figures"]["signed_count"].as_f64(),
+        report["load"]["request_count"].as_f64()
+    );
+    let mut lines = BufReader::new(second.stdout.as_mut().unwrap()).lines();
+    let line = timeout(WAIT_TIMEOUT, lines.next_line())
+        .await
+        .unwrap()
+        .unwrap()
+        .unwrap();
+    assert!(line.contains(r#""node":"coordinator-1""#), "{line}");
+}

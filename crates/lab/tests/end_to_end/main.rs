@@ -1,0 +1,7 @@
+//! Clusters of real processes, with real sockets and disks.
+
+mod blame;
+mod commands;
+mod faults;
+mod signing;
+mod support;

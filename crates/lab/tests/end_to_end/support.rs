@@ -1,0 +1,135 @@
+use std::{cell::Cell, ops::Deref, path::PathBuf};
+
+use anyhow::{Result, ensure};
+use frostproof_lab::{
+    directory::{NodeSettings, Placement, RECORDS_DIRECTORY_NAME, Topology, create_cluster},
+    harness::{Harness, StartOptions, WAIT_TIMEOUT, wait_until},
+    load::Workload,
+    records::{RecordKind, read_records},
+};
+use tempfile::TempDir;
+
+pub const PROGRAM: &str = env!("CARGO_BIN_EXE_frostproof-lab");
+
+/// A temporary directory that is kept, with its logs and records, unless the test passes.
+pub struct TestDirectory(TempDir);
+
+impl TestDirectory {
+    pub fn create() -> Self {
+        Self(tempfile::tempdir().unwrap())
+    }
+
+    pub fn get_path(&self) -> PathBuf {
+        self.0.path().to_owned()
+    }
+}
+
+impl Drop for TestDirectory {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprintln!("the cluster's files are in {}", self.0.path().display());
+            self.0.disable_cleanup(true);
+        }
+    }
+}
+
+/// A recording cluster in which all 15 signers are members of all 4 groups.
+pub struct TestCluster {
+    harness: Harness,
+    _directory: TestDirectory,
+}
+
+impl Deref for TestCluster {
+    type Target = Harness;
+
+    fn deref(&self) -> &Harness {
+        &self.harness
+    }
+}
+
+impl TestCluster {
+    /// `behaviors` is the content of a behaviors file. They are inactive until `arm`.
+    pub async fn start(behaviors: serde_json::Value) -> Self {
+        Self::start_with(&Topology::default(), NodeSettings::new(), behaviors).await
+    }
+
+    pub async fn start_with(
+        topology: &Topology,
+        settings: NodeSettings,
+        behaviors: serde_json::Value,
+    ) -> Self {
+        let directory = TestDirectory::create();
+        // Other keys for each test, so that no node could join another test's cluster.
+        let seed = rand::random();
+        let cluster = create_cluster(
+            &directory.get_path(),
+            topology,
+            seed,
+            &Placement::default(),
+            settings,
+        );
+        let options = StartOptions {
+            program: Some(PROGRAM.into()),
+            behaviors: serde_json::from_value(behaviors).unwrap(),
+            record: true,
+            ..StartOptions::default()
+        };
+        Self {
+            harness: Harness::start(cluster.unwrap(), &options).await.unwrap(),
+            _directory: directory,
+        }
+    }
+
+    /// Returns the records of all nodes, each with its node's name.
+    pub fn list_records<T: RecordKind>(&self) -> Vec<(String, T)> {
+        let records = read_records::<T>(&self.cluster.directory.join(RECORDS_DIRECTORY_NAME));
+        let nodes = records.unwrap().into_iter();
+        nodes
+            .flat_map(|(node, records)| {
+                records
+                    .into_iter()
+                    .map(move |record| (node.clone(), record))
+            })
+            .collect()
+    }
+
+    /// Signs releases in `group` until `probe` returns a value.
+    pub async fn sign_until<T>(
+        &self,
+        group: &str,
+        condition: &str,
+        mut probe: impl AsyncFnMut() -> Option<T>,
+    ) -> T {
+        let sign_and_probe = async || {
+            self.sign_release(group, 10).await?;
+            Ok(probe().await)
+        };
+        wait_until(condition, sign_and_probe).await.unwrap()
+    }
+
+    /// Sends load for as long as `operation` runs, and asserts that every request is signed.
+    pub async fn run_under_load(&self, operation: impl Future<Output = Result<()>>) {
+        let workload = Workload {
+            rate: 50.0,
+            duration_s: 1.0,
+            resubmission_fraction: 0.2,
+            timeout_s: WAIT_TIMEOUT.as_secs_f64(),
+            ..Workload::default()
+        };
+        let is_finished = Cell::new(false);
+        let send_load = async {
+            while !is_finished.get() {
+                let report = self.run_load(&workload).await?;
+                ensure!(report.is_everything_signed(), "{report}");
+            }
+            Ok(())
+        };
+        let run_operation = async { operation.await.map(|()| is_finished.set(true)) };
+        tokio::try_join!(send_load, run_operation).unwrap();
+    }
+
+    pub async fn assert_nobody_is_blamed(&self) {
+        assert_eq!(self.client.list_exclusions().await.unwrap(), []);
+        assert_eq!(self.client.list_equivocations().await.unwrap(), []);
+    }
+}
