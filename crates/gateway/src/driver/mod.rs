@@ -3,6 +3,7 @@
 mod leadership;
 mod links;
 mod setup;
+mod store_metrics;
 
 use std::{num::NonZeroUsize, pin::pin, sync::Arc, time::Duration};
 
@@ -75,6 +76,7 @@ async fn serve(config: Config, hooks: impl Hooks) -> anyhow::Result<()> {
     let mut registry = Registry::default();
     let metrics = Metrics::register(&mut registry);
     let api_metrics = ApiMetrics::register(&mut registry);
+    registry.register_collector(Box::new(store_metrics::StoreCollector(reader.clone())));
     let registry = Arc::new(registry);
     let _metrics_server = match config.metrics_listen {
         Some(listen) => {
