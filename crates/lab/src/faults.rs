@@ -71,6 +71,12 @@ pub struct FaultRecord {
     pub recovery_s: Option<f64>,
 }
 
+impl Fault {
+    pub fn get_start_unix_ms(&self, zero_unix_ms: u64) -> u64 {
+        zero_unix_ms.saturating_add((self.at_s * 1000.0) as u64)
+    }
+}
+
 impl RandomFaults {
     /// Adds faults that start before `end_s`, on nodes that have no other fault at that time.
     pub fn extend_schedule(
@@ -175,7 +181,7 @@ async fn inject_fault(
     zero_unix_ms: u64,
     end_unix_ms: u64,
 ) -> Result<Option<FaultRecord>> {
-    let start_unix_ms = zero_unix_ms + (fault.at_s * 1000.0) as u64;
+    let start_unix_ms = fault.get_start_unix_ms(zero_unix_ms);
     sleep_until_unix_ms(start_unix_ms.saturating_sub(LEADER_LOOKUP_LEAD_MS)).await;
     let name = resolve_node(harness, &fault.node).await?;
     let node = harness.cluster.get_node(&name)?;

@@ -12,21 +12,26 @@ pub struct Usage {
     pub system_cpu_s: f64,
     pub total_resident_mb: f64,
     pub max_resident_mb: f64,
+    /// Without the pages of the executable and its libraries, which all nodes share.
+    pub max_anonymous_mb: f64,
 }
 
 impl Usage {
     /// Returns the usage since the process started, or `None` if it has ended. The kernel rounds
     /// CPU times down to a tick, which cancels out in differences summed over many processes.
     pub fn read_process(pid: u32) -> Option<Self> {
-        let stat = Process::new(pid.try_into().ok()?).ok()?.stat().ok()?;
+        let process = Process::new(pid.try_into().ok()?).ok()?;
+        let (stat, memory) = (process.stat().ok()?, process.statm().ok()?);
         let ticks_per_s = procfs::ticks_per_second() as f64;
-        let resident_mb = (stat.rss * procfs::page_size()) as f64 / 1e6;
+        let mb_per_page = procfs::page_size() as f64 / 1e6;
+        let resident_mb = memory.resident as f64 * mb_per_page;
         (stat.state != 'Z').then_some(Self {
             process_count: 1,
             user_cpu_s: stat.utime as f64 / ticks_per_s,
             system_cpu_s: stat.stime as f64 / ticks_per_s,
             total_resident_mb: resident_mb,
             max_resident_mb: resident_mb,
+            max_anonymous_mb: memory.resident.saturating_sub(memory.shared) as f64 * mb_per_page,
         })
     }
 
@@ -40,6 +45,7 @@ impl Usage {
         self.system_cpu_s += other.system_cpu_s;
         self.total_resident_mb += other.total_resident_mb;
         self.max_resident_mb = self.max_resident_mb.max(other.max_resident_mb);
+        self.max_anonymous_mb = self.max_anonymous_mb.max(other.max_anonymous_mb);
     }
 }
 
@@ -81,6 +87,7 @@ impl UsageMeter {
             });
             process.latest = Usage {
                 max_resident_mb: usage.max_resident_mb.max(process.latest.max_resident_mb),
+                max_anonymous_mb: usage.max_anonymous_mb.max(process.latest.max_anonymous_mb),
                 ..usage
             };
         }

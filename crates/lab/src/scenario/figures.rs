@@ -1,19 +1,12 @@
 //! The named numbers of a run, and how each is derived.
 
-use std::{
-    collections::{BTreeMap, HashSet},
-    path::Path,
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
-use anyhow::Result;
-use frostproof_client::{Equivocation, Exclusion};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     faults::{Fault, FaultRecord},
     load::{LoadReport, Outcome, Percentiles, Sample},
-    records::{InjectionRecord, read_records},
     usage::Usage,
 };
 
@@ -40,7 +33,7 @@ impl Figures {
         value.map_or(f64::NAN, |value| value.unwrap_or(f64::INFINITY))
     }
 
-    fn insert_percentiles(&mut self, name: &str, percentiles: Percentiles) {
+    pub(super) fn insert_percentiles(&mut self, name: &str, percentiles: Percentiles) {
         if percentiles.count > 0 {
             self.insert(format!("{name}.count"), percentiles.count as f64);
             self.insert(format!("{name}.p50_ms"), percentiles.p50_ms);
@@ -133,6 +126,7 @@ impl Figures {
                 usage.get_cpu_s() * ms_per_cpu_s,
             );
             self.insert(format!("{role}.max_resident_mb"), usage.max_resident_mb);
+            self.insert(format!("{role}.max_anonymous_mb"), usage.max_anonymous_mb);
         }
         self.insert("cpu_ms_per_signature", total.get_cpu_s() * ms_per_cpu_s);
         self.insert(
@@ -157,63 +151,4 @@ impl Figures {
             );
         }
     }
-
-    /// Measures from the first invalid share of each (member, group), and from the first
-    /// equivocation of each coordinator. One that is never punished counts as infinite. Invalid
-    /// shares of equivocated rounds are left out, since P6 forbids blame for them.
-    pub(super) fn add_blame_delays(
-        &mut self,
-        records_directory: &Path,
-        exclusions: &[Exclusion],
-        bans: &[Equivocation],
-    ) -> Result<()> {
-        let injections = read_records::<InjectionRecord>(records_directory)?;
-        let list_injections = |behavior: &'static str| {
-            let nodes = injections.iter();
-            nodes
-                .flat_map(|(node, records)| {
-                    records.iter().map(move |record| (node.as_str(), record))
-                })
-                .filter(move |(_, record)| record.behavior == behavior)
-        };
-        let (mut equivocated_rounds, mut ban_starts) = (HashSet::new(), BTreeMap::new());
-        for (node, record) in list_injections("equivocate") {
-            equivocated_rounds.insert(&record.round_id);
-            ban_starts.entry(node).or_insert(record.unix_ms);
-        }
-        let mut exclusion_starts = BTreeMap::new();
-        for (node, record) in list_injections("invalid_share") {
-            if !equivocated_rounds.contains(&record.round_id) {
-                exclusion_starts
-                    .entry((node, &*record.group))
-                    .or_insert(record.unix_ms);
-            }
-        }
-        let exclusion_ends = exclusions.iter();
-        let exclusion_ends =
-            exclusion_ends.map(|item| ((&*item.member, &*item.group), item.excluded_at_unix_ms));
-        let ban_ends = bans
-            .iter()
-            .map(|item| (&*item.coordinator, item.banned_at_unix_ms));
-        self.insert_percentiles(
-            "exclusion_delay",
-            compute_delays(exclusion_starts, exclusion_ends),
-        );
-        self.insert_percentiles("ban_delay", compute_delays(ban_starts, ban_ends));
-        self.insert("exclusion_count", exclusions.len() as f64);
-        self.insert("ban_count", bans.len() as f64);
-        Ok(())
-    }
-}
-
-fn compute_delays<K: Ord>(
-    starts_ms: BTreeMap<K, u64>,
-    ends_ms: impl Iterator<Item = (K, u64)>,
-) -> Percentiles {
-    let ends_ms: BTreeMap<_, _> = ends_ms.collect();
-    let compute_delay = |(key, start_ms)| match ends_ms.get(&key) {
-        Some(end_ms) => *end_ms as f64 - start_ms as f64,
-        None => f64::INFINITY,
-    };
-    starts_ms.into_iter().map(compute_delay).collect()
 }

@@ -1,5 +1,6 @@
 //! Whole benchmark runs, declared in TOML. The named ones are the files in `scenarios/`.
 
+mod blame_delays;
 mod capacity;
 mod definition;
 mod figures;

@@ -6,8 +6,8 @@ use anyhow::Result;
 use frostproof_client::{Equivocation, Exclusion};
 use serde::{Deserialize, Serialize};
 
-use super::{Figures, Scenario, definition::Target};
-use crate::{directory::RECORDS_DIRECTORY_NAME, faults::FaultRecord};
+use super::{Figures, Scenario, blame_delays::add_blame_delays, definition::Target};
+use crate::faults::FaultRecord;
 
 pub const REPORT_VERSION: u32 = 1;
 
@@ -21,6 +21,7 @@ pub struct Report {
     pub figures: Figures,
     /// A serialized [`LoadReport`](crate::load::LoadReport), with the latency of each second.
     pub load: serde_json::Value,
+    /// For nodes on other machines, the faults as they were scheduled.
     pub faults: Vec<FaultRecord>,
     pub exclusions: Vec<Exclusion>,
     pub equivocations: Vec<Equivocation>,
@@ -42,9 +43,7 @@ impl Report {
     /// Derives all that depends on the nodes' records in the cluster's `directory`, and compares
     /// the figures with the targets. It can be repeated once more records have been collected.
     pub fn evaluate(&mut self, directory: &Path) -> Result<()> {
-        let records_directory = directory.join(RECORDS_DIRECTORY_NAME);
-        self.figures
-            .add_blame_delays(&records_directory, &self.exclusions, &self.equivocations)?;
+        add_blame_delays(self, directory)?;
         let targets = self.scenario.targets.iter();
         self.targets = targets
             .map(|target| evaluate_target(target, &self.figures))

@@ -24,7 +24,7 @@ use crate::{
         BEHAVIORS_FILE_NAME, HISTORY_FILE_NAME, Placement, create_client, create_cluster,
         create_load_target, write_time_zero,
     },
-    faults::{Fault, inject_faults, validate_faults},
+    faults::{Fault, FaultRecord, inject_faults, validate_faults},
     harness::{Harness, StartOptions},
     load::{LoadOptions, LoadReport, LoadTarget, Outcome, Workload, prefill_store, run_load},
     stats::{SHARE_VERIFICATIONS_METRIC, Scraper, sum_metric},
@@ -245,7 +245,11 @@ impl Run<'_> {
         let inject = async {
             match self.harness {
                 Some(harness) => inject_faults(harness, faults, zero_unix_ms, end_unix_ms).await,
-                None => Ok(Vec::new()),
+                None => Ok(Vec::from_iter(faults.iter().map(|fault| FaultRecord {
+                    fault: fault.clone(),
+                    unix_ms: fault.get_start_unix_ms(zero_unix_ms),
+                    recovery_s: None,
+                }))),
             }
         };
         let ((load, figures), fault_records, verification_totals) = tokio::try_join!(

@@ -1,0 +1,106 @@
+//! The time from an offence to its exclusion or ban (T3).
+
+use std::{
+    collections::{BTreeMap, HashSet},
+    path::Path,
+};
+
+use anyhow::Result;
+use frostproof::cluster::Cluster;
+use frostproof_provision::read_manifest;
+
+use super::Report;
+use crate::{
+    directory::RECORDS_DIRECTORY_NAME,
+    faults::FaultAction,
+    load::Percentiles,
+    records::{InjectionRecord, read_records},
+};
+
+/// The evidence of a round can be lost if its coordinator is removed within this time of it.
+const COORDINATOR_REMOVAL_MARGIN_MS: u64 = 1000;
+
+/// Measures from the first invalid share of each (member, group), and from the first equivocation
+/// of each coordinator. An offence that is never punished counts as infinite.
+///
+/// Two kinds of invalid share are skipped and counted, because the protocol cannot act on them:
+/// those of an equivocated round (P6), and those sent to a coordinator as it is killed or banned.
+pub(super) fn add_blame_delays(report: &mut Report, directory: &Path) -> Result<()> {
+    let injections = read_records::<InjectionRecord>(&directory.join(RECORDS_DIRECTORY_NAME))?;
+    let list_injections = |behavior: &'static str| {
+        (injections.iter())
+            .flat_map(|(node, records)| records.iter().map(move |record| (node.as_str(), record)))
+            .filter(move |(_, record)| record.behavior == behavior)
+    };
+    let (mut equivocated_rounds, mut ban_starts) = (HashSet::new(), BTreeMap::new());
+    for (node, record) in list_injections("equivocate") {
+        equivocated_rounds.insert(&record.round_id);
+        ban_starts.entry(node).or_insert(record.unix_ms);
+    }
+    let removals = list_coordinator_removals(report, directory)?;
+    let (mut exclusion_starts, mut skipped_count) = (BTreeMap::new(), 0);
+    for (node, record) in list_injections("invalid_share") {
+        let is_concurrent = |(key, unix_ms): &(String, u64)| {
+            record.round_id.starts_with(key)
+                && record.unix_ms.abs_diff(*unix_ms) <= COORDINATOR_REMOVAL_MARGIN_MS
+        };
+        if equivocated_rounds.contains(&record.round_id) || removals.iter().any(is_concurrent) {
+            skipped_count += 1;
+        } else {
+            exclusion_starts
+                .entry((node, &*record.group))
+                .or_insert(record.unix_ms);
+        }
+    }
+
+    let Report {
+        figures,
+        exclusions,
+        equivocations,
+        ..
+    } = report;
+    let exclusion_ends =
+        (exclusions.iter()).map(|item| ((&*item.member, &*item.group), item.excluded_at_unix_ms));
+    let ban_ends = (equivocations.iter()).map(|item| (&*item.coordinator, item.banned_at_unix_ms));
+    figures.insert_percentiles(
+        "exclusion_delay",
+        compute_delays(exclusion_starts, exclusion_ends),
+    );
+    figures.insert_percentiles("ban_delay", compute_delays(ban_starts, ban_ends));
+    if skipped_count > 0 {
+        figures.insert(
+            "exclusion_delay.skipped_share_count",
+            f64::from(skipped_count),
+        );
+    }
+    figures.insert("exclusion_count", exclusions.len() as f64);
+    figures.insert("ban_count", equivocations.len() as f64);
+    Ok(())
+}
+
+/// Returns the key, in hex, and the time of each kill and ban of a coordinator.
+fn list_coordinator_removals(report: &Report, directory: &Path) -> Result<Vec<(String, u64)>> {
+    let manifest = read_manifest(&Cluster::load(directory)?.manifest)?;
+    let coordinators = &manifest.get_document().coordinators;
+    let kills = (report.faults.iter())
+        .filter(|record| record.fault.action != FaultAction::Pause)
+        .map(|record| (record.fault.node.as_str(), record.unix_ms));
+    let bans = (report.equivocations.iter()).map(|ban| (&*ban.coordinator, ban.banned_at_unix_ms));
+    let find_key = |(name, unix_ms): (&str, u64)| {
+        let coordinator = coordinators.iter().find(|entry| &*entry.name == name)?;
+        Some((coordinator.key.to_string(), unix_ms))
+    };
+    Ok(kills.chain(bans).filter_map(find_key).collect())
+}
+
+fn compute_delays<K: Ord>(
+    starts_ms: BTreeMap<K, u64>,
+    ends_ms: impl Iterator<Item = (K, u64)>,
+) -> Percentiles {
+    let ends_ms: BTreeMap<_, _> = ends_ms.collect();
+    let compute_delay = |(key, start_ms)| match ends_ms.get(&key) {
+        Some(end_ms) => end_ms.saturating_sub(start_ms) as f64,
+        None => f64::INFINITY,
+    };
+    starts_ms.into_iter().map(compute_delay).collect()
+}
