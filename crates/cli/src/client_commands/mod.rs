@@ -20,6 +20,9 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::Subcommand;
 
+/// These threads write signature files, and contend for one directory lock.
+const MAX_BLOCKING_THREAD_COUNT: usize = 2;
+
 #[derive(Subcommand)]
 pub enum Command {
     /// Sign files, and write each verified signature beside its file
@@ -48,6 +51,7 @@ impl Command {
     pub fn run(self) -> Result<ExitCode> {
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
+            .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
             .build()?;
         runtime.block_on(async {
             match self {

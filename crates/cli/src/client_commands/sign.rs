@@ -13,6 +13,7 @@ use frostproof_formats::{FILE_NAMESPACE, create_statement, encode_signature_file
 use frostproof_protocol::{Canonical, Format, Hash, Name, Priority, PublicKey, SigningKey};
 use frostproof_provision::{load_signing_key, map_in_parallel};
 use indicatif::{ProgressBar, ProgressStyle};
+use tokio::task::JoinSet;
 
 use super::{
     connection::Connection,
@@ -143,6 +144,7 @@ impl Arguments {
 
         let progress = create_progress_bar("signing", requests.len());
         let (started_at, timeout) = (Instant::now(), self.connection.get_signing_timeout());
+        let mut writes = JoinSet::new();
         for retry_count in 0..=MAX_RETRY_COUNT {
             for request in &mut requests {
                 request.idempotency_key = derive_idempotency_key(request, retry_count);
@@ -152,7 +154,19 @@ impl Arguments {
                 let (file_index, request) = (file_indexes[index], &requests[index]);
                 let report = &mut reports[file_index];
                 match result {
-                    Ok(signed) => self.store_signature(paths[file_index], request, &signed, report),
+                    Ok(signed) => {
+                        report.request_id = Some(signed.id);
+                        let path = build_signature_path(paths[file_index], self.format);
+                        let bytes = encode_signature_file(
+                            &request.statement,
+                            &signed.group_key,
+                            &signed.signature,
+                        );
+                        // Creating a file costs as much as verifying its signature, so the two overlap.
+                        writes.spawn_blocking(move || {
+                            (file_index, write_signature_file(&path, &bytes))
+                        });
+                    }
                     // A refusal during this run is final, so one run adds one request at most.
                     Err(Error::Refused {
                         is_replayed: true, ..
@@ -172,6 +186,12 @@ impl Arguments {
             (file_indexes, requests) = (retry_indexes, retry_requests);
             if requests.is_empty() {
                 break;
+            }
+        }
+        for (file_index, result) in writes.join_all().await {
+            match result {
+                Ok(()) => reports[file_index].state = FileState::Signed,
+                Err(error) => reports[file_index].record_failure(&error),
             }
         }
         progress.finish_and_clear();
@@ -211,21 +231,6 @@ impl Arguments {
             request.sign_authorization(*descriptor_hash, requester_key);
         }
         Ok(Some(request))
-    }
-
-    fn store_signature(
-        &self,
-        path: &Path,
-        request: &SignRequest,
-        signed: &SignedRequest,
-        report: &mut FileReport,
-    ) {
-        report.request_id = Some(signed.id);
-        let bytes = encode_signature_file(&request.statement, &signed.group_key, &signed.signature);
-        match write_signature_file(&build_signature_path(path, self.format), &bytes) {
-            Ok(()) => report.state = FileState::Signed,
-            Err(error) => report.record_failure(&error),
-        }
     }
 }
 
