@@ -11,6 +11,8 @@ mod compaction;
 mod config;
 mod error;
 mod gate;
+#[cfg(test)]
+mod gate_tests;
 mod log;
 mod node;
 mod proposals;

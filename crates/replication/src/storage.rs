@@ -107,7 +107,6 @@ fn lock_directory(data_dir: &Path) -> Result<File, Error> {
 pub(crate) struct Storage {
     pub log: LogStore,
     pub applier: Applier,
-    _lock: File,
 }
 
 impl Storage {
@@ -147,10 +146,10 @@ impl Storage {
             }
             result => result?,
         };
+        log.retain_directory_lock(lock);
         Ok(Self {
             log,
             applier: Applier::open(machine)?,
-            _lock: lock,
         })
     }
 

@@ -17,7 +17,7 @@ use crate::{AppliedPosition, SnapshotSource, StateMachine};
 
 /// A state machine that holds only its position.
 #[derive(Clone, Default)]
-struct PositionMachine(Option<(u64, Vec<u8>)>);
+pub(crate) struct PositionMachine(Option<(u64, Vec<u8>)>);
 
 impl SnapshotSource for PositionMachine {
     fn persist(&self) -> io::Result<()> {

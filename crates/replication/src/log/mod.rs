@@ -12,10 +12,11 @@ mod segment;
 mod tests;
 mod writer;
 
+use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
@@ -31,13 +32,17 @@ use crate::types::Entry;
 /// A batch of entries for a peer ends with the entry that reaches this size.
 pub(crate) const ENTRY_BATCH_BYTES: u64 = 1 << 20;
 
+/// Past this size, an append waits for the disk. A leader with a blocked disk, whose followers
+/// commit without it, then stops sending heartbeats and is replaced.
+const MAX_QUEUED_BYTES: u64 = 128 << 20;
+
 type FlushCallback = Box<dyn FnOnce(io::Result<()>) + Send>;
 
-/// Bounded by the limits on proposals and append requests in flight.
 #[derive(Default)]
 struct WriteQueue {
     records: Vec<Record>,
     callbacks: Vec<FlushCallback>,
+    entry_bytes: u64,
     is_flushing: bool,
 }
 
@@ -47,6 +52,7 @@ struct SharedLog {
     /// The first write error replaces the writer: an fsync that failed cannot be retried.
     writer: Mutex<Result<Writer, String>>,
     pool: SegmentPool,
+    directory_lock: OnceLock<File>,
 }
 
 #[derive(Clone)]
@@ -65,6 +71,7 @@ impl LogStore {
             writer: Mutex::new(Ok(Writer::new(log.current, log.index.metadata))),
             index: Mutex::new(log.index),
             queue: Mutex::default(),
+            directory_lock: OnceLock::new(),
             pool: SegmentPool::new(
                 directory.to_owned(),
                 segment_bytes,
@@ -72,6 +79,11 @@ impl LogStore {
                 log.full_segments,
             ),
         })))
+    }
+
+    /// Keeps `lock` until the last background write has finished.
+    pub fn retain_directory_lock(&self, lock: File) {
+        self.0.directory_lock.get_or_init(|| lock);
     }
 
     pub fn lock_index(&self) -> MutexGuard<'_, LogIndex> {
@@ -82,6 +94,11 @@ impl LogStore {
     fn submit_records(&self, records: Vec<Record>, callback: FlushCallback) -> io::Result<()> {
         let mut queue = self.0.queue.lock();
         self.0.update_index(&records)?;
+        for record in &records {
+            if let Record::Entry(entry) = record {
+                queue.entry_bytes += entry.get_size_bytes();
+            }
+        }
         queue.records.extend(records);
         queue.callbacks.push(callback);
         let was_flushing = std::mem::replace(&mut queue.is_flushing, true);
@@ -98,6 +115,13 @@ impl LogStore {
         let (sender, receiver) = oneshot::channel();
         self.submit_records(records, Box::new(|result| drop(sender.send(result))))?;
         receiver.await.map_err(io::Error::other)?
+    }
+
+    async fn wait_for_queue_capacity(&self) -> io::Result<()> {
+        if self.0.queue.lock().entry_bytes <= MAX_QUEUED_BYTES {
+            return Ok(());
+        }
+        self.write_records(Vec::new()).await
     }
 
     /// Like `write_records`, for a caller with exclusive use of the log and no runtime.
@@ -151,6 +175,7 @@ impl SharedLog {
                 queue.is_flushing = false;
                 return;
             }
+            queue.entry_bytes = 0;
             let records = std::mem::take(&mut queue.records);
             let callbacks = std::mem::take(&mut queue.callbacks);
             drop(queue);

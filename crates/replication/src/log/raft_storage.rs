@@ -20,12 +20,6 @@ impl LogStore {
         let entries = Self::read_entries(&self.lock_index(), range, limit_bytes);
         Ok(entries.await?.into_iter().map(Into::into).collect())
     }
-
-    /// Orders `record` before all later writes without waiting for it. A write error is permanent,
-    /// so the next write that is awaited reports it.
-    fn submit_record(&self, record: Record) -> io::Result<()> {
-        self.submit_records(vec![record], Box::new(drop))
-    }
 }
 
 impl RaftLogReader<TypeConfig> for LogStore {
@@ -86,7 +80,8 @@ impl RaftLogStorage<TypeConfig> for LogStore {
             .into_iter()
             .map(|entry| Record::Entry(entry.into()))
             .collect();
-        self.submit_records(records, Box::new(|result| callback.io_completed(result)))
+        self.submit_records(records, Box::new(|result| callback.io_completed(result)))?;
+        self.wait_for_queue_capacity().await
     }
 
     async fn truncate_after(&mut self, last_log_id: Option<LogIdOf<TypeConfig>>) -> io::Result<()> {
@@ -97,6 +92,8 @@ impl RaftLogStorage<TypeConfig> for LogStore {
     }
 
     async fn purge(&mut self, log_id: LogIdOf<TypeConfig>) -> io::Result<()> {
-        self.submit_record(Record::Purge(log_id.into()))
+        // Not awaited, so compaction does not pause Raft. The record precedes all later writes,
+        // and a write error is permanent, so the next awaited write reports it.
+        self.submit_records(vec![Record::Purge(log_id.into())], Box::new(drop))
     }
 }

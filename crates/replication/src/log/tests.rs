@@ -5,12 +5,14 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::FutureExt;
+use openraft::storage::{IOFlushed, RaftLogStorage};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tempfile::TempDir;
 
 use super::segment::{FIRST_FRAME_OFFSET, is_segment_path};
-use super::{LogStore, Record};
+use super::{LogStore, MAX_QUEUED_BYTES, Record};
 use crate::types::{Ballot, CommandBatch, Entry, LogId, Payload, Vote, get_next_index};
 
 const SEGMENT_BYTES: u64 = 16 << 10;
@@ -264,4 +266,26 @@ fn newer_format_version_is_refused_and_not_taken_for_damage() {
         .err()
         .unwrap();
     assert_eq!(error.kind(), ErrorKind::Unsupported);
+}
+
+#[test]
+fn append_waits_for_a_blocked_disk_once_the_queue_is_full() {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _context = runtime.enter();
+    let directory = TempDir::new().unwrap();
+    let log = open_log(&directory);
+    let mut blocked_writer = log.0.writer.lock();
+    *blocked_writer = Err("the queued entries are discarded".to_owned());
+
+    let mut entry = build_entry(1, 0, 4 << 20);
+    while log
+        .clone()
+        .append([entry.clone().into()], IOFlushed::noop())
+        .now_or_never()
+        .is_some()
+    {
+        entry.log_id.index += 1;
+        // The blocked write holds up to one full queue too.
+        assert!(entry.log_id.index * entry.get_size_bytes() < 3 * MAX_QUEUED_BYTES);
+    }
 }

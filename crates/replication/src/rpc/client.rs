@@ -5,13 +5,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use bytes::Bytes;
 use frostproof_transport::{Connector, Identity, Link, LinkEvent, TaskGuard, spawn_dialer};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
 
 use super::LINK_EVENT_CAPACITY;
-use super::messages::{Request, Response, decode_frame, encode_frame};
+use super::messages::{NOTIFICATION_ID, Request, Response, decode_frame, encode_frame};
 use crate::ReplicaConfig;
 
 /// The link's idle timeout detects a dead peer sooner. This one covers a peer with a blocked disk.
@@ -87,7 +88,7 @@ impl PeerClient {
             name: peer.name.clone(),
             link,
             pending_calls,
-            next_request_id: AtomicU64::new(0),
+            next_request_id: AtomicU64::new(NOTIFICATION_ID + 1),
             _dialer: dialer,
         }
     }
@@ -115,9 +116,6 @@ impl PeerClient {
     /// Fails at once without a link, and otherwise waits for the response or the end of the link.
     pub async fn send_request(&self, request: Request) -> Result<Response, CallError> {
         let name = &self.name;
-        let link = self.link.borrow().clone();
-        let link =
-            link.ok_or_else(|| CallError::Rejected(format!("peer {name} is not connected")))?;
         let request_id = self.next_request_id.fetch_add(1, Ordering::Relaxed);
         let frame = encode_frame(request_id, &request);
         drop(request);
@@ -128,9 +126,7 @@ impl PeerClient {
             pending_calls: &self.pending_calls,
             request_id,
         };
-        link.send_with_backpressure(frame)
-            .await
-            .map_err(|error| CallError::Rejected(format!("cannot send to peer {name}: {error}")))?;
+        self.send_frame(frame).await?;
         match receiver.await {
             Ok(Response::Rejected(cause)) => {
                 Err(CallError::Rejected(format!("peer {name}: {cause}")))
@@ -139,6 +135,21 @@ impl PeerClient {
             Ok(response) => Ok(response),
             Err(_) => Err(CallError::Failed(format!("the link to peer {name} ended"))),
         }
+    }
+
+    /// Sends a request that gets no response.
+    pub async fn send_notification(&self, request: Request) -> Result<(), CallError> {
+        self.send_frame(encode_frame(NOTIFICATION_ID, &request))
+            .await
+    }
+
+    async fn send_frame(&self, frame: Bytes) -> Result<(), CallError> {
+        let name = &self.name;
+        let link = self.link.borrow().clone();
+        let link =
+            link.ok_or_else(|| CallError::Rejected(format!("peer {name} is not connected")))?;
+        let result = link.send_with_backpressure(frame).await;
+        result.map_err(|error| CallError::Rejected(format!("cannot send to peer {name}: {error}")))
     }
 }
 

@@ -10,6 +10,9 @@ use crate::types::{CommandBatch, Entry, LogId, Vote};
 
 const PROTOCOL_VERSION: u8 = 1;
 
+/// A request with this id gets no response.
+pub(super) const NOTIFICATION_ID: u64 = 0;
+
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum Request {
     /// Answered by `Probe`, also while the boot gate is closed.
@@ -117,7 +120,7 @@ pub(crate) struct AppliedBatch {
     pub responses: Vec<Bytes>,
 }
 
-pub(super) fn encode_frame(request_id: u64, message: &impl BorshSerialize) -> Bytes {
+pub(crate) fn encode_frame(request_id: u64, message: &impl BorshSerialize) -> Bytes {
     let frame = (PROTOCOL_VERSION, request_id, message);
     let mut bytes = Vec::with_capacity(borsh::object_length(&frame).unwrap_or_default());
     frame
@@ -126,7 +129,7 @@ pub(super) fn encode_frame(request_id: u64, message: &impl BorshSerialize) -> By
     bytes.into()
 }
 
-pub(super) fn decode_frame<T: BorshDeserialize>(frame: &[u8]) -> io::Result<(u64, T)> {
+pub(crate) fn decode_frame<T: BorshDeserialize>(frame: &[u8]) -> io::Result<(u64, T)> {
     match frame.split_first() {
         Some((&PROTOCOL_VERSION, fields)) => borsh::from_slice(fields),
         _ => Err(io::Error::other(format!(

@@ -2,7 +2,7 @@
 //! over that link.
 
 mod client;
-mod messages;
+pub(crate) mod messages;
 mod raft_network;
 mod server;
 

@@ -43,18 +43,23 @@ impl From<CallError> for RPCError<TypeConfig> {
     }
 }
 
+impl From<AppendEntriesRequest<TypeConfig>> for Request {
+    fn from(request: AppendEntriesRequest<TypeConfig>) -> Self {
+        Self::Append {
+            vote: request.vote.into(),
+            previous: request.prev_log_id.map(Into::into),
+            committed: request.leader_commit.map(Into::into),
+            entries: request.entries.into_iter().map(Into::into).collect(),
+        }
+    }
+}
+
 impl RaftPeer {
     async fn send_append(
         &self,
         request: AppendEntriesRequest<TypeConfig>,
     ) -> RpcResult<AppendResult<TypeConfig>> {
-        let request = Request::Append {
-            vote: request.vote.into(),
-            previous: request.prev_log_id.map(Into::into),
-            committed: request.leader_commit.map(Into::into),
-            entries: request.entries.into_iter().map(Into::into).collect(),
-        };
-        match self.0.call(request).await? {
+        match self.0.call(request.into()).await? {
             Response::Appended(log_id) => Ok(Ok(log_id.map(Into::into))),
             Response::Conflict { log_id, hint } => Ok(Err(AppendError::Conflict {
                 log_id: log_id.into(),
@@ -116,9 +121,24 @@ impl RaftNetworkV2<TypeConfig> for RaftPeer {
         S: Stream<Item = AppendEntriesRequest<TypeConfig>> + Send + Unpin + 'static,
     {
         let peer = &*self;
+        // A heartbeat is the first request of its stream. A later request without entries only
+        // advances the commit index, and a response to it would wake the leader for nothing.
+        let send_request = move |(position, request): (usize, AppendEntriesRequest<TypeConfig>)| async move {
+            if position > 0 && request.entries.is_empty() {
+                return peer
+                    .0
+                    .send_notification(request.into())
+                    .await
+                    .err()
+                    .map(|error| Err(error.into()));
+            }
+            Some(peer.send_append(request).await)
+        };
         let responses = input
-            .map(|request| peer.send_append(request))
-            .buffered(MAX_APPENDS_IN_FLIGHT);
+            .enumerate()
+            .map(send_request)
+            .buffered(MAX_APPENDS_IN_FLIGHT)
+            .filter_map(std::future::ready);
         Box::pin(std::future::ready(Ok(responses.boxed())))
     }
 

@@ -11,7 +11,7 @@ use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 use super::client::RESPONSE_TIMEOUT;
-use super::messages::{decode_frame, encode_frame};
+use super::messages::{NOTIFICATION_ID, decode_frame, encode_frame};
 use super::{CallError, Request, Response};
 use crate::node::{Node, Raft};
 use crate::snapshot_transfer::{SnapshotExport, install_leader_snapshot};
@@ -117,6 +117,9 @@ async fn answer_request(
                 .unwrap_or_else(|elapsed| Err(build_failure(elapsed))),
         },
     };
+    if request_id == NOTIFICATION_ID {
+        return Ok(());
+    }
     let response = result.unwrap_or_else(|error| match error {
         CallError::Rejected(cause) => Response::Rejected(cause),
         CallError::Failed(cause) => Response::Failed(cause),

@@ -1,6 +1,6 @@
 //! A model of Raft with the boot gate, in which any restart may bring back an old or empty disk.
 //!
-//! Each simplification allows more behaviors than the implementation has:
+//! It differs from the implementation in these ways, mostly by allowing more behaviors:
 //!
 //! - A log is identified by its last entry, because a ballot has one leader and so one log.
 //! - A candidate may pick any higher ballot that no other replica has used.

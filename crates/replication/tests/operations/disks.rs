@@ -179,3 +179,16 @@ async fn single_replica_refuses_to_start_on_a_damaged_disk() {
     cluster.start_all().await;
     cluster.assert_nothing_lost().await;
 }
+
+#[tokio::test]
+async fn cluster_is_restored_from_the_backup_of_one_replica() {
+    let mut cluster = launch_compacted_cluster(3).await;
+    cluster.assert_nothing_lost().await;
+    cluster.crash_all().await;
+    cluster.back_up_disk(2);
+    (0..3).for_each(|index| cluster.erase_disk(index));
+    cluster.restore_disk(2);
+    cluster.start_all().await;
+    cluster.commit_commands(0, 5, 100).await;
+    cluster.assert_nothing_lost().await;
+}

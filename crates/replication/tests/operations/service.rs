@@ -1,9 +1,11 @@
 //! Proposals, reads, restarts and compaction with intact disks.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use frostproof_replication::{GateState, MAX_COMMAND_BYTES, ProposeError};
+use frostproof_transport::{Identity, LinkEvent, LinkOptions, TcpConnector, spawn_dialer};
 
 use crate::cluster::{Cluster, limit_duration, wait_until};
 use crate::support::{build_command, get_node_name};
@@ -180,4 +182,41 @@ async fn log_write_error_stops_the_replica() {
     assert!(results[3].is_err());
     let error = limit_duration("failure", replica.wait_for_failure()).await;
     assert!(error.to_string().contains("No such file"), "{error}");
+}
+
+#[tokio::test]
+async fn malformed_frame_closes_only_its_link() {
+    let cluster = Cluster::launch(3).await;
+    let peer = cluster.configs[0].peers[0].clone();
+    let (event_sender, mut events) = tokio::sync::mpsc::channel(16);
+    let identity = Identity::new(&cluster.configs[1].signing_key);
+    let _dialer = spawn_dialer(
+        identity,
+        peer.address,
+        peer.public_key,
+        LinkOptions::default(),
+        Arc::new(TcpConnector),
+        event_sender,
+    );
+    let request_id = [1, 0, 0, 0, 0, 0, 0, 0];
+    let unknown_version = [&[9][..], &request_id, &[0]].concat();
+    let unknown_request = [&[1][..], &request_id, &[200]].concat();
+    let truncated_proposal = [&[1][..], &request_id, &[8, 255, 255, 255, 255]].concat();
+    for frame in [
+        Vec::new(),
+        unknown_version,
+        unknown_request,
+        truncated_proposal,
+    ] {
+        let Some(LinkEvent::Connected(link)) = limit_duration("link", events.recv()).await else {
+            panic!("expected a link")
+        };
+        link.send(frame.into()).unwrap();
+        assert!(matches!(
+            limit_duration("disconnection", events.recv()).await,
+            Some(LinkEvent::Disconnected(_))
+        ));
+    }
+    cluster.commit_commands(0, 5, 100).await;
+    cluster.assert_nothing_lost().await;
 }
