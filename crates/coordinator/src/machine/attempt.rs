@@ -13,7 +13,7 @@ use frostproof_protocol::{
     },
 };
 
-use super::{Coordinator, Timer, queues::Class, request::RequestState};
+use super::{Coordinator, queues::Class, request::RequestState};
 use crate::{
     AttemptKind, Event, Job, Output, PreparedRound, RoundInput,
     job::{MemberEnvelope, Work},
@@ -21,17 +21,8 @@ use crate::{
     signer::QueuePosition,
 };
 
-/// An attempt is forgotten when its last member has been overdue for this long.
-const RETENTION_TIME: Duration = Duration::from_secs(10);
-/// Above this, the oldest attempts that are not live are forgotten early.
-const MAX_RETAINED_BYTES: usize = 256 << 20;
-/// The approximate memory of an attempt, beyond its message.
+/// The approximate memory of an attempt for each member, beyond its message.
 const BYTES_PER_SLOT: usize = 1024;
-/// A stalled attempt gets this long to complete before its shares are checked one by one.
-const BACKGROUND_CHECK_DELAY: Duration = Duration::from_millis(50);
-/// A timer that fires later than this shows that the coordinator itself was not running.
-const MAX_TIMER_LAG: Duration = Duration::from_millis(5);
-const MAX_LAG_ALLOWANCE: Duration = Duration::from_millis(100);
 
 pub struct Attempt {
     pub request_serial: u64,
@@ -49,13 +40,13 @@ pub struct Attempt {
     summary_index: usize,
     size_bytes: usize,
     is_live: bool,
-    is_aggregating: bool,
-    has_lag_allowance: bool,
+    pub is_aggregating: bool,
+    pub has_lag_allowance: bool,
     /// When the shares received so far are due for a background check.
-    check_at: Option<Duration>,
-    checked_mask: u64,
-    expires_at: Option<Duration>,
-    timer_at: Option<Duration>,
+    pub check_at: Option<Duration>,
+    pub checked_mask: u64,
+    pub expires_at: Option<Duration>,
+    pub timer_at: Option<Duration>,
 }
 
 pub struct Slot {
@@ -330,10 +321,7 @@ impl Coordinator {
             return;
         }
         if attempt.owing_mask != 0 {
-            attempt.check_at.get_or_insert(now + BACKGROUND_CHECK_DELAY);
-            attempt.expires_at.get_or_insert(now + RETENTION_TIME);
-            self.set_attempt_timer(now, round_counter);
-            return self.limit_retained_bytes(now);
+            return self.retain_stalled_attempt(now, round_counter);
         }
         let shares = (attempt.slots.iter()).map(|slot| Some(slot.envelope?.body.share.0));
         match shares.collect() {
@@ -354,6 +342,7 @@ impl Coordinator {
         round_counter: u64,
         signature: Option<Signature>,
     ) {
+        self.cancel_background_checks(round_counter);
         let Some(signature) = signature else {
             return self.queue_urgent_check(now, round_counter);
         };
@@ -380,112 +369,6 @@ impl Coordinator {
                 attempts: request.summaries,
             });
         }
-        self.remove_attempt(round_counter);
-    }
-
-    fn get_slot_deadline(&self, now: Duration, attempt: &Attempt, slot: &Slot) -> Option<Duration> {
-        let link = &self.signers[slot.signer_index].link;
-        let margin = self.margin.get_margin(now);
-        has_member(attempt.owing_mask & !attempt.late_mask, slot.member)
-            .then(|| link.get_deadline(now, margin, attempt.sent_at, slot.position))
-    }
-
-    fn set_attempt_timer(&mut self, now: Duration, round_counter: u64) {
-        let Some(attempt) = self.attempts.get(&round_counter) else {
-            return;
-        };
-        let deadline = (attempt.slots.iter())
-            .filter_map(|slot| self.get_slot_deadline(now, attempt, slot))
-            .chain(attempt.check_at)
-            .chain(attempt.expires_at)
-            .min();
-        if let Some(deadline) = deadline {
-            self.set_attempt_timer_at(deadline.max(now), round_counter);
-        }
-    }
-
-    fn set_attempt_timer_at(&mut self, deadline: Duration, round_counter: u64) {
-        if let Some(attempt) = self.attempts.get_mut(&round_counter)
-            && attempt.timer_at.is_none_or(|timer_at| deadline < timer_at)
-        {
-            attempt.timer_at = Some(deadline);
-            self.set_timer(deadline, Timer::Attempt { round_counter });
-        }
-    }
-
-    pub(super) fn handle_attempt_timer(
-        &mut self,
-        now: Duration,
-        deadline: Duration,
-        round_counter: u64,
-    ) {
-        let Some(attempt) = self.attempts.get_mut(&round_counter) else {
-            return;
-        };
-        if attempt.timer_at != Some(deadline) || attempt.is_aggregating {
-            return;
-        }
-        attempt.timer_at = None;
-        let lag = now - deadline;
-        if lag > MAX_TIMER_LAG && std::mem::take(&mut attempt.has_lag_allowance) {
-            // The replies may be waiting in the sockets, so no member is charged for this lag.
-            return self.set_attempt_timer_at(now + lag.min(MAX_LAG_ALLOWANCE), round_counter);
-        }
-        if attempt.expires_at.is_some_and(|time| time <= now) {
-            return self.expire_attempt(now, round_counter);
-        }
-        if attempt.check_at.take_if(|time| *time <= now).is_some() {
-            self.queue_background_check(now, round_counter);
-        }
-
-        let attempt = &self.attempts[&round_counter];
-        let late_slots: Vec<_> = (attempt.slots.iter())
-            .filter(|slot| {
-                (self.get_slot_deadline(now, attempt, slot)).is_some_and(|time| time <= now)
-            })
-            .map(|slot| (slot.member, slot.signer_index))
-            .collect();
-        for &(member, signer_index) in &late_slots {
-            self.mark_late(now, round_counter, member, signer_index);
-        }
-        if !late_slots.is_empty() {
-            self.advance_attempt(now, round_counter);
-        }
-        self.set_attempt_timer(now, round_counter);
-    }
-
-    fn mark_late(
-        &mut self,
-        now: Duration,
-        round_counter: u64,
-        member: MemberIndex,
-        signer_index: usize,
-    ) {
-        let Some(attempt) = self.attempts.get_mut(&round_counter) else {
-            return;
-        };
-        attempt.late_mask |= 1 << member;
-        if let Some(request) = self.requests.get_mut(&attempt.request_serial) {
-            request.overdue_mask |= 1 << member;
-        }
-        self.signers[signer_index].link.has_timed_out = true;
-        self.metrics.member_timeouts.inc();
-        self.fail_member(now, round_counter, member);
-    }
-
-    fn limit_retained_bytes(&mut self, now: Duration) {
-        while self.retained_bytes > MAX_RETAINED_BYTES
-            && let Some((&round_counter, _)) = (self.attempts.iter())
-                .find(|(_, attempt)| attempt.expires_at.is_some() && !attempt.is_aggregating)
-        {
-            self.expire_attempt(now, round_counter);
-        }
-    }
-
-    /// Forgets an attempt that cannot complete. A cheater could hide in it behind a silent or
-    /// declining accomplice, so its shares are checked.
-    fn expire_attempt(&mut self, now: Duration, round_counter: u64) {
-        self.queue_background_check(now, round_counter);
         self.remove_attempt(round_counter);
     }
 

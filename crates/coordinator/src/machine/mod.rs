@@ -9,6 +9,7 @@ mod request;
 mod scheduler;
 mod share_checks;
 mod signer_messages;
+mod timeouts;
 
 use std::{
     cmp::Reverse,

@@ -69,6 +69,16 @@ impl Coordinator {
         })
     }
 
+    /// Called when a stalled attempt completes: its joint signature now tells more than they would.
+    pub(super) fn cancel_background_checks(&mut self, round_counter: u64) {
+        if let Some(attempt) = self.attempts.get_mut(&round_counter)
+            && std::mem::take(&mut attempt.checked_mask) != 0
+        {
+            (self.share_checks.background_queue)
+                .retain(|check| check.round_counter != round_counter);
+        }
+    }
+
     pub(super) fn queue_urgent_check(&mut self, now: Duration, round_counter: u64) {
         let Some(check) = self.create_check(round_counter) else {
             return;
@@ -105,17 +115,27 @@ impl Coordinator {
             .iter()
             .filter(|other| other.group_index == group_index);
         if group_checks.count() >= MAX_BACKGROUND_CHECKS_PER_GROUP {
-            self.metrics.dropped_share_checks.inc();
-            return;
+            return self.drop_check(&check);
         }
         if has_suspect {
             queue.push_front(check);
         } else {
             queue.push_back(check);
         }
-        if queue.len() > MAX_BACKGROUND_QUEUE_LENGTH {
-            queue.pop_back();
-            self.metrics.dropped_share_checks.inc();
+        if queue.len() > MAX_BACKGROUND_QUEUE_LENGTH
+            && let Some(check) = queue.pop_back()
+        {
+            self.drop_check(&check);
+        }
+    }
+
+    /// If the attempt is still retained, its shares are queued again when it expires.
+    fn drop_check(&mut self, check: &Check) {
+        self.metrics.dropped_share_checks.inc();
+        if let Some(attempt) = self.attempts.get_mut(&check.round_counter) {
+            for (member, _) in &check.envelopes {
+                attempt.checked_mask &= !(1 << member);
+            }
         }
     }
 

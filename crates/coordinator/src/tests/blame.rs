@@ -211,3 +211,23 @@ fn share_checks_stay_within_the_token_bucket() {
     let check_count = network.get_metrics().share_verifications.get();
     assert!((300..=900).contains(&check_count), "{check_count} checks");
 }
+
+#[test]
+fn reports_a_cheater_whose_background_check_was_dropped() {
+    let mut network = start_network();
+    network.submit_requests(0, 30);
+    network.run_for(ms(1000));
+    network.signers[0].busy_until = network.now + ms(2000);
+    // These attempts stall, use up the background budget and fill the group's part of the queue.
+    network.submit_requests(0, 25);
+    network.run_for(ms(12));
+    network.set_behavior(1..2, Behavior::InvalidShare);
+    network.submit_requests(0, 1);
+    network.run_for(ms(8));
+    network.set_behavior(1..2, Behavior::Honest);
+    network.run_for(ms(1000));
+    assert!(network.get_metrics().dropped_share_checks.get() > 0);
+ assert!(list_transcripts(&network).is_empty());
+    network.run_for(ms(2000));
+    assert_eq!(list_convicted_members(&network), [1]);
+}
