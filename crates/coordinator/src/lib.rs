@@ -17,7 +17,6 @@ mod signer;
 #[cfg(test)]
 mod tests;
 mod timeout_margin;
-mod token_bucket;
 
 pub use config::{Config, ExtraSets, SchedulingConfig};
 pub use driver::run;

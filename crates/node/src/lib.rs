@@ -1,5 +1,5 @@
 //! What the gateway, the coordinator and the signer share as processes: configuration files,
-//! logging, the metrics endpoint, signals, resource limits and the data directory lock.
+//! logging, the metrics endpoint, signals, resource and rate limits, and the data directory lock.
 //!
 //! It knows nothing about signing, and depends on no frostproof crate except the transport.
 
@@ -9,6 +9,7 @@ mod data_directory;
 mod logging;
 mod metrics;
 mod process;
+mod token_bucket;
 
 pub use clock::get_unix_ms;
 pub use config::{ConfigError, load_config, resolve_path};
@@ -16,3 +17,4 @@ pub use data_directory::{DataDirectoryLock, lock_data_directory};
 pub use logging::{LogConfig, LogFormat, LogLevel, init_logging};
 pub use metrics::{METRICS_CONTENT_TYPE, MetricsServer, encode_metrics, serve_metrics};
 pub use process::{ReloadSignal, disable_core_dumps, raise_open_file_limit, wait_for_shutdown};
+pub use token_bucket::TokenBucket;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use frostproof_node::TokenBucket;
 use rand::RngExt;
 
 use super::{
@@ -13,7 +14,6 @@ use crate::{
     AttemptKind, SchedulingConfig,
     selection::{Candidate, Health, Rank, Selection, has_member, iter_members, select_members},
     signer::SERVICE_TIME,
-    token_bucket::TokenBucket,
 };
 
 /// Bounds the unfinished prepare jobs, so that under CPU saturation requests wait in the fair

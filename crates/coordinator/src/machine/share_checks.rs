@@ -2,13 +2,13 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
+use frostproof_node::TokenBucket;
 use frostproof_protocol::MemberIndex;
 
 use super::Coordinator;
 use crate::{
     Job, PreparedRound,
     job::{MemberEnvelope, ShareStatus, Work},
-    token_bucket::TokenBucket,
 };
 
 const MAX_URGENT_QUEUE_LENGTH: usize = 4096;

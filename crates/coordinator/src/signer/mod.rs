@@ -9,10 +9,11 @@ use std::{
     time::Duration,
 };
 
+use frostproof_node::TokenBucket;
 use frostproof_protocol::{MemberIndex, PublicKey, wire::MAX_POOL_SIZE};
 
 use self::{demotion::Demotion, latency::Latency, pool::Pool};
-use crate::{selection::Health, token_bucket::TokenBucket};
+use crate::selection::Health;
 
 /// The time that a signer is expected to spend on each package queued before another.
 pub const SERVICE_TIME: Duration = Duration::from_micros(300);

@@ -227,7 +227,7 @@ fn reports_a_cheater_whose_background_check_was_dropped() {
     network.set_behavior(1..2, Behavior::Honest);
     network.run_for(ms(1000));
     assert!(network.get_metrics().dropped_share_checks.get() > 0);
- assert!(list_transcripts(&network).is_empty());
+    assert!(list_transcripts(&network).is_empty());
     network.run_for(ms(2000));
     assert_eq!(list_convicted_members(&network), [1]);
 }

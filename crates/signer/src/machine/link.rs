@@ -6,6 +6,7 @@ use std::{
     time::Duration,
 };
 
+use frostproof_node::TokenBucket;
 use frostproof_protocol::{
     MemberIndex, PublicKey,
     wire::{
@@ -14,9 +15,7 @@ use frostproof_protocol::{
     },
 };
 
-use super::{
-    Signer, nonce_pool::NoncePool, token_bucket::TokenBucket, verification::VerifiedRound,
-};
+use super::{Signer, nonce_pool::NoncePool, verification::VerifiedRound};
 use crate::Limits;
 
 /// Each round needs its own nonce, so an honest coordinator stays below this.

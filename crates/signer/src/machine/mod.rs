@@ -13,7 +13,6 @@ mod nonce_pool;
 mod observer;
 mod recent_map;
 mod rounds;
-mod token_bucket;
 mod verification;
 
 use std::{
@@ -22,6 +21,7 @@ use std::{
     time::Duration,
 };
 
+use frostproof_node::TokenBucket;
 use frostproof_protocol::{
     Accusation, EquivocationProof, Hash, MemberIndex, PublicKey, Role, Signed, get_public_key,
     wire::{SignerToCoordinator, SignerToGateway},
@@ -32,7 +32,6 @@ use rayon::ThreadPool;
 use self::{
     audit_buffer::AuditBuffer, evidence_sync::EvidenceSync, headers::HeaderHistory,
     link::CoordinatorLink, nonce_pool::NonceSource, recent_map::RecentMap,
-    token_bucket::TokenBucket,
 };
 use crate::{
     Actions, Hooks, Incoming, Keyring, Limits, Metrics, Outgoing, Policy, PolicyQuery,
