@@ -43,6 +43,8 @@ pub struct Request {
     /// The members that have sent a share for this request, or a first-round commitment.
     pub answered_mask: u64,
     pub policy_declines: Vec<(MemberIndex, Signed<PolicyDecline>)>,
+    /// The members that declined by policy since the last dispatch. They are not selected.
+    pub recent_decline_mask: u64,
     backoff_count: u32,
     has_reported_unable: bool,
 }
@@ -78,10 +80,9 @@ impl Coordinator {
         let request_id = dispatch.request_id;
         let request_serial = self.request_serials.get(&request_id);
         if let Some(request) = request_serial.and_then(|serial| self.requests.get_mut(serial)) {
-            // A request that still makes progress keeps the declines that it has collected.
-            if std::mem::take(&mut request.has_reported_unable) {
-                request.policy_declines.clear();
-            }
+            // A policy may have changed. The signed declines stay until their members send shares.
+            request.recent_decline_mask = 0;
+            request.has_reported_unable = false;
             return;
         }
         let pending_bytes = self.pending_bytes + dispatch.statement.get_size_bytes();
@@ -109,6 +110,7 @@ impl Coordinator {
             overdue_mask: 0,
             answered_mask: 0,
             policy_declines: Vec::new(),
+            recent_decline_mask: 0,
             backoff_count: 0,
             has_reported_unable: false,
         };

@@ -197,7 +197,7 @@ impl Coordinator {
         let group_index = request.group_index;
         let group = &self.groups[group_index];
         let margin = self.margin.get_margin(now);
-        let unusable_mask = group.excluded_mask | request.get_policy_declined_mask();
+        let unusable_mask = group.excluded_mask | request.recent_decline_mask;
         let is_two_round = self.config.pool_size == 0;
         let mut candidates = Vec::with_capacity(group.signer_indices.len());
         let mut starved_mask = 0;

@@ -188,6 +188,7 @@ impl Coordinator {
                 }
                 if let Some(request) = self.requests.get_mut(&request_serial) {
                     request.answered_mask |= 1 << member;
+                    request.policy_declines.retain(|entry| entry.0 != member);
                 }
             }
             // B4: an envelope for another package counts as silence.
@@ -218,7 +219,7 @@ impl Coordinator {
         true
     }
 
-    /// A decline that does not verify stays an ordinary failure.
+    /// A decline that does not verify is not reported to the gateway.
     fn record_policy_decline(
         &mut self,
         request_serial: u64,
@@ -229,6 +230,7 @@ impl Coordinator {
             return;
         };
         let signer_index = self.groups[request.group_index].get_signer_index(member);
+        request.recent_decline_mask |= 1 << member;
         if !has_member(request.get_policy_declined_mask(), member)
             && decline.body.descriptor_hash == request.dispatch.descriptor_hash
             && decline.body.statement_hash == request.dispatch.statement.compute_hash()

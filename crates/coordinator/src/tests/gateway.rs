@@ -139,3 +139,19 @@ fn manifest_update_adds_a_group_with_its_earlier_exclusion_and_retires_a_signer(
     network.wait_until_signed();
     assert_eq!(network.list_attempts()[0].1 & 0b11, 0);
 }
+
+#[test]
+fn repeated_dispatch_asks_a_member_that_declined_by_policy_again() {
+    let mut network = Network::new(create_single_set_config());
+    network.set_behavior(0..5, Behavior::Decline);
+    network.set_behavior(5..6, Behavior::PolicyDecline);
+    network.start();
+    network.submit_requests(0, 1);
+    network.run_for(ms(1000));
+    let package_count = network.signers[5].package_count;
+    network.run_for(ms(5000));
+    assert_eq!(network.signers[5].package_count, package_count);
+    network.set_behavior(5..6, Behavior::Honest);
+    network.dispatch_request(0, 0);
+    network.wait_until_signed();
+}

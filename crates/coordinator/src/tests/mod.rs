@@ -5,6 +5,7 @@ mod config;
 mod gateway;
 mod load;
 mod network;
+mod random_faults;
 mod scripted_signer;
 mod stragglers;
 mod wave_model;
