@@ -6,7 +6,10 @@ use std::{
     path::PathBuf,
 };
 
-use frostproof_protocol::{Format, Hash, Name, PolicyReason, PublicKey, RequestId, Statement};
+use anyhow::ensure;
+use frostproof_protocol::{
+    Format, Hash, Manifest, Name, PolicyReason, PublicKey, RequestId, Statement,
+};
 use serde::{Deserialize, Serialize};
 use wildmatch::WildMatch;
 
@@ -85,6 +88,25 @@ pub enum PolicyVerdict {
 }
 
 impl Policy {
+    /// Refuses a name that `manifest` lacks: a misspelled group would silently get the defaults.
+    pub(crate) fn check_names(&self, manifest: &Manifest) -> anyhow::Result<()> {
+        for group in self.groups.keys() {
+            ensure!(
+                manifest.get_group(group).is_some(),
+                "policy.groups names {group}, but the manifest has no such group"
+            );
+        }
+        let listed = &manifest.get_document().requesters;
+        let all_rules = self.groups.values().chain([&self.default]);
+        for name in all_rules.flat_map(|rules| rules.requesters.iter().flatten()) {
+            ensure!(
+                listed.iter().any(|requester| requester.name == *name),
+                "policy allows requester {name}, but the manifest has no such requester"
+            );
+        }
+        Ok(())
+    }
+
     /// Applies the allow lists of `group`.
     pub(crate) fn check_rules(
         &self,

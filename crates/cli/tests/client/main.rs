@@ -1,5 +1,6 @@
 //! The client library and the client commands, against clusters of real processes.
 
+mod audit;
 mod evidence;
 mod harness;
 mod library;

@@ -50,6 +50,7 @@ async fn serve(config: Config, hooks: Box<dyn Hooks>) -> anyhow::Result<()> {
     let reload_signal = ReloadSignal::install();
     let keyring = load_keyring(&config, None)?;
     let manifest = keyring.manifest.clone();
+    config.policy.check_names(&manifest)?;
     let operator_key = get_public_key(&keyring.operator_key);
     let metrics = Metrics::default();
     let storage = Storage::start(
@@ -121,6 +122,7 @@ fn load_update(
         None => config.policy.clone(),
     };
     let keyring = load_keyring(config, Some(current))?;
+    policy.check_names(&keyring.manifest)?;
     anyhow::ensure!(
         get_public_key(&keyring.operator_key) == *signer_key,
         "key_file holds another operator key, which needs a restart"

@@ -92,6 +92,21 @@ async fn stops_with_a_corrupt_share() {
 }
 
 #[tokio::test]
+async fn stops_when_the_policy_has_an_unknown_name() {
+    for settings in [
+        "policy.groups.typo.formats = []",
+        "policy.groups.group-0.requesters = ['typo']",
+    ] {
+        let mut cluster = Cluster::create(settings);
+        cluster.spawn_signer();
+        cluster
+            .wait_for_log("typo, but the manifest has no such")
+            .await;
+        assert!(!cluster.wait_for_exit().await.success());
+    }
+}
+
+#[tokio::test]
 async fn names_an_invalid_setting() {
     for (settings, expected) in [
         ("policy.default.name_pattern = []", "name_pattern"),

@@ -1,0 +1,119 @@
+//! The signers' policies and audit logs, and `frostproof audit`.
+
+use std::{fs, path::Path, process::Command};
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::harness::*;
+
+/// Returns standard output, or standard error after a failure.
+fn run_audit(data_dir: &Path, arguments: &str) -> Result<String, String> {
+    let output = Command::new(env!("CARGO_BIN_EXE_frostproof"))
+        .arg("audit")
+        .args(arguments.split(' '))
+        .arg("--data-dir")
+        .arg(data_dir)
+        .output()
+        .unwrap();
+    if output.status.success() {
+        Ok(String::from_utf8(output.stdout).unwrap())
+    } else {
+        Err(String::from_utf8(output.stderr).unwrap())
+    }
+}
+
+fn search_log(data_dir: &Path, filter: &str) -> Vec<Value> {
+    let json = run_audit(data_dir, &format!("search --json {filter}")).unwrap();
+    serde_json::from_str(&json).unwrap()
+}
+
+#[test]
+fn signs_around_declining_members_and_audits_a_log() {
+    let mut harness = Harness::start_with(|options| {
+        let settings = toml::toml! { policy.default.requesters = ["client-0"] };
+        options.settings.insert("signer-0".to_owned(), settings);
+    });
+    // A regular file instead of the directory makes every write of signer-1's log fail.
+    let audit_path = harness
+        .cluster
+        .get_node("signer-1")
+        .unwrap()
+        .data_dir
+        .join("audit");
+    harness.supervisor.kill_node("signer-1").unwrap();
+    fs::remove_dir_all(&audit_path).unwrap();
+    fs::write(&audit_path, "").unwrap();
+    harness.supervisor.restart_node("signer-1").unwrap();
+    let files = harness.write_files("package", 3);
+    harness.run_command(&format!("sign --group group-0 {files}"), 0);
+
+    // Exactly t members could sign, so signer-2 signed every file.
+    let node = harness.cluster.get_node("signer-2").unwrap().clone();
+    let data_dir = &node.data_dir;
+    wait_until(|| search_log(data_dir, "--event signed").len() == 3);
+    let found = search_log(
+        data_dir,
+        "--group group-0 --name age-1 --since 2020-01-01T00:00:00Z",
+    );
+    assert_eq!(found.len(), 1);
+    assert_eq!(found[0]["record"]["names"][0], "package-1");
+    assert!(
+        harness
+            .list_request_ids("")
+            .iter()
+            .any(|id| found[0]["record"]["request_id"] == **id)
+    );
+    for filter in [
+        "--group group-1",
+        "--until 2020-01-01T00:00:00Z",
+        "--requester client-0",
+    ] {
+        assert_eq!(search_log(data_dir, filter), [] as [Value; 0]);
+    }
+    assert_eq!(search_log(data_dir, "--limit 2").len(), 2);
+
+    let mut config: toml::Table = fs::read_to_string(&node.config).unwrap().parse().unwrap();
+    config.extend(toml::toml! { policy.hook = { program = "/bin/echo", arguments = ["deny"] } });
+    fs::write(&node.config, config.to_string()).unwrap();
+    harness
+        .supervisor
+        .send_signal(&node.name, Signal::HUP)
+        .unwrap();
+    wait_until(|| fs::read_to_string(&node.log).unwrap().contains("reloaded"));
+    harness.write_files("denied", 1);
+    let mut signing = harness
+        .create_command("sign --group group-0 denied-0")
+        .spawn()
+        .unwrap();
+    wait_until(|| !search_log(data_dir, "--event declined").is_empty());
+    assert_contains(
+        &run_audit(data_dir, "search --name denied").unwrap(),
+        "DeniedByHook",
+    );
+    // Two policy declines leave t members, and the third decline is transient.
+    assert_eq!(signing.try_wait().unwrap(), None);
+    fs::remove_file(&audit_path).unwrap();
+    assert!(signing.wait().unwrap().success());
+
+    harness.kill_signers();
+    let summary: Value =
+        serde_json::from_str(&run_audit(data_dir, "verify --json").unwrap()).unwrap();
+    let verify_head = format!(
+        "verify --expect-hash {}",
+        summary["head_hash"].as_str().unwrap()
+    );
+    assert_contains(&run_audit(data_dir, &verify_head).unwrap(), "intact");
+    let segment_path = data_dir.join("audit/00000001.jsonl");
+    let text = fs::read_to_string(&segment_path).unwrap();
+    fs::write(&segment_path, &text[..=text.find('\n').unwrap()]).unwrap();
+    assert_contains(
+        &run_audit(data_dir, &verify_head).unwrap_err(),
+        "truncated or replaced",
+    );
+    fs::write(&segment_path, text.replace("package-1", "package-9")).unwrap();
+    assert_contains(
+        &run_audit(data_dir, "verify").unwrap_err(),
+        "the hash does not match",
+    );
+}
