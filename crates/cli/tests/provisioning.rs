@@ -1,0 +1,142 @@
+//! The offline commands, on a 10-of-15 group from distributed key generation.
+
+mod support;
+
+use support::Shell;
+
+const BUILD: &str = "frostproof manifest build plan.toml --public-shares public --enrollments enrolled --output-directory edition";
+
+/// Leaves `s0` to `s14` with imported shares of the group `g`, and the registry's inputs.
+fn import_group() -> Shell {
+    let mut shell = Shell::start();
+    let directories = Vec::from_iter((0..15).map(|index| format!("s{index}/packages")));
+    shell.run(&format!("simulate_dkg g 10 {}", directories.join(" ")));
+    shell.run(
+        r#"
+mkdir public enrolled
+cat > plan.toml <<EOF
+deployment_id = "test"
+serial = 1
+gateways = [{ name = "gw", key = "$(frostproof keys generate)", address = "gw.invalid:1", replication_address = "gw.invalid:2" }]
+coordinators = []
+requesters = [{ name = "client", key = "$(frostproof keys generate --key-file client.key)" }]
+groups = [{ id = "g", requesters = ["gw"], members = [$(printf '"%s",' s*)] }]
+EOF
+for signer in s*; do
+  key=$(frostproof keys generate --key-file $signer/node.key)
+  printf '[[signers]]\nname = "%s"\norganization = "%s.example"\nkey = "%s"\n' $signer $signer $key >> plan.toml
+  (cd $signer && frostproof keys import packages --output ../public/$signer.json)
+done
+enroll() (cd $1 && frostproof manifest enroll ../edition/signers/$1.json --organization $1.example --output ../enrolled/$1.json)
+"#,
+    );
+    shell
+}
+
+#[test]
+fn build_names_what_is_missing_or_inconsistent() {
+    let mut shell = import_group();
+    shell.run("mv public/s3.json public/s11.json .");
+    shell.assert_failure(BUILD, "missing public shares: 2 signer(s):\n  signer s11 ");
+    shell.run("mv s3.json s11.json public");
+
+    shell.run("simulate_dkg g 2 other x y");
+    shell.run("(cd s3 && frostproof keys import ../other --output ../public/again.json)");
+    shell.assert_failure(BUILD, "two different public shares");
+    shell.run("mv public/s3.json .");
+    shell.assert_failure(BUILD, "group g: the key package of s3 has the group key");
+    shell.run("rm public/again.json; mv s3.json public");
+
+    shell.run(&format!("{BUILD} --draft; for n in s?; do enroll $n; done"));
+    shell.assert_failure(BUILD, "5 signer(s):\n  signer s10 has not enrolled in g");
+    shell.run("test ! -e edition/manifest.json; for n in s??; do enroll $n; done");
+    shell.run(&format!(
+        "{BUILD}; frostproof manifest check edition/manifest.json"
+    ));
+    shell.assert_failure(BUILD, "each edition needs its own --output-directory");
+
+    for (edit, expected) in [
+        ("s/s3.example/renamed/", "group g: the descriptor"),
+        ("s/id = \"g\",/& threshold = 9,/", "min_signers 10"),
+        (
+            "s/^groups = .*/groups = []/",
+            "group g: the entry was deleted",
+        ),
+        ("/^requesters/d", "requester client"),
+        ("s/requesters = ..gw..,//", "nobody could request"),
+        ("s/serial = 2/serial = 1/; s/invalid:1/invalid:3/", "serial"),
+        ("s/organization/organisation/", "organisation"),
+    ] {
+        shell.run(&format!(
+            "sed 's/serial = 1/serial = 2/; {edit}' plan.toml > next.toml"
+        ));
+        let command = "frostproof manifest build next.toml --previous edition/manifest.json --output-directory next";
+        shell.assert_failure(command, expected);
+    }
+    shell.run("test ! -e next");
+}
+
+#[test]
+fn signer_enrolls_only_under_its_own_name_and_shares() {
+    let mut shell = import_group();
+    shell.run(&format!("{BUILD} --draft; cd s0"));
+    let enroll = "frostproof manifest enroll ../edition/signers/s0.json";
+    shell.assert_failure(
+        &format!("{enroll} --organization other"),
+        r#"organization is "s0.example", expected "other""#,
+    );
+    shell.assert_failure(
+        &format!("{enroll} --organization s0.example --shares-file ../s1/shares.json"),
+        "does not match its secret share",
+    );
+    shell.assert_failure(
+        &format!("{enroll} --organization s0.example --key-file ../client.key"),
+        "no entry has the key",
+    );
+    shell.run("test ! -e enrollment.json");
+}
+
+#[test]
+fn failed_import_changes_no_secret_file() {
+    let mut shell = Shell::start();
+    shell.run("simulate_dkg g 2 a b c\nsimulate_dkg h 2 a/later x y");
+    shell.run(
+        "frostproof keys generate; frostproof keys import a; cat node.key shares.json > before",
+    );
+    shell.assert_failure("frostproof keys generate", "exists");
+    shell.assert_failure(
+        "frostproof keys import b",
+        "already holds a different share",
+    );
+    for output in ["node.key", "shares.json"] {
+        let command = format!("frostproof keys import a --output {output}");
+        shell.assert_failure(&command, "is not an earlier output");
+    }
+
+    shell.run(r#"umask 077; secret=$(grep signing_share b/g.json)"#);
+    for (preparation, expected) in [
+        (
+            "cp a/g.json a/later/z.json; chmod 644 a/later/z.json",
+            "mode 0644",
+        ),
+        (
+            "cp a/later/h.json a/later/z.json",
+            "has the same verifying_key",
+        ),
+        (
+            r#"sed "s/.*signing_share.*/$secret/" a/g.json > a/later/z.json"#,
+            "signing_share does not match",
+        ),
+        (
+            "sed s/ED25519/RISTRETTO255/ a/g.json > a/later/z.json",
+            "wrong ciphersuite",
+        ),
+    ] {
+        shell.run(&format!("rm -f a/later/z.json; {preparation}"));
+        shell.assert_failure("frostproof keys import a/later", expected);
+    }
+    shell.run("cat node.key shares.json | cmp - before");
+
+    shell.run("rm a/later/z.json; frostproof keys import a/later");
+    assert_eq!(shell.run("grep -c group_key shares.json"), "2\n");
+}
