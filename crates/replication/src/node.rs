@@ -27,6 +27,8 @@ pub(crate) type Raft = openraft::Raft<TypeConfig, RaftApplier>;
 
 pub(crate) struct Node {
     pub config: ReplicaConfig,
+    /// The current address of each of `config.peers`.
+    pub addresses: Arc<[watch::Sender<String>]>,
     pub boot_id: u128,
     pub storage: Storage,
     pub connector: Arc<dyn Connector>,
@@ -53,16 +55,20 @@ pub(crate) struct NodeInputs {
 
 impl Node {
     pub fn new(config: ReplicaConfig, storage: Storage, connector: Arc<dyn Connector>) -> Self {
+        let peers = config.peers.iter();
+        let addresses: Arc<[_]> = peers
+            .map(|peer| watch::Sender::new(peer.address.clone()))
+            .collect();
         let clients = (0..config.peers.len())
             .filter(|peer_index| *peer_index != config.node_index)
             .map(|peer_index| {
-                (
-                    peer_index,
-                    Arc::new(PeerClient::connect(&config, peer_index, connector.clone())),
-                )
+                let address = addresses[peer_index].subscribe();
+                let client = PeerClient::connect(&config, peer_index, address, connector.clone());
+                (peer_index, Arc::new(client))
             });
         Self {
             network: RaftNetwork(clients.collect()),
+            addresses,
             config,
             boot_id: rand::random(),
             storage,

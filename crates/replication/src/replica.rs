@@ -33,6 +33,7 @@ pub struct Replica {
     /// Closed when the replica has stopped.
     running: watch::Receiver<()>,
     request_timeout: Duration,
+    peer_addresses: Arc<[watch::Sender<String>]>,
 }
 
 impl Replica {
@@ -116,6 +117,7 @@ impl Replica {
             failure,
             running,
             request_timeout: node.config.settings.request_timeout,
+            peer_addresses: node.addresses.clone(),
         };
         tokio::spawn(async move {
             node.run(
@@ -173,6 +175,15 @@ impl Replica {
         receiver
             .await
             .unwrap_or_else(|_| Err(ReadBarrierError(STOPPED_CAUSE.to_owned())))
+    }
+
+    /// Replaces the addresses of `config.peers`, in order. Only a changed peer is dialed again.
+    pub fn set_peer_addresses(&self, addresses: impl IntoIterator<Item = String>) {
+        for (current, address) in self.peer_addresses.iter().zip(addresses) {
+            if *current.borrow() != address {
+                current.send_replace(address);
+            }
+        }
     }
 
     /// The channel closes when the replica stops.

@@ -105,7 +105,8 @@ pub(crate) async fn download_snapshot(
     node: &Node,
     peer_index: usize,
 ) -> Result<(AppliedState, File), CallError> {
-    let client = PeerClient::connect(&node.config, peer_index, node.connector.clone());
+    let address = node.addresses[peer_index].subscribe();
+    let client = PeerClient::connect(&node.config, peer_index, address, node.connector.clone());
     client
         .wait_for_link(node.config.settings.build_link_options().handshake_timeout)
         .await;

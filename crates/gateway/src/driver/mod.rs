@@ -150,7 +150,7 @@ async fn serve(config: Config, hooks: impl Hooks) -> anyhow::Result<()> {
             error = replica.wait_for_failure() => return Err(error).context("the replica stopped"),
             result = &mut driver_task => return Ok(result?),
             () = reload_signal.wait_for_reload() => {
-                reload_manifest(&config, &manifest);
+                reload_manifest(&config, &manifest, &replica);
                 listener.close_unauthorized_links();
                 if let Err(error) = api_server.reload_certificate() {
                     tracing::error!(%error, "reload refused; keeping the previous certificate");
@@ -173,12 +173,15 @@ fn create_authorizer(manifest: watch::Receiver<Arc<Manifest>>) -> Authorizer {
 }
 
 /// Blocks only the main thread, which serves no traffic.
-fn reload_manifest(config: &Config, manifest: &watch::Sender<Arc<Manifest>>) {
+fn reload_manifest(config: &Config, manifest: &watch::Sender<Arc<Manifest>>, replica: &Replica) {
     let current = manifest.borrow().clone();
     match load_gateway_manifest(config, Some(&current)) {
         Ok(update) => {
-            tracing::info!(serial = update.get_document().serial, "reloaded");
+            let serial = update.get_document().serial;
+            let gateways = update.get_document().gateways.iter();
+            replica.set_peer_addresses(gateways.map(|entry| entry.replication_address.clone()));
             manifest.send_replace(Arc::new(update));
+            tracing::info!(serial, "reloaded");
         }
         Err(error) => tracing::error!(
             error = format!("{error:#}"),

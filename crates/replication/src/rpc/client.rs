@@ -6,10 +6,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use frostproof_transport::{Connector, Identity, Link, LinkEvent, TaskGuard, spawn_dialer};
+use frostproof_transport::{Connector, Identity, Link, LinkEvent, spawn_dialer};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::LINK_EVENT_CAPACITY;
 use super::messages::{NOTIFICATION_ID, Request, Response, decode_frame, encode_frame};
@@ -44,7 +45,7 @@ pub(crate) struct PeerClient {
     link: watch::Receiver<Option<Link>>,
     pending_calls: Arc<PendingCalls>,
     next_request_id: AtomicU64,
-    _dialer: TaskGuard,
+    _task: AbortOnDropHandle<()>,
 }
 
 /// Removes a pending call when its future is dropped.
@@ -60,36 +61,46 @@ impl Drop for PendingCallGuard<'_> {
 }
 
 impl PeerClient {
+    /// Dials the current value of `address`, and dials again when it changes.
     pub fn connect(
         config: &ReplicaConfig,
         peer_index: usize,
+        mut address: watch::Receiver<String>,
         connector: Arc<dyn Connector>,
     ) -> Self {
         let peer = &config.peers[peer_index];
-        let (event_sender, events) = mpsc::channel(LINK_EVENT_CAPACITY);
         let (link_sender, link) = watch::channel(None);
         let pending_calls = Arc::<PendingCalls>::default();
-        tokio::spawn(dispatch_responses(
-            events,
-            link_sender,
-            pending_calls.clone(),
-        ));
         let identity = Identity::new(&config.signing_key);
         let options = config.settings.build_link_options();
-        let dialer = spawn_dialer(
-            identity,
-            peer.address.clone(),
-            peer.public_key,
-            options,
-            connector,
-            event_sender,
-        );
+        let (peer_key, calls) = (peer.public_key, pending_calls.clone());
+        let task = tokio::spawn(async move {
+            loop {
+                // A channel per dialer, so that no event of the old link follows the new link's.
+                let (event_sender, events) = mpsc::channel(LINK_EVENT_CAPACITY);
+                let _dialer = spawn_dialer(
+                    identity.clone(),
+                    address.borrow_and_update().clone(),
+                    peer_key,
+                    options.clone(),
+                    connector.clone(),
+                    event_sender,
+                );
+                tokio::select! {
+                    biased;
+                    Ok(()) = address.changed() => {}
+                    () = dispatch_responses(events, &link_sender, &calls) => return,
+                }
+                link_sender.send_replace(None);
+                calls.lock().clear();
+            }
+        });
         Self {
             name: peer.name.clone(),
             link,
             pending_calls,
             next_request_id: AtomicU64::new(NOTIFICATION_ID + 1),
-            _dialer: dialer,
+            _task: AbortOnDropHandle::new(task),
         }
     }
 
@@ -156,8 +167,8 @@ impl PeerClient {
 /// Ends when the dialer does.
 async fn dispatch_responses(
     mut events: mpsc::Receiver<LinkEvent>,
-    link: watch::Sender<Option<Link>>,
-    pending_calls: Arc<PendingCalls>,
+    link: &watch::Sender<Option<Link>>,
+    pending_calls: &PendingCalls,
 ) {
     while let Some(event) = events.recv().await {
         match event {
