@@ -10,10 +10,12 @@
 mod description;
 mod layout;
 mod ports;
+mod process_group;
 mod supervisor;
 
 pub use description::{Cluster, GroupInfo, Node, NodeRole};
 pub use layout::{ClusterOptions, merge_tables};
 pub use ports::reserve_ports;
+pub use process_group::ProcessGroup;
 pub use rustix::process::Signal;
 pub use supervisor::Supervisor;

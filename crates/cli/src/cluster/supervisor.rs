@@ -15,7 +15,7 @@ use anyhow::{Context, Result, bail, ensure};
 use frostproof_provision::map_in_parallel;
 use rustix::process::{Pid, Signal, kill_process};
 
-use super::{Cluster, Node};
+use super::{Cluster, Node, ProcessGroup};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -23,34 +23,21 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_NODES_PER_THREAD: usize = 256;
 const LOG_TAIL_LINE_COUNT: usize = 10;
 
-/// Leads the nodes' own process group, and kills that group when its standard input closes, which
-/// it does however this process ends. The kernel sends SIGHUP to an orphaned group that has a
-/// stopped member, hence the trap.
-const WATCHDOG_SCRIPT: &str = "trap '' HUP INT TERM; read -r line; kill -s KILL 0";
-
 /// Owns the node processes that it starts and restarts none by itself. They are killed when it is
 /// dropped, and also when this process is killed.
 pub struct Supervisor {
     cluster: Cluster,
     /// The processes not yet reaped, by index into `cluster.nodes`.
     children: BTreeMap<usize, Child>,
-    watchdog: Child,
+    process_group: ProcessGroup,
 }
 
 impl Supervisor {
     pub fn new(cluster: Cluster) -> Result<Self> {
-        let watchdog = Command::new("sh")
-            .args(["-c", WATCHDOG_SCRIPT])
-            .process_group(0)
-            .stdin(Stdio::piped())
-            .stdout(Stdio::null())
-            .stderr(Stdio::null())
-            .spawn()
-            .context("cannot start sh as the cluster's watchdog")?;
         Ok(Self {
             cluster,
             children: BTreeMap::new(),
-            watchdog,
+            process_group: ProcessGroup::new()?,
         })
     }
 
@@ -75,10 +62,10 @@ impl Supervisor {
             node.command = command;
             indexes.push(index);
         }
-        let process_group = Pid::from_child(&self.watchdog);
         let results = map_in_parallel(&indexes, MIN_NODES_PER_THREAD, |index| {
             let node = &self.cluster.nodes[*index];
-            spawn_node(node, process_group).with_context(|| format!("cannot start {}", node.name))
+            spawn_node(node, &self.process_group)
+                .with_context(|| format!("cannot start {}", node.name))
         });
         let mut outcome = Ok(());
         for (index, result) in indexes.into_iter().zip(results) {
@@ -185,20 +172,19 @@ impl Drop for Supervisor {
         for child in self.children.values_mut() {
             let _ = child.kill();
         }
-        // Waiting for the watchdog first closes its standard input.
-        for child in self.children.values_mut().chain([&mut self.watchdog]) {
+        for child in self.children.values_mut() {
             let _ = child.wait();
         }
     }
 }
 
-fn spawn_node(node: &Node, process_group: Pid) -> Result<Child> {
+fn spawn_node(node: &Node, process_group: &ProcessGroup) -> Result<Child> {
     let (program, arguments) = node.command.split_first().context("empty command line")?;
     let log = File::options().create(true).append(true).open(&node.log);
     let log = log.with_context(|| node.log.display().to_string())?;
     Command::new(program)
         .args(arguments)
-        .process_group(process_group.as_raw_nonzero().get())
+        .process_group(process_group.get_id())
         .stdin(Stdio::null())
         .stdout(log.try_clone()?)
         .stderr(log)

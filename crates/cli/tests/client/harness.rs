@@ -4,8 +4,6 @@ use std::{
     fs,
     path::PathBuf,
     process::{Command, Stdio},
-    thread,
-    time::{Duration, Instant},
 };
 
 use frostproof::cluster::{Cluster, ClusterOptions, NodeRole, Supervisor};
@@ -13,9 +11,8 @@ use frostproof_client::ClientOptions;
 use serde_json::Value;
 use tempfile::TempDir;
 
-const PROGRAM: &str = env!("CARGO_BIN_EXE_frostproof");
-/// Ends a test that hangs. No assertion depends on it.
-pub const TIMEOUT: Duration = Duration::from_secs(300);
+use crate::support::PROGRAM;
+pub use crate::support::{TIMEOUT, wait_until};
 
 pub struct Harness {
     pub supervisor: Supervisor,
@@ -29,15 +26,6 @@ pub struct CommandOutput {
     pub exit_status: i32,
     pub stdout: String,
     pub stderr: String,
-}
-
-#[track_caller]
-pub fn wait_until(mut is_satisfied: impl FnMut() -> bool) {
-    let deadline = Instant::now() + TIMEOUT;
-    while !is_satisfied() {
-        assert!(Instant::now() < deadline, "timeout");
-        thread::sleep(Duration::from_millis(20));
-    }
 }
 
 impl Harness {

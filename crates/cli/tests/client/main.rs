@@ -6,3 +6,5 @@ mod harness;
 mod library;
 mod lookups;
 mod signing;
+#[path = "../support/mod.rs"]
+mod support;

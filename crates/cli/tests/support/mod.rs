@@ -17,7 +17,7 @@ use std::{
 };
 
 use clap::Parser;
-use frostproof::cluster::{Cluster, ClusterOptions, Supervisor};
+use frostproof::cluster::{Cluster, ClusterOptions, Node, ProcessGroup, Supervisor};
 use frostproof_protocol::Format;
 use frostproof_provision::dealer::DealerOptions;
 use serde_json::Value;
@@ -58,6 +58,7 @@ pub fn read_documented_commands(page: &str, heading: &str) -> Vec<String> {
 /// starts end with it.
 pub struct Shell {
     process: Child,
+    _process_group: ProcessGroup,
     output_lines: mpsc::Receiver<String>,
     directory: TempDir,
 }
@@ -66,6 +67,7 @@ impl Shell {
     pub fn start() -> Self {
         let directory = tempfile::tempdir().unwrap();
         let program_directory = Path::new(PROGRAM).parent().unwrap().display();
+        let process_group = ProcessGroup::new().unwrap();
         let mut process = Command::new("sh")
             .current_dir(&directory)
             .env(
@@ -73,15 +75,12 @@ impl Shell {
                 format!("{program_directory}:{}", env::var("PATH").unwrap()),
             )
             .env_remove("RUST_LOG")
-            .process_group(0)
+            .process_group(process_group.get_id())
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
             .spawn()
             .unwrap();
-        // The shell leads its own process group, so this reaches only what it started.
-        let prologue = format!(
-            "exec 2>&1; set -eu; trap 'echo \"{STATUS_PREFIX}$?\"; kill -s KILL 0' EXIT; trap 'kill -s KILL 0' PIPE"
-        );
+        let prologue = format!("exec 2>&1; set -eu; trap 'echo \"{STATUS_PREFIX}$?\"' EXIT");
         writeln!(process.stdin.as_ref().unwrap(), "{prologue}").unwrap();
         let (sender, output_lines) = mpsc::sync_channel(1024);
         let lines = BufReader::new(process.stdout.take().unwrap()).lines();
@@ -92,6 +91,7 @@ impl Shell {
         });
         Self {
             process,
+            _process_group: process_group,
             output_lines,
             directory,
         }
@@ -125,7 +125,7 @@ impl Shell {
         let mut input = self.process.stdin.as_ref().unwrap();
         writeln!(
             input,
-            "{{\n{commands}\n}} </dev/null; echo '{STATUS_PREFIX}done'"
+            "{{ :\n{commands}\n}} </dev/null; echo '{STATUS_PREFIX}done'"
         )
         .unwrap();
         let mut output = String::new();
@@ -150,8 +150,7 @@ impl Shell {
 
 impl Drop for Shell {
     fn drop(&mut self) {
-        let process_group = rustix::process::Pid::from_child(&self.process);
-        let _ = rustix::process::kill_process_group(process_group, rustix::process::Signal::KILL);
+        let _ = self.process.kill();
         let _ = self.process.wait();
     }
 }
@@ -171,8 +170,7 @@ pub fn start_cluster(shell: &mut Shell, formats: &[Format]) -> Supervisor {
         "export FROSTPROOF_URL={urls} FROSTPROOF_TOKEN={token}"
     ));
     let mut supervisor = Supervisor::new(cluster).unwrap();
-    let build_command =
-        |node: &frostproof::cluster::Node| Some(node.build_command(PROGRAM.as_ref()));
+    let build_command = |node: &Node| Some(node.build_command(PROGRAM.as_ref()));
     supervisor.start_nodes(build_command).unwrap();
     supervisor.wait_until_ready(TIMEOUT).unwrap();
     supervisor
