@@ -250,11 +250,13 @@ fn every_design_signs_the_whole_reference_wave() {
         let mut config = create_single_set_config();
         change(&mut config);
         std::thread::scope(|scope| {
-            let runs = [(true, 1), (true, 2), (true, 3), (false, 1)].map(|(has_affinity, seed)| {
-                let (deployment, config) = (&deployment, config.clone());
-                let thread = scope.spawn(move || run_wave(deployment, config, has_affinity, seed));
-                (has_affinity, seed, thread)
-            });
+            let runs =
+                [(false, 1), (false, 2), (false, 3), (true, 1)].map(|(has_affinity, seed)| {
+                    let (deployment, config) = (&deployment, config.clone());
+                    let thread =
+                        scope.spawn(move || run_wave(deployment, config, has_affinity, seed));
+                    (has_affinity, seed, thread)
+                });
             for (has_affinity, seed, thread) in runs {
                 println!(
                     "{name} | {has_affinity} | {seed} | {}",
