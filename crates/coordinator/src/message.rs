@@ -33,6 +33,9 @@ pub enum Event {
         descriptor_hash: Hash,
         round_id: RoundId,
         selected_mask: u64,
+        /// The members that are connected and responsive, and have not failed this request. The
+        /// history checker decides from it whether S2 required a proven cheater.
+        usable_mask: u64,
         kind: AttemptKind,
     },
     /// B1 holds for the envelope of `member`.

@@ -71,6 +71,13 @@ pub struct FaultRecord {
     pub recovery_s: Option<f64>,
 }
 
+impl FaultAction {
+    /// Returns whether the node loses its memory.
+    pub fn is_crash(self) -> bool {
+        self != Self::Pause
+    }
+}
+
 impl Fault {
     pub fn get_start_unix_ms(&self, zero_unix_ms: u64) -> u64 {
         zero_unix_ms.saturating_add((self.at_s * 1000.0) as u64)

@@ -17,6 +17,7 @@ use tokio::task::block_in_place;
 
 use crate::{
     adversary::{BehaviorEntry, validate_behaviors},
+    check::{CheckReport, Conditions, check_directory, write_conditions, write_final_state},
     clock::get_unix_ms,
     directory::{
         BEHAVIORS_FILE_NAME, HISTORY_FILE_NAME, create_client, create_load_target, write_time_zero,
@@ -52,6 +53,7 @@ pub struct Harness {
     host: Option<String>,
     supervisor: Mutex<Supervisor>,
     meter: Mutex<UsageMeter>,
+    conditions: Mutex<Conditions>,
     probe_client: reqwest::Client,
 }
 
@@ -93,6 +95,7 @@ impl Harness {
             host: options.host.clone(),
             supervisor: Mutex::new(supervisor),
             meter: Mutex::new(UsageMeter::start([])),
+            conditions: Mutex::new(Conditions::from_behaviors(&options.behaviors)),
             probe_client: create_client_builder().timeout(PROBE_TIMEOUT).build()?,
         })
     }
@@ -178,12 +181,17 @@ impl Harness {
     /// Sends SIGKILL and waits for the exit.
     pub fn kill_node(&self, name: &str) -> Result<()> {
         self.sample_usage(|node| node.name == name);
+        self.update_conditions(|conditions| {
+            conditions.crashed_nodes.insert(name.to_owned());
+            conditions.stopped_nodes.insert(name.to_owned())
+        });
         self.supervise(|supervisor| supervisor.kill_node(name))
     }
 
     /// Kills the node if it is running, and starts it again. It is not ready yet.
     pub fn restart_node(&self, name: &str) -> Result<()> {
         self.kill_node(name)?;
+        self.update_conditions(|conditions| conditions.stopped_nodes.remove(name));
         self.supervise(|supervisor| supervisor.restart_node(name))
     }
 
@@ -196,11 +204,46 @@ impl Harness {
     }
 
     pub fn pause_node(&self, name: &str) -> Result<()> {
+        self.update_conditions(|conditions| conditions.stopped_nodes.insert(name.to_owned()));
         self.supervise(|supervisor| supervisor.send_signal(name, Signal::STOP))
     }
 
     pub fn resume_node(&self, name: &str) -> Result<()> {
+        self.update_conditions(|conditions| conditions.stopped_nodes.remove(name));
         self.supervise(|supervisor| supervisor.send_signal(name, Signal::CONT))
+    }
+
+    /// Tells the history checker of a fault that no method here injected.
+    pub fn update_conditions<T>(&self, update: impl FnOnce(&mut Conditions) -> T) {
+        update(&mut self.conditions.lock().expect("no holder has panicked"));
+    }
+
+    /// Runs the history checker until it passes, and fails with its report on a violation that
+    /// more time cannot resolve, or after [`WAIT_TIMEOUT`]. No load may be running.
+    pub async fn check_promises(&self) -> Result<CheckReport> {
+        self.check_promises_through(&self.client).await
+    }
+
+    /// As [`Harness::check_promises`], with the final state that `client` reads.
+    pub async fn check_promises_through(&self, client: &Client) -> Result<CheckReport> {
+        let directory = &self.cluster.directory;
+        write_conditions(
+            directory,
+            &self.conditions.lock().expect("no holder has panicked"),
+        )?;
+        let deadline = Instant::now() + WAIT_TIMEOUT;
+        loop {
+            write_final_state(client, directory).await?;
+            let report = block_in_place(|| check_directory(&self.cluster, &[]))?;
+            if report.is_passed() {
+                return Ok(report);
+            }
+            ensure!(
+                !report.has_safety_violation() && Instant::now() < deadline,
+                "a promise is broken:\n{report}"
+            );
+            tokio::time::sleep(10 * POLL_INTERVAL).await;
+        }
     }
 
     pub async fn wait_for_leader(&self) -> Result<String> {

@@ -4,6 +4,7 @@
 //! production binary has none. This crate may depend on every other, and none depends on it.
 
 pub mod adversary;
+pub mod check;
 pub mod clock;
 mod commands;
 pub mod delay;

@@ -1,6 +1,7 @@
 //! The command line of a node process, and what it runs.
 
 use std::{
+    cell::Cell,
     path::{Path, PathBuf},
     process::ExitCode,
     sync::Arc,
@@ -125,9 +126,20 @@ impl NodeArguments {
             rng: rand::make_rng(),
             sink: create_file_sink(directory.join(RECORDS_DIRECTORY_NAME), self.name.clone()),
             get_time_zero: Box::new(move || read_time_zero(&directory)),
-            get_unix_ms: Box::new(|_| frostproof_node::get_unix_ms()),
+            get_unix_ms: create_time_converter(),
             is_recording: self.record,
             connector: self.create_connector()?,
         })
     }
+}
+
+/// A state machine's time precedes the call of its hooks by a varying delay. The smallest offset
+/// seen has the least of it, so recorded intervals equal those that the state machine measured.
+fn create_time_converter() -> Box<dyn Fn(Duration) -> u64 + Send> {
+    let min_offset = Cell::new(Duration::MAX);
+    Box::new(move |monotonic| {
+        let offset = crate::clock::get_unix_time().saturating_sub(monotonic);
+        min_offset.set(offset.min(min_offset.get()));
+        (min_offset.get() + monotonic).as_millis() as u64
+    })
 }

@@ -40,6 +40,8 @@ pub struct AttemptRecord {
     pub request_id: RequestId,
     pub round_id: String,
     pub members: Vec<Name>,
+    /// Bit i is set if member index i was connected and had not failed this request.
+    pub usable_mask: u64,
     /// `first`, `extra`, `retry`, `fallback` or `probe`.
     pub kind: String,
 }

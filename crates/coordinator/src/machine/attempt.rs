@@ -148,6 +148,7 @@ impl Coordinator {
             descriptor_hash: input.group.descriptor_hash,
             round_id: input.round_id,
             selected_mask: mask,
+            usable_mask: self.compute_usable_mask(request_serial),
             kind,
         }));
         self.preparing_count += 1;

@@ -243,6 +243,21 @@ impl Coordinator {
         candidates
     }
 
+    /// See [`Event::AttemptStarted`](crate::Event::AttemptStarted).
+    pub(super) fn compute_usable_mask(&self, request_serial: u64) -> u64 {
+        let request = &self.requests[&request_serial];
+        let group = &self.groups[request.group_index];
+        let mut usable_mask = 0;
+        for (member, &signer_index) in (0..).zip(&group.signer_indices) {
+            let link = &self.signers[signer_index].link;
+            let is_responsive = link.is_ready && !link.has_timed_out && !link.has_missed_refill;
+            usable_mask |=
+                u64::from(is_responsive && request.get_failure_count(member) == 0) << member;
+        }
+        usable_mask
+            & !(group.excluded_mask | request.get_policy_declined_mask() | request.overdue_mask)
+    }
+
     fn wait_for_members(&mut self, group_index: usize, mask: u64) {
         let group = &mut self.groups[group_index];
         for member in iter_members(mask & !group.waiting_mask) {

@@ -1,5 +1,6 @@
 //! The command line.
 
+mod check;
 mod cluster;
 mod demo;
 mod load;
@@ -40,6 +41,8 @@ enum Command {
     Run(run::RunArguments),
     /// Evaluate a finished run again, with the records collected since
     Report(run::ReportArguments),
+    /// Decide the promises P1 to P8 from the history of a run
+    Check(check::Arguments),
     #[command(hide = true)]
     Node(NodeArguments),
 }
@@ -55,6 +58,7 @@ pub fn run_from(arguments: impl IntoIterator<Item = impl Into<OsString> + Clone>
         Command::Load(arguments) => run_async(arguments.run()),
         Command::Run(arguments) => run_async(arguments.run()),
         Command::Report(arguments) => arguments.run(),
+        Command::Check(arguments) => run_async(arguments.run()),
         Command::Node(arguments) => arguments.run(),
     };
     result.unwrap_or_else(|error| {

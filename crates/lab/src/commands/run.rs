@@ -10,6 +10,7 @@ use frostproof::cluster::Cluster;
 
 use super::{parse_setting, print_report, read_json_file, run_until_signal, write_json_file};
 use crate::{
+    check::check_directory,
     directory::Placement,
     scenario::{NAMED_SCENARIOS, Plan, REPORT_VERSION, Report, Scenario, load_scenario},
 };
@@ -111,6 +112,8 @@ pub struct ReportArguments {
     /// The directory of `run`
     #[arg(long)]
     dir: PathBuf,
+    /// The output of `check --write-digest` on each other machine, to decide the promises
+    digests: Vec<PathBuf>,
     /// Write the report to this file or to `-`
     #[arg(long, value_name = "FILE")]
     json: Option<PathBuf>,
@@ -125,11 +128,14 @@ impl ReportArguments {
             report.version
         );
         report.evaluate(&self.dir)?;
+        if !self.digests.is_empty() {
+            report.check = Some(check_directory(&Cluster::load(&self.dir)?, &self.digests)?);
+        }
         conclude_run(&report, self.json.as_deref())
     }
 }
 
 fn conclude_run(report: &Report, json_path: Option<&Path>) -> Result<ExitCode> {
     print_report(report, json_path)?;
-    Ok(ExitCode::from(u8::from(!report.violations.is_empty())))
+    Ok(ExitCode::from(u8::from(!report.has_result())))
 }

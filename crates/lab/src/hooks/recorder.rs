@@ -79,6 +79,7 @@ pub(super) fn record_event(context: &HookContext, manifest: &Manifest, now: Time
     (context.sink)(match *event {
         Event::AttemptStarted {
             selected_mask,
+            usable_mask,
             kind,
             ..
         } => Record::Attempt(AttemptRecord {
@@ -90,6 +91,7 @@ pub(super) fn record_event(context: &HookContext, manifest: &Manifest, now: Time
                 .filter(|(index, _)| selected_mask >> index & 1 == 1)
                 .map(|(_, name)| name.clone())
                 .collect(),
+            usable_mask,
             kind: kind.get_name().to_owned(),
         }),
         Event::InvalidShareObserved {

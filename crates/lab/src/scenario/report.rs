@@ -7,7 +7,7 @@ use frostproof_client::{Equivocation, Exclusion};
 use serde::{Deserialize, Serialize};
 
 use super::{Figures, Scenario, blame_delays::add_blame_delays, definition::Target};
-use crate::faults::FaultRecord;
+use crate::{check::CheckReport, faults::FaultRecord};
 
 pub const REPORT_VERSION: u32 = 1;
 
@@ -17,6 +17,8 @@ pub struct Report {
     pub scenario: Scenario,
     /// Broken promises and crashed nodes. A run with any has no result.
     pub violations: Vec<String>,
+    /// `None` until the digests of nodes on other machines have been collected.
+    pub check: Option<CheckReport>,
     pub targets: Vec<TargetResult>,
     pub figures: Figures,
     /// A serialized [`LoadReport`](crate::load::LoadReport), with the latency of each second.
@@ -40,6 +42,10 @@ pub struct TargetResult {
 }
 
 impl Report {
+    pub fn has_result(&self) -> bool {
+        self.violations.is_empty() && self.check.as_ref().is_none_or(CheckReport::is_passed)
+    }
+
     /// Derives all that depends on the nodes' records in the cluster's `directory`, and compares
     /// the figures with the targets. It can be repeated once more records have been collected.
     pub fn evaluate(&mut self, directory: &Path) -> Result<()> {
@@ -90,7 +96,13 @@ impl fmt::Display for Report {
         for name in self.figures.0.keys() {
             writeln!(formatter, "     {name:<46}{:>10}", format_figure(name))?;
         }
-        writeln!(formatter)?;
+        match &self.check {
+            Some(check) => writeln!(formatter, "\n{check}")?,
+            None => writeln!(
+                formatter,
+                "\nP1 to P8 are undecided: pass the machines' digests to `report`\n"
+            )?,
+        }
         for TargetResult {
             id,
             figure,
@@ -99,7 +111,7 @@ impl fmt::Display for Report {
         } in &self.targets
         {
             let verdict = match is_met {
-                _ if !self.violations.is_empty() => "no result",
+                _ if !self.has_result() => "no result",
                 Some(true) => "met",
                 Some(false) => "MISSED",
                 None => "not measured",

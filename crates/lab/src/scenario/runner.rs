@@ -14,11 +14,12 @@ use frostproof_peers::{measure_crrl, measure_frost_ed25519};
 use frostproof_protocol::Evidence;
 use frostproof_provision::files::{Access, write_json};
 use rand::{SeedableRng, rngs::StdRng};
-use tokio::time::sleep;
+use tokio::{task::block_in_place, time::sleep};
 
 use super::{Figures, REPORT_VERSION, Report, Scenario, capacity::search_capacity};
 use crate::{
     adversary::{BehaviorEntry, validate_behaviors},
+    check::{Conditions, check_directory, settle_cluster, write_conditions, write_final_state},
     clock::{get_unix_ms, sleep_until_unix_ms},
     directory::{
         BEHAVIORS_FILE_NAME, HISTORY_FILE_NAME, Placement, create_client, create_cluster,
@@ -35,8 +36,10 @@ pub const FAULTS_FILE_NAME: &str = "faults.json";
 const PEER_SIGNATURE_COUNT: NonZeroU32 = NonZeroU32::new(200).unwrap();
 /// Leaves time to arm the behaviors and to take the first samples.
 const START_DELAY_MS: u64 = 1000;
-/// Lets the cases of the last requests finish.
-const BLAME_SETTLING_TIME: Duration = Duration::from_secs(3);
+/// The longest wait for the last requests and their cases.
+const SETTLING_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long a case may take to reach a coordinator if neither it nor a gateway has a fault.
+const CASE_DELIVERY_MS: u64 = 500;
 
 /// A scenario with its random choices made. They depend only on its seed.
 pub struct Plan {
@@ -72,6 +75,12 @@ impl Plan {
             Access::Public,
             &plan.faults,
         )?;
+        let mut conditions = Conditions::from_behaviors(&plan.behaviors);
+        conditions.add_faults(&plan.faults);
+        let is_case_delayed = |fault: &Fault| !fault.node.starts_with("signer-");
+        conditions.case_delivery_ms =
+            (!plan.faults.iter().any(is_case_delayed)).then_some(CASE_DELIVERY_MS);
+        write_conditions(directory, &conditions)?;
         Ok(plan)
     }
 
@@ -107,6 +116,7 @@ impl Plan {
         let startup_s = started_at.elapsed().as_secs_f64();
         let mut report = self.run_stages(Some(&harness), None).await?;
         harness.stop();
+        report.check = Some(block_in_place(|| check_directory(&self.cluster, &[]))?);
         report.figures.insert("startup_s", startup_s);
         self.finish_report(report)
     }
@@ -232,7 +242,7 @@ impl Run<'_> {
             scenario,
             cluster,
             faults,
-            behaviors,
+            ..
         } = self.plan;
         eprintln!(
             "measuring {:.0}/s for {} s",
@@ -265,15 +275,14 @@ impl Run<'_> {
         self.figures.insert("duration_s", workload.duration_s);
         self.figures.insert("offered_per_s", workload.rate);
 
-        if !behaviors.is_empty() {
-            sleep(BLAME_SETTLING_TIME).await;
-        }
+        let client = create_client(cluster)?;
+        settle_cluster(&client, SETTLING_TIMEOUT).await?;
+        write_final_state(&client, &cluster.directory).await?;
         self.violations.extend(
             self.harness
                 .iter()
                 .flat_map(|harness| harness.reap_exited_nodes()),
         );
-        let client = create_client(cluster)?;
         let exclusions = client
             .list_exclusions()
             .await
@@ -293,6 +302,7 @@ impl Run<'_> {
             version: REPORT_VERSION,
             scenario: scenario.clone(),
             violations: self.violations,
+            check: None,
             targets: Vec::new(),
             figures: self.figures,
             load: serde_json::to_value(load)?,

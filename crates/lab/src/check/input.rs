@@ -1,0 +1,150 @@
+//! What the checker is given.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use frostproof_protocol::{Group, Manifest, Name, RequestId};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    adversary::BehaviorEntry,
+    faults::Fault,
+    history::{HistoryEvent, RequestState},
+    records::{
+        AttemptRecord, CaseRecord, EnvelopeRecord, InjectionRecord, InvalidShareRecord, Record,
+    },
+};
+
+/// A node with only these behaviors follows the protocol.
+const HONEST_BEHAVIORS: [&str; 1] = ["slow"];
+
+/// One whole run, in memory.
+#[derive(Clone)]
+pub struct RunHistory {
+    pub manifest: Arc<Manifest>,
+    pub conditions: Conditions,
+    /// In the order of their occurrence. Payloads must come from `load::build_payload`.
+    pub client_events: Vec<HistoryEvent>,
+    /// By node name.
+    pub records: BTreeMap<String, NodeRecords>,
+    pub final_state: FinalState,
+}
+
+/// What was injected into the run. Each entry weakens what the promises require.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Conditions {
+    /// The names of each node's behaviors.
+    pub behaviors: BTreeMap<String, BTreeSet<String>>,
+    /// Nodes that lost their memory at least once, and with it any report not yet delivered.
+    pub crashed_nodes: BTreeSet<String>,
+    /// Nodes that were down, cut off or unable to sign at the end.
+    pub stopped_nodes: BTreeSet<String>,
+    /// The time within which a case reaches every coordinator, if links are reliable. Without it,
+    /// P4 limits only the further attempts of the coordinator that observed the share.
+    pub case_delivery_ms: Option<u64>,
+}
+
+impl Conditions {
+    pub fn from_behaviors(entries: &[BehaviorEntry]) -> Self {
+        let mut conditions = Self::default();
+        for entry in entries {
+            let names = conditions.behaviors.entry(entry.node.to_string());
+            (names.or_default()).insert(entry.behavior.get_name().to_owned());
+        }
+        conditions
+    }
+
+    /// Gateways need no entry: the final state is read from a cluster that has a majority.
+    pub fn add_faults(&mut self, faults: &[Fault]) {
+        for fault in faults {
+            if fault.action.is_crash() {
+                self.crashed_nodes.insert(fault.node.clone());
+            }
+            if fault.duration_s.is_none() {
+                self.stopped_nodes.insert(fault.node.clone());
+            }
+        }
+    }
+
+    pub(super) fn is_honest(&self, node: &str) -> bool {
+        let mut names = self.behaviors.get(node).into_iter().flatten();
+        names.all(|name| HONEST_BEHAVIORS.contains(&name.as_str()))
+    }
+
+    /// Returns whether the node is honest and reachable at the end.
+    pub(super) fn is_available(&self, node: &str) -> bool {
+        self.is_honest(node) && !self.stopped_nodes.contains(node)
+    }
+
+    /// Returns whether all that the node observed must have reached a gateway by the end.
+    pub(super) fn is_reliable(&self, node: &str) -> bool {
+        self.is_available(node) && !self.crashed_nodes.contains(node)
+    }
+
+    pub(super) fn count_available_members(&self, group: &Group) -> usize {
+        let names = group.member_names.iter();
+        names.filter(|name| self.is_available(name)).count()
+    }
+}
+
+/// The records of one node, over all its restarts, in the order of their occurrence.
+#[derive(Clone, Debug, Default)]
+pub struct NodeRecords {
+    pub envelopes: Vec<EnvelopeRecord>,
+    pub attempts: Vec<AttemptRecord>,
+    pub invalid_shares: Vec<InvalidShareRecord>,
+    pub cases: Vec<CaseRecord>,
+    pub injections: Vec<InjectionRecord>,
+}
+
+impl NodeRecords {
+    pub fn push_record(&mut self, record: Record) {
+        match record {
+            Record::Envelope(record) => self.envelopes.push(record),
+            Record::Attempt(record) => self.attempts.push(record),
+            Record::InvalidShare(record) => self.invalid_shares.push(record),
+            Record::Case(record) => self.cases.push(record),
+            Record::Injection(record) => self.injections.push(record),
+        }
+    }
+}
+
+/// What a gateway holds after the run.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct FinalState {
+    pub requests: Vec<StoredRequest>,
+    pub exclusions: Vec<StoredExclusion>,
+    pub bans: Vec<StoredBan>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StoredRequest {
+    pub id: RequestId,
+    pub group: Name,
+    pub idempotency_key: Option<String>,
+    pub state: RequestState,
+    /// Base64.
+    pub signature: Option<String>,
+    /// The cause of a refusal.
+    pub code: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StoredExclusion {
+    pub group: Name,
+    pub member: Name,
+    pub unix_ms: u64,
+    /// The bundle file.
+    pub bundle_json: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StoredBan {
+    pub coordinator: Name,
+    pub unix_ms: u64,
+    /// The bundle file.
+    pub bundle_json: String,
+}

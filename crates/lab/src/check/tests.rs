@@ -1,0 +1,425 @@
+//! Each promise fails on a history that breaks it.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use base64::{Engine, engine::general_purpose::STANDARD};
+use ed25519_dalek::Signer;
+use frostproof_evidence::{
+    encode_bundle_json,
+    fixture::{Fixture, FixtureRound, derive_node_key},
+};
+use frostproof_protocol::{
+    EquivocationProof, Evidence, ExclusionBundle, Hash, Manifest, Name, Point, RequestId, RoundId,
+    Signed, get_public_key,
+};
+
+use super::{Promise::*, *};
+use crate::{
+    history::{HistoryEvent, Reply, RequestState},
+    load::build_message,
+    records::*,
+};
+
+const REQUEST_ID: RequestId = RequestId([7; 16]);
+const OBSERVED_MS: u64 = 1000;
+const EXCLUDED_MS: u64 = 1200;
+
+/// `signer-0` cheats in `group-0` and is excluded. The request of `group-1`, whose members are
+/// `signer-15` to `signer-29`, is signed.
+struct TestHistory {
+    history: RunHistory,
+    round: FixtureRound,
+}
+
+fn parse_name(text: &str) -> Name {
+    text.parse().unwrap()
+}
+
+fn sign_message(key_name: &str) -> Option<String> {
+    let signature = derive_node_key(key_name).sign(&build_message("key", 300));
+    Some(STANDARD.encode(signature.to_bytes()))
+}
+
+impl TestHistory {
+    fn new() -> Self {
+        let fixture = Fixture::new(2, 30, 10, 15);
+        let mut document = fixture.manifest.get_document().clone();
+        document.groups[1].group_key = get_public_key(&derive_node_key("group-1"));
+        let mut test = Self {
+            history: RunHistory {
+                manifest: Arc::new(Manifest::new(document).unwrap()),
+                conditions: Conditions::default(),
+                client_events: Vec::new(),
+                records: BTreeMap::new(),
+                final_state: FinalState::default(),
+            },
+            round: fixture.create_round("group-0", 0..10, &build_message("other", 300), 1),
+        };
+        for (group, key) in [("group-0", "other"), ("group-1", "key")] {
+            test.history.client_events.push(HistoryEvent::Sent {
+                unix_ms: 0,
+                group: group.to_owned(),
+                key: key.to_owned(),
+                payload_bytes: 300,
+            });
+        }
+        test.add_reply(|_| ());
+        test.history.final_state.requests.push(StoredRequest {
+            id: REQUEST_ID,
+            group: parse_name("group-1"),
+            idempotency_key: Some("key".to_owned()),
+            state: RequestState::Signed,
+            signature: sign_message("group-1"),
+            code: None,
+        });
+        test.add_behavior("signer-0", "invalid_share");
+        test.add_envelope("signer-0", 1).injected_invalid = true;
+        test.add_envelope("signer-1", 1);
+        let observation = InvalidShareRecord {
+            unix_ms: OBSERVED_MS,
+            group: parse_name("group-0"),
+            request_id: REQUEST_ID,
+            round_id: test.format_round(1),
+            package_hash: Hash([1; 32]),
+            member: parse_name("signer-0"),
+        };
+        test.get_records("coordinator-0")
+            .invalid_shares
+            .push(observation);
+        for index in 1..=6 {
+            let case = CaseRecord {
+                unix_ms: OBSERVED_MS + 10,
+                group: parse_name("group-0"),
+                request_id: REQUEST_ID,
+                round_id: test.format_round(1),
+                case_id: Hash([2; 32]),
+                accused: parse_name("signer-0"),
+                answer: RecordedAnswer::Accuse,
+            };
+            test.get_records(&format!("signer-{index}"))
+                .cases
+                .push(case);
+        }
+        test.add_attempt("coordinator-0", OBSERVED_MS + 1, 1);
+        test.add_attempt("coordinator-0", OBSERVED_MS + 2, 1);
+        test.exclude_member(0, |_| ());
+        test
+    }
+
+    fn format_round(&self, counter: u64) -> String {
+        format_round_id(&RoundId {
+            counter,
+            ..self.round.package.round_id
+        })
+    }
+
+    fn get_records(&mut self, node: &str) -> &mut NodeRecords {
+        self.history.records.entry(node.to_owned()).or_default()
+    }
+
+    fn get_stored_request(&mut self) -> &mut StoredRequest {
+        &mut self.history.final_state.requests[0]
+    }
+
+    fn add_behavior(&mut self, node: &str, behavior: &str) {
+        let behaviors = &mut self.history.conditions.behaviors;
+        behaviors.insert(node.to_owned(), [behavior.to_owned()].into());
+    }
+
+    fn add_reply(&mut self, alter: impl FnOnce(&mut Reply)) {
+        let mut reply = Reply {
+            status: 200,
+            id: Some(REQUEST_ID.to_string()),
+            state: Some(RequestState::Signed),
+            signature: sign_message("group-1"),
+            ..Reply::default()
+        };
+        alter(&mut reply);
+        self.history.client_events.push(HistoryEvent::Received {
+            unix_ms: 1,
+            key: "key".to_owned(),
+            gateway_index: 0,
+            reply,
+        });
+    }
+
+    /// Leaves an acknowledgement without a result as the only reply.
+    fn make_request_pending(&mut self) {
+        self.history.client_events.pop();
+        self.add_reply(|reply| {
+            (reply.state, reply.signature) = (Some(RequestState::Pending), None)
+        });
+        let stored = self.get_stored_request();
+        (stored.state, stored.signature) = (RequestState::Pending, None);
+    }
+
+    fn add_envelope(&mut self, node: &str, counter: u8) -> &mut EnvelopeRecord {
+        let envelope = EnvelopeRecord {
+            unix_ms: 0,
+            group: parse_name("group-0"),
+            request_id: REQUEST_ID,
+            round_id: self.format_round(counter.into()),
+            package_hash: Hash([counter; 32]),
+            message_hash: Hash::digest(&self.round.package.message),
+            hiding_commitment: Point([counter; 32]),
+            binding_commitment: Point([!counter; 32]),
+            injected_invalid: false,
+        };
+        self.get_records(node).envelopes.push_mut(envelope)
+    }
+
+    /// Selects the ten members of `group-0` from `first_index` on.
+    fn add_attempt(&mut self, node: &str, unix_ms: u64, first_index: usize) -> &mut AttemptRecord {
+        let attempt = AttemptRecord {
+            unix_ms,
+            group: parse_name("group-0"),
+            request_id: REQUEST_ID,
+            round_id: self.format_round(unix_ms),
+            members: self.round.group.member_names[first_index..][..10].to_vec(),
+            usable_mask: 0x7fff,
+            kind: "retry".to_owned(),
+        };
+        self.get_records(node).attempts.push_mut(attempt)
+    }
+
+    /// Excludes the participant at `index`, on a bundle that is valid until it is altered.
+    fn exclude_member(&mut self, index: usize, alter: impl FnOnce(&mut ExclusionBundle)) {
+        let mut bundle = self
+            .round
+            .create_bundle(self.round.create_invalid_proof(index));
+        alter(&mut bundle);
+        self.history.final_state.exclusions.push(StoredExclusion {
+            group: parse_name("group-0"),
+            member: self.round.group.member_names[index].clone(),
+            unix_ms: EXCLUDED_MS,
+            bundle_json: encode_bundle_json(&Evidence::Exclusion(bundle.into())),
+        });
+    }
+
+    /// `signer-2` signs another package for the round of the bundle.
+    fn add_equivocation(&mut self) {
+        self.add_behavior("coordinator-0", "equivocate");
+        self.add_envelope("signer-2", 1).package_hash = Hash([9; 32]);
+    }
+
+    fn ban_coordinator(&mut self, unix_ms: u64, second_hash: Hash) {
+        let mut second = self.round.header.body;
+        second.package_hash = second_hash;
+        let proof = EquivocationProof {
+            first: self.round.header,
+            second: Signed::sign(second, &derive_node_key("coordinator-0")),
+        };
+        self.history.final_state.bans.push(StoredBan {
+            coordinator: parse_name("coordinator-0"),
+            unix_ms,
+            bundle_json: encode_bundle_json(&Evidence::Equivocation(proof.into())),
+        });
+    }
+}
+
+#[track_caller]
+fn assert_broken(expected: &[Promise], alter: impl FnOnce(&mut TestHistory)) -> CheckReport {
+    let mut test = TestHistory::new();
+    alter(&mut test);
+    let report = check_history(&test.history);
+    assert_eq!(report.list_broken_promises(), expected, "{report}");
+    report
+}
+
+#[test]
+fn correct_history_exercises_every_promise() {
+    let report = assert_broken(&[], |_| ());
+    for promise in [
+        P1,
+        P2,
+        P3,
+        P4Exclusion,
+        P4Selection,
+        P4Attempts,
+        P5,
+        P6,
+        P7,
+        P8,
+    ] {
+        assert!(report.get_checked_count(promise) > 0, "{promise:?}");
+    }
+}
+
+#[test]
+fn signature_under_another_key_breaks_p1() {
+    assert_broken(&[P1], |test| {
+        test.history.client_events.pop();
+        test.add_reply(|reply| reply.signature = sign_message("other"));
+        test.get_stored_request().signature = sign_message("other");
+    });
+}
+
+#[test]
+fn lost_request_breaks_p2() {
+    let report = assert_broken(&[P2], |test| test.history.final_state.requests.clear());
+    assert!(report.has_safety_violation());
+    assert_broken(&[P2], |test| {
+        test.add_reply(|reply| {
+            *reply = Reply {
+                status: 404,
+                ..Reply::default()
+            }
+        });
+    });
+}
+
+#[test]
+fn pending_request_breaks_p2_unless_six_members_are_down() {
+    for (stopped_count, expected) in [(5, &[P2][..]), (6, &[])] {
+        let report = assert_broken(expected, |test| {
+            test.make_request_pending();
+            let names = (0..stopped_count).map(|index| format!("signer-{}", 15 + index));
+            test.history.conditions.stopped_nodes.extend(names);
+        });
+        assert!(!report.has_safety_violation());
+    }
+}
+
+#[test]
+fn refusal_for_a_false_cause_breaks_p2() {
+    assert_broken(&[P2], |test| {
+        test.make_request_pending();
+        let stored = test.get_stored_request();
+        stored.state = RequestState::Refused;
+        stored.code = Some("group_below_threshold".to_owned());
+    });
+}
+
+#[test]
+fn exclusion_of_a_member_that_did_not_cheat_breaks_p3() {
+    assert_broken(&[P3], |test| test.exclude_member(1, |_| ()));
+    assert_broken(&[P3], |test| {
+        test.add_behavior("signer-7", "silent");
+        test.exclude_member(7, |_| ());
+    });
+}
+
+#[test]
+fn bundle_that_proves_nothing_breaks_p3() {
+    assert_broken(&[P3], |test| {
+        test.history.final_state.exclusions.clear();
+        test.exclude_member(0, |bundle| {
+            bundle.accusations[1].signature = bundle.accusations[0].signature
+        });
+    });
+}
+
+#[test]
+fn observed_cheater_without_exclusion_breaks_p4() {
+    // The coordinator's observation and the members' each suffice.
+    for (accuser_count, has_crashed, expected) in [
+        (6, true, &[P4Exclusion][..]),
+        (0, false, &[P4Exclusion]),
+        (5, true, &[]),
+    ] {
+        assert_broken(expected, |test| {
+            test.history.final_state.exclusions.clear();
+            for index in accuser_count + 1..=6 {
+                test.get_records(&format!("signer-{index}")).cases.clear();
+            }
+            let crashed_nodes = &mut test.history.conditions.crashed_nodes;
+            crashed_nodes.extend(has_crashed.then(|| "coordinator-0".to_owned()));
+        });
+    }
+}
+
+#[test]
+fn exclusion_on_five_accusations_breaks_p4() {
+    assert_broken(&[P3, P4Exclusion], |test| {
+        test.history.final_state.exclusions.clear();
+        test.exclude_member(0, |bundle| bundle.accusations[5] = bundle.accusations[4]);
+    });
+}
+
+#[test]
+fn selection_of_a_seen_cheater_breaks_p4_unless_no_other_set_exists() {
+    for (usable_mask, expected) in [(0x7ff, &[P4Selection][..]), (0x3ff, &[])] {
+        assert_broken(expected, |test| {
+            test.add_attempt("coordinator-0", 5000, 0).usable_mask = usable_mask;
+        });
+    }
+}
+
+#[test]
+fn third_further_attempt_breaks_p4_until_the_case_is_decided() {
+    for (node, unix_ms, expected) in [
+        ("coordinator-0", OBSERVED_MS + 3, &[P4Attempts][..]),
+        ("coordinator-0", EXCLUDED_MS, &[]),
+        ("coordinator-1", OBSERVED_MS + 20, &[]),
+        ("coordinator-1", OBSERVED_MS + 100, &[P4Attempts]),
+    ] {
+        assert_broken(expected, |test| {
+            test.history.conditions.case_delivery_ms = Some(50);
+            test.add_attempt(node, unix_ms, 1);
+        });
+    }
+}
+
+#[test]
+fn reused_nonce_breaks_p5() {
+    assert_broken(&[P5], |test| {
+        test.add_envelope("signer-1", 2).hiding_commitment = Point([1; 32])
+    });
+    assert_broken(&[P5], |test| {
+        test.add_envelope("signer-1", 2).binding_commitment = Point([1; 32])
+    });
+}
+
+#[test]
+fn equivocation_without_a_ban_breaks_p6() {
+    assert_broken(&[P6], TestHistory::add_equivocation);
+}
+
+#[test]
+fn exclusion_for_a_round_known_as_equivocated_breaks_p6() {
+    for (banned_ms, expected) in [(EXCLUDED_MS - 1, &[P6][..]), (EXCLUDED_MS + 1, &[])] {
+        assert_broken(expected, |test| {
+            test.add_equivocation();
+            test.ban_coordinator(banned_ms, Hash([0xff; 32]));
+        });
+    }
+}
+
+#[test]
+fn ban_of_an_honest_coordinator_or_without_proof_breaks_p6() {
+    assert_broken(&[P6], |test| test.ban_coordinator(5000, Hash([0xff; 32])));
+    assert_broken(&[P6], |test| {
+        test.add_equivocation();
+        test.ban_coordinator(5000, test.round.header.body.package_hash);
+    });
+}
+
+#[test]
+fn retry_with_another_result_breaks_p7() {
+    assert_broken(&[P7], |test| {
+        test.add_reply(|reply| reply.id = Some("00".repeat(16)))
+    });
+    assert_broken(&[P1, P7], |test| {
+        test.add_reply(|reply| reply.signature = sign_message("other"))
+    });
+    assert_broken(&[P7], |test| {
+        test.add_reply(|reply| {
+            (reply.state, reply.signature) = (Some(RequestState::Refused), None)
+        });
+    });
+    assert_broken(&[P2, P7], |test| {
+        let stored = test.get_stored_request();
+        (stored.state, stored.signature) = (RequestState::Pending, None);
+    });
+}
+
+#[test]
+fn unauthorized_message_breaks_p8() {
+    assert_broken(&[P8], |test| {
+        test.add_envelope("signer-1", 2).message_hash = Hash([3; 32])
+    });
+    // This message is authorized, but for `group-1`.
+    assert_broken(&[P8], |test| {
+        test.add_envelope("signer-1", 2).message_hash = Hash::digest(&build_message("key", 300));
+    });
+}
