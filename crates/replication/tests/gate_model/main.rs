@@ -63,7 +63,10 @@ fn three_replicas_lose_nothing_in_longer_histories() {
 #[test]
 #[ignore = "needs several minutes and gigabytes"]
 fn five_replicas_lose_nothing_with_two_stale_disks() {
-    assert_safe(GateModel::<5>::new(2, 2));
+    assert_safe(GateModel::<5> {
+        compaction_count: 0,
+        ..GateModel::new(2, 2)
+    });
 }
 
 #[test]

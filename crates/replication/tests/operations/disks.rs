@@ -2,6 +2,7 @@
 
 use std::fs::{self, OpenOptions};
 use std::os::unix::fs::FileExt;
+use std::time::Duration;
 
 use frostproof_replication::{Error, GateState};
 
@@ -25,6 +26,8 @@ async fn restart_with_old_leader_last(
     cluster.commit_commands(leader, 40, command_length).await;
     cluster.crash_all().await;
     damage_disk(&cluster, followers[0]);
+    // The old leader must not save the commands by winning the next election.
+    cluster.configs[leader].settings.leader_lease = Duration::from_secs(600);
 
     for &index in &followers {
         cluster.start_node(index).await;

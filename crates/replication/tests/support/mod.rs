@@ -199,6 +199,7 @@ pub fn copy_directory(source: &Path, destination: &Path) {
 pub fn enable_logging() {
     use tracing_subscriber::prelude::*;
     let filter = tracing_subscriber::filter::Targets::new()
+        .with_default(tracing::Level::WARN)
         .with_target("frostproof_replication", tracing::Level::INFO);
     let _ = tracing_subscriber::registry()
         .with(tracing_subscriber::fmt::layer().with_test_writer())
