@@ -1,5 +1,6 @@
 //! Clusters of real processes, with real sockets and disks.
 
+mod adversaries;
 mod blame;
 mod commands;
 mod faults;
