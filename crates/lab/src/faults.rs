@@ -59,6 +59,9 @@ pub struct RandomFaults {
     /// The time between the end of a fault and the start of its successor.
     #[serde(default)]
     pub gap_s: f64,
+    /// No fault starts later than this. The default is the end of the load.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub end_s: Option<f64>,
 }
 
 /// A fault that was injected.
@@ -100,6 +103,7 @@ impl RandomFaults {
             fraction,
             ..
         } = *self;
+        let end_s = end_s.min(self.end_s.unwrap_or(end_s));
         ensure!(
             0.01 <= min_s && min_s <= max_s && max_s <= MAX_TIME_S,
             "random_faults: min_s is {min_s} and max_s is {max_s}: expected 0.01 <= min_s <= max_s"

@@ -23,6 +23,7 @@ mod invalid_signature;
 mod invented_package_hash;
 mod late_equivocation;
 mod leader;
+mod replay_all_groups;
 mod replay_authorization;
 mod sequential_colluder;
 mod silent;
@@ -133,6 +134,7 @@ define_behaviors! {
         hide_share::HideShare,
         invalid_signature::InvalidSignature,
         late_equivocation::LateEquivocation,
+        replay_all_groups::ReplayAllGroups,
         replay_authorization::ReplayAuthorization,
         slow_result::SlowResult,
         unauthorized_message::UnauthorizedMessage,

@@ -155,6 +155,9 @@ impl Scenario {
         for fault in &mut self.faults {
             fault.at_s *= factor;
         }
+        for rule in &mut self.random_faults {
+            rule.end_s = rule.end_s.map(|end_s| end_s * factor);
+        }
         for rule in &mut self.behaviors {
             if let Some(value) = rule.entry.get_mut("start_ms")
                 && let Some(start_ms) = value.as_f64()

@@ -2,6 +2,7 @@
 
 mod blame_delays;
 mod capacity;
+mod conduct;
 mod definition;
 mod figures;
 mod report;
@@ -31,8 +32,11 @@ pub const NAMED_SCENARIOS: &[(&str, &str)] = include_scenarios![
     "single-group",
     "failover",
     "hub-cheater",
+    "hub-forger",
     "mixed-cheaters",
     "false-accusers",
+    "equivocation-flood",
+    "paused-members",
     "large-release",
     "overload",
     "long-history",

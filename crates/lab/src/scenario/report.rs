@@ -7,7 +7,7 @@ use frostproof_client::{Equivocation, Exclusion};
 use serde::{Deserialize, Serialize};
 
 use super::{Figures, Scenario, blame_delays::add_blame_delays, definition::Target};
-use crate::{check::CheckReport, faults::FaultRecord};
+use crate::{check::CheckReport, directory::RECORDS_DIRECTORY_NAME, faults::FaultRecord};
 
 pub const REPORT_VERSION: u32 = 1;
 
@@ -50,6 +50,13 @@ impl Report {
     /// the figures with the targets. It can be repeated once more records have been collected.
     pub fn evaluate(&mut self, directory: &Path) -> Result<()> {
         add_blame_delays(self, directory)?;
+        let records_directory = directory.join(RECORDS_DIRECTORY_NAME);
+        self.figures.add_injections(&records_directory)?;
+        if self.scenario.record {
+            self.figures.add_case_count(&records_directory)?;
+            self.figures
+                .add_rank_recovery(&records_directory, &self.faults)?;
+        }
         let targets = self.scenario.targets.iter();
         self.targets = targets
             .map(|target| evaluate_target(target, &self.figures))

@@ -3,11 +3,17 @@ use frostproof_lab::records::CaseRecord;
 use super::*;
 
 fn expect_declines(series: &'static str) -> Expected {
-    Expected { is_declined: true, ..Expected::with_counter(series) }
+    Expected {
+        is_declined: true,
+        ..Expected::with_counter(series)
+    }
 }
 
 fn expect_ban() -> Expected {
-    Expected { is_banned: true, ..Expected::default() }
+    Expected {
+        is_banned: true,
+        ..Expected::default()
+    }
 }
 
 fn alter_commitments(defect: &str) -> Vec<Value> {
@@ -60,7 +66,9 @@ async fn equivocate_in_every_group(behaviors: Vec<Value>) {
     // Fills the pools of every signer, which is then paused so that no report can precede a round.
     cluster.sign_release("group-0", 30).await.unwrap();
     let signers = Vec::from_iter((0..15).map(get_signer_name));
-    signers.iter().for_each(|name| cluster.pause_node(name).unwrap());
+    signers
+        .iter()
+        .for_each(|name| cluster.pause_node(name).unwrap());
     cluster.arm().unwrap();
     let equivocator = behaviors.last().unwrap();
     let replace_coordinator = async {
@@ -69,7 +77,9 @@ async fn equivocate_in_every_group(behaviors: Vec<Value>) {
             BTreeSet::from_iter(injections.map(|record| record.group)).len() == 4
         };
         wait_for_condition("every group has an equivocated round", has_covered_groups).await?;
-        signers.iter().try_for_each(|name| cluster.resume_node(name))?;
+        signers
+            .iter()
+            .try_for_each(|name| cluster.resume_node(name))?;
         wait_for_injections(&cluster, &behaviors).await?;
         wait_for_ban(&cluster).await?;
         cluster.restart_node("coordinator-0")
@@ -79,7 +89,10 @@ async fn equivocate_in_every_group(behaviors: Vec<Value>) {
     assert_outcome(&cluster, &expect_ban()).await;
     assert_eq!(cluster.list_records::<CaseRecord>(), []);
     // The variant, and two headers of a round id, a hash and a signature.
-    assert_eq!(get_evidence_bytes(&cluster).await, f64::from(1 + 2 * (56 + 32 + 64)));
+    assert_eq!(
+        get_evidence_bytes(&cluster).await,
+        f64::from(1 + 2 * (56 + 32 + 64))
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]

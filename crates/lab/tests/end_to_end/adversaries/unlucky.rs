@@ -21,7 +21,9 @@ async fn corrupt_key_share_is_refused_on_reload_and_at_start() {
     save_key_shares(&path, &shares).unwrap();
 
     (cluster.supervise(|supervisor| supervisor.send_signal(SIGNER, Signal::HUP))).unwrap();
-    wait_for_counter(&cluster, "frostproof_signer_reload_errors_total", 1.0).await.unwrap();
+    wait_for_counter(&cluster, "frostproof_signer_reload_errors_total", 1.0)
+        .await
+        .unwrap();
     // With exactly 10 members, each signature needs the share that is still in memory.
     kill_signers(&cluster, 10..15).unwrap();
     cluster.sign_release("group-0", 5).await.unwrap();
@@ -30,10 +32,16 @@ async fn corrupt_key_share_is_refused_on_reload_and_at_start() {
     cluster.restart_node(SIGNER).unwrap();
     let get_exit = async || Ok(cluster.reap_exited_nodes().pop());
     let exit = wait_until("the signer stops", get_exit).await.unwrap();
-    assert!(exit.starts_with("signer-0 ended with exit status"), "{exit}");
+    assert!(
+        exit.starts_with("signer-0 ended with exit status"),
+        "{exit}"
+    );
     let log = std::fs::read_to_string(&cluster.cluster.get_node(SIGNER).unwrap().log).unwrap();
     let last_line = log.lines().last().unwrap();
-    assert!(last_line.contains("the key share of group group-0 is invalid"), "{log}");
+    assert!(
+        last_line.contains("the key share of group group-0 is invalid"),
+        "{log}"
+    );
     assert_outcome(&cluster, &Expected::default()).await;
     assert_eq!(get_evidence_bytes(&cluster).await, 0.0);
 }
@@ -46,7 +54,11 @@ async fn stale_manifest_causes_declines_and_no_blame() {
     // An edition from before group-0 existed and before the gateway became a requester of group-1.
     let mut document = read_manifest(&path).unwrap().get_document().clone();
     document.groups.retain(|group| &*group.id != "group-0");
-    for group in document.groups.iter_mut().filter(|group| &*group.id == "group-1") {
+    for group in document
+        .groups
+        .iter_mut()
+        .filter(|group| &*group.id == "group-1")
+    {
         group.requesters.retain(|name| &**name == "client-0");
     }
     cluster.wipe_node(SIGNER).unwrap();
@@ -61,7 +73,12 @@ async fn stale_manifest_causes_declines_and_no_blame() {
     cluster.run_under_load(wait_for_declines).await;
     assert_outcome(&cluster, &Expected::default()).await;
     assert_eq!(get_evidence_bytes(&cluster).await, 0.0);
-    for (_, record) in (cluster.list_records::<EnvelopeRecord>().iter()).filter(|(node, _)| node == SIGNER) {
-        assert!(["group-2", "group-3"].contains(&&*record.group), "{record:?}");
+    for (_, record) in
+        (cluster.list_records::<EnvelopeRecord>().iter()).filter(|(node, _)| node == SIGNER)
+    {
+        assert!(
+            ["group-2", "group-3"].contains(&&*record.group),
+            "{record:?}"
+        );
     }
 }

@@ -1,0 +1,50 @@
+//! A coordinator that saves one authorized request of each group and, once the behavior starts,
+//! runs them all at once. With `equivocate`, it reaches every group before a ban can stop it.
+
+use std::collections::BTreeMap;
+
+use frostproof_coordinator::Input;
+use frostproof_protocol::{
+    Hash, PublicKey, RequestId,
+    wire::{Dispatch, GatewayToCoordinator},
+};
+use rand::RngExt;
+use serde::{Deserialize, Serialize};
+
+use crate::hooks::{CoordinatorRole, Interceptor, Step};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReplayAllGroups {
+    /// By descriptor hash.
+    #[serde(skip)]
+    dispatches: BTreeMap<Hash, Box<Dispatch>>,
+}
+
+impl Interceptor<CoordinatorRole> for ReplayAllGroups {
+    fn intercept_incoming(
+        &mut self,
+        step: &mut Step<CoordinatorRole>,
+        peer: PublicKey,
+        input: Input,
+    ) {
+        if let Input::Gateway(_, GatewayToCoordinator::Dispatch(dispatch)) = &input {
+            if step.draw_trigger(None) {
+                for (descriptor_hash, mut dispatch) in std::mem::take(&mut self.dispatches) {
+                    dispatch.request_id = RequestId(step.node.rng.random());
+                    if let Some(group) = step.node.manifest.get_group_by_hash(&descriptor_hash) {
+                        step.record_request_injection(group, dispatch.request_id);
+                    }
+                    step.deliver(
+                        peer,
+                        Input::Gateway(peer, GatewayToCoordinator::Dispatch(dispatch)),
+                    );
+                }
+            } else {
+                self.dispatches
+                    .insert(dispatch.descriptor_hash, dispatch.clone());
+            }
+        }
+        step.deliver(peer, input);
+    }
+}
