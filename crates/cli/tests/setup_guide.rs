@@ -42,6 +42,26 @@ FROSTPROOF_URL=http://127.0.0.1:7002 frostproof sign --group is-odd paused.tgz
 kill -CONT "$(cat gateway-0/pid)" "$(cat beta/pid)"
 "#;
 
+/// Retires `left-pad` and `alpha`, and lets only a new requester authorize for `is-odd`.
+const RESTRICT_SCRIPT: &str = r#"
+sed -i.old -e 's/^serial = 4$/serial = 5/' -e '/^id = "left-pad"$/a\
+retired = true' -e '/^name = "alpha"$/a\
+retired = true' registry/registry.toml
+cat >> registry/registry.toml <<EOF
+requesters = ["pipeline"]
+
+[[requesters]]
+name = "pipeline"
+key = "$(frostproof keys generate --key-file pipeline.key)"
+EOF
+frostproof manifest build registry/registry.toml --previous registry/edition-4/manifest.json \
+  --output-directory registry/edition-5
+reload 5 beta gamma delta coordinator-1 gateway-0 gateway-1 gateway-2
+echo authorized > authorized.tgz
+frostproof sign --group is-odd --requester-key pipeline.key --manifest gateway-0/manifest.json authorized.tgz
+echo refused > refused.tgz
+"#;
+
 #[test]
 fn guide_leads_to_a_signature_and_editions_fail_no_request() {
     let ports = reserve_ports(GUIDE_PORTS.len()).unwrap();
@@ -82,6 +102,12 @@ fn guide_leads_to_a_signature_and_editions_fail_no_request() {
     clients.into_iter().for_each(Traffic::stop);
 
     shell.run(&replace_ports(MOVE_GATEWAY_SCRIPT));
+    shell.run(RESTRICT_SCRIPT);
+    shell.assert_failure(
+        "frostproof sign --group is-odd refused.tgz",
+        "authorization",
+    );
+    shell.assert_failure("frostproof sign --group left-pad refused.tgz", "retired");
     shell.run(&read_section("Ending the trial"));
 
     for (role, node) in [
@@ -91,7 +117,7 @@ fn guide_leads_to_a_signature_and_editions_fail_no_request() {
     ] {
         shell.run(&format!("install_edition 3 {node}"));
         let command = format!("frostproof {role} --config {node}/config.toml");
-        shell.assert_failure(&command, "this node has loaded serial 4");
+        shell.assert_failure(&command, "this node has loaded serial 5");
     }
 }
 

@@ -57,17 +57,15 @@ async fn serve(config: Config, hooks: impl Hooks) -> anyhow::Result<()> {
     let reload_signal = ReloadSignal::install();
     let key = load_signing_key(&config.key_file)?;
     let public_key = get_public_key(&key);
-    let manifest = Arc::new(load_node_manifest(
-        &config.manifest,
-        &config.data_dir,
-        None,
-    )?);
-    ensure!(
-        (manifest.get_coordinator(&public_key)).is_some_and(|entry| !entry.retired),
-        "manifest {} lists no active coordinator with the key {public_key} of key_file {}",
-        config.manifest.display(),
-        config.key_file.display()
-    );
+    let manifest = load_node_manifest(&config.manifest, &config.data_dir, None, |manifest| {
+        ensure!(
+            (manifest.get_coordinator(&public_key)).is_some_and(|entry| !entry.retired),
+            "manifest {} lists no active coordinator with the key {public_key} of key_file {}",
+            config.manifest.display(),
+            config.key_file.display()
+        );
+        Ok(manifest)
+    })?;
 
     let identity = Identity::new(&key);
     let (manifest_sender, mut manifests) = watch::channel(manifest.clone());
@@ -191,13 +189,23 @@ async fn reload_manifests(
     loop {
         signal.wait_for_reload().await;
         let current = manifests.borrow().clone();
-        let load = || load_node_manifest(&config.manifest, &config.data_dir, Some(&current));
+        let load = || {
+            load_node_manifest(
+                &config.manifest,
+                &config.data_dir,
+                Some(&current),
+                anyhow::Ok,
+            )
+        };
         match tokio::task::block_in_place(load) {
             Ok(manifest) => {
                 tracing::info!(serial = manifest.get_document().serial, "manifest reloaded");
-                manifests.send_replace(Arc::new(manifest));
+                manifests.send_replace(manifest);
             }
-            Err(error) => tracing::error!("keeping the current manifest: {error:#}"),
+            Err(error) => tracing::error!(
+                error = format!("{error:#}"),
+                "reload refused; keeping the previous manifest"
+            ),
         }
     }
 }

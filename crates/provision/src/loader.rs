@@ -1,12 +1,12 @@
 //! Manifest files, and a node's durable record of the descriptors that it has accepted.
 
-use std::{collections::BTreeMap, path::Path};
+use std::{collections::BTreeMap, path::Path, sync::Arc};
 
 use frostproof_protocol::{Hash, Manifest, ManifestDocument, PublicKey};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Result, check_manifest_update,
+    Error, Result, check_manifest_update,
     error::{ResultExt, ensure},
     files::{Access, FILE_VERSION, read_file, read_versioned_json, write_json},
     validate_manifest,
@@ -44,11 +44,15 @@ pub fn save_manifest(path: impl AsRef<Path>, document: &ManifestDocument) -> Res
 /// Beyond [`load_manifest`] and [`check_manifest_update`], this refuses a lower serial than any
 /// that was loaded with `data_directory`, and a changed descriptor for any group key that was.
 /// Only new descriptors pay for the curve checks. The caller holds the data directory's lock.
-pub fn load_node_manifest(
+///
+/// `accept` makes the role's own checks. The edition is recorded only if it succeeds, so a refused
+/// edition keeps the node neither from restarting with the previous one nor from loading a correction.
+pub fn load_node_manifest<T, E: From<Error>>(
     path: impl AsRef<Path>,
     data_directory: impl AsRef<Path>,
     current: Option<&Manifest>,
-) -> Result<Manifest> {
+    accept: impl FnOnce(Arc<Manifest>) -> Result<T, E>,
+) -> Result<T, E> {
     let path = path.as_ref();
     let manifest = read_manifest(path)?;
     if let Some(current) = current {
@@ -71,10 +75,11 @@ pub fn load_node_manifest(
         known.descriptor_hashes.contains_key(group_key)
     })
     .with_path(path)?;
+    let accepted = accept(Arc::new(manifest))?;
     if updated != known {
         write_json(&record_path, Access::Public, &updated)?;
     }
-    Ok(manifest)
+    Ok(accepted)
 }
 
 /// Checks only size and structure. The caller validates the entries that it relies on.

@@ -157,7 +157,7 @@ fn restart_refuses_a_changed_descriptor_and_an_older_serial() {
         document.serial = serial;
         change(&mut document);
         save_manifest(&path, &document).unwrap();
-        load_node_manifest(&path, directory.path(), None)
+        load_node_manifest(&path, directory.path(), None, Ok)
     };
     let rename_group: Change = |d| d.groups[1].id = "renamed".parse().unwrap();
     restart_with(2, 2, |_| ()).unwrap();
@@ -172,6 +172,28 @@ fn restart_refuses_a_changed_descriptor_and_an_older_serial() {
         assert_error(result, "not a sharing");
     }
     restart_with(3, 4, |_| ()).unwrap();
+}
+
+#[test]
+fn edition_that_the_role_refuses_is_not_recorded() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("manifest.json");
+    let restart_with = |document: &ManifestDocument| {
+        save_manifest(&path, document).unwrap();
+        load_node_manifest(&path, directory.path(), None, |manifest| {
+            check_enrollments(&manifest)
+        })
+    };
+    let first = generate_deployment(1).document;
+    let mut second = generate_deployment(2).document;
+    second.serial = 2;
+    let mut unenrolled = second.clone();
+    unenrolled.groups[1].id = "misspelled".parse().unwrap();
+
+    restart_with(&first).unwrap();
+    assert_error(restart_with(&unenrolled), "not enrolled in misspelled");
+    restart_with(&first).unwrap();
+    restart_with(&second).unwrap();
 }
 
 #[test]

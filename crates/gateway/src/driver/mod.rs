@@ -13,7 +13,7 @@ use frostproof_node::{
     ReloadSignal, disable_core_dumps, init_logging, lock_data_directory, raise_open_file_limit,
     serve_metrics, wait_for_shutdown,
 };
-use frostproof_protocol::{Manifest, PublicKey, Role, wire::MAX_FRAME_BYTES};
+use frostproof_protocol::{Manifest, PublicKey, Role, SigningKey, wire::MAX_FRAME_BYTES};
 use frostproof_provision::load_signing_key;
 use frostproof_replication::Replica;
 use frostproof_store::Store;
@@ -25,7 +25,7 @@ pub use self::setup::{initialize, initialize_with_token};
 use self::{
     leadership::LeaderDriver,
     links::Links,
-    setup::{STATE_DIRECTORY_NAME, build_replica_config, load_gateway_manifest},
+    setup::{STATE_DIRECTORY_NAME, load_gateway_manifest},
 };
 use crate::{Config, Hooks, Metrics};
 
@@ -57,8 +57,8 @@ async fn serve(config: Config, hooks: impl Hooks) -> anyhow::Result<()> {
     let mut shutdown = pin!(wait_for_shutdown());
     let mut reload_signal = ReloadSignal::install();
     let node_key = load_signing_key(&config.key_file)?;
-    let manifest = watch::Sender::new(Arc::new(load_gateway_manifest(&config, None)?));
-    let replica_config = build_replica_config(&config, &manifest.borrow(), node_key.clone())?;
+    let (manifest, replica_config) = load_gateway_manifest(&config, &node_key, None)?;
+    let manifest = watch::Sender::new(manifest);
 
     let describe_failure = || {
         format!(
@@ -114,7 +114,7 @@ async fn serve(config: Config, hooks: impl Hooks) -> anyhow::Result<()> {
         replica: Arc::new(replica.clone()),
         reader: reader.clone(),
         manifest: manifest.subscribe(),
-        node_key,
+        node_key: node_key.clone(),
         registry,
         metrics: api_metrics,
         cluster_view: cluster_view.subscribe(),
@@ -150,7 +150,7 @@ async fn serve(config: Config, hooks: impl Hooks) -> anyhow::Result<()> {
             error = replica.wait_for_failure() => return Err(error).context("the replica stopped"),
             result = &mut driver_task => return Ok(result?),
             () = reload_signal.wait_for_reload() => {
-                reload_manifest(&config, &manifest, &replica);
+                reload_manifest(&config, &node_key, &manifest, &replica);
                 listener.close_unauthorized_links();
                 if let Err(error) = api_server.reload_certificate() {
                     tracing::error!(%error, "reload refused; keeping the previous certificate");
@@ -173,14 +173,18 @@ fn create_authorizer(manifest: watch::Receiver<Arc<Manifest>>) -> Authorizer {
 }
 
 /// Blocks only the main thread, which serves no traffic.
-fn reload_manifest(config: &Config, manifest: &watch::Sender<Arc<Manifest>>, replica: &Replica) {
+fn reload_manifest(
+    config: &Config,
+    node_key: &SigningKey,
+    manifest: &watch::Sender<Arc<Manifest>>,
+    replica: &Replica,
+) {
     let current = manifest.borrow().clone();
-    match load_gateway_manifest(config, Some(&current)) {
-        Ok(update) => {
+    match load_gateway_manifest(config, node_key, Some(&current)) {
+        Ok((update, replica_config)) => {
             let serial = update.get_document().serial;
-            let gateways = update.get_document().gateways.iter();
-            replica.set_peer_addresses(gateways.map(|entry| entry.replication_address.clone()));
-            manifest.send_replace(Arc::new(update));
+            replica.set_peer_addresses(replica_config.peers.into_iter().map(|peer| peer.address));
+            manifest.send_replace(update);
             tracing::info!(serial, "reloaded");
         }
         Err(error) => tracing::error!(

@@ -1,10 +1,12 @@
 //! Loads a gateway's files, and creates the cluster.
 
-use anyhow::{Context, bail, ensure};
+use std::sync::Arc;
+
+use anyhow::{Context, bail};
 use frostproof_api::{create_admin_token_command, generate_token};
 use frostproof_node::lock_data_directory;
 use frostproof_protocol::{Hash, Manifest, Role, SigningKey, get_public_key};
-use frostproof_provision::{load_node_manifest, load_signing_key};
+use frostproof_provision::{check_enrollments, load_node_manifest, load_signing_key};
 use frostproof_replication::{Peer, ReplicaConfig, ReplicaSettings};
 
 use crate::Config;
@@ -21,9 +23,8 @@ pub fn initialize(config: Config) -> anyhow::Result<String> {
 
 pub fn initialize_with_token(config: Config, admin_token: &str) -> anyhow::Result<()> {
     let _lock = lock_data_directory(&config.data_dir)?;
-    let manifest = load_gateway_manifest(&config, None)?;
-    let replica_config =
-        build_replica_config(&config, &manifest, load_signing_key(&config.key_file)?)?;
+    let node_key = load_signing_key(&config.key_file)?;
+    let (_, replica_config) = load_gateway_manifest(&config, &node_key, None)?;
     frostproof_replication::initialize(
         &replica_config,
         vec![create_admin_token_command(admin_token).encode()],
@@ -34,29 +35,17 @@ pub fn initialize_with_token(config: Config, admin_token: &str) -> anyhow::Resul
 /// Refuses a manifest under which an exclusion bundle would not be checkable (P3).
 pub(super) fn load_gateway_manifest(
     config: &Config,
+    node_key: &SigningKey,
     current: Option<&Manifest>,
-) -> anyhow::Result<Manifest> {
-    let manifest = load_node_manifest(&config.manifest, &config.data_dir, current)?;
-    for group in manifest.get_groups().values() {
-        for (member, name) in group.descriptor.members.iter().zip(&group.member_names) {
-            let enrollment = manifest
-                .get_signer(&member.operator_key)
-                .and_then(|signer| signer.enrollment.as_ref());
-            ensure!(
-                enrollment.is_some_and(|enrollment| enrollment
-                    .body
-                    .descriptor_hashes
-                    .contains(&group.descriptor_hash)),
-                "{}: signer {name} has not enrolled in group {}",
-                config.manifest.display(),
-                group.get_id()
-            );
-        }
-    }
-    Ok(manifest)
+) -> anyhow::Result<(Arc<Manifest>, ReplicaConfig)> {
+    load_node_manifest(&config.manifest, &config.data_dir, current, |manifest| {
+        check_enrollments(&manifest).with_context(|| config.manifest.display().to_string())?;
+        let replica_config = build_replica_config(config, &manifest, node_key.clone())?;
+        Ok((manifest, replica_config))
+    })
 }
 
-pub(super) fn build_replica_config(
+fn build_replica_config(
     config: &Config,
     manifest: &Manifest,
     signing_key: SigningKey,

@@ -48,9 +48,8 @@ pub fn run(config: Config, hooks: impl Hooks) -> anyhow::Result<()> {
 async fn serve(config: Config, hooks: Box<dyn Hooks>) -> anyhow::Result<()> {
     let shutdown = wait_for_shutdown();
     let reload_signal = ReloadSignal::install();
-    let keyring = load_keyring(&config, None)?;
+    let keyring = load_keyring(&config, &config.policy, None)?;
     let manifest = keyring.manifest.clone();
-    config.policy.check_names(&manifest)?;
     let operator_key = get_public_key(&keyring.operator_key);
     let metrics = Metrics::default();
     let storage = Storage::start(
@@ -98,17 +97,19 @@ async fn serve(config: Config, hooks: Box<dyn Hooks>) -> anyhow::Result<()> {
     driver.run_loop(events, reload_signal, shutdown).await
 }
 
-fn load_keyring(config: &Config, current: Option<&Manifest>) -> anyhow::Result<Keyring> {
-    let manifest = Arc::new(load_node_manifest(
-        &config.manifest,
-        &config.data_dir,
-        current,
-    )?);
-    let operator_key = load_signing_key(&config.key_file)?;
-    let shares = load_key_shares(&config.shares_file)?;
-    Keyring::new(manifest, operator_key, &shares).with_context(|| {
-        let (manifest, shares_file) = (config.manifest.display(), config.shares_file.display());
-        format!("key_file or shares_file {shares_file} does not match manifest {manifest}")
+fn load_keyring(
+    config: &Config,
+    policy: &Policy,
+    current: Option<&Manifest>,
+) -> anyhow::Result<Keyring> {
+    load_node_manifest(&config.manifest, &config.data_dir, current, |manifest| {
+        policy.check_names(&manifest)?;
+        let operator_key = load_signing_key(&config.key_file)?;
+        let shares = load_key_shares(&config.shares_file)?;
+        Keyring::new(manifest, operator_key, &shares).with_context(|| {
+            let (manifest, shares_file) = (config.manifest.display(), config.shares_file.display());
+            format!("key_file or shares_file {shares_file} does not match manifest {manifest}")
+        })
     })
 }
 
@@ -121,8 +122,7 @@ fn load_update(
         Some(path) => Config::load(path)?.policy,
         None => config.policy.clone(),
     };
-    let keyring = load_keyring(config, Some(current))?;
-    policy.check_names(&keyring.manifest)?;
+    let keyring = load_keyring(config, &policy, Some(current))?;
     anyhow::ensure!(
         get_public_key(&keyring.operator_key) == *signer_key,
         "key_file holds another operator key, which needs a restart"
