@@ -53,6 +53,13 @@ A lone commit missed the aim of well under 1 ms on the loaded machine. The best 
 profile of lone commits, 73% of the CPU time is in system calls: 19% in fdatasync, and 28% in futex and epoll waits. The path has
 eight thread wake-ups. Applying on the Raft thread would save two, but a stall of the store would then stop heartbeats.
 
+## Failover
+
+With timers alone, a proposal waited 0.65 to 0.77 s after the leader's exit (27 trials), and the whole service 1.56 s, over T6.
+Followers now end their lease and start a pre-vote when the link to the leader closes: 36 to 63 ms in 8 of 9 trials. The ninth took
+432 ms, for a cause that was not found. The cost: openraft does not restore a lease before the next election, so a follower whose
+link merely broke keeps a timeout of 250 to 375 ms and grants every pre-vote until then. That can cause one needless election.
+
 ## Snapshots
 
 openraft expects a stored snapshot. Holding a view between transfers would pin old versions in the store, so ours is only a

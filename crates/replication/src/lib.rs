@@ -10,6 +10,7 @@ mod catch_up;
 mod compaction;
 mod config;
 mod error;
+mod failover;
 mod gate;
 #[cfg(test)]
 mod gate_tests;

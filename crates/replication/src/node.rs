@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::applier::RaftApplier;
 use crate::compaction::compact_log;
+use crate::failover::monitor_leader_link;
 use crate::gate::pass_gate;
 use crate::proposals::{Proposal, commit_proposals};
 use crate::read_barrier::{BarrierSender, serve_barriers, wait_for_barrier};
@@ -158,6 +159,7 @@ impl Node {
                 tokio::time::sleep(LEADER_RETRY_DELAY).await;
             }
             self.set_gate_state(GateState::Open);
+            monitor_leader_link(self, raft).await;
             std::future::pending().await
         };
         tokio::select! {

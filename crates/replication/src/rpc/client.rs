@@ -104,6 +104,20 @@ impl PeerClient {
         }
     }
 
+    pub fn is_connected(&self) -> bool {
+        self.link.borrow().is_some()
+    }
+
+    /// Returns when the current link ends or, without one, when the next link ends.
+    pub async fn wait_for_disconnection(&self) {
+        let mut link = self.link.clone();
+        if link.wait_for(Option::is_some).await.is_err()
+            || link.wait_for(Option::is_none).await.is_err()
+        {
+            std::future::pending().await
+        }
+    }
+
     /// The next request reports a link that is still missing after `connect_timeout`.
     pub async fn wait_for_link(&self, connect_timeout: Duration) {
         if self.link.borrow().is_none() {

@@ -220,3 +220,18 @@ async fn malformed_frame_closes_only_its_link() {
     cluster.commit_commands(0, 5, 100).await;
     cluster.assert_nothing_lost().await;
 }
+
+#[tokio::test]
+async fn crashed_leader_is_replaced_before_its_lease_ends() {
+    let mut cluster = Cluster::new(3);
+    cluster.initialize_node(0).unwrap();
+    // Only replica 0 campaigns on a timer within this test.
+    for config in &mut cluster.configs[1..] {
+        config.settings.leader_lease = Duration::from_secs(600);
+    }
+    cluster.start_all().await;
+    cluster.commit_commands(1, 5, 100).await;
+    cluster.crash_node(0).await;
+    cluster.commit_commands(1, 5, 100).await;
+    cluster.assert_nothing_lost().await;
+}
