@@ -12,7 +12,15 @@ use std::{
 #[derive(Debug)]
 #[must_use = "dropping the lock releases it"]
 pub struct DataDirectoryLock {
-    _directory: File,
+    directory: File,
+}
+
+impl Drop for DataDirectoryLock {
+    /// Closing is not enough: a child that another thread is spawning holds a copy of the
+    /// descriptor, and with it the lock, until it calls `exec`.
+    fn drop(&mut self) {
+        let _ = self.directory.unlock();
+    }
 }
 
 /// Creates `path` with mode 0700 if it is missing, and locks the directory itself: no file is
@@ -22,9 +30,7 @@ pub fn lock_data_directory(path: &Path) -> io::Result<DataDirectoryLock> {
         DirBuilder::new().recursive(true).mode(0o700).create(path)?;
         let directory = File::open(path)?;
         match directory.try_lock() {
-            Ok(()) => Ok(DataDirectoryLock {
-                _directory: directory,
-            }),
+            Ok(()) => Ok(DataDirectoryLock { directory }),
             Err(TryLockError::WouldBlock) => Err(io::Error::new(
                 io::ErrorKind::ResourceBusy,
                 "another process is using it",
@@ -36,4 +42,18 @@ pub fn lock_data_directory(path: &Path) -> io::Result<DataDirectoryLock> {
         let message = format!("cannot lock data directory {}: {error}", path.display());
         io::Error::new(error.kind(), message)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn drop_releases_the_lock_while_a_copy_of_the_descriptor_is_open() {
+        let directory = tempfile::tempdir().unwrap();
+        let lock = lock_data_directory(directory.path()).unwrap();
+        let _inherited_copy = lock.directory.try_clone().unwrap();
+        drop(lock);
+        drop(lock_data_directory(directory.path()).unwrap());
+    }
 }

@@ -37,7 +37,7 @@ pub fn initialize(config: &ReplicaConfig, initial_commands: Vec<Bytes>) -> Resul
         return Err(Error::InvalidConfig(message));
     }
     let not_empty = || Error::DirectoryNotEmpty(config.data_dir.clone());
-    let _lock = lock_directory(&config.data_dir)?;
+    let lock = lock_directory(&config.data_dir)?;
     // A replica that was started before any cluster existed leaves a lock file and an empty log.
     for entry in fs::read_dir(&config.data_dir)? {
         let name = entry?.file_name();
@@ -89,7 +89,10 @@ pub fn initialize(config: &ReplicaConfig, initial_commands: Vec<Bytes>) -> Resul
         }),
         Record::Identity(identity),
     ]);
-    Ok(log.write_records_blocking(&records)?)
+    log.write_records_blocking(&records)?;
+    drop(log);
+    // A child that another thread is spawning would keep a merely closed file locked until `exec`.
+    Ok(lock.unlock()?)
 }
 
 fn lock_directory(data_dir: &Path) -> Result<File, Error> {

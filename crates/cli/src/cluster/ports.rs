@@ -8,13 +8,14 @@
 use std::{
     fs::File,
     io::{self, Read},
-    net::{Ipv4Addr, TcpListener},
+    net::Ipv4Addr,
     ops::Range,
     os::unix::fs::FileExt,
 };
 
 use anyhow::{Context, Result, ensure};
 use rustix::fs::{Mode, OFlags};
+use tokio::net::TcpSocket;
 
 /// Ends where Linux's default ephemeral range starts.
 const PORT_RANGE: Range<u16> = 10_000..32_768;
@@ -46,10 +47,18 @@ fn advance_cursor(mut file: File, count: usize) -> io::Result<Vec<u16>> {
     };
     let ports: Vec<_> = (cursor..PORT_RANGE.end)
         .chain(PORT_RANGE.start..cursor)
-        .filter(|port| TcpListener::bind((Ipv4Addr::LOCALHOST, *port)).is_ok())
+        .filter(|port| probe_port(*port).is_ok())
         .take(count)
         .collect();
     let cursor = ports.last().map_or(cursor, |port| port + 1);
     file.write_all_at(&cursor.to_le_bytes(), 0)?;
     Ok(ports)
+}
+
+/// Binds without listening. A child that another thread is spawning holds the socket until `exec`,
+/// and only a listening socket would keep the node from binding in that time.
+fn probe_port(port: u16) -> io::Result<()> {
+    let socket = TcpSocket::new_v4()?;
+    socket.set_reuseaddr(true)?;
+    socket.bind((Ipv4Addr::LOCALHOST, port).into())
 }
