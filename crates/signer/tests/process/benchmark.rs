@@ -1,7 +1,9 @@
 //! The cost of a round in one signer process. Linux only; `docs/signer.md` has the command.
 
 use std::{
+    collections::BTreeMap,
     fs,
+    path::PathBuf,
     time::{Duration, Instant},
 };
 
@@ -9,19 +11,20 @@ use frostproof_protocol::wire::{CoordinatorToSigner, MAX_POOL_SIZE, RoundOutcome
 
 use crate::cluster::Cluster;
 
-/// Returns the CPU time and the number of times on a CPU, summed over the signer's threads.
-fn read_schedule_totals(cluster: &Cluster) -> (Duration, u64) {
-    let (mut nanoseconds, mut run_count) = (0, 0);
-    for task in fs::read_dir(format!("/proc/{}/task", cluster.get_pid())).unwrap() {
-        let text = fs::read_to_string(task.unwrap().path().join("schedstat")).unwrap();
-        let fields: Vec<u64> = text
-            .split_whitespace()
-            .map(|field| field.parse().unwrap())
-            .collect();
-        nanoseconds += fields[0];
-        run_count += fields[2];
-    }
-    (Duration::from_nanos(nanoseconds), run_count)
+/// Returns each thread's CPU time and its number of times on a CPU.
+fn read_thread_totals(cluster: &Cluster) -> BTreeMap<PathBuf, (Duration, u64)> {
+    let tasks = fs::read_dir(format!("/proc/{}/task", cluster.get_pid())).unwrap();
+    tasks
+        .map(|task| {
+            let path = task.unwrap().path().join("schedstat");
+            let text = fs::read_to_string(&path).unwrap();
+            let fields: Vec<u64> = text
+                .split_whitespace()
+                .map(|field| field.parse().unwrap())
+                .collect();
+            (path, (Duration::from_nanos(fields[0]), fields[2]))
+        })
+        .collect()
 }
 
 async fn measure_rounds(
@@ -30,7 +33,7 @@ async fn measure_rounds(
     burst_count: usize,
     gap: Duration,
 ) {
-    let (start_cpu_time, start_run_count) = read_schedule_totals(cluster);
+    let start_totals = read_thread_totals(cluster);
     let mut service_time = Duration::ZERO;
     for burst_index in 0..burst_count {
         let requests: Vec<_> = (0..burst_size)
@@ -54,17 +57,20 @@ async fn measure_rounds(
         }
         service_time += started_at.elapsed();
     }
-    let (cpu_time, run_count) = read_schedule_totals(cluster);
+    let (cpu_times, run_counts): (Vec<_>, Vec<_>) = (read_thread_totals(cluster).iter())
+        .map(|(path, end)| (end.0 - start_totals[path].0, end.1 - start_totals[path].1))
+        .unzip();
     let round_count = (burst_size * burst_count) as u32;
     let status = fs::read_to_string(format!("/proc/{}/status", cluster.get_pid())).unwrap();
     let memory_lines = status
         .lines()
         .filter(|line| line.starts_with("VmRSS") || line.starts_with("RssAnon"));
     println!(
-        "  bursts of {burst_size}, gap {gap:?}; per round: CPU {:?}, elapsed {:?}, {:.2} wake-ups; {}",
-        (cpu_time - start_cpu_time) / round_count,
+        "  bursts of {burst_size}, gap {gap:?}; per round: CPU {:?}, in the busiest thread {:?}, elapsed {:?}, {:.2} wake-ups; {}",
+        cpu_times.iter().sum::<Duration>() / round_count,
+        *cpu_times.iter().max().unwrap() / round_count,
         service_time / round_count,
-        (run_count - start_run_count) as f64 / f64::from(round_count),
+        run_counts.iter().sum::<u64>() as f64 / f64::from(round_count),
         memory_lines
             .flat_map(str::split_whitespace)
             .collect::<Vec<_>>()
@@ -75,7 +81,7 @@ async fn measure_rounds(
 #[tokio::test]
 #[ignore = "a benchmark"]
 async fn measure_cost_per_round() {
-    for thread_count in [1, 4] {
+    for thread_count in [1, 8] {
         println!("worker_threads = {thread_count}");
         let settings =
             format!("worker_threads = {thread_count}\nlimits.rounds_per_second = 1000000");
