@@ -1,12 +1,12 @@
 //! The organization's policy, and the records of the audit log.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use frostproof_protocol::{
     Authorization, Canonical, PolicyReason, Statement, verify_signature,
     wire::{DeclineReason::*, SignRequest},
 };
-use frostproof_signer::{PolicyVerdict, audit::Event, fixture::create_statement};
+use frostproof_signer::{Policy, PolicyVerdict, audit::Event, fixture::create_statement};
 
 use super::*;
 
@@ -235,4 +235,16 @@ fn shutdown_emits_buffered_records() {
         harness.audit_events[..],
         [Event::Signed { .. }, Event::Repeated { count: 1, .. }]
     ));
+}
+
+#[test]
+fn documented_policy_parses() {
+    let page = include_str!("../../../../docs/signer.md");
+    let example = page.split("```toml").nth(1).unwrap().split("```").next();
+    let mut tables: BTreeMap<String, Policy> = toml::from_str(example.unwrap()).unwrap();
+    let hook = tables.remove("policy").unwrap().hook.unwrap();
+    assert_eq!(
+        (hook.timeout_ms.get(), hook.max_processes.get()),
+        (5000, 16)
+    );
 }

@@ -1,0 +1,44 @@
+# The signer's audit log
+
+Problem: each organization needs its own record of what it signed. 2,500 signers share a disk with the gateways' Raft
+logs, a hung disk must stall nobody, and a coordinator can replay one authorization forever.
+
+## Shares do not wait for the disk
+
+Taken over from the starting design. A sync before each share would be 9,000 syncs/s at 900 signatures/s, on the
+critical path. Records are buffered for a second and written by a second thread, so a crash loses that second. A failed
+write, or one outstanding for 10 s, makes the signer decline, which bounds what is signed but not recorded. After an
+error the same records are written again at the same offset, because a failed sync may have dropped the dirty pages.
+
+## Preallocation
+
+400 writes of 2,600 bytes with `fdatasync`, over 20 files; three alternating runs on a busy machine:
+
+| layout | CPU per sync, µs | sleeps per sync | median, ms |
+| --- | --- | --- | --- |
+| append | 131, 144, 144 | 3.9 to 4.0 | 0.54, 0.40, 0.39 |
+| `fallocate` | 108, 139, 121 | 3.6 | 0.29, 0.36, 0.34 |
+| written padding (chosen) | 99, 102, 101 | 3.0 | 0.24, 0.24, 0.34 |
+
+This ext4 volume has no journal, so the figures show only the saved metadata writes. With a journal, the first two
+layouts also force a commit when the size or an extent changes; that was not measured.
+
+A false alarm: `/proc/self/io` charged the padded layout 64 KiB per sync against 6.4 KiB. Writing the padding in 4 KiB
+calls removed that, but the device's own counter showed 11 to 12 KiB either way. The charge is for a whole large folio, of
+which only the dirty blocks are written. Not changed.
+
+The padding is spaces, not zeros, so that `jq` and `grep` read a live segment. It grows from 64 KiB to 1 MiB at a time, and
+a full disk normally shows there, while the buffered records still fit.
+
+## Torn or modified
+
+Truncating at the first bad line would let a restart erase an edit and everything after it. A damaged segment is never
+written again; the chain continues in a new one. The reader tells the two cases apart from the bytes: a torn line has no
+line end, starts with padding or contains a sector of it, and any other bad line is a modification. Someone who can write
+the files can still imitate a tear in the last segment, or rebuild the chain. Signing the chain would not help, since the
+key is on the same machine. `--expect-hash` with a hash kept elsewhere does.
+
+## Replays
+
+A statement among the last 4,096 only increments a counter, which is written once a minute. A coordinator that cycles
+through more authorizations than that is bounded only by its rate limit.

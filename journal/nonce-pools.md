@@ -1,0 +1,42 @@
+# Where a signer keeps its nonces
+
+Problem: a request should cost one round trip, so commitments are sent ahead. Each unused nonce is then a secret
+that must sign at most once (P5), and generating its replacement should not delay the reply.
+
+## Taken over from the starting design
+
+Nonces live in memory only, pooled per coordinator link and not per group. A durable pool would need an fsync
+before each share, and a restored disk would still bring nonces back.
+
+## The reserve belongs to the link
+
+A reply carries a replacement commitment. Generating it first adds two fixed-base multiplications to the reply's
+latency, so replacements come from a reserve of 8, which is refilled after the write and shares one inversion.
+
+The first sketch had one reserve for the process. That defeats "pools die with their link": two copies restored
+from one memory snapshot would reconnect, and both would offer the reserve on their new links. Each link now has
+its own reserve. The cost is 8 more nonces per link.
+
+## When the nonce is taken
+
+| option | verdict |
+| --- | --- |
+| On arrival | A queued round, or one that waits 5 s for the policy hook, holds a nonce that a clock jump must also find. |
+| As the last step before signing | Chosen. Queues hold public data only. Two rounds with one commitment both wait, and the second is declined. |
+
+A decline burns the nonce too. In a malformed list or an unknown group the signer cannot tell which entry is its
+own, so it looks up every entry. An unknown commitment does not skip verification: an equivocating coordinator's
+second package reuses the commitment, and its header is the proof.
+
+## Expiry
+
+Declining an expired nonce on use needs no timer, but makes the first request of every quiet link pay a retry.
+Replacing each pool on a fixed period would shrink a busy pool in the middle of a burst. Chosen: replace a pool
+when its oldest nonce expires, which never happens to a pool in use. The old nonces stay valid for 10 s, for rounds
+in flight. Lifetimes are drawn from 75% to 100%, so that 2,500 signers that started together do not replace 10,000
+pools in one second. These three were compared by reasoning, not measured.
+
+## A full pool
+
+The first version refused to grow past 1,024. Commitments that a coordinator has taken and lost then hold their
+slots until expiry, and can starve the link. A full pool now drops its oldest nonce.
