@@ -74,6 +74,8 @@ fn run_async(command: impl Future<Output = Result<ExitCode>>) -> Result<ExitCode
     let core_count = std::thread::available_parallelism()?.get();
     tokio::runtime::Builder::new_multi_thread()
         .worker_threads(core_count.min(MAX_WORKER_COUNT))
+        // Nodes are started from the main thread, so they do not inherit this.
+        .on_thread_start(crate::load::raise_thread_priority)
         .enable_all()
         .build()?
         .block_on(command)

@@ -14,19 +14,21 @@ use reqwest::{Client, Method, header::CONTENT_TYPE};
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::Workload;
 use crate::http::create_client_builder;
 
-/// The `wait` of each call.
-pub const WAIT_S: u64 = 30;
-const CALL_TIMEOUT: Duration = Duration::from_secs(WAIT_S + 10);
-/// Below the 100 to 200 concurrent streams that servers allow.
-const HTTP2_CALLS_PER_CONNECTION: usize = 96;
-const HTTP2_MAX_CONNECTION_COUNT: usize = 1024;
-/// Shared by all gateways, and below the usual limit of 20,000 open files.
-const HTTP1_MAX_CONNECTION_COUNT: usize = 15_000;
+/// The `wait` of a single request. It is then looked up at the next gateway, in case this one is
+/// cut off from the leader.
+pub const SINGLE_WAIT_S: u64 = 5;
+pub const BATCH_WAIT_S: u64 = 30;
+const CALL_TIMEOUT: Duration = Duration::from_secs(BATCH_WAIT_S + 10);
+const HTTP2_CALLS_PER_CONNECTION: usize = 512;
+const HTTP2_MAX_CONNECTION_COUNT: usize = 256;
+/// Shared by all gateways. The pool can open two connections for one call, and the usual limit is
+/// 20,000 open files.
+const HTTP1_MAX_CALL_COUNT: usize = 9000;
 /// A paused or unreachable gateway closes no connection, so only a ping detects it.
 const PING_INTERVAL: Duration = Duration::from_millis(200);
-const PING_TIMEOUT: Duration = Duration::from_millis(1000);
 const HEALTH_PROBE_INTERVAL: Duration = Duration::from_millis(200);
 
 pub struct Call {
@@ -40,6 +42,7 @@ pub struct GatewayPool {
     gateways: Vec<Arc<Gateway>>,
     token: String,
     is_http1: bool,
+    ping_timeout: Duration,
     next_index: AtomicUsize,
     _health_probes: Vec<AbortOnDropHandle<()>>,
 }
@@ -57,10 +60,14 @@ struct PooledClient {
 }
 
 impl GatewayPool {
-    pub fn new(urls: &[String], token: &str, is_http1: bool) -> Result<Self> {
+    pub fn new(urls: &[String], token: &str, workload: &Workload) -> Result<Self> {
+        let (is_http1, ping_timeout) = (
+            workload.http1,
+            Duration::from_secs_f64(workload.gateway_timeout_s),
+        );
         ensure!(!urls.is_empty(), "gateway_urls is empty");
         let (client_count, calls_per_client) = match is_http1 {
-            true => (1, HTTP1_MAX_CONNECTION_COUNT / urls.len()),
+            true => (1, HTTP1_MAX_CALL_COUNT / urls.len()),
             false => (HTTP2_MAX_CONNECTION_COUNT, HTTP2_CALLS_PER_CONNECTION),
         };
         let create_client = |_| PooledClient {
@@ -73,7 +80,7 @@ impl GatewayPool {
             clients: (0..client_count).map(create_client).collect(),
         };
         let gateways: Vec<_> = urls.iter().map(create_gateway).map(Arc::new).collect();
-        let probe_client = create_client_builder().timeout(PING_TIMEOUT).build()?;
+        let probe_client = create_client_builder().timeout(ping_timeout).build()?;
         let spawn_probe = |gateway: &Arc<Gateway>| {
             let probe = probe_health(gateway.clone(), probe_client.clone());
             AbortOnDropHandle::new(tokio::spawn(probe))
@@ -83,6 +90,7 @@ impl GatewayPool {
             gateways,
             token: token.to_owned(),
             is_http1,
+            ping_timeout,
             next_index: AtomicUsize::new(0),
         })
     }
@@ -122,7 +130,7 @@ impl GatewayPool {
         };
         let mut request = entry
             .client
-            .get_or_init(|| build_client(self.is_http1))
+            .get_or_init(|| build_client(self.is_http1, self.ping_timeout))
             .request(call.method, format!("{}{}", gateway.url, call.path))
             .bearer_auth(&self.token);
         if let Some(key) = call.idempotency_key {
@@ -140,16 +148,16 @@ impl GatewayPool {
     }
 }
 
-fn build_client(is_http1: bool) -> Client {
+fn build_client(is_http1: bool, ping_timeout: Duration) -> Client {
     let builder = create_client_builder()
-        .connect_timeout(PING_TIMEOUT)
+        .connect_timeout(ping_timeout)
         .timeout(CALL_TIMEOUT);
     match is_http1 {
         true => builder.http1_only(),
         false => builder
             .http2_prior_knowledge()
             .http2_keep_alive_interval(PING_INTERVAL)
-            .http2_keep_alive_timeout(PING_TIMEOUT),
+            .http2_keep_alive_timeout(ping_timeout),
     }
     .build()
     .expect("the probe client was built from the same settings")

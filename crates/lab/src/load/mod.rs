@@ -27,6 +27,7 @@ use workload::{Submission, SubmissionKind};
 
 use crate::{clock::get_unix_time, history::HistoryWriter};
 
+const LOAD_NICE_VALUE: i32 = -10;
 const PREFILL_BATCH_SIZE: usize = 100;
 const PREFILL_CONCURRENCY: usize = 32;
 
@@ -78,6 +79,7 @@ pub async fn run_load(
     let runtime = Handle::current();
     // A thread sleeps with microsecond precision, and a tokio timer with millisecond precision.
     let scheduler = std::thread::spawn(move || {
+        raise_thread_priority();
         let mut sequence = 0;
         let group_count = shared_submitter.groups.len();
         for submission in schedule.generate_submissions(group_count, options.seed) {
@@ -140,6 +142,13 @@ pub async fn prefill_store(
     Ok(())
 }
 
+/// Keeps the calling thread on schedule when the nodes saturate the same machine, as a client on
+/// another machine would be. Without the privilege it has no effect, and `send_delay` shows that.
+pub fn raise_thread_priority() {
+    // On Linux this applies to the calling thread, and to threads and processes that it starts.
+    let _ = rustix::process::setpriority_process(None, LOAD_NICE_VALUE);
+}
+
 fn create_submitter(
     target: &LoadTarget,
     workload: &Workload,
@@ -153,7 +162,7 @@ fn create_submitter(
     }
     ensure!(!groups.is_empty(), "the cluster has no groups");
     Ok(Submitter {
-        gateways: gateways::GatewayPool::new(&target.gateway_urls, &target.token, workload.http1)?,
+        gateways: gateways::GatewayPool::new(&target.gateway_urls, &target.token, workload)?,
         groups,
         history: history_path.map(HistoryWriter::open).transpose()?,
         key_prefix: hex::encode(rand::random::<[u8; 5]>()),

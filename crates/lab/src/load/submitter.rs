@@ -11,8 +11,8 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{
     Outcome, Sample, Submission, SubmissionKind, TargetGroup,
-    gateways::{Call, GatewayPool, WAIT_S},
-    payload::{PAYLOAD_TYPE, build_message, build_payload, is_signature_valid},
+    gateways::{BATCH_WAIT_S, Call, GatewayPool, SINGLE_WAIT_S},
+    payload::{PAYLOAD_TYPE, is_signature_valid, with_message, with_payload},
 };
 use crate::{
     clock::get_unix_ms,
@@ -56,7 +56,9 @@ impl Submitter {
             SubmissionKind::Single | SubmissionKind::Release => (submit().await, None),
             SubmissionKind::Repeated => (submit().await, Some(submit().await.0)),
             SubmissionKind::Concurrent => {
-                let (original, duplicate) = tokio::join!(submit(), submit());
+                // Boxed, so that this rare case does not double the size of every task.
+                let (original, duplicate) =
+                    Box::pin(futures::future::join(submit(), submit())).await;
                 (original, Some(duplicate.0))
             }
         };
@@ -186,8 +188,17 @@ impl Request {
         self.outcome.unwrap_or(Outcome::Missing)
     }
 
-    fn encode_payload(&self) -> String {
-        STANDARD.encode(build_payload(&self.key, self.payload_bytes))
+    /// Appends the last fields of the request's JSON object, and its closing brace.
+    fn append_statement(&self, body: &mut String) {
+        body.extend([
+            r#""format":"dsse","payload_type":""#,
+            PAYLOAD_TYPE,
+            r#"","payload":""#,
+        ]);
+        with_payload(&self.key, self.payload_bytes, |payload| {
+            STANDARD.encode_string(payload, body)
+        });
+        body.push_str(r#""}"#);
     }
 
     fn apply_reply(&mut self, group: &TargetGroup, reply: &Reply) {
@@ -195,9 +206,9 @@ impl Request {
         self.outcome = match (reply.state, reply.status) {
             _ if are_replies_inconsistent(&self.reply, reply) => Some(Outcome::Inconsistent),
             (Some(RequestState::Signed), _) => {
-                let message = build_message(&self.key, self.payload_bytes);
                 let signature = reply.signature.as_deref().unwrap_or_default();
-                Some(match is_signature_valid(&group.key, &message, signature) {
+                let verify = |message: &[u8]| is_signature_valid(&group.key, message, signature);
+                Some(match with_message(&self.key, self.payload_bytes, verify) {
                     true => Outcome::Signed,
                     false => Outcome::InvalidSignature,
                 })
@@ -242,40 +253,41 @@ fn build_single_call(group: &TargetGroup, request: &Request) -> Call {
     match &request.reply.id {
         Some(id) => Call {
             method: Method::GET,
-            path: format!("/v1/requests/{id}?wait={WAIT_S}"),
+            path: format!("/v1/requests/{id}?wait={SINGLE_WAIT_S}"),
             idempotency_key: None,
             body: Default::default(),
         },
         None => Call {
             method: Method::POST,
-            path: format!("/v1/groups/{}/requests?wait={WAIT_S}", group.id),
+            path: format!("/v1/groups/{}/requests?wait={SINGLE_WAIT_S}", group.id),
             idempotency_key: Some(request.key.clone()),
-            body: format!(
-                r#"{{"format":"dsse","payload_type":"{PAYLOAD_TYPE}","payload":"{}"}}"#,
-                request.encode_payload()
-            )
-            .into(),
+            body: {
+                // A few distinct sizes keep the allocator's free lists short.
+                let mut body = String::with_capacity(
+                    (request.payload_bytes * 4 / 3 + 128).next_power_of_two(),
+                );
+                body.push('{');
+                request.append_statement(&mut body);
+                body.into()
+            },
         },
     }
 }
 
 fn build_batch_call(group: &TargetGroup, release: &str, requests: &[&mut Request]) -> Call {
-    let build_item = |request: &&mut Request| {
-        json!({
-            "group": group.id,
-            "idempotency_key": request.key,
-            "release": release,
-            "format": "dsse",
-            "payload_type": PAYLOAD_TYPE,
-            "payload": request.encode_payload(),
-        })
-    };
-    let items: serde_json::Value = requests.iter().map(build_item).collect();
+    let mut body = r#"{"requests":["#.to_owned();
+    for request in requests {
+        let (group, key, release) = (json!(group.id), json!(request.key), json!(release));
+        body += &format!(r#"{{"group":{group},"idempotency_key":{key},"release":{release},"#);
+        request.append_statement(&mut body);
+        body.push(',');
+    }
+    body.pop();
     Call {
         method: Method::POST,
-        path: format!("/v1/batches?wait={WAIT_S}"),
+        path: format!("/v1/batches?wait={BATCH_WAIT_S}"),
         idempotency_key: None,
-        body: format!(r#"{{"requests":{items}}}"#).into(),
+        body: (body + "]}").into(),
     }
 }
 
@@ -311,6 +323,7 @@ mod tests {
     use ed25519_dalek::{Signer, SigningKey};
 
     use super::*;
+    use crate::load::build_message;
 
     /// Returns the outcome of a request that is acknowledged as `a` and then gets `reply`.
     fn judge_second_reply(reply: serde_json::Value) -> Option<Outcome> {

@@ -44,6 +44,9 @@ pub struct Workload {
     /// Seconds after its scheduled time at which a request counts as missing
     #[arg(long, default_value_t = Self::default().timeout_s)]
     pub timeout_s: f64,
+    /// Seconds without an answer to a connect or an HTTP/2 ping after which calls fail over
+    #[arg(long, default_value_t = Self::default().gateway_timeout_s)]
+    pub gateway_timeout_s: f64,
     /// Use one HTTP/1.1 connection for each call in flight instead of HTTP/2
     #[arg(long)]
     pub http1: bool,
@@ -62,6 +65,7 @@ impl Default for Workload {
             release_interval_s: 10.0,
             resubmission_fraction: 0.005,
             timeout_s: 60.0,
+            gateway_timeout_s: 1.0,
             http1: false,
         }
     }
@@ -104,6 +108,7 @@ impl Workload {
             ("release_interval_s", self.release_interval_s, 0.001, MAX_TIME_S),
             ("resubmission_fraction", self.resubmission_fraction, 0.0, 1.0),
             ("timeout_s", self.timeout_s, 0.001, MAX_TIME_S),
+            ("gateway_timeout_s", self.gateway_timeout_s, 0.001, MAX_TIME_S),
         ];
         for (name, value, min, max) in ranges {
             ensure!(
