@@ -1,0 +1,66 @@
+# Measuring a cluster from the machine that runs it
+
+The nodes, the simulated distance and the clients share one machine, so the instruments can distort
+what they measure. All figures here were taken on a 32-core machine that other builds kept at a load
+average of 80 to 150. They show counts and orders of magnitude, not latencies to quote.
+
+## Adding a round trip
+
+The delay runs inside the signer processes and is charged to their CPU time.
+
+| option | for | against |
+| --- | --- | --- |
+| `tc netem` | no extra wake-up of a signer | needs root and a filter per signer |
+| a proxy process | no hook | four more socket operations per exchange, and twice the sockets |
+| half the delay in each direction | the obvious model | three wake-ups per exchange |
+| the whole delay on writes | two wake-ups | the signer's timeline is shifted by half a round trip |
+
+Only the last was built. A distant signer has no undelayed link, so no peer can observe the shift.
+Its records are stamped half a round trip early, which makes T3 look 40 ms worse, never better.
+The timer is a timerfd per link, because tokio's timers round up to a millisecond, and a request waits
+for the slowest of about seven such timers.
+
+Measured at 60 requests/s on 60 signers, three runs of about 3,500 shares for each class:
+
+| signer | voluntary context switches per share | CPU per share |
+| --- | --- | --- |
+| near | 0.80 to 0.85 | 346 to 365 µs |
+| 80 ms away | 2.17 to 2.19 | 471 to 504 µs |
+
+A wake-up of an idle process costs about 0.1 ms here, so the wave's CPU figure includes roughly 1 ms
+per signature of simulated distance. T4 is therefore measured with neither delay nor records.
+
+## Keeping the load open loop
+
+A call stays open until its signature arrives, and the gateways admit 32,000 pending requests, so one
+HTTP/1.1 connection per call exceeds the open-file limit under overload. The generator multiplexes
+over HTTP/2; `--http1` remains for comparison.
+
+The first version could not offer 25,000 requests/s to a cluster of 65 nodes. One run each:
+
+| change | send delay p50, p99 |
+| --- | --- |
+| first version | 8,147 ms, 19,355 ms |
+| nice -10, 512 calls per connection in place of 96, and a 20 s ping timeout (not measured apart) | 520 ms, 938 ms |
+| also: reused payload buffers, request bodies rounded up to a power of two, smaller tasks, no redirect or retry layer | 0.4 ms, 58 ms |
+
+- With a ping timeout of 1 s, a saturated gateway looked dead, and every call in flight was sent again.
+  The short timeout is right for T6 and wrong for T10, so it became a setting.
+- The wrong guess was that signature verification would dominate. It was under 10%. glibc's `malloc`
+  was 40%, most of it reached from short-lived buffers of thousands of different sizes while tens of
+  thousands of calls were in flight. Another allocator was not tried: the nodes run from the same
+  executable, and would then differ from production.
+- An HTTP/1.1 pool limited to 15,000 calls still ran out of 20,000 descriptors, so the limit is 9,000.
+
+## What T3 counts
+
+The first full wave gave an infinite p99 for the time to exclusion: one of 49 cheaters' first shares
+went to the equivocating coordinator 426 ms before its ban, and opened no case. The design accepts
+that loss, and the same holds for a coordinator that is killed. Such shares are left out and counted.
+Every other invalid share without an exclusion still counts as infinite.
+
+## Resident memory
+
+A signer showed 18 to 21 MB resident. In a small cluster 1.5 MB of 17.8 MB was anonymous; the rest was
+the 28 MB executable and its libraries, which all signers share. Scenarios report both numbers, and
+judge T12 by the larger.
