@@ -132,7 +132,7 @@ impl Blame {
         }
     }
 
-    /// Returns `None` if the transcript needed verification and proved nothing.
+    /// Returns `None` at the first part of the transcript that fails verification.
     fn open_cases(
         &mut self,
         context: &mut Context,
@@ -160,13 +160,13 @@ impl Blame {
         }
 
         let judge = PackageJudge::new(group, package);
-        let mut has_convicted = false;
         for (&key, &envelope) in new_envelopes {
             self.verification_budget.take_token(context.now.monotonic);
             let judge = judge.as_ref().ok()?;
             context.metrics.share_verifications.inc();
             let Verdict::Invalid(conviction) = judge.judge(&envelope) else {
-                continue;
+                // Going on would let one charged failure take n tokens from the real cases.
+                return None;
             };
             let case = Case {
                 header: *header,
@@ -182,9 +182,8 @@ impl Blame {
             });
             context.propose(Command::OpenCase(record.clone()));
             self.insert_case(CaseState::new(record, Some(conviction)));
-            has_convicted = true;
         }
-        has_convicted.then_some(())
+        Some(())
     }
 
     pub(super) fn send_acknowledgements(&mut self, context: &mut Context) {

@@ -233,3 +233,22 @@ fn sixth_exclusion_refuses_pending_requests_and_bundles_reach_members_only() {
         );
     }
 }
+
+#[test]
+fn false_transcript_costs_one_judgement_however_many_envelopes_it_has() {
+    let mut harness = Harness::new();
+    let round = create_round(&harness, b"m", 0);
+    let envelopes = (0..10).map(|index| round.create_proof(index, round.shares[index]).envelope);
+    let transcript = Transcript {
+        header: round.header,
+        package: round.package.clone(),
+        envelopes: envelopes.collect(),
+    };
+    for member in &round.group.descriptor.members {
+        let message = SignerToGateway::Transcript(Box::new(transcript.clone()));
+        harness.send_as_signer(member.operator_key, message);
+    }
+    harness.advance_clock(2000);
+    assert_eq!(harness.metrics.rejected_submissions.get(), 15);
+    assert_eq!(harness.metrics.share_verifications.get(), 15);
+}
