@@ -2,8 +2,10 @@
 //! has another commitment for one member, so each half's shares are invalid against the other
 //! half's package. The coordinator must be banned, and no member blamed (P6).
 
+use std::collections::BTreeSet;
+
 use frostproof_coordinator::Output;
-use frostproof_protocol::{PublicKey, wire::CoordinatorToSigner};
+use frostproof_protocol::{Hash, PublicKey, wire::CoordinatorToSigner};
 use serde::{Deserialize, Serialize};
 
 use super::tampering::sign_request_again;
@@ -15,6 +17,11 @@ pub struct Equivocate {
     /// Later rounds of this process are honest. The default is no limit.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     round_count: Option<u32>,
+    /// Lets each request's retry succeed, so that retries do not keep new groups waiting.
+    #[serde(default)]
+    once_per_group: bool,
+    #[serde(skip)]
+    equivocated_groups: BTreeSet<Hash>,
 }
 
 impl Interceptor<CoordinatorRole> for Equivocate {
@@ -27,6 +34,7 @@ impl Interceptor<CoordinatorRole> for Equivocate {
         if let Output::Signers(recipients, CoordinatorToSigner::Sign(request)) = &mut output
             && self.round_count != Some(0)
             && let Some(group) = step.draw_group(&request.descriptor_hash)
+            && (!self.once_per_group || self.equivocated_groups.insert(group.descriptor_hash))
         {
             self.round_count = self.round_count.map(|count| count - 1);
             let second_half = recipients.split_off(recipients.len() / 2);
