@@ -19,6 +19,7 @@ pub mod load;
 mod node;
 pub mod records;
 pub mod scenario;
+pub mod simulator;
 pub mod stats;
 pub mod usage;
 

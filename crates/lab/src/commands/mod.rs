@@ -5,6 +5,7 @@ mod cluster;
 mod demo;
 mod load;
 mod run;
+mod simulate;
 
 use std::{ffi::OsString, io::Write, path::Path, process::ExitCode};
 
@@ -43,6 +44,8 @@ enum Command {
     Report(run::ReportArguments),
     /// Decide the promises P1 to P8 from the history of a run
     Check(check::Arguments),
+    /// Run the state machines of all roles in a deterministic simulation with faults
+    Simulate(simulate::Arguments),
     #[command(hide = true)]
     Node(NodeArguments),
 }
@@ -59,6 +62,7 @@ pub fn run_from(arguments: impl IntoIterator<Item = impl Into<OsString> + Clone>
         Command::Run(arguments) => run_async(arguments.run()),
         Command::Report(arguments) => arguments.run(),
         Command::Check(arguments) => run_async(arguments.run()),
+        Command::Simulate(arguments) => arguments.run(),
         Command::Node(arguments) => arguments.run(),
     };
     result.unwrap_or_else(|error| {

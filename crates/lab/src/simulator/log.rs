@@ -1,0 +1,286 @@
+//! The modelled replicated log. It keeps what `frostproof-replication` guarantees and no more:
+//! committed commands have one order, but proposals are unordered, may be lost with their term, and
+//! may be committed again later. A deposed leader runs on until it learns of the next term.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use frostproof_gateway::Gateway;
+use frostproof_protocol::{Hash, Role};
+use frostproof_replication::AppliedPosition;
+use frostproof_store::{Command, MemoryBackend, Response, Store, StoreEvent, StoreReader};
+use rand::{RngExt, seq::IndexedRandom};
+use tokio::sync::mpsc::UnboundedReceiver;
+
+use super::{
+    node::{NodeEvent, NodeIndex, Process},
+    plan::{draw_delay, draw_duration},
+    simulation::{Event, Simulation},
+};
+
+const PROPOSAL_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+pub(super) struct Log {
+    commands: Vec<Command>,
+    /// Applies each command at its commit.
+    store: Store<MemoryBackend>,
+    store_events: UnboundedReceiver<StoreEvent>,
+    pub leader: Option<NodeIndex>,
+    term: u64,
+    /// By evidence id. The times in the store come from gateway clocks, which jump.
+    pub evidence_commit_times: BTreeMap<Hash, Duration>,
+}
+
+pub(super) struct Proposal {
+    proposer: NodeIndex,
+    /// The proposer retries while this term lasts. A client's submission has none.
+    term: Option<u64>,
+    command: Command,
+}
+
+/// A gateway process. It starts empty and replays the log.
+pub(super) struct Replica {
+    store: Store<MemoryBackend>,
+    applied_count: usize,
+    pub term: Option<Term>,
+}
+
+pub(super) struct Term {
+    pub number: u64,
+    pub gateway: Gateway,
+    store_events: UnboundedReceiver<StoreEvent>,
+}
+
+impl Log {
+    pub fn new() -> Self {
+        let store = Store::create_in_memory();
+        Self {
+            commands: Vec::new(),
+            store_events: store.get_reader().subscribe().events,
+            store,
+            leader: None,
+            term: 0,
+            evidence_commit_times: BTreeMap::new(),
+        }
+    }
+
+    pub fn get_reader(&self) -> StoreReader {
+        self.store.get_reader()
+    }
+}
+
+impl Replica {
+    pub fn new() -> Self {
+        Self {
+            store: Store::create_in_memory(),
+            applied_count: 0,
+            term: None,
+        }
+    }
+}
+
+/// Applies the commands of `log` from `start_index` on, as one batch.
+fn apply_suffix(
+    store: &mut Store<MemoryBackend>,
+    log: &[Command],
+    start_index: usize,
+) -> Vec<Response> {
+    let position = AppliedPosition {
+        index: log.len() as u64,
+        metadata: Vec::new(),
+    };
+    (store.apply_commands(log[start_index..].to_vec(), position)).expect("memory does not fail")
+}
+
+fn get_command_name(command: &Command) -> &'static str {
+    match command {
+        Command::Submit(_) => "submit",
+        Command::Finish { .. } => "finish",
+        Command::OpenCase(_) => "open case",
+        Command::Exclude { .. } => "exclude",
+        Command::Ban { .. } => "ban",
+        Command::AddToken(_) | Command::RevokeToken { .. } | Command::Prune { .. } => "other",
+    }
+}
+
+impl Simulation {
+    pub fn propose_command(&mut self, proposer: NodeIndex, term: Option<u64>, command: Command) {
+        let (name, command_name) = (&self.nodes[proposer].name, get_command_name(&command));
+        self.print_trace(format_args!("{name} proposes {command_name}"));
+        self.trigger_fault(&command);
+        let delay = draw_delay(&mut self.rng, self.plan.max_commit_delay);
+        let proposal = Proposal {
+            proposer,
+            term,
+            command,
+        };
+        self.schedule_event(delay, Event::Commit(proposal));
+    }
+
+    pub fn commit_proposal(&mut self, proposal: Proposal) {
+        let proposer = proposal.proposer;
+        let is_stale = proposal.term.is_some_and(|term| term != self.log.term);
+        // Another leader's proposal commits only if it was replicated or is forwarded.
+        if !self.is_log_available() || is_stale && self.rng.random() {
+            let mut is_retried = false;
+            (self.nodes[proposer].process)
+                .update_term(|term| is_retried = Some(term.number) == proposal.term);
+            return match is_retried {
+                true => self.schedule_event(PROPOSAL_RETRY_DELAY, Event::Commit(proposal)),
+                false => self.record_occurrence("log: proposal lost", proposer),
+            };
+        }
+        if is_stale {
+            self.record_occurrence("log: commit for a deposed leader", proposer);
+        }
+        self.append_command(proposer, proposal.command.clone());
+        if self.now < self.plan.heal_time && self.rng.random_bool(0.1) {
+            self.record_occurrence("log: proposal repeated", proposer);
+            let delay = draw_duration(&mut self.rng, 1..2000);
+            self.schedule_event(delay, Event::Commit(proposal));
+        }
+    }
+
+    /// Elects a leader if there is none, or it is stopped or paused.
+    pub fn elect_leader(&mut self) {
+        if (self.log.leader).is_some_and(|leader| self.nodes[leader].is_running()) {
+            return;
+        }
+        self.depose_leader();
+        match self.list_running_majority().choose(&mut self.rng) {
+            Some(&leader) => self.start_term(leader),
+            None => self.schedule_election(),
+        }
+    }
+
+    pub fn schedule_election(&mut self) {
+        let timeout = draw_duration(&mut self.rng, 10..800);
+        self.schedule_event(timeout, Event::ElectLeader);
+    }
+
+    pub fn depose_leader(&mut self) {
+        if let Some(leader) = self.log.leader.take() {
+            let delay = draw_duration(&mut self.rng, 1..3000);
+            self.schedule_node_event(delay, leader, NodeEvent::EndTerm(self.log.term));
+        }
+    }
+
+    pub fn end_term(&mut self, index: NodeIndex, number: u64) {
+        if let Process::Gateway(replica) = &mut self.nodes[index].process
+            && replica.term.take_if(|term| term.number == number).is_some()
+            && self.log.leader.is_some()
+        {
+            self.record_occurrence("log: two leaders at once", index);
+        }
+    }
+
+    pub fn apply_log(&mut self, index: NodeIndex) {
+        let (_, now) = self.nodes[index].read_clocks(self.now);
+        let Process::Gateway(replica) = &mut self.nodes[index].process else {
+            return;
+        };
+        if replica.applied_count < self.log.commands.len() {
+            apply_suffix(
+                &mut replica.store,
+                &self.log.commands,
+                replica.applied_count,
+            );
+            replica.applied_count = self.log.commands.len();
+        }
+        while let Some(term) = &mut replica.term
+            && let Ok(event) = term.store_events.try_recv()
+        {
+            term.gateway.handle_store_event(now, event);
+        }
+    }
+
+    /// Returns the gateway's state after a read barrier, or `None` if it cannot answer.
+    pub fn read_replica(&mut self, index: NodeIndex) -> Option<StoreReader> {
+        if !self.nodes[index].is_running() || !self.is_log_available() {
+            return None;
+        }
+        self.handle_node_event(index, NodeEvent::ApplyLog);
+        match &self.nodes[index].process {
+            Process::Gateway(replica) => Some(replica.store.get_reader()),
+            _ => None,
+        }
+    }
+
+    /// Returns the running gateways, or none if they are not a majority.
+    fn list_running_majority(&self) -> Vec<NodeIndex> {
+        let gateway_count = self.plan.dealer.gateway_count;
+        let mut gateways = Vec::from_iter(0..gateway_count);
+        gateways.retain(|index| self.nodes[*index].is_running());
+        if 2 * gateways.len() <= gateway_count {
+            gateways.clear();
+        }
+        gateways
+    }
+
+    fn is_log_available(&self) -> bool {
+        (self.log.leader).is_some_and(|leader| self.list_running_majority().contains(&leader))
+    }
+
+    fn start_term(&mut self, index: NodeIndex) {
+        self.log.term += 1;
+        self.log.leader = Some(index);
+        self.record_occurrence("log: term started", index);
+        if self.log.get_reader().get_open_case_count() > 0 {
+            self.record_occurrence("log: term started with an open case", index);
+        }
+        let reader = self.read_replica(index).expect("the new leader runs");
+        let node = &self.nodes[index];
+        let (_, now) = node.read_clocks(self.now);
+        let subscription = reader.subscribe();
+        let (manifest, metrics) = (self.manifest.clone(), node.gateway_metrics.clone());
+        let mut gateway = Gateway::new(self.log.term, manifest, reader, metrics, now);
+        for event in subscription.initial_events {
+            gateway.handle_store_event(now, event);
+        }
+        let peers = self.nodes.iter().filter(|peer| peer.role != Role::Gateway);
+        for peer in peers.filter(|peer| node.links.contains_key(&peer.key)) {
+            gateway.handle_connect(now, peer.key);
+        }
+        if let Process::Gateway(replica) = &mut self.nodes[index].process {
+            replica.term = Some(Term {
+                number: self.log.term,
+                gateway,
+                store_events: subscription.events,
+            });
+        }
+        self.flush_outputs(index);
+    }
+
+    fn append_command(&mut self, proposer: NodeIndex, command: Command) {
+        self.hash_trace(command.encode());
+        self.print_trace(format_args!("commit {command:?}"));
+        let (name, is_ban) = (
+            get_command_name(&command),
+            matches!(command, Command::Ban { .. }),
+        );
+        let log = &mut self.log;
+        log.commands.push(command);
+        let responses = apply_suffix(&mut log.store, &log.commands, log.commands.len() - 1);
+        self.record_occurrence(&format!("commit: {name}, {:?}", responses[0]), proposer);
+        while let Ok(event) = self.log.store_events.try_recv() {
+            let evidence_id = match event {
+                StoreEvent::Excluded(record) => record.evidence_id,
+                StoreEvent::Banned(record) => record.evidence_id,
+                StoreEvent::CaseClosed(_) if is_ban => {
+                    self.record_occurrence("commit: case dismissed", proposer);
+                    continue;
+                }
+                _ => continue,
+            };
+            self.log.evidence_commit_times.insert(evidence_id, self.now);
+        }
+        // Followers apply when a client reads. A deposed leader may see some later commits.
+        for index in 0..self.plan.dealer.gateway_count {
+            let mut has_term = false;
+            self.nodes[index].process.update_term(|_| has_term = true);
+            if has_term && (self.log.leader == Some(index) || self.rng.random_bool(0.2)) {
+                let delay = draw_delay(&mut self.rng, self.plan.max_commit_delay / 4);
+                self.schedule_node_event(delay, index, NodeEvent::ApplyLog);
+            }
+        }
+    }
+}

@@ -1,0 +1,449 @@
+//! One simulated process, and the stand-in for its role's driver.
+
+use std::{
+    collections::BTreeMap,
+    fmt::Debug,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use borsh::BorshDeserialize;
+use bytes::Bytes;
+use frostproof_coordinator::{self as coordinator, Coordinator, HookedCoordinator, Input};
+use frostproof_gateway::{self as gateway, Now};
+use frostproof_protocol::{
+    Name, PublicKey, Role, SigningKey, get_public_key,
+    wire::{RoundOutcome, SignerToCoordinator, decode_message, encode_message},
+};
+use frostproof_provision::dealer::Deployment;
+use frostproof_signer::{self as signer, Incoming, Keyring, Outgoing, Signer, SignerOptions, Time};
+use frostproof_transport::TcpConnector;
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+use super::{
+    Counters,
+    clients::ALLOWED_NAME_PATTERN,
+    log::{Replica, Term},
+    network::SocketIndex,
+    plan::draw_delay,
+    simulation::{Simulation, to_unix_ms},
+};
+use crate::{
+    check::NodeRecords,
+    hooks::{Chain, CoordinatorRole, HookContext},
+};
+
+/// A timeout that is already due takes this long, so that a busy node lets time pass.
+const MIN_TIMER_DELAY: Duration = Duration::from_micros(50);
+
+pub(super) type NodeIndex = usize;
+
+pub(super) enum NodeEvent {
+    Dial(NodeIndex),
+    Connected(SocketIndex),
+    Frame(SocketIndex, Bytes),
+    /// The peer closed the connection.
+    Closed(SocketIndex),
+    /// A reset or the idle timeout.
+    LinkFailed(SocketIndex),
+    Timer(Duration),
+    JobFinished(coordinator::JobResult),
+    ApplyLog,
+    /// A gateway learns that a later term than this one exists.
+    EndTerm(u64),
+}
+
+pub(super) enum Process {
+    Stopped,
+    Gateway(Box<Replica>),
+    Coordinator(Box<HookedCoordinator<Chain<CoordinatorRole>>>),
+    Signer(Box<Signer>),
+}
+
+pub(super) struct Node {
+    pub name: Name,
+    pub role: Role,
+    pub key: PublicKey,
+    pub process: Process,
+    pub boot_count: u32,
+    pub links: BTreeMap<PublicKey, SocketIndex>,
+    /// `Some` while the process is paused.
+    pub deferred_events: Option<Vec<NodeEvent>>,
+    pub clock_offset_ms: i64,
+    pub records: Arc<Mutex<NodeRecords>>,
+    pub gateway_metrics: gateway::Metrics,
+    signer_metrics: signer::Metrics,
+    signing_key: SigningKey,
+    role_index: usize,
+    boot_time: Duration,
+    timer_time: Option<Duration>,
+}
+
+pub(super) fn create_nodes(deployment: &Deployment) -> Vec<Node> {
+    let manifest = deployment.to_manifest();
+    let keys = (deployment.gateway_keys.iter())
+        .chain(&deployment.coordinator_keys)
+        .chain(&deployment.signer_keys);
+    let create_node = |signing_key: &SigningKey| {
+        let key = get_public_key(signing_key);
+        let peer = manifest.get_peer(&key).expect("the dealer lists each key");
+        Node {
+            name: peer.name.clone(),
+            role: peer.role,
+            key,
+            process: Process::Stopped,
+            boot_count: 0,
+            links: BTreeMap::new(),
+            deferred_events: None,
+            clock_offset_ms: 0,
+            records: Arc::default(),
+            gateway_metrics: gateway::Metrics::default(),
+            signer_metrics: signer::Metrics::default(),
+            signing_key: signing_key.clone(),
+            role_index: peer.index,
+            boot_time: Duration::ZERO,
+            timer_time: None,
+        }
+    };
+    keys.map(create_node).collect()
+}
+
+impl Node {
+    pub fn is_running(&self) -> bool {
+        !matches!(self.process, Process::Stopped) && self.deferred_events.is_none()
+    }
+
+    pub fn read_clocks(&self, now: Duration) -> (Time, Now) {
+        let monotonic = now - self.boot_time;
+        let unix_ms = to_unix_ms(now).saturating_add_signed(self.clock_offset_ms);
+        (Time { monotonic, unix_ms }, Now { monotonic, unix_ms })
+    }
+
+    pub fn count_metrics(&self, counters: &mut Counters) {
+        let (gateway, signer) = (&self.gateway_metrics, &self.signer_metrics);
+        for (name, counter) in [
+            ("gateway: redispatch", &gateway.redispatches),
+            ("gateway: invalid result", &gateway.invalid_results),
+            (
+                "gateway: rejected submission",
+                &gateway.rejected_submissions,
+            ),
+            (
+                "signer: nonces dropped on a clock jump",
+                &signer.clock_jumps,
+            ),
+        ] {
+            counters.add(name, counter.get());
+        }
+        let records = self.records.lock().expect("no holder panics");
+        for record in &records.injections {
+            counters.add(&format!("behavior: {}", record.behavior), 1);
+        }
+        for record in &records.attempts {
+            counters.add(&format!("attempt: {}", record.kind), 1);
+        }
+        for record in &records.cases {
+            counters.add(&format!("case answer: {:?}", record.answer), 1);
+        }
+    }
+}
+
+impl Simulation {
+    pub fn start_node(&mut self, index: NodeIndex) {
+        self.nodes[index].boot_time = self.now;
+        self.print_trace(format_args!("{} started", self.nodes[index].name));
+        self.nodes[index].process = match self.nodes[index].role {
+            Role::Gateway => Process::Gateway(Box::new(Replica::new())),
+            Role::Coordinator => self.create_coordinator(index),
+            Role::Signer => self.create_signer(index),
+        };
+        self.start_dialers(index);
+    }
+
+    pub fn stop_node(&mut self, index: NodeIndex) {
+        let node = &mut self.nodes[index];
+        node.process = Process::Stopped;
+        node.deferred_events = None;
+        node.timer_time = None;
+        for socket in self.list_open_sockets(index) {
+            self.close_socket(socket);
+        }
+        self.nodes[index].boot_count += 1;
+    }
+
+    pub fn resume_node(&mut self, index: NodeIndex) {
+        let mut events = self.nodes[index].deferred_events.take().unwrap_or_default();
+        // The expired timer races with the frames that have arrived meanwhile.
+        let is_timer_first = self.rng.random::<bool>();
+        events.sort_by_key(|event| matches!(event, NodeEvent::Timer(_)) != is_timer_first);
+        for event in events {
+            self.handle_node_event(index, event);
+        }
+    }
+
+    pub fn handle_node_event(&mut self, index: NodeIndex, event: NodeEvent) {
+        let node = &mut self.nodes[index];
+        if let Some(events) = &mut node.deferred_events {
+            return events.push(event);
+        }
+        let (time, now) = node.read_clocks(self.now);
+        let sockets = &self.network.sockets;
+        match event {
+            NodeEvent::Connected(socket)
+            | NodeEvent::Frame(socket, _)
+            | NodeEvent::Closed(socket)
+                if sockets[socket].is_closed || sockets[socket].is_cut_off => {}
+            NodeEvent::Dial(peer) => self.dial_peer(index, peer),
+            NodeEvent::Connected(socket) => self.accept_link(socket),
+            NodeEvent::Frame(socket, frame) => {
+                self.receive_frame(index, self.network.get_peer(socket), &frame);
+            }
+            NodeEvent::Closed(socket) | NodeEvent::LinkFailed(socket) => self.close_socket(socket),
+            NodeEvent::Timer(timer_time) if node.timer_time != Some(timer_time) => return,
+            NodeEvent::Timer(_) => {
+                node.timer_time = None;
+                match &mut node.process {
+                    Process::Signer(signer) => signer.handle_timeout(time),
+                    Process::Coordinator(machine) => machine.handle_timeout(time.monotonic),
+                    process => process.update_term(|term| term.gateway.handle_timeout(now)),
+                }
+            }
+            NodeEvent::JobFinished(result) => {
+                if let Process::Coordinator(machine) = &mut node.process {
+                    machine.handle_job_result(time.monotonic, result);
+                }
+            }
+            NodeEvent::ApplyLog => self.apply_log(index),
+            NodeEvent::EndTerm(number) => self.end_term(index, number),
+        }
+        self.flush_outputs(index);
+    }
+
+    pub fn report_link(&mut self, index: NodeIndex, peer: PublicKey, is_connected: bool) {
+        let (time, now) = self.nodes[index].read_clocks(self.now);
+        match (&mut self.nodes[index].process, is_connected) {
+            (Process::Signer(signer), true) => signer.handle_connect(time, peer),
+            (Process::Signer(signer), false) => signer.handle_disconnect(time, peer),
+            (Process::Coordinator(machine), true) => {
+                machine.handle_input(time.monotonic, Input::Connected(peer));
+            }
+            (Process::Coordinator(machine), false) => {
+                machine.handle_input(time.monotonic, Input::Disconnected(peer));
+            }
+            (process, true) => process.update_term(|term| term.gateway.handle_connect(now, peer)),
+            (process, false) => {
+                process.update_term(|term| term.gateway.handle_disconnect(now, peer));
+            }
+        }
+        self.flush_outputs(index);
+    }
+
+    /// Carries out the node's outputs, and sets its timer.
+    pub fn flush_outputs(&mut self, index: NodeIndex) {
+        let deadline = loop {
+            match &mut self.nodes[index].process {
+                Process::Stopped => return,
+                Process::Signer(signer) => match signer.poll_output() {
+                    Some(output) => self.perform_signer_output(index, output),
+                    None => break signer.get_next_timeout(),
+                },
+                Process::Coordinator(machine) => {
+                    if let Some(output) = machine.poll_output() {
+                        self.perform_coordinator_output(index, output);
+                    } else if let Some(job) = machine.poll_job() {
+                        let delay = draw_delay(&mut self.rng, self.plan.max_job_delay);
+                        self.schedule_node_event(delay, index, NodeEvent::JobFinished(job.run()));
+                    } else {
+                        break machine.get_next_timeout();
+                    }
+                }
+                Process::Gateway(replica) => {
+                    let Some(term) = &mut replica.term else {
+                        return;
+                    };
+                    let number = term.number;
+                    match term.gateway.poll_output() {
+                        Some(output) => self.perform_gateway_output(index, number, output),
+                        None => break term.gateway.get_next_timeout(),
+                    }
+                }
+            }
+        };
+        let node = &mut self.nodes[index];
+        if let Some(deadline) = deadline
+            && let time = (node.boot_time + deadline).max(self.now + MIN_TIMER_DELAY)
+            && node.timer_time.is_none_or(|timer_time| time < timer_time)
+        {
+            node.timer_time = Some(time);
+            self.schedule_node_event(time - self.now, index, NodeEvent::Timer(time));
+        }
+    }
+
+    fn receive_frame(&mut self, index: NodeIndex, sender: NodeIndex, frame: &[u8]) {
+        let (time, now) = self.nodes[index].read_clocks(self.now);
+        let (peer, role) = (self.nodes[sender].key, self.nodes[sender].role);
+        let mut process = std::mem::replace(&mut self.nodes[index].process, Process::Stopped);
+        let route = (sender, index);
+        match (&mut process, role) {
+            (Process::Signer(signer), Role::Gateway) => {
+                signer.handle_message(
+                    time,
+                    peer,
+                    Incoming::Gateway(self.decode_frame(route, frame)),
+                );
+            }
+            (Process::Signer(signer), _) => {
+                signer.handle_message(
+                    time,
+                    peer,
+                    Incoming::Coordinator(self.decode_frame(route, frame)),
+                );
+            }
+            (Process::Coordinator(machine), Role::Gateway) => {
+                let input = Input::Gateway(peer, self.decode_frame(route, frame));
+                machine.handle_input(time.monotonic, input);
+            }
+            (Process::Coordinator(machine), _) => {
+                let input = Input::Signer(peer, self.decode_frame(route, frame));
+                machine.handle_input(time.monotonic, input);
+            }
+            (process, Role::Coordinator) => process.update_term(|term| {
+                (term.gateway).handle_coordinator_message(
+                    now,
+                    peer,
+                    self.decode_frame(route, frame),
+                );
+            }),
+            (process, _) => process.update_term(|term| {
+                (term.gateway).handle_signer_message(now, peer, self.decode_frame(route, frame));
+            }),
+        }
+        self.nodes[index].process = process;
+    }
+
+    fn decode_frame<T: BorshDeserialize + Debug>(
+        &self,
+        route: (NodeIndex, NodeIndex),
+        frame: &[u8],
+    ) -> T {
+        let message = decode_message(frame).expect("each frame is an encoded message");
+        let (sender, receiver) = (&self.nodes[route.0].name, &self.nodes[route.1].name);
+        self.print_trace(format_args!("{sender} -> {receiver} {message:?}"));
+        message
+    }
+
+    fn perform_signer_output(&mut self, index: NodeIndex, output: signer::Output) {
+        let signer::Output::Send { peer, message } = output else {
+            return;
+        };
+        if let Outgoing::Coordinator(SignerToCoordinator::Reply {
+            outcome: RoundOutcome::Decline(reason),
+            ..
+        }) = &message
+        {
+            self.counters.add(&format!("decline: {reason:?}"), 1);
+        }
+        let frame = match &message {
+            Outgoing::Coordinator(message) => encode_message(message),
+            Outgoing::Gateway(message) => encode_message(message),
+        };
+        self.send_frame(index, &peer, frame);
+    }
+
+    fn perform_coordinator_output(&mut self, index: NodeIndex, output: coordinator::Output) {
+        match output {
+            coordinator::Output::Signers(peers, message) => {
+                self.send_to_peers(index, &peers, &encode_message(&message));
+            }
+            coordinator::Output::Gateway(peer, message) => {
+                self.send_frame(index, &peer, encode_message(&message));
+            }
+            coordinator::Output::CloseLink(peer) => self.close_link(index, &peer),
+            coordinator::Output::Event(event) => {
+                self.print_trace(format_args!("{} {event:?}", self.nodes[index].name));
+            }
+        }
+    }
+
+    fn perform_gateway_output(&mut self, index: NodeIndex, term: u64, output: gateway::Output) {
+        match output {
+            gateway::Output::Propose(command) => self.propose_command(index, Some(term), *command),
+            gateway::Output::SendToCoordinator(peer, message) => {
+                self.send_frame(index, &peer, encode_message(&message));
+            }
+            gateway::Output::SendToSigners(peers, message) => {
+                self.send_to_peers(index, &peers, &encode_message(&message));
+            }
+            gateway::Output::Disconnect(peer) => self.close_link(index, &peer),
+        }
+    }
+
+    fn send_to_peers(&mut self, index: NodeIndex, peers: &[PublicKey], frame: &Bytes) {
+        for peer in peers {
+            self.send_frame(index, peer, frame.clone());
+        }
+    }
+
+    fn create_coordinator(&mut self, index: NodeIndex) -> Process {
+        let hooks = Chain::for_coordinator(self.create_hook_context(index));
+        let coordinator = Coordinator::new(
+            self.plan.scheduling.clone(),
+            self.nodes[index].signing_key.clone(),
+            self.manifest.clone(),
+            &mut self.rng,
+        );
+        let hooks = hooks.expect("the behaviors match the role");
+        Process::Coordinator(Box::new(HookedCoordinator::new(coordinator, hooks)))
+    }
+
+    fn create_signer(&mut self, index: NodeIndex) -> Process {
+        let hooks = Chain::for_signer(self.create_hook_context(index));
+        let node = &self.nodes[index];
+        let shares = &self.deployment.shares[node.role_index];
+        let keyring = Keyring::new(self.manifest.clone(), node.signing_key.clone(), shares);
+        let mut options = SignerOptions {
+            metrics: node.signer_metrics.clone(),
+            ..SignerOptions::default()
+        };
+        options.policy.default.name_patterns = Some(vec![ALLOWED_NAME_PATTERN.to_owned()]);
+        options.limits.initial_pool_size = self.plan.initial_pool_size;
+        options.limits.nonce_lifetime_seconds = self.plan.nonce_lifetime_seconds;
+        Process::Signer(Box::new(Signer::new(
+            keyring.expect("the dealer's shares match its manifest"),
+            options,
+            Box::new(StdRng::from_rng(&mut self.rng)),
+            Box::new(hooks.expect("the behaviors match the role")),
+        )))
+    }
+
+    fn create_hook_context(&mut self, index: NodeIndex) -> HookContext {
+        let node = &self.nodes[index];
+        let (records, boot_time) = (node.records.clone(), node.boot_time);
+        let behaviors = self.behaviors.iter();
+        HookContext {
+            key: node.signing_key.clone(),
+            manifest: self.manifest.clone(),
+            behaviors: Vec::from_iter(behaviors.filter(|entry| entry.node == node.name).cloned()),
+            get_time_zero: Box::new(|| Some(to_unix_ms(Duration::ZERO))),
+            get_unix_ms: Box::new(move |monotonic| to_unix_ms(boot_time + monotonic)),
+            rng: StdRng::from_rng(&mut self.rng),
+            sink: Arc::new(move |record| {
+                (records.lock().expect("no holder panics")).push_record(record);
+            }),
+            is_recording: true,
+            // Only a real driver uses the connector.
+            connector: Arc::new(TcpConnector),
+        }
+    }
+}
+
+impl Process {
+    /// Does nothing unless this is a gateway that believes that it leads.
+    pub fn update_term(&mut self, update: impl FnOnce(&mut Term)) {
+        if let Self::Gateway(replica) = self
+            && let Some(term) = &mut replica.term
+        {
+            update(term);
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! The parameters that a seed fixes before the first event.
+
+use std::{
+    num::{NonZeroU16, NonZeroU32},
+    ops::Range,
+    time::Duration,
+};
+
+use frostproof_coordinator::{ExtraSets, SchedulingConfig};
+use frostproof_provision::dealer::DealerOptions;
+use rand::{RngExt, rngs::StdRng, seq::IndexedRandom};
+
+/// Threshold, member count and weight. The cost of a seed grows with the square of the group size.
+const GROUP_SIZES: [(u8, usize, u32); 6] = [
+    (2, 3, 25),
+    (3, 4, 25),
+    (3, 5, 35),
+    (4, 7, 6),
+    (5, 7, 6),
+    (10, 15, 3),
+];
+
+#[derive(Debug)]
+pub(super) struct Plan {
+    pub dealer: DealerOptions,
+    pub scheduling: SchedulingConfig,
+    pub initial_pool_size: NonZeroU16,
+    pub nonce_lifetime_seconds: NonZeroU32,
+    pub request_count: usize,
+    pub fault_count: usize,
+    /// Whether proposals trigger further faults, which then fall between two protocol steps.
+    pub has_triggered_faults: bool,
+    /// The end of the fault phase.
+    pub heal_time: Duration,
+    /// One way. Each connection draws its own delay up to this.
+    pub max_link_delay: Duration,
+    pub max_commit_delay: Duration,
+    pub max_job_delay: Duration,
+}
+
+impl Plan {
+    pub fn draw(rng: &mut StdRng) -> Self {
+        let &(threshold, member_count, _) =
+            (GROUP_SIZES.choose_weighted(rng, |size| size.2)).expect("the weights are positive");
+        let group_count = choose_item(rng, &[1, 1, 2, 3]);
+        Self {
+            dealer: DealerOptions {
+                group_count,
+                signer_count: member_count + rng.random_range(0..group_count),
+                coordinator_count: choose_item(rng, &[1, 2, 2, 2, 3]),
+                threshold,
+                member_count,
+                seed: rng.random(),
+                ..DealerOptions::default()
+            },
+            scheduling: SchedulingConfig {
+                pool_size: choose_item(rng, &[0, 1, 2, 2, 2, 8]),
+                extra_sets: choose_item(
+                    rng,
+                    &[ExtraSets::Never, ExtraSets::Doubtful, ExtraSets::Always],
+                ),
+                max_live_attempts: choose_item(rng, &[2, 1536, 1536, 1536]),
+                ..SchedulingConfig::default()
+            },
+            initial_pool_size: NonZeroU16::new(choose_item(rng, &[1, 2, 2, 4, 16]))
+                .expect("no item is 0"),
+            nonce_lifetime_seconds: NonZeroU32::new(choose_item(rng, &[3, 600, 600, 600]))
+                .expect("no item is 0"),
+            request_count: rng.random_range(1..=8),
+            fault_count: choose_item(rng, &[0, 1, 2, 4, 8, 16]),
+            has_triggered_faults: rng.random_bool(0.6),
+            heal_time: draw_duration(rng, 300..4000),
+            max_link_delay: Duration::from_millis(choose_item(rng, &[1, 10, 50, 200])),
+            max_commit_delay: Duration::from_millis(choose_item(rng, &[2, 20, 200])),
+            max_job_delay: Duration::from_millis(choose_item(rng, &[1, 1, 30])),
+        }
+    }
+}
+
+pub(super) fn choose_item<T: Clone>(rng: &mut StdRng, items: &[T]) -> T {
+    items.choose(rng).expect("items is not empty").clone()
+}
+
+/// Log-uniform, so that each order of magnitude is as likely as the others.
+pub(super) fn draw_duration(rng: &mut StdRng, range_ms: Range<u64>) -> Duration {
+    // Integer arithmetic gives the same result on every platform.
+    let (min_us, max_us) = (range_ms.start * 1000, range_ms.end * 1000);
+    let lower_us = min_us << rng.random_range(0..=((max_us - 1) / min_us).ilog2());
+    Duration::from_micros(rng.random_range(lower_us..max_us.min(2 * lower_us)))
+}
+
+/// Uniform from zero to `max_delay`.
+pub(super) fn draw_delay(rng: &mut StdRng, max_delay: Duration) -> Duration {
+    Duration::from_micros(rng.random_range(0..=max_delay.as_micros() as u64))
+}

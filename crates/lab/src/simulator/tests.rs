@@ -1,0 +1,47 @@
+use super::*;
+
+#[test]
+fn seed_replays_exactly() {
+    let run_all = || run_seeds(0..40, 2, |seed| run_seed(seed, false)).unwrap();
+    let (first, second) = (run_all(), run_all());
+    assert_eq!(first.trace_hash, second.trace_hash);
+    assert_eq!(first.counters, second.counters);
+    assert_ne!(run_seed(0, false).trace_hash, run_seed(1, false).trace_hash);
+}
+
+#[test]
+fn quick_seeds_pass_and_reach_rare_branches() {
+    let summary = run_seeds(0..400, 4, |seed| run_seed(seed, false)).unwrap();
+    assert_eq!(summary.failure_count, 0, "{summary}");
+    for name in [
+        "attempt: fallback",
+        "attempt: probe",
+        "case answer: Equivocation",
+        "checked: P4Attempts",
+        "checked: P4Selection",
+        "commit: ban, Applied",
+        "commit: case dismissed",
+        "commit: exclude, Applied",
+        "commit: exclude, Unchanged",
+        "commit: finish, Unchanged",
+        "decline: BannedCoordinator",
+        "decline: ExcludedMember",
+        "decline: UnknownCommitment",
+        "gateway: invalid result",
+        "gateway: rejected submission",
+        "link: replaced while open",
+        "log: commit for a deposed leader",
+        "log: proposal lost",
+        "log: term started with an open case",
+        "log: two leaders at once",
+        "note: attempts for which S2 required a cheater",
+        "note: requests refused as policy_declined",
+        "seed: 10-of-15",
+        "signer: nonces dropped on a clock jump",
+    ] {
+        assert!(
+            summary.counters.0.contains_key(name),
+            "no seed reached {name:?}"
+        );
+    }
+}
