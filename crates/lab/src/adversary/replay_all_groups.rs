@@ -1,5 +1,5 @@
 //! A coordinator that saves one authorized request of each group and, once the behavior starts,
-//! runs them all at once. With `equivocate`, it reaches every group before a ban can stop it.
+//! runs them all at once. With `equivocate`, it reaches as many groups as it can before its ban.
 
 use std::collections::BTreeMap;
 

@@ -42,6 +42,31 @@ async fn second_package_after_an_exclusion_undoes_nothing() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn decoy_with_an_invented_package_does_not_save_its_sender() {
+    // With the real proof hidden at first, the decoy is certain to be judged before it.
+    let behaviors = [
+        assign_signers(0..1, json!({"behavior": "decoy_proof", "group": "group-0"})),
+        assign_coordinator(json!({"behavior": "hide_share"})),
+    ]
+    .concat();
+    let cluster = start_without_honest_coordinator(&behaviors).await;
+    cluster.arm().unwrap();
+    let expected = Expected {
+        excluded: 0..1,
+        ..Expected::default()
+    };
+    let restore_coordinator = async {
+        wait_for_injections(&cluster, &behaviors).await?;
+        wait_for_counter(&cluster, REJECTED_SUBMISSIONS, 1.0).await?;
+        assert_eq!(get_evidence_bytes(&cluster).await, 0.0);
+        cluster.restart_node("coordinator-0")?;
+        wait_for_outcome(&cluster, &expected).await
+    };
+    cluster.run_under_load(restore_coordinator).await;
+    assert_outcome(&cluster, &expected).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn decoy_from_an_equivocated_round_does_not_save_its_sender() {
     let cheater =
         json!({"behavior": "decoy_proof", "group": "group-0", "accomplice": "coordinator-1"});

@@ -36,9 +36,6 @@ define_cases! {
     invented_package_hash_blames_nobody:
         assign_signers(0..5, json!({"behavior": "invented_package_hash"}))
         => Expected::with_counter(MALFORMED_MESSAGES);
-    decoy_with_an_invented_package_does_not_save_its_sender:
-        assign_signers(0..1, json!({"behavior": "decoy_proof", "group": "group-0"}))
-        => Expected { excluded: 0..1, ..Expected::with_counter(REJECTED_SUBMISSIONS) };
     forged_envelopes_are_routed_around:
         assign_signers(0..5, json!({"behavior": "forged_envelope"}))
         => Expected::with_counter(MALFORMED_MESSAGES);
