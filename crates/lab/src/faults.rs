@@ -44,6 +44,9 @@ pub enum FaultAction {
     Pause,
     /// SIGKILL, then an empty data directory.
     Wipe,
+    /// SIGKILL, a copy of the data directory, and a restart. At the end of the fault, the node
+    /// is killed again and returns with that copy.
+    Rollback,
 }
 
 /// Keeps up to `fraction` of a role's nodes, and at least one, faulty at the same time.
@@ -51,7 +54,7 @@ pub enum FaultAction {
 #[serde(deny_unknown_fields)]
 pub struct RandomFaults {
     pub role: NodeRole,
-    pub action: FaultAction,
+    pub action: ActionChoice,
     pub fraction: f64,
     /// Each fault lasts from `min_s` to `max_s`, uniformly.
     pub min_s: f64,
@@ -62,6 +65,14 @@ pub struct RandomFaults {
     /// No fault starts later than this. The default is the end of the load.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub end_s: Option<f64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum ActionChoice {
+    Fixed(FaultAction),
+    /// The faults take the actions in rotation.
+    Rotating(Vec<FaultAction>),
 }
 
 /// A fault that was injected.
@@ -116,6 +127,11 @@ impl RandomFaults {
             (0.0..=1.0).contains(&fraction),
             "random_faults: fraction is {fraction}: expected 0 to 1"
         );
+        let actions = match &self.action {
+            ActionChoice::Fixed(action) => std::slice::from_ref(action),
+            ActionChoice::Rotating(actions) => actions,
+        };
+        let mut actions = actions.iter().cycle();
         let nodes = cluster.nodes.iter().filter(|node| node.role == self.role);
         let nodes: Vec<_> = nodes.map(|node| &node.name).collect();
         for _ in 0..(fraction * nodes.len() as f64).ceil() as usize {
@@ -140,7 +156,7 @@ impl RandomFaults {
                         name: None,
                         at_s,
                         node: (*node).clone(),
-                        action: self.action,
+                        action: *actions.next().context("random_faults: action is empty")?,
                         duration_s: Some(duration_s),
                     });
                 }
@@ -205,6 +221,10 @@ async fn inject_fault(
         FaultAction::Kill => harness.kill_node(&name)?,
         FaultAction::Pause => harness.pause_node(&name)?,
         FaultAction::Wipe => harness.wipe_node(&name)?,
+        FaultAction::Rollback => {
+            harness.back_up_disk(&name).await?;
+            harness.restart_node(&name)?;
+        }
     }
     let mut recovery_s = None;
     if let Some(duration_s) = fault.duration_s {
@@ -212,6 +232,9 @@ async fn inject_fault(
         if fault.action == FaultAction::Pause {
             harness.resume_node(&name)?;
         } else {
+            if fault.action == FaultAction::Rollback {
+                harness.restore_disk(&name)?;
+            }
             let restarted_at = Instant::now();
             harness.restart_node(&name)?;
             while recovery_s.is_none() && get_unix_ms() < end_unix_ms {

@@ -30,6 +30,7 @@ use crate::{
 
 /// Generous, because it only bounds failures, and machines may be heavily loaded.
 pub const WAIT_TIMEOUT: Duration = Duration::from_secs(180);
+const BACKUP_EXTENSION: &str = "backup";
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -60,6 +61,15 @@ pub struct Harness {
 impl Harness {
     /// Starts the nodes. They are not ready yet.
     pub fn spawn(cluster: Cluster, options: &StartOptions) -> Result<Self> {
+        Self::spawn_with(cluster, options, |_, command| command)
+    }
+
+    /// As [`Harness::spawn`], with each node's command line passed through `edit_command`.
+    pub fn spawn_with(
+        cluster: Cluster,
+        options: &StartOptions,
+        edit_command: impl Fn(&Node, Vec<String>) -> Vec<String>,
+    ) -> Result<Self> {
         validate_behaviors(&options.behaviors, &cluster)?;
         let round_trip_ms = options.round_trip_ms;
         ensure!(
@@ -86,7 +96,12 @@ impl Harness {
             .map_or_else(std::env::current_exe, Ok)?;
         let mut supervisor = Supervisor::new(cluster)?;
         supervisor.start_nodes(|node| {
-            is_local(node).then(|| build_node_command(&program, &directory, node, options))
+            is_local(node).then(|| {
+                edit_command(
+                    node,
+                    build_node_command(&program, &directory, node, options),
+                )
+            })
         })?;
         let cluster = supervisor.get_cluster().clone();
         Ok(Self {
@@ -201,6 +216,31 @@ impl Harness {
         let data_dir = &self.cluster.get_node(name)?.data_dir;
         block_in_place(|| fs::remove_dir_all(data_dir).and_then(|()| fs::create_dir(data_dir)))
             .with_context(|| format!("cannot empty {}", data_dir.display()))
+    }
+
+    /// Kills the node, and copies its data directory for [`Harness::restore_disk`].
+    pub async fn back_up_disk(&self, name: &str) -> Result<()> {
+        self.kill_node(name)?;
+        let data_dir = &self.cluster.get_node(name)?.data_dir;
+        let mut copy = tokio::process::Command::new("cp");
+        copy.arg("-RpT")
+            .arg(data_dir)
+            .arg(data_dir.with_extension(BACKUP_EXTENSION));
+        let status = copy.status().await.context("cannot run cp")?;
+        ensure!(
+            status.success(),
+            "cannot copy {}: cp ended with {status}",
+            data_dir.display()
+        );
+        Ok(())
+    }
+
+    /// Kills the node, and replaces its data directory by the copy.
+    pub fn restore_disk(&self, name: &str) -> Result<()> {
+        self.wipe_node(name)?;
+        let data_dir = &self.cluster.get_node(name)?.data_dir;
+        fs::rename(data_dir.with_extension(BACKUP_EXTENSION), data_dir)
+            .with_context(|| format!("cannot restore {}", data_dir.display()))
     }
 
     pub fn pause_node(&self, name: &str) -> Result<()> {

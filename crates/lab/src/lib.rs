@@ -7,6 +7,7 @@ pub mod adversary;
 pub mod check;
 pub mod clock;
 mod commands;
+mod crash_points;
 pub mod delay;
 pub mod directory;
 pub mod faults;

@@ -15,6 +15,7 @@ use frostproof_provision::{load_signing_key, read_manifest};
 use frostproof_transport::{Connector, TcpConnector};
 
 use crate::{
+    crash_points::CrashPoints,
     delay::DelayingConnector,
     directory::{RECORDS_DIRECTORY_NAME, read_time_zero},
     harness::StartOptions,
@@ -64,6 +65,9 @@ pub struct NodeArguments {
     behaviors: String,
     #[arg(long)]
     record: bool,
+    /// A directory whose files name protocol steps at which to crash
+    #[arg(long)]
+    crash_points: Option<PathBuf>,
 }
 
 /// An honest signer on delayed links.
@@ -77,7 +81,17 @@ impl frostproof_signer::Hooks for ConnectorHooks {
 
 impl NodeArguments {
     pub fn run(self) -> Result<ExitCode> {
+        let crash_points = self
+            .crash_points
+            .clone()
+            .map(|directory| CrashPoints { directory });
         match (self.role.as_str(), &self.dir, self.round_trip_ms) {
+            ("gateway", None, None) if let Some(crash_points) = crash_points => {
+                frostproof_gateway::run(
+                    frostproof_gateway::Config::load(&self.config)?,
+                    crash_points,
+                )?;
+            }
             (role, None, None) => {
                 let prefix = ["frostproof", role, "--config"].map(Path::new);
                 return Ok(frostproof::run_from(
@@ -91,12 +105,20 @@ impl NodeArguments {
             ("signer", Some(directory), _) => {
                 let config = frostproof_signer::Config::load(&self.config)?;
                 let context = self.create_context(directory, &config.key_file, &config.manifest)?;
-                frostproof_signer::run(config, Chain::for_signer(context)?)?;
+                let mut chain = Chain::for_signer(context)?;
+                if let Some(crash_points) = crash_points {
+                    chain.push_stage(crash_points);
+                }
+                frostproof_signer::run(config, chain)?;
             }
             ("coordinator", Some(directory), _) => {
                 let config = frostproof_coordinator::Config::load(&self.config)?;
                 let context = self.create_context(directory, &config.key_file, &config.manifest)?;
-                frostproof_coordinator::run(config, Chain::for_coordinator(context)?)?;
+                let mut chain = Chain::for_coordinator(context)?;
+                if let Some(crash_points) = crash_points {
+                    chain.push_stage(crash_points);
+                }
+                frostproof_coordinator::run(config, chain)?;
             }
             (role, ..) => bail!("role is {role:?}, which does not take these options"),
         }

@@ -42,6 +42,7 @@ pub const NAMED_SCENARIOS: &[(&str, &str)] = include_scenarios![
     "long-history",
     "footprint",
     "many-groups",
+    "soak",
 ];
 
 /// `source` is the name of a built-in scenario or the path of a file.

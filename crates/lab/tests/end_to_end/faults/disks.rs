@@ -1,0 +1,88 @@
+//! Full, blocked and failing disks.
+
+use anyhow::{Result, ensure};
+use frostproof::cluster::NodeRole;
+use frostproof_lab::harness::wait_until;
+
+use super::cluster::{DiskState, FaultCluster};
+
+/// D1: a replica stops on a failed write or sync, and says why.
+#[tokio::test(flavor = "multi_thread")]
+async fn gateway_with_a_full_or_failing_disk_stops() {
+    let cluster = FaultCluster::start().await;
+    let fail_disks = async {
+        for (state, cause) in [
+            (DiskState::Full, "No space left"),
+            (DiskState::SyncFails, "Input/output error"),
+        ] {
+            for gateway_index in [0, 1] {
+                let name = cluster.list_gateways().await?.swap_remove(gateway_index);
+                cluster.set_disk_state(&name, state)?;
+                let status = cluster.wait_for_exit(&name).await?;
+                ensure!(status.code() == Some(1), "{name} ended with {status}");
+                ensure!(
+                    cluster.read_log(&name)?.contains(cause),
+                    "the log of {name} lacks {cause:?}"
+                );
+                cluster.expect_progress().await?;
+                cluster.set_disk_state(&name, DiskState::Healthy)?;
+                cluster.restart_nodes(&[name]).await?;
+            }
+        }
+        Ok(())
+    };
+    cluster.run_and_check(fail_disks).await;
+}
+
+async fn block_gateway_disk(cluster: &FaultCluster, gateway_index: usize) -> Result<()> {
+    let name = cluster.list_gateways().await?.swap_remove(gateway_index);
+    cluster.set_disk_state(&name, DiskState::Blocked)?;
+    // More than any write buffer holds.
+    cluster.sign_release("group-1", 200).await?;
+    let node = cluster.cluster.get_node(&name)?;
+    let is_withdrawn = async || Ok((!cluster.is_node_ready(node).await).then_some(()));
+    wait_until(
+        &format!("{name} reports that it is not ready"),
+        is_withdrawn,
+    )
+    .await?;
+    cluster.expect_progress().await?;
+    cluster.set_disk_state(&name, DiskState::Healthy)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn leader_with_a_blocked_disk_is_replaced() {
+    let cluster = FaultCluster::start().await;
+    cluster.run_and_check(block_gateway_disk(&cluster, 0)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn follower_with_a_blocked_disk_stalls_nobody() {
+    let cluster = FaultCluster::start().await;
+    cluster.run_and_check(block_gateway_disk(&cluster, 1)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn signers_with_full_or_blocked_disks_are_routed_around() {
+    let cluster = FaultCluster::start().await;
+    let names = &cluster.list_node_names(NodeRole::Signer)[..5];
+    let fail_disks = async {
+        let states = [DiskState::Full, DiskState::Blocked, DiskState::SyncFails];
+        for (name, state) in names.iter().zip(states.iter().cycle()) {
+            cluster.set_disk_state(name, *state)?;
+        }
+        // A coordinator has no disk to wait for.
+        cluster.set_disk_state("coordinator-0", DiskState::Blocked)?;
+        let have_stopped_signing = async || {
+            let count = cluster.count_envelopes(names)?;
+            cluster.expect_progress().await?;
+            Ok((cluster.count_envelopes(names)? == count).then_some(()))
+        };
+        wait_until("the five signers decline", have_stopped_signing).await?;
+        for name in names {
+            cluster.set_disk_state(name, DiskState::Healthy)?;
+        }
+        cluster.expect_progress_without_spare_nodes().await
+    };
+    cluster.run_and_check(fail_disks).await;
+}

@@ -1,0 +1,10 @@
+//! Faults under load, each judged by the history checker. docs/faults.md lists them.
+
+mod clocks;
+mod cluster;
+mod crashes;
+mod disks;
+mod network;
+mod partitions;
+mod processes;
+mod stale_disks;
