@@ -90,6 +90,9 @@ async fn serve(config: Config, hooks: impl Hooks) -> anyhow::Result<()> {
                     max_frame_bytes: MAX_FRAME_BYTES,
                     // A restarted gateway may become the leader at once.
                     max_reconnect_backoff: Duration::from_millis(250),
+                    // Heartbeats on a link that fails in one direction would hide that from the
+                    // leader. There are few of these links, so frequent probes cost nothing.
+                    idle_timeout: Duration::from_secs(10),
                     ..LinkOptions::default()
                 };
                 let (address, events) = (gateway.address.clone(), gateway_sender.clone());

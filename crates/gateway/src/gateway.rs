@@ -246,6 +246,11 @@ impl Gateway {
         self.context.outputs.pop_front()
     }
 
+    /// Returns whether requests are pending while no coordinator responds.
+    pub fn is_isolated(&self, now: Now) -> bool {
+        self.dispatcher.is_isolated(now.monotonic)
+    }
+
     pub fn create_cluster_view(&self) -> ClusterView {
         let Context {
             manifest,

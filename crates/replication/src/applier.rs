@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io::{self, BufReader, Read};
 use std::sync::Arc;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -14,6 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::blocking::run_blocking;
+use crate::stall_timer::StallTimer;
 use crate::state_machine::{AppliedPosition, SnapshotSource, StateMachine};
 use crate::types::{ClusterIdentity, Entry, LogId, Payload, TypeConfig, build_membership};
 
@@ -103,6 +105,7 @@ struct SharedApplier {
     applied: watch::Sender<Option<AppliedState>>,
     /// The newest state that is known to be durable.
     persisted: Mutex<Option<AppliedState>>,
+    apply_timer: StallTimer,
 }
 
 #[derive(Clone)]
@@ -115,11 +118,17 @@ impl Applier {
             applied: watch::Sender::new(machine.load_applied_state()?),
             machine: Mutex::new(Box::new(machine)),
             persisted: Mutex::default(),
+            apply_timer: StallTimer::default(),
         })))
     }
 
     pub fn get_applied_state(&self) -> Option<AppliedState> {
         self.0.applied.borrow().clone()
+    }
+
+    /// Returns the age of the running call of [`StateMachine::apply`], or zero.
+    pub fn get_stall_time(&self) -> Duration {
+        self.0.apply_timer.get_elapsed()
     }
 
     pub fn get_applied_log_id(&self) -> Option<LogId> {
@@ -245,7 +254,9 @@ impl Applier {
             log_id,
             membership,
         };
-        let responses = machine.apply_commands(&commands, state.encode_position()?)?;
+        let position = state.encode_position()?;
+        let responses =
+            (self.0.apply_timer).time_operation(|| machine.apply_commands(&commands, position))?;
         if responses.len() != commands.len() {
             let message = format!(
                 "apply returned {} responses for {} commands",

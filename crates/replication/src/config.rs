@@ -70,6 +70,11 @@ impl ReplicaSettings {
         self.leader_lease * 4
     }
 
+    /// A write that takes this long counts as blocked.
+    pub(crate) fn get_disk_timeout(&self) -> Duration {
+        self.leader_lease * 8
+    }
+
     pub(crate) fn build_link_options(&self) -> LinkOptions {
         LinkOptions {
             max_frame_bytes: 16 << 20,

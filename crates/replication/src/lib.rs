@@ -21,6 +21,7 @@ mod read_barrier;
 mod replica;
 mod rpc;
 mod snapshot_transfer;
+mod stall_timer;
 mod state_machine;
 mod status;
 mod storage;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use frostproof_transport::{Connector, LinkEvent};
 use futures::FutureExt;
 use openraft::async_runtime::WatchReceiver;
-use tokio::sync::{Mutex, mpsc, watch};
+use tokio::sync::{Mutex, Notify, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -39,6 +39,8 @@ pub(crate) struct Node {
     pub status: watch::Sender<Status>,
     /// Held while a snapshot from the leader is downloaded and installed.
     pub snapshot_installation: Mutex<()>,
+    /// Makes a leader transfer its leadership. Ignored during a transfer.
+    pub transfer_request: Arc<Notify>,
 }
 
 pub(crate) enum StopMode {
@@ -77,6 +79,7 @@ impl Node {
             raft: OnceLock::new(),
             status: watch::Sender::default(),
             snapshot_installation: Mutex::default(),
+            transfer_request: Arc::default(),
         }
     }
 
@@ -107,6 +110,12 @@ impl Node {
         self.spawn_task(&mut tasks, |node| async move {
             serve_barriers(&node, barriers).await;
             None
+        });
+        self.spawn_task(&mut tasks, |node| async move {
+            loop {
+                node.transfer_request.notified().await;
+                node.transfer_leadership().await;
+            }
         });
 
         tokio::select! {

@@ -8,7 +8,7 @@ use frostproof_transport::{
     Acceptor, Connector, Identity, TcpAcceptor, TcpConnector, spawn_listener_with_acceptor,
 };
 use tokio::sync::mpsc::error::TrySendError;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::time::Instant;
 
 use crate::node::{Node, NodeInputs, StopMode};
@@ -33,6 +33,7 @@ pub struct Replica {
     /// Closed when the replica has stopped.
     running: watch::Receiver<()>,
     request_timeout: Duration,
+    transfer_request: Arc<Notify>,
     peer_addresses: Arc<[watch::Sender<String>]>,
 }
 
@@ -117,6 +118,7 @@ impl Replica {
             failure,
             running,
             request_timeout: node.config.settings.request_timeout,
+            transfer_request: node.transfer_request.clone(),
             peer_addresses: node.addresses.clone(),
         };
         tokio::spawn(async move {
@@ -184,6 +186,11 @@ impl Replica {
                 current.send_replace(address);
             }
         }
+    }
+
+    /// Starts a transfer of leadership to a peer, if this replica leads.
+    pub fn request_leadership_transfer(&self) {
+        self.transfer_request.notify_waiters();
     }
 
     /// The channel closes when the replica stops.

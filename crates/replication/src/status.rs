@@ -6,6 +6,7 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant, RaftMetrics};
 
 use crate::node::{Node, Raft};
+use crate::storage::Storage;
 use crate::types::TypeConfig;
 use crate::{Error, ReplicaConfig};
 
@@ -71,6 +72,14 @@ pub struct Status {
     /// contact resumes before an election.
     pub leading_term: Option<u64>,
     pub gate: GateState,
+    /// A write to the log or to the state machine has been outstanding for seconds.
+    pub is_disk_blocked: bool,
+}
+
+impl Status {
+    pub fn is_ready(&self) -> bool {
+        self.gate.is_open() && self.leader_index.is_some() && !self.is_disk_blocked
+    }
 }
 
 impl Node {
@@ -85,7 +94,7 @@ impl Node {
             let is_modified = *status != previous;
             if is_modified {
                 let leader = status.leader_index.and_then(|index| self.config.peers.get(index)).map(|peer| &peer.name);
-                tracing::info!(gate = %status.gate, leader, term = status.term, "replication status changed");
+                tracing::info!(gate = %status.gate, leader, term = status.term, is_disk_blocked = status.is_disk_blocked, "replication status changed");
             }
             is_modified
         });
@@ -104,7 +113,17 @@ pub(crate) async fn publish_status(node: &Node, raft: &Raft) -> Error {
             if let Err(error) = &metrics.running_state {
                 return Error::from_fatal(error);
             }
-            node.update_status(|status| copy_metrics(&metrics, &node.config, status));
+            let Storage { log, applier } = &node.storage;
+            let stall_time = log.get_stall_time().max(applier.get_stall_time());
+            let is_disk_blocked = stall_time >= node.config.settings.get_disk_timeout();
+            node.update_status(|status| {
+                copy_metrics(&metrics, &node.config, status);
+                status.is_disk_blocked = is_disk_blocked;
+            });
+            // Its heartbeats would otherwise prevent the replacement of a leader that applies nothing.
+            if is_disk_blocked {
+                node.transfer_request.notify_waiters();
+            }
         }
         tokio::select! {
             result = metrics.changed() => if result.is_err() {

@@ -42,6 +42,22 @@ impl Store<DiskBackend> {
     pub fn open(directory: &Path) -> io::Result<Self> {
         Self::load(DiskBackend::open(directory)?)
     }
+
+    /// Returns a future that ends when any read finds damaged data. The process should then exit.
+    pub fn wait_for_damage(&self) -> impl Future<Output = io::Error> + use<> {
+        let mut damage = self.backend.watch_damage();
+        async move {
+            let cause = damage
+                .wait_for(Option::is_some)
+                .await
+                .ok()
+                .and_then(|cause| cause.clone());
+            match cause {
+                Some(cause) => create_corruption_error(cause),
+                None => std::future::pending().await,
+            }
+        }
+    }
 }
 
 impl Store<MemoryBackend> {

@@ -111,7 +111,8 @@ pub(super) async fn get_readiness(State(api): State<Arc<Api>>) -> Result<&'stati
 
 fn check_readiness(log: &frostproof_replication::Status) -> Result<(), Problem> {
     let detail = match (log.gate.is_open(), log.leader_index) {
-        (true, Some(_)) => return Ok(()),
+        _ if log.is_ready() => return Ok(()),
+        (true, Some(_)) => "this gateway's disk is blocked".to_owned(),
         (true, None) => "this gateway knows no leader".to_owned(),
         (false, _) => format!("this gateway has not joined the cluster: {}", log.gate),
     };

@@ -79,11 +79,13 @@ impl Dispatcher {
 
     pub(crate) fn add_request(&mut self, context: &mut Context, request: Arc<Request>) {
         let (id, queue) = (request.header.id, get_priority_queue(&request));
+        let remaining_ms = (request.header.deadline_unix_ms).saturating_sub(context.now.unix_ms);
         self.requests.insert(id, PendingRequest::new(request));
         if !self.refuse_if_unsignable(context, id) {
             self.enqueue_request(id, queue);
             // Without any coordinator, only this timer notices the deadline.
-            self.timers.set(id, context.now.monotonic + FINAL_TIMEOUT);
+            let delay = Duration::from_millis(remaining_ms).min(FINAL_TIMEOUT);
+            self.timers.set(id, context.now.monotonic + delay);
         }
     }
 
@@ -126,6 +128,10 @@ impl Dispatcher {
             self.holds
                 .set(id, context.now.monotonic + CASE_HOLD_TIMEOUT);
         }
+    }
+
+    pub(crate) fn is_isolated(&self, now: Duration) -> bool {
+        !self.requests.is_empty() && self.coordinators.iter_responsive(now).next().is_none()
     }
 
     pub(crate) fn release_hold(&mut self, id: RequestId) {

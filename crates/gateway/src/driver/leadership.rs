@@ -20,6 +20,9 @@ use super::{EVENT_CHANNEL_CAPACITY, links::Links};
 use crate::{Gateway, Hooks, Metrics, Now, Output};
 
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
+/// A leader with pending requests that hears from no coordinator for this long lets another
+/// gateway lead, which may reach one (P2). It exceeds the time that a refusal needs (S3).
+const ISOLATION_TIMEOUT: Duration = Duration::from_secs(8);
 const PROPOSAL_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub(super) struct LeaderDriver<H> {
@@ -38,6 +41,8 @@ pub(super) struct LeaderDriver<H> {
 pub(super) struct Term {
     number: u64,
     gateway: Gateway,
+    /// The consecutive ticks with pending requests and without a responsive coordinator.
+    isolated_tick_count: u32,
     store_events: mpsc::UnboundedReceiver<StoreEvent>,
     /// Dropped with the term; the next leader proposes whatever is still needed.
     proposals: JoinSet<()>,
@@ -134,6 +139,7 @@ impl<H: Hooks> LeaderDriver<H> {
         self.term = Some(Term {
             number,
             gateway,
+            isolated_tick_count: 0,
             store_events: subscription.events,
             proposals: JoinSet::new(),
         });
@@ -144,7 +150,24 @@ impl<H: Hooks> LeaderDriver<H> {
         self.update_gateway(|gateway, _| gateway.handle_manifest(manifest));
     }
 
+    fn check_isolation(&mut self) {
+        let now = self.get_now();
+        let Some(term) = &mut self.term else { return };
+        term.isolated_tick_count = match term.gateway.is_isolated(now) {
+            true => term.isolated_tick_count + 1,
+            false => 0,
+        };
+        if TICK_INTERVAL * term.isolated_tick_count >= ISOLATION_TIMEOUT {
+            term.isolated_tick_count = 0;
+            tracing::warn!(
+                "requests are pending and no coordinator responds; transferring leadership"
+            );
+            self.replica.request_leadership_transfer();
+        }
+    }
+
     fn handle_tick(&mut self) {
+        self.check_isolation();
         let view = self
             .term
             .as_ref()

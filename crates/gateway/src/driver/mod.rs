@@ -62,13 +62,14 @@ async fn serve(config: Config, hooks: impl Hooks) -> anyhow::Result<()> {
 
     let describe_failure = || {
         format!(
-            "cannot open the data in {}; an emptied directory is refilled from the other gateways",
+            "cannot use the data in {}; an emptied directory is refilled from the other gateways",
             config.data_dir.display()
         )
     };
     let store =
         Store::open(&config.data_dir.join(STATE_DIRECTORY_NAME)).with_context(describe_failure)?;
     let reader = store.get_reader();
+    let mut damage = pin!(store.wait_for_damage());
     let replica = Replica::start(replica_config, store)
         .await
         .with_context(describe_failure)?;
@@ -81,10 +82,7 @@ async fn serve(config: Config, hooks: impl Hooks) -> anyhow::Result<()> {
     let _metrics_server = match config.metrics_listen {
         Some(listen) => {
             let status = replica.watch_status();
-            let is_ready = move || {
-                let status = status.borrow();
-                status.gate.is_open() && status.leader_index.is_some()
-            };
+            let is_ready = move || status.borrow().is_ready();
             Some(
                 serve_metrics(listen, registry.clone(), is_ready)
                     .await
@@ -147,7 +145,8 @@ async fn serve(config: Config, hooks: impl Hooks) -> anyhow::Result<()> {
     loop {
         tokio::select! {
             () = &mut shutdown => break,
-            error = replica.wait_for_failure() => return Err(error).context("the replica stopped"),
+            error = replica.wait_for_failure() => return Err(error).context(format!("the replica in {} stopped", config.data_dir.display())),
+            error = &mut damage => return Err(error).with_context(describe_failure),
             result = &mut driver_task => return Ok(result?),
             () = reload_signal.wait_for_reload() => {
                 reload_manifest(&config, &node_key, &manifest, &replica);

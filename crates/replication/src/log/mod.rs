@@ -17,6 +17,7 @@ use std::io;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
@@ -27,13 +28,14 @@ use self::pool::SegmentPool;
 pub(crate) use self::segment::Record;
 use self::writer::Writer;
 use crate::blocking::run_blocking;
+use crate::stall_timer::StallTimer;
 use crate::types::Entry;
 
 /// A batch of entries for a peer ends with the entry that reaches this size.
 pub(crate) const ENTRY_BATCH_BYTES: u64 = 1 << 20;
 
-/// Past this size, an append waits for the disk. A leader with a blocked disk, whose followers
-/// commit without it, then stops sending heartbeats and is replaced.
+/// Past this size, an append waits for the disk. That bounds the memory of a leader with a
+/// blocked disk, whose followers commit without it.
 const MAX_QUEUED_BYTES: u64 = 128 << 20;
 
 type FlushCallback = Box<dyn FnOnce(io::Result<()>) + Send>;
@@ -52,6 +54,7 @@ struct SharedLog {
     /// The first write error replaces the writer: an fsync that failed cannot be retried.
     writer: Mutex<Result<Writer, String>>,
     pool: SegmentPool,
+    flush_timer: StallTimer,
     directory_lock: OnceLock<File>,
 }
 
@@ -71,6 +74,7 @@ impl LogStore {
             writer: Mutex::new(Ok(Writer::new(log.current, log.index.metadata))),
             index: Mutex::new(log.index),
             queue: Mutex::default(),
+            flush_timer: StallTimer::default(),
             directory_lock: OnceLock::new(),
             pool: SegmentPool::new(
                 directory.to_owned(),
@@ -84,6 +88,11 @@ impl LogStore {
     /// Keeps `lock` until the last background write has finished.
     pub fn retain_directory_lock(&self, lock: File) {
         self.0.directory_lock.get_or_init(|| lock);
+    }
+
+    /// Returns the age of the running write, or zero.
+    pub fn get_stall_time(&self) -> Duration {
+        self.0.flush_timer.get_elapsed()
     }
 
     pub fn lock_index(&self) -> MutexGuard<'_, LogIndex> {
@@ -179,7 +188,9 @@ impl SharedLog {
             let records = std::mem::take(&mut queue.records);
             let callbacks = std::mem::take(&mut queue.callbacks);
             drop(queue);
-            let result = self.persist_records(&records);
+            let result = self
+                .flush_timer
+                .time_operation(|| self.persist_records(&records));
             // Newest first, so openraft sees one completion per group. It delays a second
             // completion that follows within a microsecond by a timer tick of 1 ms.
             for callback in callbacks.into_iter().rev() {

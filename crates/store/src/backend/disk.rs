@@ -14,6 +14,7 @@ use std::{
 
 use bytes::Bytes;
 use fjall::{CompressionType, Database, Keyspace, KeyspaceCreateOptions, PersistMode, Readable};
+use tokio::sync::watch;
 
 use super::{Backend, Entries, WriteBatch, create_corruption_error};
 use crate::keys::Key;
@@ -27,6 +28,24 @@ const MEMTABLE_BYTES: u64 = 32 << 20;
 pub struct DiskBackend {
     directory: PathBuf,
     current: RwLock<Arc<Generation>>,
+    damage: DamageReporter,
+}
+
+/// Tables are read on demand, so damage shows in whichever read first meets it.
+#[derive(Clone, Default)]
+struct DamageReporter(watch::Sender<Option<String>>);
+
+impl DamageReporter {
+    /// An error of the operating system, such as too many open files, may be transient.
+    fn convert_read_error(&self, error: fjall::Error) -> io::Error {
+        if let fjall::Error::Io(cause) | fjall::Error::Storage(fjall::LsmError::Io(cause)) = &error
+            && cause.raw_os_error().is_some()
+        {
+            return io::Error::other(error);
+        }
+        self.0.send_replace(Some(error.to_string()));
+        create_corruption_error(error)
+    }
 }
 
 struct Generation {
@@ -46,6 +65,7 @@ struct GenerationDirectory {
 pub(crate) struct DiskView {
     snapshot: fjall::Snapshot,
     generation: Arc<Generation>,
+    damage: DamageReporter,
 }
 
 impl DiskBackend {
@@ -65,6 +85,7 @@ impl DiskBackend {
         Ok(Self {
             directory: directory.to_owned(),
             current: RwLock::new(Arc::new(generation)),
+            damage: DamageReporter::default(),
         })
     }
 
@@ -73,7 +94,12 @@ impl DiskBackend {
         DiskView {
             snapshot: generation.database.snapshot(),
             generation,
+            damage: self.damage.clone(),
         }
+    }
+
+    pub(crate) fn watch_damage(&self) -> watch::Receiver<Option<String>> {
+        self.damage.0.subscribe()
     }
 
     /// Replaces all content with `entries`, which are in ascending key order.
@@ -112,15 +138,23 @@ impl Backend for DiskBackend {
             .get_generation()
             .keyspace
             .get(key)
-            .map_err(io::Error::other)?;
+            .map_err(|error| self.damage.convert_read_error(error))?;
         Ok(value.map(Bytes::from_owner))
     }
 
     fn scan(&self, range: Range<Key>) -> Entries {
-        Box::new(self.get_generation().keyspace.range(range).map(|guard| {
-            let (key, value) = guard.into_inner().map_err(io::Error::other)?;
-            Ok((key.to_vec(), Bytes::from_owner(value)))
-        }))
+        let damage = self.damage.clone();
+        Box::new(
+            self.get_generation()
+                .keyspace
+                .range(range)
+                .map(move |guard| {
+                    let (key, value) = guard
+                        .into_inner()
+                        .map_err(|error| damage.convert_read_error(error))?;
+                    Ok((key.to_vec(), Bytes::from_owner(value)))
+                }),
+        )
     }
 
     fn write(&self, writes: WriteBatch) -> io::Result<()> {
@@ -148,7 +182,9 @@ impl DiskView {
         self.snapshot
             .iter(&self.generation.keyspace)
             .try_for_each(|guard| {
-                let (key, value) = guard.into_inner().map_err(io::Error::other)?;
+                let (key, value) = guard
+                    .into_inner()
+                    .map_err(|error| self.damage.convert_read_error(error))?;
                 visit(&key, &value)
             })
     }

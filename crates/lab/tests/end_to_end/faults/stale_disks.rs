@@ -3,9 +3,10 @@
 use std::{
     fs,
     path::{Path, PathBuf},
+    process::ExitStatus,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use frostproof::cluster::NodeRole;
 use frostproof_lab::{directory::Topology, harness::wait_until, load::Workload};
 
@@ -77,17 +78,27 @@ async fn restart_or_replace(cluster: &FaultCluster, name: &str) -> Result<()> {
         None => Ok(cluster.is_node_ready(node).await.then_some(None)),
         exit => Ok(Some(exit)),
     };
-    if let Some(exit) = wait_until(&format!("{name} is ready or exits"), get_outcome).await? {
-        let log = cluster.read_log(name)?.split_off(log_offset);
-        let is_explained = log.contains(&*node.data_dir.to_string_lossy());
-        ensure!(
-            exit.0 == name && exit.1.code() == Some(1) && is_explained,
-            "{exit:?}:\n{log}"
-        );
-        cluster.wipe_node(name)?;
-        cluster.restart_nodes(&[name]).await?;
+    match wait_until(&format!("{name} is ready or exits"), get_outcome).await? {
+        Some((exited, status)) if exited != name => bail!("{exited} ended with {status}"),
+        Some((_, status)) => replace_disk(cluster, name, status, log_offset).await,
+        None => Ok(()),
     }
-    Ok(())
+}
+
+async fn replace_disk(
+    cluster: &FaultCluster,
+    name: &str,
+    status: ExitStatus,
+    log_offset: usize,
+) -> Result<()> {
+    let data_dir = cluster.cluster.get_node(name)?.data_dir.to_string_lossy();
+    let log = cluster.read_log(name)?.split_off(log_offset);
+    ensure!(
+        status.code() == Some(1) && log.contains(&*data_dir),
+        "{name} ended with {status}:\n{log}"
+    );
+    cluster.wipe_node(name)?;
+    cluster.restart_nodes(&[name]).await
 }
 
 /// Rotates through the gateways, so that each repaired one is later needed for the majority.
@@ -121,7 +132,7 @@ async fn gateway_store_is_truncated_or_corrupted() {
 
 /// A table is read only on demand, so its damage is not seen at the start.
 #[tokio::test(flavor = "multi_thread")]
-async fn gateway_with_a_corrupted_table_gives_no_wrong_answer() {
+async fn gateway_with_a_corrupted_table_stops() {
     let cluster = FaultCluster::start().await;
     let name = cluster.list_gateways().await.unwrap().swap_remove(1);
     let data_dir = &cluster.cluster.get_node(&name).unwrap().data_dir;
@@ -151,7 +162,22 @@ async fn gateway_with_a_corrupted_table_gives_no_wrong_answer() {
         cluster.expect_progress().await?;
         cluster.kill_node(&name)?;
         damage_files(data_dir, "keyspaces/1/tables/", Damage::Corrupt)?;
-        restart_or_replace(&cluster, &name).await
+        let log_offset = cluster.read_log(&name)?.len();
+        cluster.restart_node(&name)?;
+        let client = cluster.connect_to_gateway(&name)?;
+        let read_requests = async {
+            // The client retries until its timeout, and the gateway may take longer to start.
+            while client
+                .list_requests(&Default::default(), None)
+                .await
+                .is_err()
+            {}
+        };
+        let status = tokio::select! {
+            status = cluster.wait_for_exit(&name) => status?,
+            () = read_requests => bail!("{name} listed requests from a corrupted table"),
+        };
+        replace_disk(&cluster, &name, status, log_offset).await
     };
     cluster.run_and_check(corrupt_table).await;
 }

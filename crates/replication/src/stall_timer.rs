@@ -1,0 +1,26 @@
+//! Measures a disk operation from outside, since one that is blocked cannot report it.
+
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+/// For operations that never overlap.
+#[derive(Default)]
+pub(crate) struct StallTimer {
+    started_at: Mutex<Option<Instant>>,
+}
+
+impl StallTimer {
+    pub fn time_operation<T>(&self, operation: impl FnOnce() -> T) -> T {
+        *self.started_at.lock() = Some(Instant::now());
+        let result = operation();
+        *self.started_at.lock() = None;
+        result
+    }
+
+    /// Returns the age of the running operation, or zero.
+    pub fn get_elapsed(&self) -> Duration {
+        let started_at = *self.started_at.lock();
+        started_at.map_or(Duration::ZERO, |instant| instant.elapsed())
+    }
+}
