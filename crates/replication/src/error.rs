@@ -22,6 +22,8 @@ pub enum Error {
     Damaged(String),
     #[error("replication I/O error: {0}")]
     Io(String),
+    #[error("{0}")]
+    Listen(String),
     #[error("the replica stopped: {0}")]
     Fatal(String),
 }

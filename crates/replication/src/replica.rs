@@ -72,7 +72,8 @@ impl Replica {
         result_sender: oneshot::Sender<Result<Self, Error>>,
     ) {
         let start = async {
-            let acceptor = TcpAcceptor::bind(config.listen)?;
+            let acceptor = TcpAcceptor::bind(config.listen)
+                .map_err(|error| Error::Listen(error.to_string()))?;
             Self::start_with_network(config, state_machine, Arc::new(TcpConnector), acceptor).await
         };
         let result = start.await;

@@ -1,5 +1,6 @@
 //! Faults under load, each judged by the history checker. docs/faults.md lists them.
 
+mod checker;
 mod clocks;
 mod cluster;
 mod crashes;
