@@ -70,8 +70,12 @@ impl Coordinator {
         let round_trips =
             iter_members(mask).map(|member| get_link(member).latency.get_round_trip());
         let attempt_round_trip = round_trips.max().unwrap_or_default();
-        // If the margin dominates the timeout, the network is fast or the machines are saturated.
-        let min_round_trip = (attempt_round_trip / 4).max(self.margin.get_margin(now));
+        let min_round_trip = attempt_round_trip / 4;
+        // With a larger margin, the network is fast or the machines are saturated. An extra set
+        // then saves little, and adds to the queueing.
+        if self.margin.get_margin(now) > min_round_trip {
+            return Vec::new();
+        }
         iter_members(mask)
             .filter_map(|member| {
                 let link = get_link(member);

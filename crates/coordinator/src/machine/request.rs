@@ -12,6 +12,8 @@ use crate::selection::{has_member, iter_members};
 
 const MIN_BACKOFF: Duration = Duration::from_millis(25);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
+/// Members that are connected but stalled get this many backoffs before the gateway is told.
+const STALL_BACKOFF_COUNT: u32 = 3;
 /// Two-round protocol only: after this long a request stops waiting for its first round.
 const FIRST_ROUND_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -196,9 +198,19 @@ impl Coordinator {
     /// Handles a request for which fewer than t members are usable.
     pub(super) fn handle_unavailable_group(&mut self, now: Duration, request_serial: u64) {
         self.report_policy_declines(request_serial);
-        if let Some(request) = self.requests.get_mut(&request_serial)
-            && !std::mem::replace(&mut request.has_reported_unable, true)
-        {
+        let Some(request) = self.requests.get_mut(&request_serial) else {
+            return;
+        };
+        let group = &self.groups[request.group_index];
+        let unusable_mask = group.excluded_mask | request.recent_decline_mask;
+        let ready_members = (0..)
+            .zip(&group.signer_indices)
+            .filter(|(member, signer_index)| {
+                self.signers[**signer_index].link.is_ready && !has_member(unusable_mask, *member)
+            });
+        let is_unable = ready_members.count() < group.get_threshold()
+            || request.backoff_count >= STALL_BACKOFF_COUNT;
+        if is_unable && !std::mem::replace(&mut request.has_reported_unable, true) {
             let request_id = request.dispatch.request_id;
             self.send_unable(request_id);
         }

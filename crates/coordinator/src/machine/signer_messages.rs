@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use frostproof_protocol::{
     Canonical, MemberIndex, PolicyDecline, Signed,
-    wire::{CoordinatorToSigner, DeclineReason, RoundOutcome, SignerToCoordinator, WireCommitment},
+    wire::{
+        CoordinatorToSigner, DeclineReason, MAX_POOL_SIZE, RoundOutcome, SignerToCoordinator,
+        WireCommitment,
+    },
 };
 use rand::RngExt;
 
@@ -118,6 +121,10 @@ impl Coordinator {
         link.has_missed_refill &= received_count == 0;
         for commitment in commitments {
             link.pool.add_commitment(commitment);
+        }
+        if self.config.pool_size == 0 {
+            // Unused first-round commitments accumulate, and the signer is about to evict the oldest.
+            link.pool.keep_newest(MAX_POOL_SIZE / 2);
         }
         let waiter_count = received_count.min(link.commitment_waiters.len());
         let waiters: Vec<_> = link.commitment_waiters.drain(..waiter_count).collect();

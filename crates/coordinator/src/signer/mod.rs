@@ -19,6 +19,9 @@ use crate::selection::Health;
 pub const SERVICE_TIME: Duration = Duration::from_micros(300);
 /// A signer that keeps answering in order may spend up to this long on each queued package.
 const MAX_SERVICE_TIME: Duration = Duration::from_millis(10);
+/// A stall times out a signer's whole queue, so a deeper queue tolerates a longer gap in replies.
+const REPLY_GAP_PER_PACKAGE: Duration = Duration::from_millis(2);
+const MAX_REPLY_GAP_DEPTH: u32 = 32;
 /// Hashing and transferring one MiB of payload is expected to take this long.
 const TIME_PER_MIB: Duration = Duration::from_millis(100);
 /// A signer with several threads may answer this many packages out of order.
@@ -141,7 +144,10 @@ impl LinkState {
         if self.last_reply_sequence > position.sequence + MAX_REORDER_DISTANCE {
             return deadline;
         }
-        (self.last_reply_at + margin).clamp(deadline, deadline + MAX_SERVICE_TIME * position.depth)
+        let max_reply_gap =
+            margin + REPLY_GAP_PER_PACKAGE * position.depth.min(MAX_REPLY_GAP_DEPTH);
+        (self.last_reply_at + max_reply_gap)
+            .clamp(deadline, deadline + MAX_SERVICE_TIME * position.depth)
     }
 
     /// Returns the packages in flight that keep the signer busy for a whole round trip.

@@ -42,6 +42,12 @@ impl Pool {
         }
     }
 
+    /// Drops the oldest commitments until at most `max_count` remain.
+    pub fn keep_newest(&mut self, max_count: usize) {
+        let surplus_count = self.commitments.len().saturating_sub(max_count);
+        self.commitments.drain(..surplus_count);
+    }
+
     pub fn clear(&mut self, now: Duration) {
         self.commitments = VecDeque::new();
         self.replaced_at = now;
