@@ -1,0 +1,102 @@
+"""Submits requests and polls them until each has a result."""
+
+import time
+from collections import deque
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from ._errors import ClientTimeoutError, FrostproofError, InvalidResponseError, RejectedError
+from ._gateways import Call, Gateways, Response, is_retryable_status, sleep_until
+from ._requests import SignRequest
+from ._responses import BatchResults, Problem, RequestStatus, parse_body
+
+_MAX_CHUNK_ITEM_COUNT = 1000
+_MAX_CHUNK_BYTES = 4 * 2**20
+# The least time between two calls for one request, should a gateway answer early.
+_MIN_POLL_INTERVAL_SECONDS = 0.1
+
+
+@dataclass
+class _Item:
+    index: int
+    request: SignRequest
+    acknowledged_id: str | None = None
+    timeout_cause: str | None = None
+
+
+def submit_requests(
+    gateways: Gateways, requests: Sequence[SignRequest], deadline: float, *, wait_for_result: bool
+) -> list[RequestStatus | FrostproofError]:
+    """Return one result for each of `requests`. None is pending if `wait_for_result` is set."""
+    results: dict[int, RequestStatus | FrostproofError] = {}
+    queue = deque(_Item(index, request) for index, request in enumerate(requests))
+    next_call_at = 0.0
+    while queue:
+        sleep_until(min(next_call_at, deadline))
+        next_poll_at = time.monotonic() + _MIN_POLL_INTERVAL_SECONDS
+        chunk = _take_chunk(queue)
+        try:
+            response, bodies = _exchange_chunk(gateways, chunk, deadline, wait_for_result)
+        except FrostproofError as error:
+            results.update((item.index, _convert_call_error(item, error)) for item in chunk)
+            continue
+        for item, body in zip(chunk, bodies, strict=True):
+            result = _handle_body(item, body, wait_for_result)
+            if result is not None:
+                results[item.index] = result
+                continue
+            # It goes to the back, so that requests that stay pending do not block the others.
+            queue.append(item)
+            next_call_at = max(next_poll_at, time.monotonic() + response.retry_after_seconds)
+        # A gateway that has lost the leader answers the batch with 200 and each item with 503.
+        if any(isinstance(body, Problem) and body.status >= 500 for body in bodies):
+            gateways.skip_gateway(response)
+    return [results[index] for index in range(len(requests))]
+
+
+def _take_chunk(queue: deque[_Item]) -> list[_Item]:
+    chunk: list[_Item] = []
+    chunk_bytes = 0
+    while queue and len(chunk) < _MAX_CHUNK_ITEM_COUNT and chunk_bytes < _MAX_CHUNK_BYTES:
+        chunk.append(queue.popleft())
+        chunk_bytes += len(chunk[-1].request.statement.build_message())
+    return chunk
+
+
+def _exchange_chunk(
+    gateways: Gateways, chunk: list[_Item], deadline: float, is_long_poll: bool
+) -> tuple[Response, list[RequestStatus | Problem]]:
+    if len(chunk) == 1 and chunk[0].acknowledged_id is not None:
+        call = Call("GET", ["requests", chunk[0].acknowledged_id], is_long_poll=is_long_poll)
+        response = gateways.execute_call(call, deadline)
+        return response, [parse_body(RequestStatus, response.content)]
+    body = {"requests": [item.request.build_batch_item() for item in chunk]}
+    call = Call("POST", ["batches"], body=body, is_long_poll=is_long_poll)
+    response = gateways.execute_call(call, deadline)
+    bodies = parse_body(BatchResults, response.content).results
+    if len(bodies) != len(chunk):
+        raise InvalidResponseError(f"results has {len(bodies)} entries for {len(chunk)} requests")
+    return response, bodies
+
+
+def _handle_body(
+    item: _Item, body: RequestStatus | Problem, wait_for_result: bool
+) -> RequestStatus | RejectedError | None:
+    """Return `None` if `item` needs another call."""
+    if isinstance(body, Problem):
+        rejection = RejectedError(body.status, body.code, body.detail)
+        if not is_retryable_status(body.status):
+            return rejection
+        item.timeout_cause = str(rejection)
+        return None
+    if body.state != "pending" or not wait_for_result:
+        return body
+    item.acknowledged_id = body.id
+    item.timeout_cause = f"request {body.id} is pending"
+    return None
+
+
+def _convert_call_error(item: _Item, error: FrostproofError) -> FrostproofError:
+    if isinstance(error, ClientTimeoutError):
+        return ClientTimeoutError(item.timeout_cause or error.cause, item.acknowledged_id)
+    return error

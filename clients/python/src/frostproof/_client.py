@@ -1,0 +1,211 @@
+"""The calls of docs/api.md."""
+
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from os import PathLike
+from typing import Literal
+
+from ._batch import submit_requests
+from ._errors import FrostproofError, InvalidSignatureError, RefusedError
+from ._gateways import Call, Gateways, compute_deadline
+from ._keys import parse_public_key
+from ._requests import SignedRequest, SignRequest
+from ._responses import (
+    Attempt,
+    BodyT,
+    ClusterStatus,
+    Equivocation,
+    Exclusion,
+    Group,
+    IssuedToken,
+    Page,
+    RequestStatus,
+    Token,
+    parse_body,
+)
+
+DEFAULT_SIGN_TIMEOUT_SECONDS = 600.0
+_PAGE_ITEM_COUNT = 1000
+
+
+class Client:
+    """A blocking client that fails over between gateways. Threads may share one.
+
+    Args:
+        gateway_urls: A sequence of URLs, or one string of URLs separated by commas.
+        token: The bearer token.
+        pinned_keys: The public key of each group, in any form that `parse_public_key` accepts.
+            If it is given, signing for any other group raises `ValueError`. If it is `None`, the
+            client trusts the first key that a gateway reports for a group.
+        ca_file: PEM certificates to trust instead of the system's.
+        lookup_timeout_seconds: The timeout of each call that does not sign, with its retries.
+        response_timeout_seconds: The silence, beyond a long poll, that causes a failover.
+    """
+
+    def __init__(
+        self,
+        gateway_urls: str | Sequence[str],
+        token: str | None = None,
+        *,
+        pinned_keys: Mapping[str, str | bytes] | None = None,
+        ca_file: str | PathLike[str] | None = None,
+        lookup_timeout_seconds: float = 15,
+        response_timeout_seconds: float = 3,
+    ) -> None:
+        self._has_pinned_keys = pinned_keys is not None
+        self._group_keys = {
+            group: parse_public_key(key) for group, key in (pinned_keys or {}).items()
+        }
+        self._lookup_timeout_seconds = lookup_timeout_seconds
+        urls = gateway_urls.split(",") if isinstance(gateway_urls, str) else gateway_urls
+        self._gateways = Gateways(urls, token, ca_file, response_timeout_seconds)
+
+    def close(self) -> None:
+        self._gateways.close()
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def sign_request(
+        self, request: SignRequest, timeout_seconds: float = DEFAULT_SIGN_TIMEOUT_SECONDS
+    ) -> SignedRequest:
+        """Submit `request` and wait for its verified signature."""
+        [result] = self.sign_batch([request], timeout_seconds)
+        if isinstance(result, FrostproofError):
+            raise result
+        return result
+
+    def sign_batch(
+        self, requests: Iterable[SignRequest], timeout_seconds: float = DEFAULT_SIGN_TIMEOUT_SECONDS
+    ) -> list[SignedRequest | FrostproofError]:
+        """Return a verified signature or an error for each of `requests`, in the same order."""
+        deadline = compute_deadline(timeout_seconds)
+        requests = list(requests)
+        key_errors = self._load_group_keys({request.group for request in requests}, deadline)
+        submitted = [request for request in requests if request.group not in key_errors]
+        statuses = iter(submit_requests(self._gateways, submitted, deadline, wait_for_result=True))
+        return [
+            key_errors.get(request.group) or self._verify_result(request, next(statuses))
+            for request in requests
+        ]
+
+    def submit_request(
+        self, request: SignRequest, timeout_seconds: float = DEFAULT_SIGN_TIMEOUT_SECONDS
+    ) -> str:
+        """Return the id of `request` once it is acknowledged. `sign_request` gets the result."""
+        deadline = compute_deadline(timeout_seconds)
+        [result] = submit_requests(self._gateways, [request], deadline, wait_for_result=False)
+        if isinstance(result, FrostproofError):
+            raise result
+        return result.id
+
+    def _load_group_keys(self, groups: set[str], deadline: float) -> dict[str, FrostproofError]:
+        """Return the error of each of `groups` whose key cannot be fetched."""
+        errors = {}
+        for group in sorted(groups - self._group_keys.keys()):
+            if self._has_pinned_keys:
+                raise ValueError(f"pinned_keys has no key for group {group!r}")
+            try:
+                response = self._gateways.execute_call(Call("GET", ["groups", group]), deadline)
+                public_key = parse_body(Group, response.content).public_key
+                self._group_keys.setdefault(group, bytes.fromhex(public_key))
+            except FrostproofError as error:
+                errors[group] = error
+        return errors
+
+    def _verify_result(
+        self, request: SignRequest, status: RequestStatus | FrostproofError
+    ) -> SignedRequest | FrostproofError:
+        if isinstance(status, FrostproofError):
+            return status
+        if status.state == "refused":
+            return RefusedError(status.id, status.code or "unknown", status.detail or "")
+        public_key, signature = self._group_keys[request.group], status.signature
+        if signature is None or not request.statement.is_signed_by(public_key, signature):
+            return InvalidSignatureError(
+                f"the signature of request {status.id} is invalid under key {public_key.hex()}"
+            )
+        return SignedRequest(status.id, request.statement, public_key, signature)
+
+    def get_status(self) -> ClusterStatus:
+        return parse_body(ClusterStatus, self._fetch_content("status"))
+
+    def get_group(self, group: str) -> Group:
+        return parse_body(Group, self._fetch_content("groups", group))
+
+    def get_public_key(self, group: str, key_format: Literal["pem", "ssh", "hex"] = "pem") -> str:
+        """Return the key that a gateway reports, as text. This call needs no token."""
+        call = Call("GET", ["groups", group, "public-key"], {"format": key_format})
+        return self._execute_call(call).decode(errors="replace")
+
+    def get_request(self, request_id: str) -> RequestStatus:
+        return parse_body(RequestStatus, self._fetch_content("requests", request_id))
+
+    def get_evidence_bundle(self, evidence_id: str) -> bytes:
+        return self._fetch_content("evidence", evidence_id)
+
+    def get_evidence_manifest(self, evidence_id: str) -> bytes:
+        """Return the manifest extract that the bundle is checked against."""
+        return self._fetch_content("evidence", evidence_id, "manifest")
+
+    def list_attempts(self, request_id: str) -> list[Attempt]:
+        content = self._fetch_content("requests", request_id, "attempts")
+        return parse_body(Page[Attempt], content).items
+
+    def list_requests(
+        self,
+        *,
+        group: str | None = None,
+        release: str | None = None,
+        state: Literal["pending", "signed", "refused"] | None = None,
+    ) -> Iterator[RequestStatus]:
+        """Iterate over the matching requests, newest first."""
+        return self._iterate_pages(
+            Page[RequestStatus], "requests", group=group, release=release, state=state
+        )
+
+    def list_groups(self) -> Iterator[Group]:
+        return self._iterate_pages(Page[Group], "groups")
+
+    def list_exclusions(self) -> Iterator[Exclusion]:
+        return self._iterate_pages(Page[Exclusion], "exclusions")
+
+    def list_equivocations(self) -> Iterator[Equivocation]:
+        return self._iterate_pages(Page[Equivocation], "equivocations")
+
+    def list_tokens(self) -> Iterator[Token]:
+        return self._iterate_pages(Page[Token], "tokens")
+
+    def issue_token(
+        self, name: str, groups: list[str] | None, *, admin: bool = False
+    ) -> IssuedToken:
+        """Issue a token for `groups`, or for all groups if that is `None`.
+
+        A retry after a lost response leaves a second token of that `name`, which nobody holds.
+        """
+        call = Call("POST", ["tokens"], body={"name": name, "groups": groups, "admin": admin})
+        return parse_body(IssuedToken, self._execute_call(call))
+
+    def revoke_token(self, token_id: str) -> None:
+        self._execute_call(Call("DELETE", ["tokens", token_id]))
+
+    def _execute_call(self, call: Call) -> bytes:
+        deadline = compute_deadline(self._lookup_timeout_seconds)
+        return self._gateways.execute_call(call, deadline).content
+
+    def _fetch_content(self, *path: str) -> bytes:
+        return self._execute_call(Call("GET", path))
+
+    def _iterate_pages(
+        self, model: type[Page[BodyT]], collection: str, **filters: str | None
+    ) -> Iterator[BodyT]:
+        cursor = None
+        while True:
+            query = {**filters, "limit": str(_PAGE_ITEM_COUNT), "cursor": cursor}
+            page = parse_body(model, self._execute_call(Call("GET", [collection], query)))
+            yield from page.items
+            cursor = page.next_cursor
+            if cursor is None:
+                return

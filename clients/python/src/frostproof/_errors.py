@@ -1,0 +1,56 @@
+"""The failures of a call. Invalid arguments raise `ValueError` instead."""
+
+
+class FrostproofError(Exception):
+    """The base class of the failures of a call."""
+
+
+class RejectedError(FrostproofError):
+    """A gateway answered with an error that a retry would repeat."""
+
+    def __init__(self, status: int, code: str, detail: str) -> None:
+        super().__init__(status, code, detail)
+        self.status = status
+        self.code = code
+        self.detail = detail
+
+    def __str__(self) -> str:
+        return f"status {self.status}, {self.code}: {self.detail}"
+
+
+class RefusedError(FrostproofError):
+    """The request was acknowledged and then refused, which is final for its idempotency key."""
+
+    def __init__(self, request_id: str, code: str, detail: str) -> None:
+        super().__init__(request_id, code, detail)
+        self.request_id = request_id
+        self.code = code
+        self.detail = detail
+
+    def __str__(self) -> str:
+        return f"request {self.request_id} was refused with {self.code}: {self.detail}"
+
+
+class ClientTimeoutError(FrostproofError):
+    """The timeout expired and the outcome is unknown. The same request may be submitted again."""
+
+    def __init__(self, cause: str, request_id: str | None = None) -> None:
+        super().__init__(cause, request_id)
+        self.cause = cause
+        self.request_id = request_id
+        """`None` unless a gateway has acknowledged the request."""
+
+    def __str__(self) -> str:
+        return f"timed out: {self.cause}"
+
+
+class CertificateError(FrostproofError):
+    """No gateway presented a trusted TLS certificate."""
+
+
+class InvalidResponseError(FrostproofError):
+    """A response does not have the form that the API specifies."""
+
+
+class InvalidSignatureError(FrostproofError):
+    """A returned signature does not verify over the statement under the group's key."""

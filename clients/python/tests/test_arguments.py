@@ -1,0 +1,46 @@
+"""Invalid arguments are refused before any connection, with a message that names them."""
+
+import pytest
+
+from frostproof import (
+    Client,
+    RawStatement,
+    SignRequest,
+    SshsigStatement,
+    parse_public_key,
+    read_requester_key,
+)
+
+URL = "https://127.0.0.1"
+
+
+@pytest.mark.parametrize(
+    ("create_object", "expected_message"),
+    [
+        (lambda: Client([]), "gateway_urls is empty"),
+        (lambda: Client("127.0.0.1:80"), "gateway URL '127.0.0.1:80'"),
+        (lambda: Client(URL, "a\nb"), "token"),
+        (lambda: RawStatement(bytes(2**20 + 1)), "payload has 1048577 bytes"),
+        (lambda: SshsigStatement(bytes(32)), "digest has 32 bytes"),
+        (lambda: SignRequest("group-0", RawStatement(b""), None), "idempotency_key is None"),
+        (lambda: parse_public_key("abcd"), "not a public key"),
+    ],
+)
+def test_invalid_argument_is_named(create_object, expected_message):
+    with pytest.raises(ValueError, match=expected_message):
+        create_object()
+
+
+def test_empty_ca_file_does_not_select_the_system_roots(tmp_path):
+    ca_file = tmp_path / "ca.pem"
+    ca_file.touch()
+    with pytest.raises(ValueError, match="ca_file"):
+        Client(URL, ca_file=ca_file)
+
+
+def test_key_file_that_others_can_read_is_refused(tmp_path):
+    key_file = tmp_path / "client.key"
+    key_file.touch()
+    key_file.chmod(0o644)
+    with pytest.raises(ValueError, match="mode 644"):
+        read_requester_key(key_file)

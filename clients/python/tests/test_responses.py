@@ -1,0 +1,118 @@
+"""Responses that a real gateway does not produce on demand, from a scripted loopback server."""
+
+import base64
+import json
+import threading
+import time
+from contextlib import ExitStack
+from http.server import BaseHTTPRequestHandler, HTTPServer
+
+import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from frostproof import (
+    Client,
+    InvalidResponseError,
+    InvalidSignatureError,
+    RawStatement,
+    SignRequest,
+)
+
+GROUP_KEY = Ed25519PrivateKey.generate()
+REQUEST = SignRequest("group-0", RawStatement(b"release"))
+
+
+def create_signed_response(signature=None):
+    signature = GROUP_KEY.sign(b"release") if signature is None else signature
+    result = {
+        "id": "0" * 32,
+        "group": "group-0",
+        "state": "signed",
+        "priority": "normal",
+        "accepted_at_unix_ms": 1,
+        "deadline_unix_ms": 2,
+        "signature": base64.b64encode(signature).decode(),
+    }
+    return 200, {}, {"results": [result]}
+
+
+def create_problem(status):
+    return {"status": status, "code": "scripted", "detail": ""}
+
+
+class ScriptedHandler(BaseHTTPRequestHandler):
+    def do_POST(self):
+        request_body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+        self.server.calls.append((time.monotonic(), request_body))
+        status, headers, body = self.server.responses.pop(0)
+        self.send_response(status)
+        for name, value in headers.items():
+            self.send_header(name, value)
+        self.end_headers()
+        self.wfile.write(json.dumps(body).encode())
+
+
+@pytest.fixture
+def start_server():
+    with ExitStack() as exit_stack:
+
+        def start_scripted_server(*responses):
+            server = exit_stack.enter_context(HTTPServer(("127.0.0.1", 0), ScriptedHandler))
+            server.responses, server.calls = list(responses), []
+            threading.Thread(target=server.serve_forever, args=[0.01]).start()
+            exit_stack.callback(server.shutdown)
+            return server
+
+        yield start_scripted_server
+
+
+def sign_request(*servers):
+    urls = [f"http://127.0.0.1:{server.server_port}" for server in servers]
+    pinned_keys = {"group-0": GROUP_KEY.public_key().public_bytes_raw()}
+    with Client(urls, "token", pinned_keys=pinned_keys, response_timeout_seconds=60) as client:
+        return client.sign_request(REQUEST, timeout_seconds=60)
+
+
+@pytest.mark.parametrize(
+    ("status", "body"), [(429, create_problem(429)), (200, {"results": [create_problem(429)]})]
+)
+def test_retry_after_delays_the_retry_on_the_same_gateway(start_server, status, body):
+    server = start_server((status, {"Retry-After": "2"}, body), create_signed_response())
+    other_server = start_server()
+    sign_request(server, other_server)
+    (first_time, first_body), (second_time, second_body) = server.calls
+    assert second_time - first_time >= 2
+    assert second_body == first_body
+    assert other_server.calls == []
+
+
+@pytest.mark.parametrize(
+    ("status", "body"),
+    [(503, create_problem(503)), (502, "error page"), (200, {"results": [create_problem(503)]})],
+)
+def test_server_error_fails_over_with_the_same_idempotency_key(start_server, status, body):
+    servers = [start_server((status, {}, body)), start_server(create_signed_response())]
+    sign_request(*servers)
+    for server in servers:
+        [(_, request_body)] = server.calls
+        assert request_body["requests"][0]["idempotency_key"] == REQUEST.idempotency_key
+
+
+@pytest.mark.parametrize("signature", [GROUP_KEY.sign(b"other"), b"", bytes(63)], ids=len)
+def test_invalid_signature_is_not_returned(start_server, signature):
+    with pytest.raises(InvalidSignatureError):
+        sign_request(start_server(create_signed_response(signature)))
+
+
+@pytest.mark.parametrize("body", ["text", {"results": []}, {"results": [{"state": "signed"}]}])
+def test_malformed_body_is_an_error(start_server, body):
+    with pytest.raises(InvalidResponseError):
+        sign_request(start_server((200, {}, body)))
+
+
+def test_token_is_not_sent_to_a_proxy_without_tls(start_server, monkeypatch):
+    proxy = start_server(create_signed_response())
+    monkeypatch.setenv("no_proxy", "")
+    monkeypatch.setenv("http_proxy", f"http://127.0.0.1:{proxy.server_port}")
+    sign_request(start_server(create_signed_response()))
+    assert proxy.calls == []
