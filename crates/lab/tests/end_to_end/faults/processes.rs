@@ -60,7 +60,7 @@ async fn five_paused_members_are_not_excluded_and_sign_again() {
         }
     }
     assert_eq!(cluster.list_records::<CaseRecord>(), []);
-    cluster.assert_nobody_is_blamed().await;
+    cluster.check_promises().await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -78,9 +78,7 @@ async fn each_node_is_killed_and_restarted_under_load() {
         Ok(())
     };
     cluster.run_under_load(restart_nodes).await;
-    assert_history_is_stored(&cluster).await;
-    assert_no_nonce_is_reused(&cluster);
-    cluster.assert_nobody_is_blamed().await;
+    cluster.check_promises().await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
