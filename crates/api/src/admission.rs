@@ -104,8 +104,7 @@ impl Admission {
     }
 
     fn measure_disk_space(&self) -> Result<(), Problem> {
-        let statistics = rustix::fs::statvfs(&self.data_dir).map_err(std::io::Error::from)?;
-        let free_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
+        let free_bytes = frostproof_node::get_free_disk_bytes(&self.data_dir)?;
         let min_bytes = self.limits.min_free_disk_bytes;
         if free_bytes >= min_bytes {
             return Ok(());

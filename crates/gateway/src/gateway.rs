@@ -109,6 +109,7 @@ impl Gateway {
                 let coordinator_key = record.coordinator_key;
                 self.announcements.add_ban(context, record);
                 context.connected_coordinators.remove(&coordinator_key);
+                self.reports.remove(&coordinator_key);
             }
             StoreEvent::TokenAdded(_) | StoreEvent::TokenRevoked(_) => {}
         }

@@ -1,6 +1,12 @@
 //! The metrics of the leader's state machine.
 
-use prometheus_client::{metrics::counter::Counter, registry::Registry};
+use prometheus_client::{
+    metrics::{
+        counter::Counter,
+        histogram::{Histogram, exponential_buckets},
+    },
+    registry::Registry,
+};
 
 #[derive(Clone, Debug, Default)]
 pub struct Metrics {
@@ -10,6 +16,18 @@ pub struct Metrics {
     pub coordinator_demotions: Counter,
     pub share_verifications: Counter,
     pub rejected_submissions: Counter,
+    pub refused_requests: Counter,
+    pub signing_duration: SigningDuration,
+}
+
+/// The time from a request's acceptance to its verified signature, in seconds.
+#[derive(Clone, Debug)]
+pub struct SigningDuration(pub Histogram);
+
+impl Default for SigningDuration {
+    fn default() -> Self {
+        Self(Histogram::new(exponential_buckets(0.004, 2.0, 16)))
+    }
 }
 
 impl Metrics {
@@ -46,9 +64,19 @@ impl Metrics {
                 "Transcripts, accusations and headers that failed verification",
                 &metrics.rejected_submissions,
             ),
+            (
+                "gateway_refused_requests",
+                "Acknowledged requests that were refused",
+                &metrics.refused_requests,
+            ),
         ] {
             registry.register(format!("frostproof_{name}"), help, counter.clone());
         }
+        registry.register(
+            "frostproof_gateway_signing_duration_seconds",
+            "Time from a request's acceptance to its verified signature",
+            metrics.signing_duration.0.clone(),
+        );
         metrics
     }
 }

@@ -57,3 +57,9 @@ mod tests {
         drop(lock_data_directory(directory.path()).unwrap());
     }
 }
+
+/// Returns the space that an unprivileged process can use on the file system of `directory`.
+pub fn get_free_disk_bytes(directory: &Path) -> std::io::Result<u64> {
+    let statistics = rustix::fs::statvfs(directory)?;
+    Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+}

@@ -14,6 +14,7 @@ mod failover;
 mod gate;
 #[cfg(test)]
 mod gate_tests;
+mod leader_report;
 mod log;
 mod node;
 mod proposals;

@@ -3,6 +3,7 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use bytes::Bytes;
 use frostproof_transport::{Connector, LinkEvent};
 use futures::FutureExt;
 use openraft::async_runtime::WatchReceiver;
@@ -14,6 +15,7 @@ use crate::applier::RaftApplier;
 use crate::compaction::compact_log;
 use crate::failover::monitor_leader_link;
 use crate::gate::pass_gate;
+use crate::leader_report::broadcast_reports;
 use crate::proposals::{Proposal, commit_proposals};
 use crate::read_barrier::{BarrierSender, serve_barriers, wait_for_barrier};
 use crate::rpc::{CallError, PeerClient, RaftNetwork, serve_requests};
@@ -37,6 +39,8 @@ pub(crate) struct Node {
     /// Set after rules G1 to G4 of the boot gate.
     pub raft: OnceLock<Raft>,
     pub status: watch::Sender<Status>,
+    /// The last report that this replica published or received.
+    pub leader_report: watch::Sender<Bytes>,
     /// Held while a snapshot from the leader is downloaded and installed.
     pub snapshot_installation: Mutex<()>,
     /// Makes a leader transfer its leadership. Ignored during a transfer.
@@ -78,6 +82,7 @@ impl Node {
             connector,
             raft: OnceLock::new(),
             status: watch::Sender::default(),
+            leader_report: watch::Sender::default(),
             snapshot_installation: Mutex::default(),
             transfer_request: Arc::default(),
         }
@@ -116,6 +121,10 @@ impl Node {
                 node.transfer_request.notified().await;
                 node.transfer_leadership().await;
             }
+        });
+        self.spawn_task(&mut tasks, |node| async move {
+            broadcast_reports(&node).await;
+            None
         });
 
         tokio::select! {

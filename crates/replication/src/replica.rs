@@ -29,6 +29,7 @@ pub struct Replica {
     barriers: mpsc::Sender<BarrierSender>,
     stop: mpsc::Sender<StopMode>,
     status: watch::Receiver<Status>,
+    leader_report: watch::Sender<Bytes>,
     failure: watch::Receiver<Option<Error>>,
     /// Closed when the replica has stopped.
     running: watch::Receiver<()>,
@@ -116,6 +117,7 @@ impl Replica {
             barriers: barrier_sender,
             stop: stop_sender,
             status: node.status.subscribe(),
+            leader_report: node.leader_report.clone(),
             failure,
             running,
             request_timeout: node.config.settings.request_timeout,
@@ -192,6 +194,17 @@ impl Replica {
     /// Starts a transfer of leadership to a peer, if this replica leads.
     pub fn request_leadership_transfer(&self) {
         self.transfer_request.notify_waiters();
+    }
+
+    /// Sends `report` to the followers if this replica leads. It is not stored, and may be lost.
+    pub fn publish_leader_report(&self, report: Bytes) {
+        self.leader_report.send_replace(report);
+    }
+
+    /// Returns the last report received, which may be an earlier leader's, or `None` without a leader.
+    pub fn get_leader_report(&self) -> Option<Bytes> {
+        let has_leader = self.status.borrow().leader_index.is_some();
+        Some(self.leader_report.borrow().clone()).filter(|report| has_leader && !report.is_empty())
     }
 
     /// The channel closes when the replica stops.

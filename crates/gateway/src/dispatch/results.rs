@@ -138,6 +138,14 @@ impl Dispatcher {
         result: RequestResult,
         finisher: Option<PublicKey>,
     ) {
+        match result {
+            RequestResult::Signed { .. } => {
+                let header = &self.requests[&request_id].request.header;
+                let duration_ms = (context.now.unix_ms).saturating_sub(header.accepted_at_unix_ms);
+                (context.metrics.signing_duration.0).observe(duration_ms as f64 / 1000.0);
+            }
+            RequestResult::Refused { .. } => drop(context.metrics.refused_requests.inc()),
+        }
         let outcome = Outcome {
             finished_at_unix_ms: context.now.unix_ms,
             result,

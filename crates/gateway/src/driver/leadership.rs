@@ -168,10 +168,16 @@ impl<H: Hooks> LeaderDriver<H> {
 
     fn handle_tick(&mut self) {
         self.check_isolation();
-        let view = self
-            .term
-            .as_ref()
-            .map(|term| term.gateway.create_cluster_view());
+        let view = match &self.term {
+            Some(term) => {
+                let view = term.gateway.create_cluster_view();
+                self.replica.publish_leader_report(encode_message(&view));
+                Some(view)
+            }
+            None => {
+                (self.replica.get_leader_report()).and_then(|report| decode_message(&report).ok())
+            }
+        };
         self.cluster_view
             .send_replace(Arc::new(view.unwrap_or_default()));
         let totals = self.reader.get_totals();

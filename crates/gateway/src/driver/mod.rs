@@ -3,7 +3,7 @@
 mod leadership;
 mod links;
 mod setup;
-mod store_metrics;
+mod state_metrics;
 
 use std::{num::NonZeroUsize, pin::pin, sync::Arc, time::Duration};
 
@@ -81,7 +81,15 @@ async fn serve(config: Config, hooks: impl Hooks) -> anyhow::Result<()> {
     let mut registry = Registry::default();
     let metrics = Metrics::register(&mut registry);
     let api_metrics = ApiMetrics::register(&mut registry);
-    registry.register_collector(Box::new(store_metrics::StoreCollector(reader.clone())));
+    let cluster_view = watch::Sender::default();
+    registry.register_collector(Box::new(state_metrics::StateCollector {
+        reader: reader.clone(),
+        status: replica.watch_status(),
+        manifest: manifest.subscribe(),
+        cluster_view: cluster_view.subscribe(),
+        data_dir: config.data_dir.clone(),
+        min_free_disk_bytes: config.http.admission.min_free_disk_bytes,
+    }));
     let registry = Arc::new(registry);
     let _metrics_server = match config.metrics_listen {
         Some(listen) => {
@@ -111,7 +119,6 @@ async fn serve(config: Config, hooks: impl Hooks) -> anyhow::Result<()> {
     .await
     .with_context(|| format!("cannot bind listen {}", config.listen))?;
 
-    let cluster_view = watch::Sender::default();
     let api_context = ApiContext {
         replica: Arc::new(replica.clone()),
         reader: reader.clone(),
@@ -121,7 +128,7 @@ async fn serve(config: Config, hooks: impl Hooks) -> anyhow::Result<()> {
         metrics: api_metrics,
         cluster_view: cluster_view.subscribe(),
         data_dir: config.data_dir.clone(),
-        extra_routes: axum::Router::new(),
+        extra_routes: frostproof_console::build_router(),
     };
     let http_config = HttpConfig {
         listen: config.http_listen,

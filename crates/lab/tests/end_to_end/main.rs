@@ -4,5 +4,6 @@ mod adversaries;
 mod blame;
 mod commands;
 mod faults;
+mod operations;
 mod signing;
 mod support;

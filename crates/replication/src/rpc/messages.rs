@@ -55,6 +55,8 @@ pub(crate) enum Request {
     Propose(CommandBatch),
     /// Answered by `ReadIndex`.
     ReadIndex,
+    /// A notification.
+    LeaderReport(Bytes),
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -100,6 +100,12 @@ async fn answer_request(
         )),
         Request::OpenSnapshot => session.snapshot.open(&node.storage.applier).await,
         Request::ReadSnapshot => session.snapshot.read_chunk().await,
+        Request::LeaderReport(report) => {
+            if node.status.borrow().leader_index == Some(session.peer_index) {
+                node.leader_report.send_replace(report);
+            }
+            return Ok(());
+        }
         request => match (node.raft.get(), request) {
             (None, _) => Err(CallError::Rejected("the boot gate is closed".to_owned())),
             (Some(raft), Request::InstallSnapshot { vote, last_log_id }) => {
@@ -213,6 +219,7 @@ async fn handle_raft_request(raft: &Raft, request: Request) -> Result<Response, 
         | Request::Fetch { .. }
         | Request::OpenSnapshot
         | Request::ReadSnapshot
+        | Request::LeaderReport(_)
         | Request::InstallSnapshot { .. } => unreachable!("answer_request handles these requests"),
     }
 }

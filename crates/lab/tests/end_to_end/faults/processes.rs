@@ -14,7 +14,7 @@ use serde_json::json;
 use crate::support::TestCluster;
 
 /// Asserts that each request that the load generator saw signed still has that signature.
-async fn assert_history_is_stored(cluster: &TestCluster) {
+pub async fn assert_history_is_stored(cluster: &TestCluster) {
     let history = read_history(&cluster.cluster.directory.join(HISTORY_FILE_NAME)).unwrap();
     let signatures: HashMap<_, _> = (history.into_iter())
         .filter_map(|event| match event {

@@ -1,0 +1,105 @@
+// The list of groups, and one group's members.
+
+/** @import {View} from "./dom.js" */
+/** @import {GroupState, State} from "./state.js" */
+import {
+  createBadge, createBlock, createElement, createFieldList, createLink, createNote, createPagedTable, createPanel,
+  createSpan, createTable, createUserText, formatCount, updateChildren,
+} from "./dom.js";
+
+/** @param {number} spareCount */
+function describeSpareCount(spareCount) {
+  if (spareCount < 0) return { text: "cannot sign", className: "critical" };
+  return { text: `${spareCount} spare`, className: ["critical", "warning", "warning"][spareCount] ?? "good" };
+}
+
+/** @param {GroupState} group */
+function createSpareBadge(group) {
+  const { text, className } = describeSpareCount(group.spareCount);
+  return group.retired ? createBadge("muted", "retired") : createBadge(className, text);
+}
+
+const getSlowNames = (/** @type {State} */ state) => new Set(state.status?.cluster.slow_signers.map(({ name }) => name));
+
+/** @param {GroupState[]} groups Sorted by `spareCount`. */
+export function createSpareDistribution(groups) {
+  /** @type {Map<number, number>} */
+  const groupCounts = new Map();
+  for (const group of groups.filter(({ retired }) => !retired)) {
+    const spareCount = Math.max(-1, group.spareCount);
+    groupCounts.set(spareCount, (groupCounts.get(spareCount) ?? 0) + 1);
+  }
+  const cells = [...groupCounts].flatMap(([spareCount, groupCount]) => {
+    const { text, className } = describeSpareCount(spareCount);
+    const bar = createBlock(`bar ${className}`);
+    bar.style.width = `${(100 * groupCount) / groups.length}%`;
+    return [createLink(text, "groups", { spare: `${spareCount}` }), bar, createSpan("", formatCount(groupCount))];
+  });
+  return createBlock("",
+    createNote("Members that are not excluded, minus the threshold."), createBlock("distribution", ...cells));
+}
+
+/**
+ * @param {State} state
+ * @param {URLSearchParams} parameters
+ * @returns {View}
+ */
+export function createGroupsView(state, parameters) {
+  const spare = parameters.get("spare");
+  const search = createElement("input", {
+    type: "search", placeholder: "Group, or exact signer", ariaLabel: "Search",
+    value: parameters.get("search") ?? "", oninput: () => table.update(0),
+  });
+  const listGroups = () => {
+    const text = search.value.trim();
+    return state.groups.filter((group) =>
+      (spare === null || (!group.retired && `${Math.max(-1, group.spareCount)}` === spare))
+      && (group.id.includes(text) || group.members.some(({ name }) => name === text)));
+  };
+  const table = createPagedTable(["Group", "Spare members", "Threshold", "Excluded", "Slow"], listGroups, (group) => {
+    const slowNames = getSlowNames(state);
+    const excludedNames = group.exclusions.map(({ member }) => member);
+    const slowMembers = group.members.filter(({ name }) => slowNames.has(name) && !excludedNames.includes(name));
+    return [
+      createLink(group.id, "groups/detail", { id: group.id }),
+      createSpareBadge(group),
+      `${group.threshold} of ${group.members.length}`,
+      createSpan("", ...excludedNames.map((name) => createBadge("critical", name))),
+      createSpan("", ...slowMembers.map(({ name }) => createBadge("warning", name))),
+    ];
+  });
+  const controls = createBlock("controls", search, spare === null ? "" : createLink("Show all groups", "groups"));
+  return { root: createPanel("Groups", createNote("Fewest spare members first."), controls, table.root), update: table.update };
+}
+
+/**
+ * @param {State} state
+ * @param {URLSearchParams} parameters
+ * @returns {View}
+ */
+export function createGroupView(state, parameters) {
+  const root = createBlock("");
+  function update() {
+    const group = state.groups.find(({ id }) => id === parameters.get("id"));
+    if (!group) return updateChildren(root, state.hasLists ? createNote("The token's scope has no group with this id.") : "");
+    const slowNames = getSlowNames(state);
+    const rows = group.members.map(({ name, organization }) => [
+      createLink(name, "groups", { search: name }),
+      createUserText(organization),
+      group.exclusions.some(({ member }) => member === name)
+        ? createBadge("critical", "excluded")
+        : slowNames.has(name) ? createBadge("warning", "slow") : "",
+    ]);
+    updateChildren(root,
+      createPanel(group.id, createFieldList([
+        ["Spare members", createSpareBadge(group)],
+        ["Threshold", `${group.threshold} of ${group.members.length}`],
+        ["Formats", group.formats.join(", ")],
+        ["Key id", createSpan("identifier", group.key_id)],
+        ["Related", createSpan("",
+          createLink("Requests", "requests", { group: group.id }), " · ", createLink("Evidence", "evidence", { search: group.id }))],
+      ])),
+      createPanel("Members", createTable(["Signer", "Organization", "State"], rows)));
+  }
+  return { root, update };
+}

@@ -1,0 +1,122 @@
+// Rate, latency, spare members, and slow members apart from proven cheaters.
+
+/** @import {Content, View} from "./dom.js" */
+/** @import {Sample, State} from "./state.js" */
+import {
+  createBadge, createBlock, createElement, createLink, createNote, createPagedTable, createPanel, createSpan,
+  createTable, formatCount, formatDuration, updateChildren,
+} from "./dom.js";
+import { createSpareDistribution } from "./groups.js";
+import { HISTORY_MS, LATENCY_SAMPLE_COUNT } from "./state.js";
+
+const SVG_NAMESPACE = "http://www.w3.org/2000/svg";
+const PAGE_SIZE = 8;
+
+/**
+ * @param {State} state
+ * @returns {View}
+ */
+export function createOverview(state) {
+  const [tiles, charts] = [createBlock("tiles"), createBlock("columns")];
+  const [distribution, coordinators] = [createBlock(""), createBlock("")];
+  const slowMembers = createPagedTable(
+    ["Signer", "Reported by", "Round trip", "Failures"],
+    () => state.status?.cluster.slow_signers ?? [],
+    (signer) => [
+      createLink(signer.name, "groups", { search: signer.name }),
+      signer.reported_by, formatDuration(signer.round_trip_ms), formatCount(signer.failure_count),
+    ],
+    PAGE_SIZE,
+  );
+  const cheaters = createPagedTable(
+    ["Node", "Proof", "Consequence"],
+    () => listCheaters(state),
+    ({ name, proof, consequence }) => [createLink(name, "evidence", { search: name }), proof, createBadge("critical", consequence)],
+    PAGE_SIZE,
+  );
+  const root = createBlock("", tiles, charts,
+    createBlock("columns", createPanel("Groups by spare members", distribution), createPanel("Coordinators", coordinators)),
+    createBlock("columns",
+      createPanel("Slow members", createNote("Selected last for now. Slowness never leads to an exclusion."), slowMembers.root),
+      createPanel("Proven cheaters", createNote("Each has signed evidence that anyone can check offline."), cheaters.root)));
+
+  function update() {
+    updateChildren(tiles, ...createTiles(state));
+    updateChildren(charts,
+      createPanel("Signatures per second", createChart(state.samples, [["rate", "rate", "accent"]], formatCount)),
+      createPanel(`Latency of the last ${LATENCY_SAMPLE_COUNT} signatures`,
+        createChart(state.samples, [["p50", "p50Ms", "accent"], ["p99", "p99Ms", "warning"]], formatDuration)));
+    updateChildren(distribution, createSpareDistribution(state.groups));
+    updateChildren(coordinators, createTable(
+      ["Coordinator", "State", "Ready signers", "In flight", "Latency"],
+      (state.status?.cluster.coordinators ?? []).map((entry) => [
+        entry.name,
+        entry.is_banned ? createBadge("critical", "banned")
+          : entry.is_connected ? createBadge("good", "connected") : createBadge("warning", "disconnected"),
+        formatCount(entry.ready_signer_count), formatCount(entry.outstanding_request_count),
+        formatDuration(entry.is_connected ? entry.latency_ms : null),
+      ]),
+      "No leader has reported."));
+    slowMembers.update();
+    cheaters.update();
+  }
+  return { root, update };
+}
+
+/** @param {State} state */
+function listCheaters({ exclusions, bans }) {
+  /** @type {Map<string, number>} */
+  const groupCounts = new Map();
+  for (const { member } of exclusions) groupCounts.set(member, (groupCounts.get(member) ?? 0) + 1);
+  return [
+    ...bans.map((ban) => ({ name: ban.coordinator, proof: "equivocation", consequence: "banned" })),
+    ...[...groupCounts].map(([name, count]) => ({
+      name, proof: "invalid share", consequence: `excluded from ${formatCount(count)} group${count === 1 ? "" : "s"}`,
+    })),
+  ];
+}
+
+/** @param {State} state */
+function createTiles({ status, samples }) {
+  if (!status) return [];
+  const sample = samples.at(-1);
+  const oldestUnixMs = status.oldest_pending_unix_ms;
+  /** @type {[string, Content, string][]} */
+  const tiles = [
+    ["Signatures/s", formatCount(sample?.rate ?? null), `${formatCount(status.signed_request_count)} in total`],
+    ["Latency p50", formatDuration(sample?.p50Ms ?? null), `p99 ${formatDuration(sample?.p99Ms ?? null)}`],
+    ["Pending", formatCount(status.pending_request_count),
+      `oldest ${formatDuration(oldestUnixMs === null ? null : Math.max(0, status.now_unix_ms - oldestUnixMs))}`],
+    ["Refused", formatCount(status.refused_request_count), "in total"],
+    ["Signers connected", formatCount(status.cluster.connected_signer_count), `of ${formatCount(status.signer_count)}`],
+    ["Leader", status.leader ?? createSpan("critical", "none"), `manifest serial ${status.manifest_serial}`],
+  ];
+  return tiles.map(([name, value, detail]) =>
+    createBlock("panel", createSpan("muted", name), createElement("strong", {}, value), createSpan("muted", detail)));
+}
+
+/**
+ * @param {Sample[]} samples
+ * @param {[label: string, field: keyof Sample, className: string][]} series
+ * @param {(value: number) => string} formatValue
+ */
+function createChart(samples, series, formatValue) {
+  const endUnixMs = samples.at(-1)?.unixMs ?? 0;
+  const spanMs = Math.min(HISTORY_MS, Math.max(10_000, endUnixMs - (samples[0]?.unixMs ?? 0)));
+  const maximum = Math.max(0, ...series.flatMap(([, field]) => samples.map((sample) => sample[field] ?? 0)));
+  const svg = document.createElementNS(SVG_NAMESPACE, "svg");
+  svg.setAttribute("viewBox", "0 -8 100 109");
+  svg.setAttribute("preserveAspectRatio", "none");
+  for (const [, field, className] of series) {
+    const points = samples.filter((sample) => sample[field] !== null).map((sample) =>
+      `${100 - (100 * (endUnixMs - sample.unixMs)) / spanMs},${100 - (100 * (sample[field] ?? 0)) / (maximum || 1)}`);
+    const line = svg.appendChild(document.createElementNS(SVG_NAMESPACE, "polyline"));
+    line.setAttribute("class", className);
+    line.setAttribute("points", points.join(" "));
+  }
+  const legend = series.map(([label, , className]) => createBadge(className, label));
+  return createBlock("",
+    createBlock("axis muted", createSpan("", `maximum ${formatValue(maximum)}`), createSpan("", ...legend)),
+    svg,
+    createBlock("axis muted", createSpan("", `${formatDuration(spanMs)} ago`), createSpan("", "now")));
+}

@@ -1,0 +1,172 @@
+// Drives the console in Chromium. The lab's test `operations::console` prepares the cluster and passes it as JSON.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { join } from "node:path";
+import { chromium } from "playwright-core";
+
+/**
+ * @type {{url: string, token: string, groupCount: number, downloadDirectory: string,
+ *   request: {id: string, key: string, release: string}}}
+ */
+const { url, token, groupCount, request, downloadDirectory } = JSON.parse(process.argv[2]);
+const screenshotDirectory = process.env.FROSTPROOF_SCREENSHOT_DIR;
+
+const browser = await chromium.launch({
+  executablePath: process.env.FROSTPROOF_CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),
+  args: ["--disable-gpu", "--disable-quic"],
+});
+const page = await browser.newPage({ viewport: { width: 1280, height: 800 } });
+page.setDefaultTimeout(120_000);
+
+/** @type {string[]} */
+const violations = [];
+page.on("pageerror", (error) => violations.push(`exception: ${error}`));
+page.on("dialog", (dialog) => violations.push(`dialog: ${dialog.message()}`));
+page.on("console", (message) => /Content Security|Trusted/.test(message.text()) && violations.push(message.text()));
+page.on("request", (call) => {
+  if (call.url().includes(token) || !call.url().startsWith(url) || call.method() !== "GET") {
+    violations.push(`call: ${call.method()} ${call.url()}`);
+  }
+});
+
+const getPanel = (/** @type {string} */ name) => page.getByRole("region", { name, exact: true });
+const getRows = (/** @type {string} */ name) => getPanel(name).locator("tbody tr");
+const clickButton = (/** @type {string} */ name) => page.getByRole("button", { name }).click();
+const openView = (/** @type {string} */ name) => page.getByRole("navigation").getByRole("link", { name }).click();
+const waitForError = (/** @type {string} */ hasText) => page.getByRole("alert").filter({ hasText }).waitFor();
+
+/** @param {string} name */
+async function inspectPage(name) {
+  if (screenshotDirectory) await page.screenshot({ path: join(screenshotDirectory, `${name}.png`), fullPage: true });
+  assert.equal(await page.locator("main img, main script").count(), 0, `${name} has injected elements`);
+  assert.ok(await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth), `${name} overflows`);
+}
+
+/** @param {string} value */
+async function signIn(value) {
+  await page.getByLabel("API token").fill(value);
+  await clickButton("Sign in");
+}
+
+async function testSignIn() {
+  const response = await page.goto(url);
+  assert.match(response?.headers()["content-security-policy"] ?? "", /default-src 'none'/);
+  await signIn("tökén");
+  await waitForError("ASCII");
+  await signIn("unknown");
+  await waitForError("unknown or revoked");
+  await inspectPage("sign-in");
+  const startedAtMs = performance.now();
+  await signIn(token);
+  await getPanel("Groups by spare members").getByRole("link", { name: "cannot sign" }).waitFor();
+  console.log(`${groupCount} groups loaded in ${Math.round(performance.now() - startedAtMs)} ms`);
+}
+
+async function testOverview() {
+  await page.locator(".tiles .panel", { hasText: "Signatures/s" }).locator("strong", { hasText: /^[1-9]/ }).waitFor();
+  await page.locator(".tiles .panel", { hasText: "Latency p50" }).locator("strong", { hasText: /\d m?s/ }).waitFor();
+  await page.waitForFunction(() => (document.querySelector("polyline")?.points.length ?? 0) >= 4);
+  await getPanel("Slow members").getByRole("link", { name: "signer-3", exact: true }).first().waitFor();
+  await getRows("Coordinators").filter({ hasText: /coordinator-1banned/ }).waitFor();
+  // A banned coordinator's last report must not keep describing honest members as slow.
+  assert.equal(await getRows("Slow members").filter({ hasText: "coordinator-1" }).count(), 0);
+  const cheaters = await getPanel("Proven cheaters").getByRole("link").allTextContents();
+  assert.deepEqual(cheaters.sort(), ["coordinator-1", ...[10, 11, 12, 13, 14, 9].map((index) => `signer-${index}`)]);
+  await inspectPage("overview");
+  await page.emulateMedia({ colorScheme: "dark" });
+  await page.setViewportSize({ width: 400, height: 800 });
+  await inspectPage("overview-narrow-dark");
+  await page.emulateMedia({ colorScheme: "light" });
+  await page.setViewportSize({ width: 1280, height: 800 });
+}
+
+async function testGroups() {
+  await page.getByRole("link", { name: "cannot sign" }).click();
+  await getRows("Groups").first().waitFor();
+  assert.deepEqual(await getPanel("Groups").locator("tbody a").allTextContents(), ["group-2"]);
+  await page.getByRole("link", { name: "Show all groups" }).click();
+  await page.getByText(`1 to 25 of ${groupCount.toLocaleString("en-US")}`).waitFor();
+  await inspectPage("groups");
+  await clickButton("Next");
+  await page.getByText("26 to 50 of").waitFor();
+  await page.getByLabel("Search").fill(`group-${groupCount - 1}`);
+  assert.deepEqual(await getPanel("Groups").locator("tbody a").allTextContents(), [`group-${groupCount - 1}`]);
+  await page.getByLabel("Search").fill("group-2");
+  await page.getByRole("link", { name: "group-2", exact: true }).click();
+  await getRows("Members").first().waitFor();
+  assert.equal(await getRows("Members").filter({ hasText: "excluded" }).count(), 6);
+  await inspectPage("group");
+}
+
+async function testRequests() {
+  await page.getByRole("main").getByRole("link", { name: "Requests" }).click();
+  await getRows("Requests").filter({ hasText: "refused" }).getByRole("link").first().click();
+  await page.getByText("group_below_threshold").waitFor();
+  await openView("Requests");
+  await page.getByRole("link", { name: "Older" }).click();
+  await page.waitForURL(/cursor=\d/);
+  await getRows("Requests").first().waitFor();
+  await inspectPage("requests");
+  await page.getByLabel("Release").fill(request.release);
+  await clickButton("Search");
+  const row = getRows("Requests").filter({ hasText: request.id.slice(0, 8) });
+  await row.waitFor();
+  assert.deepEqual(await row.locator("bdi").allTextContents(), [request.key, request.release]);
+  await inspectPage("requests-with-markup");
+  await row.getByRole("link").first().click();
+  await getRows("Attempts").first().waitFor();
+  assert.deepEqual(await page.locator("dd bdi").allTextContents(), [request.key, request.release]);
+  const response = await fetch(`${url}/v1/requests/${request.id}/attempts`, { headers: { Authorization: `Bearer ${token}` } });
+  const { items } = await response.json();
+  assert.equal(await getRows("Attempts").count(), items.length);
+  assert.deepEqual((await getRows("Attempts").first().locator(".badge").allTextContents()).sort(), items[0].selected.sort());
+  await inspectPage("request");
+  // The gateway's error message quotes the id.
+  await page.goto(`${url}/console/#requests/detail?${new URLSearchParams({ id: request.key })}`);
+  await waitForError("<img src=x onerror=alert(1)>");
+  await inspectPage("unknown-request");
+}
+
+async function testEvidence() {
+  await openView("Evidence");
+  // The token survives a reload.
+  await page.reload();
+  for (const [panelName, directoryName] of [["Exclusions", "exclusion"], ["Bans", "ban"]]) {
+    for (const name of ["Bundle", "Manifest"]) {
+      const download = page.waitForEvent("download");
+      await getRows(panelName).first().getByRole("button", { name }).click();
+      await (await download).saveAs(join(downloadDirectory, directoryName, name));
+    }
+  }
+  await inspectPage("evidence");
+  await page.getByLabel("Search").fill("group-2");
+  assert.equal(await getRows("Exclusions").count(), 6);
+}
+
+async function testOutageAndSignOut() {
+  await page.route(/\/v1\/status/, async (route) => {
+    const status = await (await route.fetch()).json();
+    await route.fulfill({ json: { ...status, ready: false, leader: null, boot_gate: "waiting for peer gateway-2" } });
+  });
+  await waitForError("its boot gate is waiting for peer gateway-2");
+  await page.unrouteAll({ behavior: "wait" });
+  await page.context().setOffline(true);
+  await waitForError("does not answer");
+  await page.context().setOffline(false);
+  await page.getByRole("alert").waitFor({ state: "hidden" });
+  await clickButton("Sign out");
+  await page.getByLabel("API token").waitFor();
+  assert.equal(await page.evaluate(() => sessionStorage.length + localStorage.length), 0);
+  assert.equal(await page.locator("#view").textContent(), "");
+}
+
+try {
+  for (const test of [testSignIn, testOverview, testGroups, testRequests, testEvidence, testOutageAndSignOut]) await test();
+  assert.deepEqual(violations, []);
+} catch (error) {
+  console.error(violations, await page.locator("body").innerText());
+  throw error;
+} finally {
+  await browser.close();
+}

@@ -1,0 +1,140 @@
+# Each rule is silent after 40 healthy minutes, and fires after 40 faulty ones.
+rule_files: [alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'frostproof_gateway_oldest_pending_age_seconds{instance="a"}', values: 5x40 90x40}
+    alert_rule_test: [{eval_time: 40m, alertname: FrostproofOldPendingRequest}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="FrostproofOldPendingRequest",alertstate="firing"})
+        eval_time: 80m
+        exp_samples: [{value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'frostproof_gateway_groups{instance="a",spare_members="negative"}', values: 0x40 1x40}
+    alert_rule_test: [{eval_time: 40m, alertname: FrostproofGroupCannotSign}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="FrostproofGroupCannotSign",alertstate="firing"})
+        eval_time: 80m
+        exp_samples: [{value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'frostproof_gateway_groups{instance="a",spare_members="2"}', values: 0x40 1x40}
+      - {series: 'frostproof_gateway_groups{instance="a",spare_members="3"}', values: 7x40 6x40}
+    alert_rule_test: [{eval_time: 40m, alertname: FrostproofGroupLowOnSpareMembers}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="FrostproofGroupLowOnSpareMembers",alertstate="firing"})
+        eval_time: 80m
+        exp_samples: [{value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'frostproof_gateway_is_leader{instance="a"}', values: 1x40 0x40}
+      - {series: 'frostproof_gateway_is_leader{instance="b"}', values: 0x40 0x40}
+    alert_rule_test: [{eval_time: 40m, alertname: FrostproofNoLeader}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="FrostproofNoLeader",alertstate="firing"})
+        eval_time: 80m
+        exp_samples: [{value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'frostproof_gateway_boot_gate_open{instance="a"}', values: 1x40 0x40}
+    alert_rule_test: [{eval_time: 40m, alertname: FrostproofBootGateWaiting}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="FrostproofBootGateWaiting",alertstate="firing"})
+        eval_time: 80m
+        exp_samples: [{value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'frostproof_gateway_connected_coordinators{instance="a"}', values: 2x40 0x40}
+      - {series: 'frostproof_gateway_is_leader{instance="a"}', values: 1x40 1x40}
+    alert_rule_test: [{eval_time: 40m, alertname: FrostproofNoCoordinator}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="FrostproofNoCoordinator",alertstate="firing"})
+        eval_time: 80m
+        exp_samples: [{value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'frostproof_gateway_disk_free_bytes{instance="a"}', values: 1000x40 15x40}
+      - {series: 'frostproof_gateway_disk_min_free_bytes{instance="a"}', values: 10x40 10x40}
+    alert_rule_test: [{eval_time: 40m, alertname: FrostproofDiskLow}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="FrostproofDiskLow",alertstate="firing"})
+        eval_time: 80m
+        exp_samples: [{value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'frostproof_gateway_disk_free_bytes{instance="a"}', values: 15x40 9x40}
+      - {series: 'frostproof_gateway_disk_min_free_bytes{instance="a"}', values: 10x40 10x40}
+    alert_rule_test: [{eval_time: 40m, alertname: FrostproofDiskFull}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="FrostproofDiskFull",alertstate="firing"})
+        eval_time: 80m
+        exp_samples: [{value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'frostproof_http_rejected_requests_total{status="429"}', values: 3x40 4+5x40}
+      - {series: 'frostproof_http_rejected_requests_total{status="400"}', values: 0+1x40 41+1x40}
+    alert_rule_test: [{eval_time: 40m, alertname: FrostproofRequestsRejected}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="FrostproofRequestsRejected",alertstate="firing"})
+        eval_time: 80m
+        exp_samples: [{value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'frostproof_gateway_exclusions{instance="a"}', values: 3x40 4x40}
+      - {series: 'frostproof_gateway_exclusions{instance="replaced"}', values: 3x10 0 3x28 4x40}
+    alert_rule_test: [{eval_time: 40m, alertname: FrostproofMemberExcluded}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="FrostproofMemberExcluded",alertstate="firing"})
+        eval_time: 80m
+        exp_samples: [{value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'frostproof_gateway_banned_coordinators{instance="a"}', values: 0x40 1x40}
+    alert_rule_test: [{eval_time: 40m, alertname: FrostproofCoordinatorBanned}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="FrostproofCoordinatorBanned",alertstate="firing"})
+        eval_time: 80m
+        exp_samples: [{value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'frostproof_gateway_manifest_serial{instance="a"}', values: 1x40 2x40}
+      - {series: 'frostproof_gateway_manifest_serial{instance="b"}', values: 1x40 1x40}
+    alert_rule_test: [{eval_time: 40m, alertname: FrostproofManifestMismatch}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="FrostproofManifestMismatch",alertstate="firing"})
+        eval_time: 80m
+        exp_samples: [{value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="frostproof-gateway"}', values: 1x40 0x40}
+      - {series: 'up{job="other"}', values: 0x40 0x40}
+    alert_rule_test: [{eval_time: 40m, alertname: FrostproofNodeDown}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="FrostproofNodeDown",alertstate="firing"})
+        eval_time: 80m
+        exp_samples: [{value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'frostproof_signer_accused_groups{instance="a"}', values: 0x40 1x40}
+    alert_rule_test: [{eval_time: 40m, alertname: FrostproofSignerAccused}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="FrostproofSignerAccused",alertstate="firing"})
+        eval_time: 80m
+        exp_samples: [{value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'frostproof_signer_ready{instance="a"}', values: 1x40 0x40}
+    alert_rule_test: [{eval_time: 40m, alertname: FrostproofSignerNotReady}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="FrostproofSignerNotReady",alertstate="firing"})
+        eval_time: 80m
+        exp_samples: [{value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'frostproof_signer_audit_log_errors_total{instance="a"}', values: 0x40 1+1x40}
+    alert_rule_test: [{eval_time: 40m, alertname: FrostproofSignerAuditLogFailing}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="FrostproofSignerAuditLogFailing",alertstate="firing"})
+        eval_time: 80m
+        exp_samples: [{value: 1}]

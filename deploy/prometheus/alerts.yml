@@ -1,0 +1,118 @@
+# Alert rules for one deployment. `promtool test rules alerts-test.yml` tests them.
+groups:
+  - name: frostproof-registry
+    rules:
+      - alert: FrostproofOldPendingRequest
+        expr: max(frostproof_gateway_oldest_pending_age_seconds) > 60
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "A request has been pending for over a minute"
+          description: "List the pending requests in the console. Their group may have too few members online, or no coordinator is connected."
+      - alert: FrostproofGroupCannotSign
+        expr: max(frostproof_gateway_groups{spare_members="negative"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} groups have fewer members than their threshold"
+          description: "Exclusions are final. Create a new group and retire the old one."
+      - alert: FrostproofGroupLowOnSpareMembers
+        expr: max(sum by (instance) (frostproof_gateway_groups{spare_members=~"0|1|2"})) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} groups have at most two spare members"
+          description: "Plan a new group before more members are excluded or go offline."
+      - alert: FrostproofNoLeader
+        expr: max(frostproof_gateway_is_leader) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No gateway leads"
+          description: "No request is accepted or signed. Start or replace the gateways that are down."
+      - alert: FrostproofBootGateWaiting
+        expr: frostproof_gateway_boot_gate_open == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has not joined the cluster"
+          description: "The field boot_gate of its /v1/status names the peer that it waits for."
+      - alert: FrostproofNoCoordinator
+        expr: frostproof_gateway_connected_coordinators == 0 and frostproof_gateway_is_leader == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The leader has no coordinator"
+          description: "Requests are accepted and stay pending. Start a coordinator that is not banned."
+      - alert: FrostproofDiskLow
+        expr: >-
+          frostproof_gateway_disk_free_bytes < 2 * frostproof_gateway_disk_min_free_bytes
+          or predict_linear(frostproof_gateway_disk_free_bytes[6h], 2 * 86400) < frostproof_gateway_disk_min_free_bytes
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is running out of disk space"
+          description: "Grow the file system, or set retention_days."
+      - alert: FrostproofDiskFull
+        expr: frostproof_gateway_disk_free_bytes < frostproof_gateway_disk_min_free_bytes
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} rejects new requests for lack of disk space"
+          description: "Grow the file system, or set retention_days."
+      - alert: FrostproofRequestsRejected
+        expr: sum(rate(frostproof_http_rejected_requests_total{status=~"429|503"}[5m])) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Gateways keep rejecting requests with 429 or 503"
+          description: "Check the pending requests against the limits in http.admission."
+      # A replaced gateway counts up from 0, so these two rules compare the maximum with its own past.
+      - alert: FrostproofMemberExcluded
+        expr: >-
+          max(frostproof_gateway_exclusions) > min_over_time(max(frostproof_gateway_exclusions)[1h:15s])
+        labels: {severity: warning}
+        annotations:
+          summary: "A member was excluded in the last hour"
+          description: "Download the evidence from the console, and tell the member's organization."
+      - alert: FrostproofCoordinatorBanned
+        expr: >-
+          max(frostproof_gateway_banned_coordinators) > min_over_time(max(frostproof_gateway_banned_coordinators)[1d:1m])
+        labels: {severity: critical}
+        annotations:
+          summary: "A coordinator was banned in the last day"
+          description: "Treat its machine and key as compromised. Retire it and add one with a new key."
+      - alert: FrostproofManifestMismatch
+        expr: max(frostproof_gateway_manifest_serial) != min(frostproof_gateway_manifest_serial)
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Gateways run different editions of the manifest"
+          description: "Look for 'reload refused' in their logs."
+  - name: frostproof-nodes
+    rules:
+      - alert: FrostproofNodeDown
+        expr: up{job=~"frostproof-.+"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} of {{ $labels.job }} is down"
+          description: "While a gateway is down, another that restarts cannot rejoin. Restart or replace it first."
+  - name: frostproof-signing-organization
+    rules:
+      - alert: FrostproofSignerAccused
+        expr: frostproof_signer_accused_groups > 0 or frostproof_signer_excluded_groups > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The operator key of {{ $labels.instance }} signed an invalid share"
+          description: "Treat the key as compromised. The proof is in the evidence directory of data_dir."
+      - alert: FrostproofSignerNotReady
+        expr: frostproof_signer_ready == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot sign"
+          description: "It has no link to the gateway leader or to a coordinator."
+      - alert: FrostproofSignerAuditLogFailing
+        expr: increase(frostproof_signer_audit_log_errors_total[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its audit log"
+          description: "It declines every round until the disk accepts writes."
