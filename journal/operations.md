@@ -21,13 +21,15 @@ replicated count of signed requests, and the latency from the timestamps of the 
 
 The replicated totals are not exported as counters. A replaced gateway's totals rise from 0 to the whole history within
 seconds, which `rate()` would report as traffic. For the same reason the alerts on new exclusions and bans compare the
-maximum over all gateways with its own past, in place of `delta()` on each.
+maximum over all gateways with its own past, in place of `delta()` on each. The first version used a subquery, which
+missed an exclusion before its first step when a real Prometheus ran it; a recording rule replaced it.
 
 ## 4,000 groups
 
 A label per group would be 4,000 series on each gateway, so the metric counts groups in seven classes of spare members.
 The console fetches the group list once per manifest serial and the exclusions when their count changes, joins the two
-itself, and renders 25 rows at a time. Polling the list would move megabytes every two seconds.
+itself, and renders 25 rows at a time. Polling the list would move megabytes every two seconds. From sign-in to the
+overview took 330 ms in one run, with a development build on loopback.
 
 ## No online backup
 
@@ -40,3 +42,9 @@ running signers and coordinators last saw; they accept it because they forget a 
 
 A setting in seconds would have made the test easy, and would let an operator expire idempotency keys under a retrying
 client. The test instead runs the gateways under `libfaketime`, 49 and 47 hours in the past, and then sets two days.
+
+## The systemd unit
+
+One template serves the three roles, so the hardening is written once. `systemd-analyze security` rates it 1.4. It has not
+been started under systemd. Instead, each role ran under `strace` through a start, signing, SIGHUP and SIGTERM; all of their
+63, 51 and 53 distinct system calls are inside the unit's filter.

@@ -138,3 +138,12 @@ tests:
       - expr: count(ALERTS{alertname="FrostproofSignerAuditLogFailing",alertstate="firing"})
         eval_time: 80m
         exp_samples: [{value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'frostproof_gateway_ready{instance="a"}', values: 1x40 0x40}
+      - {series: 'frostproof_gateway_boot_gate_open{instance="a"}', values: 1x81}
+    alert_rule_test: [{eval_time: 40m, alertname: FrostproofGatewayNotReady}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="FrostproofGatewayNotReady",alertstate="firing"})
+        eval_time: 80m
+        exp_samples: [{value: 1}]

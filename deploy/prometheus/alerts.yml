@@ -35,6 +35,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has not joined the cluster"
           description: "The field boot_gate of its /v1/status names the peer that it waits for."
+      - alert: FrostproofGatewayNotReady
+        expr: frostproof_gateway_ready == 0 and frostproof_gateway_boot_gate_open == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has joined the cluster but cannot serve"
+          description: "It is cut off from the leader, or its disk is blocked. /readyz on its API port says which."
       - alert: FrostproofNoCoordinator
         expr: frostproof_gateway_connected_coordinators == 0 and frostproof_gateway_is_leader == 1
         for: 1m
@@ -64,17 +71,19 @@ groups:
         annotations:
           summary: "Gateways keep rejecting requests with 429 or 503"
           description: "Check the pending requests against the limits in http.admission."
-      # A replaced gateway counts up from 0, so these two rules compare the maximum with its own past.
+      # A replaced gateway counts up from 0, so the next two alerts compare the maximum with its own past.
+      - record: frostproof:gateway_exclusions:max
+        expr: max(frostproof_gateway_exclusions)
+      - record: frostproof:gateway_banned_coordinators:max
+        expr: max(frostproof_gateway_banned_coordinators)
       - alert: FrostproofMemberExcluded
-        expr: >-
-          max(frostproof_gateway_exclusions) > min_over_time(max(frostproof_gateway_exclusions)[1h:15s])
+        expr: frostproof:gateway_exclusions:max > min_over_time(frostproof:gateway_exclusions:max[1h])
         labels: {severity: warning}
         annotations:
           summary: "A member was excluded in the last hour"
           description: "Download the evidence from the console, and tell the member's organization."
       - alert: FrostproofCoordinatorBanned
-        expr: >-
-          max(frostproof_gateway_banned_coordinators) > min_over_time(max(frostproof_gateway_banned_coordinators)[1d:1m])
+        expr: frostproof:gateway_banned_coordinators:max > min_over_time(frostproof:gateway_banned_coordinators:max[1d])
         labels: {severity: critical}
         annotations:
           summary: "A coordinator was banned in the last day"

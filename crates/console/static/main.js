@@ -67,7 +67,8 @@ async function renderView() {
     }
   }
   await view.update();
-  const cause = status.boot_gate === "open" ? "it knows no leader" : `its boot gate is ${status.boot_gate}`;
+  const cause = status.boot_gate !== "open" ? `its boot gate is ${status.boot_gate}`
+    : status.leader === null ? "it knows no leader" : "its disk is blocked";
   showError(status.ready ? null : `This gateway is not ready: ${cause}. Lists may be missing or out of date.`);
 }
 

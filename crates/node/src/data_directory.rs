@@ -44,6 +44,12 @@ pub fn lock_data_directory(path: &Path) -> io::Result<DataDirectoryLock> {
     })
 }
 
+/// Returns the space that an unprivileged process can use on the file system of `directory`.
+pub fn get_free_disk_bytes(directory: &Path) -> std::io::Result<u64> {
+    let statistics = rustix::fs::statvfs(directory)?;
+    Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -56,10 +62,4 @@ mod tests {
         drop(lock);
         drop(lock_data_directory(directory.path()).unwrap());
     }
-}
-
-/// Returns the space that an unprivileged process can use on the file system of `directory`.
-pub fn get_free_disk_bytes(directory: &Path) -> std::io::Result<u64> {
-    let statistics = rustix::fs::statvfs(directory)?;
-    Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
 }

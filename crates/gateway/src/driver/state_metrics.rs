@@ -68,6 +68,7 @@ impl Collector for StateCollector {
             ("gateway_banned_coordinators", "Coordinators with a proof of equivocation", reader.list_bans().len() as u64),
             ("gateway_boot_gate_open", "1 once this gateway has joined the cluster", status.gate.is_open().into()),
             ("gateway_has_leader", "1 while this gateway knows a leader", status.leader_index.is_some().into()),
+            ("gateway_ready", "1 while /readyz answers 200", status.is_ready().into()),
             ("gateway_is_leader", "1 while this gateway leads", status.leading_term.is_some().into()),
             ("gateway_manifest_serial", "Serial number of the loaded manifest", manifest.get_document().serial),
             ("gateway_connected_signers", "Signers with a link to the leader", view.connected_signer_count.into()),

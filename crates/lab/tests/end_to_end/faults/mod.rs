@@ -7,5 +7,5 @@ mod crashes;
 mod disks;
 mod network;
 mod partitions;
-mod processes;
+pub mod processes;
 mod stale_disks;

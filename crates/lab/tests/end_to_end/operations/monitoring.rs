@@ -122,6 +122,7 @@ async fn stock_tool_prometheus_raises_alerts_and_answers_the_dashboard() -> Resu
     // The trend of the free disk space depends on the machine's other work.
     wait_for_series(r#"count(up == 1) == 20 unless on () ALERTS{alertname!="FrostproofDiskLow"}"#)
         .await?;
+    wait_for_series("frostproof:gateway_exclusions:max == 0").await?;
     create_events(&cluster).await;
     let dashboard: Value = serde_json::from_str(&read_repository_file(DASHBOARD_PATH))?;
     for panel in dashboard["panels"].as_array().unwrap() {

@@ -10,7 +10,7 @@ use frostproof_lab::{
 use serde_json::json;
 
 use super::{create_cheaters, create_request, exhaust_group, run_command};
-use crate::{faults::assert_history_is_stored, support::TestCluster};
+use crate::{faults::processes::assert_history_is_stored, support::TestCluster};
 
 /// Sends SIGTERM, and requires exit status 0.
 async fn terminate_node(cluster: &TestCluster, name: &str) -> Result<()> {
