@@ -12,6 +12,11 @@ use crate::{
 };
 
 const MAX_URGENT_QUEUE_LENGTH: usize = 4096;
+/// Above this length, a round with a known suspect is retried before it is checked.
+const BACKLOG_LENGTH: usize = 8;
+const MAX_DEFERRED_BYTES: usize = 64 << 20;
+/// The approximate memory of a check, beyond its message.
+const BYTES_PER_CHECK: usize = 16 << 10;
 const MAX_BACKGROUND_QUEUE_LENGTH: usize = 128;
 /// A burst whose attempts all stall must not displace the checks of other groups.
 const MAX_BACKGROUND_CHECKS_PER_GROUP: usize = 4;
@@ -19,6 +24,9 @@ const MAX_BACKGROUND_CHECKS_PER_GROUP: usize = 4;
 pub struct ShareChecks {
     /// Rounds whose joint signature failed. Their attempts stay until the culprit is known.
     urgent_queue: VecDeque<Check>,
+    /// Failed rounds with a known suspect, which no request waits for. They are checked for evidence.
+    deferred_queue: VecDeque<Check>,
+    deferred_bytes: usize,
     /// Rounds that stalled, and the remaining shares of rounds with a known culprit.
     background_queue: VecDeque<Check>,
     /// One job runs at a time, so that each check knows the suspects that the last one found.
@@ -37,6 +45,12 @@ struct Check {
     envelopes: Vec<MemberEnvelope>,
 }
 
+impl Check {
+    fn get_size_bytes(&self) -> usize {
+        BYTES_PER_CHECK + self.prepared.package.message.len()
+    }
+}
+
 struct RunningCheck {
     /// Holds the envelopes that are not part of the job.
     check: Check,
@@ -48,6 +62,8 @@ impl Default for ShareChecks {
     fn default() -> Self {
         Self {
             urgent_queue: VecDeque::new(),
+            deferred_queue: VecDeque::new(),
+            deferred_bytes: 0,
             background_queue: VecDeque::new(),
             running: None,
             total_budget: TokenBucket::new(600.0, 300.0),
@@ -144,9 +160,43 @@ impl Coordinator {
         signer.is_cheater || signer.is_suspect
     }
 
+    /// In a backlog, spends the budget on finding new culprits: the rounds at the front that have a
+    /// known suspect retry without it at once. Their checks resume when no request waits for one.
+    fn defer_suspect_checks(&mut self, now: Duration) {
+        while self.share_checks.urgent_queue.len() > BACKLOG_LENGTH
+            && self.share_checks.deferred_bytes < MAX_DEFERRED_BYTES
+        {
+            let check = &self.share_checks.urgent_queue[0];
+            let (group_index, round_counter) = (check.group_index, check.round_counter);
+            let members = check.envelopes.iter().map(|(member, _)| *member);
+            let suspects: Vec<_> =
+                (members.filter(|member| self.is_suspect(group_index, *member))).collect();
+            if suspects.is_empty() {
+                return;
+            }
+            for member in suspects {
+                self.fail_member(now, round_counter, member);
+            }
+            self.remove_attempt(round_counter);
+            let checks = &mut self.share_checks;
+            checks.deferred_bytes += checks.urgent_queue[0].get_size_bytes();
+            checks
+                .deferred_queue
+                .extend(checks.urgent_queue.pop_front());
+        }
+        let checks = &mut self.share_checks;
+        if checks.urgent_queue.is_empty()
+            && let Some(check) = checks.deferred_queue.pop_front()
+        {
+            checks.deferred_bytes -= check.get_size_bytes();
+            checks.urgent_queue.push_back(check);
+        }
+    }
+
     /// Returns when the budget allows the next check, if one waits for that.
     pub(super) fn start_share_checks(&mut self, now: Duration) -> Option<Duration> {
         while self.share_checks.running.is_none() {
+            self.defer_suspect_checks(now);
             let checks = &self.share_checks;
             let is_urgent = !checks.urgent_queue.is_empty();
             let check = (checks.urgent_queue.front()).or(checks.background_queue.front())?;

@@ -231,3 +231,18 @@ fn reports_a_cheater_whose_background_check_was_dropped() {
     network.run_for(ms(2000));
     assert_eq!(list_convicted_members(&network), [1]);
 }
+
+#[test]
+fn requests_do_not_wait_for_checks_of_known_suspects() {
+    let config = create_single_set_config();
+    let mut network = Network::with_groups(config, 400, 1000, Cryptography::Modelled);
+    network.start();
+    network.set_behavior(0..50, Behavior::InvalidEnvelope);
+    for group_index in 0..400 {
+        network.submit_requests(group_index, 8);
+    }
+    network.wait_until_signed();
+    let latency = network.get_max_latency(0..3200);
+    // The budget finds 50 culprits within this time, but does not cover all failed rounds.
+    assert!(latency < ms(1000), "{latency:?}");
+}
