@@ -9,12 +9,11 @@ use rand::RngExt;
 
 use super::{
     network::{SocketIndex, get_remote_socket},
-    node::{NodeIndex, Process},
+    node::{NodeEvent, NodeIndex, Process},
     plan::{choose_item, draw_delay, draw_duration},
     simulation::{Event, Simulation},
 };
 
-pub(super) const MAX_FAULT_DURATION_MS: u64 = 3000;
 /// Less than the long deadline of a request, even between two clocks.
 const MAX_CLOCK_OFFSET_MS: u64 = 600_000;
 
@@ -44,8 +43,8 @@ impl Simulation {
         if self.now > self.plan.heal_time || !self.nodes[node].is_running() {
             return;
         }
-        let duration = draw_duration(&mut self.rng, 5..MAX_FAULT_DURATION_MS);
-        let name = match self.rng.random_range(0..10) {
+        let duration = self.draw_fault_duration();
+        let name = match self.rng.random_range(0..11) {
             0 | 1 => {
                 self.crash_node(node, duration);
                 "crash"
@@ -94,6 +93,11 @@ impl Simulation {
                     offset.as_millis() as i64 * choose_item(&mut self.rng, &[-1, 1]);
                 "clock jump"
             }
+            9 if self.nodes[node].role == Role::Signer => {
+                self.handle_node_event(node, NodeEvent::SetAuditLogAvailable(false));
+                self.schedule_node_event(duration, node, NodeEvent::SetAuditLogAvailable(true));
+                "blocked audit log"
+            }
             _ => {
                 let Some(leader) = self.log.leader else {
                     return;
@@ -129,11 +133,16 @@ impl Simulation {
         sockets
     }
 
+    fn draw_fault_duration(&mut self) -> Duration {
+        let max_ms = self.plan.max_fault_duration_ms;
+        draw_duration(&mut self.rng, max_ms / 200..max_ms)
+    }
+
     /// A write usually provokes a reset. Otherwise only the idle timeout ends the link.
     fn draw_detection_delay(&mut self) -> Duration {
         match self.rng.random_bool(0.01) {
             true => LinkOptions::default().idle_timeout,
-            false => draw_duration(&mut self.rng, 50..MAX_FAULT_DURATION_MS),
+            false => self.draw_fault_duration(),
         }
     }
 

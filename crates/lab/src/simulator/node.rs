@@ -48,6 +48,7 @@ pub(super) enum NodeEvent {
     LinkFailed(SocketIndex),
     Timer(Duration),
     JobFinished(coordinator::JobResult),
+    SetAuditLogAvailable(bool),
     ApplyLog,
     /// A gateway learns that a later term than this one exists.
     EndTerm(u64),
@@ -211,6 +212,11 @@ impl Simulation {
             NodeEvent::JobFinished(result) => {
                 if let Process::Coordinator(machine) = &mut node.process {
                     machine.handle_job_result(time.monotonic, result);
+                }
+            }
+            NodeEvent::SetAuditLogAvailable(is_available) => {
+                if let Process::Signer(signer) = &mut node.process {
+                    signer.set_audit_log_available(is_available);
                 }
             }
             NodeEvent::ApplyLog => self.apply_log(index),

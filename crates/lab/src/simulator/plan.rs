@@ -32,6 +32,7 @@ pub(super) struct Plan {
     pub has_triggered_faults: bool,
     /// The end of the fault phase.
     pub heal_time: Duration,
+    pub max_fault_duration_ms: u64,
     /// One way. Each connection draws its own delay up to this.
     pub max_link_delay: Duration,
     pub max_commit_delay: Duration,
@@ -43,6 +44,8 @@ impl Plan {
         let &(threshold, member_count, _) =
             (GROUP_SIZES.choose_weighted(rng, |size| size.2)).expect("the weights are positive");
         let group_count = choose_item(rng, &[1, 1, 2, 3]);
+        // A long run outlasts the windows in which headers and attempts are retained.
+        let (is_long, is_busy) = (rng.random_bool(0.08), rng.random_bool(0.02));
         Self {
             dealer: DealerOptions {
                 group_count,
@@ -66,10 +69,11 @@ impl Plan {
                 .expect("no item is 0"),
             nonce_lifetime_seconds: NonZeroU32::new(choose_item(rng, &[3, 600, 600, 600]))
                 .expect("no item is 0"),
-            request_count: rng.random_range(1..=8),
+            request_count: rng.random_range(1..=if is_busy { 80 } else { 8 }),
             fault_count: choose_item(rng, &[0, 1, 2, 4, 8, 16]),
             has_triggered_faults: rng.random_bool(0.6),
-            heal_time: draw_duration(rng, 300..4000),
+            heal_time: draw_duration(rng, if is_long { 15_000..90_000 } else { 300..4000 }),
+            max_fault_duration_ms: if is_long { 40_000 } else { 3000 },
             max_link_delay: Duration::from_millis(choose_item(rng, &[1, 10, 50, 200])),
             max_commit_delay: Duration::from_millis(choose_item(rng, &[2, 20, 200])),
             max_job_delay: Duration::from_millis(choose_item(rng, &[1, 1, 30])),

@@ -7,7 +7,6 @@ use frostproof_protocol::Hash;
 
 use super::{
     clients::convert_status,
-    faults::MAX_FAULT_DURATION_MS,
     simulation::{Simulation, to_unix_ms},
 };
 use crate::check::{
@@ -22,7 +21,9 @@ const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(180);
 impl Simulation {
     /// Passes at the first check that finds nothing unfinished.
     pub fn run_until_verdict(&mut self) -> Result<(), String> {
-        self.run_until(self.plan.heal_time + Duration::from_millis(MAX_FAULT_DURATION_MS))?;
+        self.run_until(
+            self.plan.heal_time + Duration::from_millis(self.plan.max_fault_duration_ms),
+        )?;
         let deadline = self.now + CONVERGENCE_TIMEOUT;
         loop {
             self.run_until(self.now + CHECK_INTERVAL)?;
