@@ -8,7 +8,7 @@ use rayon::slice::ParallelSliceMut;
 use super::{
     CheckReport, Conditions, Digest, Promise,
     digest::{CheaterSelection, Membership, Observation, RecordedAccusation, RoundFingerprint},
-    nodes::get_coordinator_prefix,
+    nodes::{get_coordinator_prefix, get_process_id},
 };
 
 const MAX_FURTHER_ATTEMPT_COUNT: usize = 2;
@@ -222,10 +222,10 @@ impl BlameCheck<'_> {
             .iter()
             .map(|item| (item.request, Vec::new()))
             .collect();
-        for (coordinator, items) in &self.digest.attempts {
+        for (process_id, items) in &self.digest.attempts {
             for (request, unix_ms) in items {
                 if let Some(starts) = attempts.get_mut(request) {
-                    starts.push((coordinator, *unix_ms));
+                    starts.push((process_id, *unix_ms));
                 }
             }
         }
@@ -260,8 +260,12 @@ impl BlameCheck<'_> {
             let end_ms = decided_ms.min(unix_ms + HOLD_TIME_MS);
             let starts = attempts[&observation.request].iter();
             let starts = starts.filter(|(_, start_ms)| unix_ms < start_ms && *start_ms < end_ms);
+            // After a restart, the observer knows no more than any other coordinator.
+            let observer_id = get_process_id(round_id);
             let informed_count = (starts.clone())
-                .filter(|(name, start_ms)| *name == coordinator || *start_ms > delivered_ms)
+                .filter(|(process_id, start_ms)| {
+                    *process_id == observer_id || *start_ms > delivered_ms
+                })
                 .count();
             if informed_count > MAX_FURTHER_ATTEMPT_COUNT {
                 report.add_violation(

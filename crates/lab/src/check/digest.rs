@@ -39,7 +39,7 @@ pub struct Digest {
     pub(super) observations: Vec<Observation>,
     /// Honest coordinators' selections of a member after such an observation.
     pub(super) cheater_selections: Vec<CheaterSelection>,
-    /// The request and the start time of each attempt, by honest coordinator.
+    /// The request and the start time of each attempt, by process id of an honest coordinator.
     pub(super) attempts: Vec<(String, Vec<(RequestFingerprint, u64)>)>,
     pub(super) exclusions: Vec<Exclusion>,
     /// The time of each coordinator's ban.

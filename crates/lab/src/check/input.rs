@@ -43,7 +43,7 @@ pub struct Conditions {
     /// Nodes that were down, cut off or unable to sign at the end.
     pub stopped_nodes: BTreeSet<String>,
     /// The time within which a case reaches every coordinator, if links are reliable. Without it,
-    /// P4 limits only the further attempts of the coordinator that observed the share.
+    /// P4 limits only the further attempts of the coordinator process that observed the share.
     pub case_delivery_ms: Option<u64>,
 }
 
@@ -80,7 +80,7 @@ impl Conditions {
     }
 
     /// Returns whether all that the node observed must have reached a gateway by the end.
-    pub(super) fn is_reliable(&self, node: &str) -> bool {
+    pub(crate) fn is_reliable(&self, node: &str) -> bool {
         self.is_available(node) && !self.crashed_nodes.contains(node)
     }
 

@@ -118,7 +118,7 @@ pub(super) fn get_coordinator_prefix(round_id: &str) -> [u8; 4] {
 }
 
 /// Returns the coordinator key and the boot id.
-fn get_process_id(round_id: &str) -> &str {
+pub(super) fn get_process_id(round_id: &str) -> &str {
     round_id.rsplit_once(':').map_or("", |(prefix, _)| prefix)
 }
 
@@ -146,13 +146,13 @@ fn digest_attempts(digest: &mut Digest, node: &str, records: &NodeRecords) {
         let start_time = start_times.entry(process_id).or_insert(unix_ms);
         *start_time = unix_ms.min(*start_time);
     }
-    let mut attempts = Vec::with_capacity(records.attempts.len());
+    let mut attempts = HashMap::<_, Vec<_>>::new();
     for attempt in &records.attempts {
-        attempts.push((
+        let process_id = get_process_id(&attempt.round_id);
+        attempts.entry(process_id).or_default().push((
             compute_fingerprint(&[&attempt.request_id.0]),
             attempt.unix_ms,
         ));
-        let process_id = get_process_id(&attempt.round_id);
         let is_earlier = |unix_ms: &u64| *unix_ms < attempt.unix_ms;
         if !start_times.get(process_id).is_some_and(is_earlier) {
             continue;
@@ -174,5 +174,6 @@ fn digest_attempts(digest: &mut Digest, node: &str, records: &NodeRecords) {
                 usable_mask: attempt.usable_mask,
             }));
     }
-    digest.attempts.push((node.to_owned(), attempts));
+    let attempts = attempts.into_iter();
+    (digest.attempts).extend(attempts.map(|(process_id, items)| (process_id.to_owned(), items)));
 }

@@ -170,11 +170,14 @@ impl TestHistory {
 
     /// Selects the ten members of `group-0` from `first_index` on.
     fn add_attempt(&mut self, node: &str, unix_ms: u64, first_index: usize) -> &mut AttemptRecord {
+        let mut round_id = self.round.header.body.round_id;
+        round_id.coordinator_key = frostproof_protocol::get_public_key(&derive_node_key(node));
+        round_id.counter = unix_ms;
         let attempt = AttemptRecord {
             unix_ms,
             group: parse_name("group-0"),
             request_id: REQUEST_ID,
-            round_id: self.format_round(unix_ms),
+            round_id: format_round_id(&round_id),
             members: self.round.group.member_names[first_index..][..10].to_vec(),
             usable_mask: 0x7fff,
             kind: "retry".to_owned(),
@@ -341,6 +344,19 @@ fn selection_of_a_seen_cheater_breaks_p4_unless_no_other_set_exists() {
     for (usable_mask, expected) in [(0x7ff, &[P4Selection][..]), (0x3ff, &[])] {
         assert_broken(expected, |test| {
             test.add_attempt("coordinator-0", 5000, 0).usable_mask = usable_mask;
+        });
+    }
+}
+
+#[test]
+fn restarted_observer_is_limited_only_once_the_case_is_delivered() {
+    for (delay_ms, expected) in [(20, &[][..]), (100, &[P4Attempts])] {
+        assert_broken(expected, |test| {
+            test.history.conditions.case_delivery_ms = Some(50);
+            let mut round_id = test.round.header.body.round_id;
+            round_id.boot_id.0[0] ^= 1;
+            let attempt = test.add_attempt("coordinator-0", OBSERVED_MS + delay_ms, 1);
+            attempt.round_id = format_round_id(&round_id);
         });
     }
 }

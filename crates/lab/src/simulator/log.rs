@@ -28,6 +28,8 @@ pub(super) struct Log {
     term: u64,
     /// By evidence id. The times in the store come from gateway clocks, which jump.
     pub evidence_commit_times: BTreeMap<Hash, Duration>,
+    /// By case id.
+    pub case_package_hashes: BTreeMap<Hash, Hash>,
 }
 
 pub(super) struct Proposal {
@@ -60,6 +62,7 @@ impl Log {
             leader: None,
             term: 0,
             evidence_commit_times: BTreeMap::new(),
+            case_package_hashes: BTreeMap::new(),
         }
     }
 
@@ -265,6 +268,13 @@ impl Simulation {
             let evidence_id = match event {
                 StoreEvent::Excluded(record) => record.evidence_id,
                 StoreEvent::Banned(record) => record.evidence_id,
+                StoreEvent::CaseOpened(record) => {
+                    let package_hash = record.case.header.body.package_hash;
+                    self.log
+                        .case_package_hashes
+                        .insert(record.case_id, package_hash);
+                    continue;
+                }
                 StoreEvent::CaseClosed(_) if is_ban => {
                     self.record_occurrence("commit: case dismissed", proposer);
                     continue;

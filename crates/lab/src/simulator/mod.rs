@@ -11,6 +11,7 @@ mod faults;
 mod log;
 mod network;
 mod node;
+mod objections;
 mod plan;
 mod simulation;
 #[cfg(test)]

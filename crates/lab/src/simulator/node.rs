@@ -29,8 +29,8 @@ use super::{
     simulation::{Simulation, to_unix_ms},
 };
 use crate::{
-    check::NodeRecords,
     hooks::{Chain, CoordinatorRole, HookContext},
+    records::Record,
 };
 
 /// A timeout that is already due takes this long, so that a busy node lets time pass.
@@ -71,7 +71,7 @@ pub(super) struct Node {
     /// `Some` while the process is paused.
     pub deferred_events: Option<Vec<NodeEvent>>,
     pub clock_offset_ms: i64,
-    pub records: Arc<Mutex<NodeRecords>>,
+    pub records: Arc<Mutex<Vec<Record>>>,
     pub gateway_metrics: gateway::Metrics,
     signer_metrics: signer::Metrics,
     signing_key: SigningKey,
@@ -136,15 +136,14 @@ impl Node {
         ] {
             counters.add(name, counter.get());
         }
-        let records = self.records.lock().expect("no holder panics");
-        for record in &records.injections {
-            counters.add(&format!("behavior: {}", record.behavior), 1);
-        }
-        for record in &records.attempts {
-            counters.add(&format!("attempt: {}", record.kind), 1);
-        }
-        for record in &records.cases {
-            counters.add(&format!("case answer: {:?}", record.answer), 1);
+        for record in self.records.lock().expect("no holder panics").iter() {
+            let name = match record {
+                Record::Injection(record) => format!("behavior: {}", record.behavior),
+                Record::Attempt(record) => format!("attempt: {}", record.kind),
+                Record::Case(record) => format!("case answer: {:?}", record.answer),
+                Record::Envelope(_) | Record::InvalidShare(_) => continue,
+            };
+            counters.add(&name, 1);
         }
     }
 }
@@ -434,7 +433,7 @@ impl Simulation {
             get_unix_ms: Box::new(move |monotonic| to_unix_ms(boot_time + monotonic)),
             rng: StdRng::from_rng(&mut self.rng),
             sink: Arc::new(move |record| {
-                (records.lock().expect("no holder panics")).push_record(record);
+                (records.lock().expect("no holder panics")).push(record);
             }),
             is_recording: true,
             // Only a real driver uses the connector.

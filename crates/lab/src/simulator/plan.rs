@@ -79,6 +79,13 @@ impl Plan {
             max_job_delay: Duration::from_millis(choose_item(rng, &[1, 1, 30])),
         }
     }
+
+    /// Returns the longest time that a frame takes, if no fault can delay it.
+    pub fn get_delivery_bound_ms(&self) -> Option<u64> {
+        // Jitter adds up to half of the delay, and recorded times are rounded down.
+        (self.fault_count == 0 && !self.has_triggered_faults)
+            .then(|| self.max_link_delay.as_millis() as u64 * 3 / 2 + 1)
+    }
 }
 
 pub(super) fn choose_item<T: Clone>(rng: &mut StdRng, items: &[T]) -> T {

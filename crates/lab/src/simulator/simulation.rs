@@ -78,7 +78,10 @@ impl Simulation {
         let behaviors = draw_behaviors(&mut rng, &plan, &deployment.document);
         Self {
             manifest: Arc::new(deployment.to_manifest()),
-            conditions: Conditions::from_behaviors(&behaviors),
+            conditions: Conditions {
+                case_delivery_ms: plan.get_delivery_bound_ms(),
+                ..Conditions::from_behaviors(&behaviors)
+            },
             nodes: create_nodes(&deployment),
             network: Network::default(),
             log: Log::new(),

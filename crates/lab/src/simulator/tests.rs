@@ -19,6 +19,7 @@ fn quick_seeds_pass_and_reach_rare_branches() {
         "case answer: Equivocation",
         "checked: P4Attempts",
         "checked: P4Selection",
+        "checked: objections",
         "commit: ban, Applied",
         "commit: case dismissed",
         "commit: exclude, Applied",

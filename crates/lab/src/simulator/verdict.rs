@@ -10,7 +10,7 @@ use super::{
     simulation::{Simulation, to_unix_ms},
 };
 use crate::check::{
-    CheckReport, FinalState, RunHistory, StoredBan, StoredExclusion, check_history,
+    CheckReport, FinalState, NodeRecords, RunHistory, StoredBan, StoredExclusion, check_history,
 };
 
 /// Exceeds the intervals at which headers, transcripts and cases are first sent again.
@@ -42,6 +42,7 @@ impl Simulation {
             }
             if report.is_passed() {
                 self.count_checks(&report);
+                self.check_objections()?;
                 return self.check_results(&history.final_state);
             }
         }
@@ -112,8 +113,11 @@ impl Simulation {
             }
         });
         let records = self.nodes.iter().map(|node| {
-            let records = node.records.lock().expect("no holder panics");
-            (node.name.to_string(), records.clone())
+            let mut records = NodeRecords::default();
+            for record in node.records.lock().expect("no holder panics").iter() {
+                records.push_record(record.clone());
+            }
+            (node.name.to_string(), records)
         });
         RunHistory {
             manifest: self.manifest.clone(),

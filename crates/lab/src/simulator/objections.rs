@@ -1,0 +1,67 @@
+//! The part of P6 that needs the order of a member's records and each case's package, which a real
+//! run does not record.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use frostproof_protocol::{Canonical, Evidence, Hash};
+
+use super::{node::Node, simulation::Simulation};
+use crate::records::{Record, RecordedAnswer};
+
+/// After f + 1 accusations, the gateway waits this long for the other members (P6).
+const OBJECTION_TIMEOUT_MS: u64 = 100;
+
+impl Simulation {
+    /// An honest member that signed another package of a case's round does not accuse. If its first
+    /// answer shows the equivocation and cannot be late, the case leads to no exclusion.
+    pub fn check_objections(&mut self) -> Result<(), String> {
+        let is_reliable = |node: &&Node| self.conditions.is_reliable(&node.name);
+        let is_timely = (self.plan.get_delivery_bound_ms())
+            .is_some_and(|bound_ms| 2 * bound_ms < OBJECTION_TIMEOUT_MS);
+        let excluding_case_ids = self.list_excluding_case_ids();
+        for node in self.nodes.iter().filter(is_reliable) {
+            let (mut signed_packages, mut answered_case_ids) = (BTreeMap::new(), BTreeSet::new());
+            for record in node.records.lock().expect("no holder panics").iter() {
+                if let Record::Envelope(envelope) = record {
+                    signed_packages.insert(&envelope.round_id, envelope.package_hash);
+                }
+                let Record::Case(case) = record else {
+                    continue;
+                };
+                let is_first_answer = answered_case_ids.insert(case.case_id);
+                let has_conflict = (signed_packages.get(&case.round_id))
+                    .is_some_and(|hash| *hash != self.log.case_package_hashes[&case.case_id]);
+                self.counters
+                    .add("checked: objections", has_conflict.into());
+                let problem = match case.answer {
+                    RecordedAnswer::Accuse if has_conflict => "signed another package, and accused",
+                    RecordedAnswer::Equivocation
+                        if is_timely
+                            && is_first_answer
+                            && excluding_case_ids.contains(&case.case_id) =>
+                    {
+                        "showed the equivocation in time, and the gateway excluded"
+                    }
+                    _ => continue,
+                };
+                return Err(format!(
+                    "P6: in round {}, {} {problem} {}",
+                    case.round_id, node.name, case.accused
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    fn list_excluding_case_ids(&self) -> BTreeSet<Hash> {
+        let reader = self.log.get_reader();
+        (self.log.evidence_commit_times.keys())
+            .filter_map(
+                |id| match reader.get_evidence(id).expect("memory does not fail")? {
+                    Evidence::Exclusion(bundle) => Some(bundle.proof.compute_hash()),
+                    Evidence::Equivocation(_) => None,
+                },
+            )
+            .collect()
+    }
+}
