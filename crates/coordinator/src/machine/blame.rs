@@ -7,7 +7,8 @@ use std::{
 
 use frostproof_evidence::ProvenInvalid;
 use frostproof_protocol::{
-    Hash, MemberIndex, RequestId, ShareEnvelope, Signed, Transcript, wire::CoordinatorToGateway,
+    Hash, Identifier, MemberIndex, RequestId, ShareEnvelope, Signed, Transcript,
+    wire::CoordinatorToGateway,
 };
 
 use super::{Coordinator, Timer, queues::Class, request::RequestState};
@@ -117,7 +118,17 @@ impl Coordinator {
         Some(transcript.envelopes)
     }
 
-    pub(super) fn handle_transcript_acknowledgement(&mut self, package_hash: Hash) {
+    pub(super) fn handle_transcript_acknowledgement(
+        &mut self,
+        package_hash: Hash,
+        identifiers: &[Identifier],
+    ) {
+        if let Some((transcript, _)) = self.blame.transcripts.get_mut(&package_hash) {
+            (transcript.envelopes).retain(|item| !identifiers.contains(&item.body.identifier));
+            if !transcript.envelopes.is_empty() {
+                return;
+            }
+        }
         self.remove_transcript(package_hash);
         self.remove_hold(package_hash);
     }

@@ -57,8 +57,11 @@ impl Coordinator {
                     self.remove_all_requests();
                 }
             }
-            GatewayToCoordinator::TranscriptAcknowledged { package_hash } => {
-                self.handle_transcript_acknowledgement(package_hash);
+            GatewayToCoordinator::TranscriptAcknowledged {
+                package_hash,
+                identifiers,
+            } => {
+                self.handle_transcript_acknowledgement(package_hash, &identifiers);
             }
         }
     }

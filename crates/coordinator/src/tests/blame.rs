@@ -118,10 +118,29 @@ fn resends_a_transcript_until_it_is_acknowledged() {
     assert_eq!(list_transcripts(&network).len(), 2);
     network.run_for(ms(1500));
     assert_eq!(list_transcripts(&network).len(), 3);
-    let package_hash = list_transcripts(&network)[0].header.body.package_hash;
-    network.broadcast_from_gateway(GatewayToCoordinator::TranscriptAcknowledged { package_hash });
+    acknowledge_first_envelope(&mut network);
     network.run_for(ms(5000));
     assert_eq!(list_transcripts(&network).len(), 3);
+}
+
+fn acknowledge_first_envelope(network: &mut Network) {
+    let transcript = list_transcripts(network).remove(0);
+    network.broadcast_from_gateway(GatewayToCoordinator::TranscriptAcknowledged {
+        package_hash: transcript.header.body.package_hash,
+        identifiers: vec![transcript.envelopes[0].body.identifier],
+    });
+}
+
+#[test]
+fn resends_the_envelopes_that_an_acknowledgement_does_not_list() {
+    let mut network = start_network();
+    network.set_behavior(0..2, Behavior::InvalidShare);
+    network.sign_request();
+    assert_eq!(list_convicted_members(&network), [0, 1]);
+    acknowledge_first_envelope(&mut network);
+    network.gateway_messages.clear();
+    network.run_for(ms(2500));
+    assert_eq!(list_convicted_members(&network), [1]);
 }
 
 #[test]

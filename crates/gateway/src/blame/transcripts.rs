@@ -7,7 +7,7 @@ use std::{
 
 use frostproof_evidence::{PackageJudge, Verdict, verify_header};
 use frostproof_protocol::{
-    Case, Group, Hash, InvalidShareProof, PublicKey, ShareEnvelope, Signed, Transcript,
+    Case, Group, Hash, Identifier, InvalidShareProof, PublicKey, ShareEnvelope, Signed, Transcript,
     wire::GatewayToCoordinator,
 };
 use frostproof_store::{CaseKey, CaseRecord, Command, MemberKey};
@@ -66,9 +66,11 @@ fn get_size_bytes(transcript: &Transcript) -> usize {
 }
 
 /// Sent once none of `case_keys` awaits its commit.
+#[derive(PartialEq)]
 pub(super) struct PendingAcknowledgement {
     coordinator_key: PublicKey,
     package_hash: Hash,
+    identifiers: Vec<Identifier>,
     case_keys: Vec<CaseKey>,
 }
 
@@ -114,20 +116,17 @@ impl Blame {
         {
             self.budgets.charge(context, sender);
         }
-        let package_hash = transcript.header.body.package_hash;
-        let is_repeated = |pending: &PendingAcknowledgement| {
-            pending.coordinator_key == sender && pending.package_hash == package_hash
+        let acknowledgement = PendingAcknowledgement {
+            coordinator_key: sender,
+            package_hash: transcript.header.body.package_hash,
+            identifiers: Vec::from_iter(keyed_envelopes.values().map(|item| item.body.identifier)),
+            case_keys: keyed_envelopes.into_keys().collect(),
         };
         if is_coordinator
             && self.acknowledgements.len() < MAX_LANE_LENGTH
-            && !self.acknowledgements.iter().any(is_repeated)
+            && !self.acknowledgements.contains(&acknowledgement)
         {
-            let case_keys = keyed_envelopes.into_keys().collect();
-            self.acknowledgements.push(PendingAcknowledgement {
-                coordinator_key: sender,
-                package_hash,
-                case_keys,
-            });
+            self.acknowledgements.push(acknowledgement);
             self.send_acknowledgements(context);
         }
     }
@@ -196,12 +195,16 @@ impl Blame {
         for PendingAcknowledgement {
             coordinator_key,
             package_hash,
+            identifiers,
             ..
         } in self.acknowledgements.extract_if(.., is_settled)
         {
             context.send_to_coordinator(
                 coordinator_key,
-                GatewayToCoordinator::TranscriptAcknowledged { package_hash },
+                GatewayToCoordinator::TranscriptAcknowledged {
+                    package_hash,
+                    identifiers,
+                },
             );
         }
     }

@@ -5,8 +5,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Hash, MemberIndex, PolicyDecline, Priority, PublicKey, RequestId, RequesterSignature,
-    Signature, Signed, Statement, Transcript,
+    Hash, Identifier, MemberIndex, PolicyDecline, Priority, PublicKey, RequestId,
+    RequesterSignature, Signature, Signed, Statement, Transcript,
 };
 
 /// How often a coordinator sends [`CoordinatorToGateway::Heartbeat`] to the leader.
@@ -49,10 +49,12 @@ pub enum GatewayToCoordinator {
     Banned {
         coordinator_key: PublicKey,
     },
-    /// The transcript needs no resending. Follows the `CaseOpened` of each case that it opened; if
-    /// there was none, no case will be decided for it.
+    /// The envelopes of `identifiers` need no resending. Follows the `CaseOpened` of each case that
+    /// they opened; if there was none, no case will be decided for them.
     TranscriptAcknowledged {
         package_hash: Hash,
+        /// The coordinator may have added envelopes to the transcript since it was sent.
+        identifiers: Vec<Identifier>,
     },
 }
 
