@@ -10,7 +10,7 @@ use frostproof_protocol::{EquivocationProof, PublicKey, RoundHeader, Signed};
 
 /// Each reporter's ring keeps its newest `MIN_RING_SIZE` reports, and up to `MAX_RING_SIZE` that
 /// are younger than `RETENTION`.
-const MIN_RING_SIZE: usize = 64;
+const MIN_RING_SIZE: usize = 256;
 const MAX_RING_SIZE: usize = 8192;
 const RETENTION: Duration = Duration::from_secs(15);
 

@@ -10,8 +10,11 @@ use super::recent_map::RecentMap;
 
 /// Per coordinator, so that one coordinator cannot evict another's headers.
 const MAX_HEADER_COUNT: usize = 2 * MAX_HEADER_BATCH_SIZE;
+/// Per coordinator, this many headers are kept and resent whatever their age: the member with the
+/// other header of a round may have been paused or cut off for a long time.
+const MIN_HEADER_COUNT: usize = 64;
 const RETENTION: Duration = Duration::from_secs(60);
-/// A new leader receives each coordinator's headers from this long before the newest one.
+/// A new leader at once receives each coordinator's headers from this long before the newest one.
 const RESEND_WINDOW: Duration = Duration::from_secs(10);
 
 struct CoordinatorHeaders {
@@ -46,7 +49,10 @@ impl HeaderHistory {
                 second: *header,
             });
         }
-        while (headers.rounds).evict_oldest_if(|(received_at, _)| *received_at + RETENTION < now) {}
+        while headers.rounds.len() >= MIN_HEADER_COUNT
+            && (headers.rounds).evict_oldest_if(|(received_at, _)| *received_at + RETENTION < now)
+        {
+        }
         headers.rounds.insert(key, (now, *header));
         headers.unreported_count += 1;
         None
@@ -68,11 +74,30 @@ impl HeaderHistory {
 
     pub fn mark_recent_unreported(&mut self) {
         for headers in self.coordinators.values_mut() {
-            let mut newest_at = None;
-            let recent_count = (headers.rounds.iter_newest_first())
-                .take_while(|(at, _)| *at + RESEND_WINDOW >= *newest_at.get_or_insert(*at))
-                .count();
-            headers.unreported_count = headers.unreported_count.max(recent_count);
+            headers.unreported_count = headers.unreported_count.max(headers.count_recent());
         }
+    }
+
+    /// Marks the newest `MIN_HEADER_COUNT` headers where some of them are not recent, and returns
+    /// whether there are any such.
+    pub fn mark_older_unreported(&mut self) -> bool {
+        let mut is_marked = false;
+        for headers in self.coordinators.values_mut() {
+            let count = headers.rounds.len().min(MIN_HEADER_COUNT);
+            if count > headers.count_recent() {
+                headers.unreported_count = headers.unreported_count.max(count);
+                is_marked = true;
+            }
+        }
+        is_marked
+    }
+}
+
+impl CoordinatorHeaders {
+    fn count_recent(&self) -> usize {
+        let mut newest_at = None;
+        (self.rounds.iter_newest_first())
+            .take_while(|(at, _)| *at + RESEND_WINDOW >= *newest_at.get_or_insert(*at))
+            .count()
     }
 }

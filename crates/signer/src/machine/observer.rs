@@ -80,6 +80,10 @@ impl Signer {
         }
         self.headers.mark_recent_unreported();
         self.report_headers();
+        // These wait for the flush timer, so that they do not delay a new leader's first dispatches.
+        if self.headers.mark_older_unreported() {
+            self.schedule_flush();
+        }
         self.fetch_evidence();
     }
 

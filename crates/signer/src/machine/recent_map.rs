@@ -24,6 +24,10 @@ impl<K: Copy + Eq + Hash, V> RecentMap<K, V> {
         }
     }
 
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
     pub fn get(&self, key: &K) -> Option<&V> {
         let index = (self.sequence_numbers.get(key)?).wrapping_sub(self.evicted_count);
         Some(&self.entries[index as usize].1)

@@ -180,6 +180,21 @@ fn reports_headers_within_a_second_to_the_highest_term() {
 }
 
 #[test]
+fn resends_old_headers_to_a_new_leader() {
+    let mut harness = start_signer();
+    for file_name in ["a", "b"] {
+        expect_share(&request_share(&mut harness, 0, file_name));
+        harness.advance_time(Duration::from_secs(100));
+    }
+    assert_eq!(take_messages(&mut harness).len(), 2);
+    harness.announce_leader(1, 2);
+    harness.advance_time(FLUSH_DELAY);
+    assert!(
+        matches!(take_messages(&mut harness).last(), Some(SignerToGateway::Headers(batch)) if batch.len() == 2)
+    );
+}
+
+#[test]
 fn signs_without_a_leader_and_reports_to_the_next() {
     let mut harness = start_signer();
     (harness.signer).handle_disconnect(harness.now, harness.peers.get_gateway(0));
