@@ -70,7 +70,14 @@ impl Plan {
             nonce_lifetime_seconds: NonZeroU32::new(choose_item(rng, &[3, 600, 600, 600]))
                 .expect("no item is 0"),
             request_count: rng.random_range(1..=if is_busy { 80 } else { 8 }),
-            fault_count: choose_item(rng, &[0, 1, 2, 4, 8, 16]),
+            fault_count: choose_item(
+                rng,
+                if is_long {
+                    &[8, 40, 40]
+                } else {
+                    &[0, 1, 2, 4, 8, 16]
+                },
+            ),
             has_triggered_faults: rng.random_bool(0.6),
             heal_time: draw_duration(rng, if is_long { 15_000..90_000 } else { 300..4000 }),
             max_fault_duration_ms: if is_long { 40_000 } else { 3000 },
