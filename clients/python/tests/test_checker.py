@@ -45,7 +45,7 @@ def generate_variations(value, path=""):
     """Yield (description, JSON text) for each single change to `value` or a value inside it."""
     replacements = ["null", "true", "1.0", "-0", "0", "2", "256", str(2**64), '""', "[]", "{}"]
     if isinstance(value, str):
-        replacements += ['"\\ud800"']
+        replacements += ['"\\ud800"', json.dumps({value: None})]
         replacements += map(
             json.dumps,
             [value + "\n", " " + value, "0x" + value, value + "=", value.upper(), "0" * len(value)],
@@ -54,7 +54,7 @@ def generate_variations(value, path=""):
     elif isinstance(value, list):
         replacements += map(json.dumps, [value[1:], value[::-1], value + value[:1]])
     elif isinstance(value, dict):
-        replacements.append(json.dumps({**value, "unknown": None}))
+        replacements += map(json.dumps, [{**value, "unknown": None}, list(value.values())])
         for key in value:
             replacements.append(json.dumps({name: value[name] for name in value if name != key}))
             replacements.append(f'{json.dumps(value)[:-1]}, "{key}": {json.dumps(value[key])}}}')
@@ -117,17 +117,6 @@ def read_exclusion_documents():
 def write_document(path, document):
     path.write_text(json.dumps(document))
     return path
-
-
-def test_alternative_serde_forms_are_unreadable(tmp_path):
-    """The Rust checker accepts these two forms (docs/evidence.md, section 1)."""
-    manifest, bundle = read_exclusion_documents()
-    manifest["groups"][0]["formats"] = [{"dsse": None}]
-    manifest_file = write_document(tmp_path / "manifest.json", manifest)
-    bundle_file = write_document(tmp_path / "bundle.json", bundle)
-    assert check_files(manifest_file, bundle_file).verdict == "unreadable"
-    bundle["evidence"]["exclusion"] = list(bundle["evidence"]["exclusion"].values())
-    assert check_files(MANIFEST_FILE, write_document(bundle_file, bundle)).verdict == "unreadable"
 
 
 @pytest.mark.parametrize(

@@ -227,6 +227,14 @@ fn add_file_cases(corpus: &mut Corpus, round: &FixtureRound) {
         Proven,
         "signed an invalid",
     );
+    let signed_envelope = &mut sorted["evidence"]["exclusion"]["proof"]["envelope"];
+    *signed_envelope = json!([signed_envelope["body"], signed_envelope["signature"]]);
+    corpus.add_file(
+        "array-instead-of-object",
+        format!("{sorted:#}\n"),
+        Unreadable,
+        "proof.envelope: invalid type: sequence",
+    );
     for (name, original, replacement, summary) in [
         (
             "unknown-version",

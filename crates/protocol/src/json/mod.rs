@@ -1,6 +1,9 @@
 //! JSON helpers for the files and bodies that users supply.
 
+mod strict;
+
 use serde::de::DeserializeOwned;
+use strict::Strict;
 
 #[derive(Debug, thiserror::Error)]
 #[error("{path}: {source}")]
@@ -11,13 +14,17 @@ pub struct JsonError {
 }
 
 /// Parses one JSON document, ignoring a UTF-8 byte order mark (RFC 8259, section 8.1).
+/// A struct must be an object, and a unit variant a string.
 pub fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, JsonError> {
     const ROOT_PATH: &str = "JSON document";
     let bytes = bytes.strip_prefix(b"\xef\xbb\xbf").unwrap_or(bytes);
+    let mut deserializer = serde_json::Deserializer::from_slice(bytes);
+    let result = T::deserialize(Strict(&mut deserializer));
+    let result = result.and_then(|value| deserializer.end().map(|()| value));
     // Tracking the path allocates for each field, so only a failed parse pays for it.
-    serde_json::from_slice(bytes).map_err(|source| {
+    result.map_err(|source| {
         let mut deserializer = serde_json::Deserializer::from_slice(bytes);
-        let path = serde_path_to_error::deserialize::<_, T>(&mut deserializer)
+        let path = serde_path_to_error::deserialize::<_, T>(Strict(&mut deserializer))
             .err()
             .map(|error| error.path().to_string())
             .filter(|path| path != "." && path != "?")
