@@ -6,7 +6,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use frostproof_node::resolve_path;
+use frostproof_node::{deserialize_path, resolve_path};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug)]
@@ -23,7 +23,7 @@ pub struct HttpOptions {
     pub tls_terminated_by_proxy: bool,
     /// Further connections wait in the kernel's backlog.
     pub max_connections: NonZeroU32,
-    /// The memory for request bodies that are being received or committed.
+    /// The memory for request bodies that are in use, and as much again for unread responses.
     pub max_buffered_body_bytes: u32,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tls: Option<TlsFiles>,
@@ -57,7 +57,9 @@ impl HttpOptions {
 #[serde(deny_unknown_fields)]
 pub struct TlsFiles {
     /// The certificate chain, leaf first.
+    #[serde(deserialize_with = "deserialize_path")]
     pub certificate_file: PathBuf,
+    #[serde(deserialize_with = "deserialize_path")]
     pub key_file: PathBuf,
 }
 

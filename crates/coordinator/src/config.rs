@@ -7,15 +7,18 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use frostproof_node::{LogConfig, load_config, resolve_path};
+use frostproof_node::{LogConfig, deserialize_path, load_config, resolve_path};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
+    #[serde(deserialize_with = "deserialize_path")]
     pub manifest: PathBuf,
+    #[serde(deserialize_with = "deserialize_path")]
     pub key_file: PathBuf,
     /// Holds only the record of the groups that earlier manifests listed.
+    #[serde(deserialize_with = "deserialize_path")]
     pub data_dir: PathBuf,
     /// The address on which signers connect.
     pub listen: SocketAddr,

@@ -7,14 +7,17 @@ use std::{
 };
 
 use frostproof_api::HttpOptions;
-use frostproof_node::{LogConfig, load_config, resolve_path};
+use frostproof_node::{LogConfig, deserialize_path, load_config, resolve_path};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
+    #[serde(deserialize_with = "deserialize_path")]
     pub manifest: PathBuf,
+    #[serde(deserialize_with = "deserialize_path")]
     pub key_file: PathBuf,
+    #[serde(deserialize_with = "deserialize_path")]
     pub data_dir: PathBuf,
     /// For signers and coordinators.
     pub listen: SocketAddr,

@@ -6,7 +6,10 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use serde::de::DeserializeOwned;
+use serde::{
+    Deserialize, Deserializer,
+    de::{self, DeserializeOwned},
+};
 
 const MAX_CONFIG_BYTES: u64 = 16 << 20;
 
@@ -76,6 +79,13 @@ pub fn load_config<T: DeserializeOwned>(path: impl AsRef<Path>) -> Result<T, Con
         };
         create_error(get_offset(cause), message)
     })
+}
+
+/// Deserializes a path setting. An empty path would resolve to the configuration's directory.
+pub fn deserialize_path<'de, D: Deserializer<'de>>(deserializer: D) -> Result<PathBuf, D::Error> {
+    Some(PathBuf::deserialize(deserializer)?)
+        .filter(|path| !path.as_os_str().is_empty())
+        .ok_or_else(|| de::Error::custom("the value is empty, expected a path"))
 }
 
 /// Resolves `path`, a setting of the file `config_path`, against that file's directory.

@@ -12,7 +12,7 @@ mod process;
 mod token_bucket;
 
 pub use clock::get_unix_ms;
-pub use config::{ConfigError, load_config, resolve_path};
+pub use config::{ConfigError, deserialize_path, load_config, resolve_path};
 pub use data_directory::{DataDirectoryLock, get_free_disk_bytes, lock_data_directory};
 pub use logging::{LogConfig, LogFormat, LogLevel, init_logging};
 pub use metrics::{METRICS_CONTENT_TYPE, MetricsServer, encode_metrics, serve_metrics};

@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use frostproof_node::{LogConfig, load_config, resolve_path};
+use frostproof_node::{LogConfig, deserialize_path, load_config, resolve_path};
 use frostproof_protocol::wire::{MAX_FRAME_BYTES, MAX_POOL_SIZE};
 use serde::{Deserialize, Serialize};
 
@@ -16,9 +16,13 @@ use crate::Policy;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
+    #[serde(deserialize_with = "deserialize_path")]
     pub manifest: PathBuf,
+    #[serde(deserialize_with = "deserialize_path")]
     pub key_file: PathBuf,
+    #[serde(deserialize_with = "deserialize_path")]
     pub shares_file: PathBuf,
+    #[serde(deserialize_with = "deserialize_path")]
     pub data_dir: PathBuf,
     pub metrics_listen: Option<SocketAddr>,
     /// Threads for the arithmetic of queued rounds. The default of 1 starts no thread, which suits

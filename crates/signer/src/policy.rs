@@ -7,6 +7,7 @@ use std::{
 };
 
 use anyhow::ensure;
+use frostproof_node::deserialize_path;
 use frostproof_protocol::{
     Format, Hash, Manifest, Name, PolicyReason, PublicKey, RequestId, Statement,
 };
@@ -47,6 +48,7 @@ pub struct RateLimit {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct PolicyHook {
+    #[serde(deserialize_with = "deserialize_path")]
     pub program: PathBuf,
     #[serde(default)]
     pub arguments: Vec<String>,

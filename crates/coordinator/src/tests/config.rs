@@ -41,3 +41,13 @@ fn errors_name_the_setting() {
         assert!(message.contains(expected), "{message}");
     }
 }
+
+#[test]
+fn empty_path_is_an_error_that_names_the_setting() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("coordinator.toml");
+    std::fs::write(&path, REQUIRED_SETTINGS.replace(r#""data""#, r#""""#)).unwrap();
+    let message = Config::load(path).unwrap_err().to_string();
+    let expected = "line 4: setting `data_dir`: the value is empty, expected a path";
+    assert!(message.ends_with(expected), "{message}");
+}
