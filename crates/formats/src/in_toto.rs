@@ -10,9 +10,13 @@ pub const IN_TOTO_PAYLOAD_TYPE: &str = "application/vnd.in-toto+json";
 pub const RELEASE_PREDICATE_TYPE: &str = "urn:frostproof:release:v1";
 
 const STATEMENT_TYPE: &str = "https://in-toto.io/Statement/v1";
+/// Its subjects have the same fields.
+const PREVIOUS_STATEMENT_TYPE: &str = "https://in-toto.io/Statement/v0.1";
 
 #[derive(Deserialize)]
 struct InTotoStatement {
+    #[serde(rename = "_type")]
+    statement_type: String,
     subject: Vec<Subject>,
     #[serde(flatten)]
     other_fields: BTreeMap<String, IgnoredAny>,
@@ -40,12 +44,21 @@ pub(crate) fn encode_payload(file_name: &str, sha256_digest: &[u8]) -> Vec<u8> {
     .into_bytes()
 }
 
+/// The specification also allows `application/vnd.in-toto.PREDICATE+json`.
+fn is_in_toto_payload_type(payload_type: &str) -> bool {
+    payload_type == IN_TOTO_PAYLOAD_TYPE
+        || payload_type.starts_with("application/vnd.in-toto.") && payload_type.ends_with("+json")
+}
+
 /// Returns `None` unless the payload is an in-toto statement whose subjects every parser reads alike.
 pub(crate) fn parse_subjects(payload_type: &str, payload: &[u8]) -> Option<Vec<Subject>> {
-    if payload_type != IN_TOTO_PAYLOAD_TYPE {
+    if !is_in_toto_payload_type(payload_type) {
         return None;
     }
     let statement: InTotoStatement = serde_json::from_slice(payload).ok()?;
+    if ![STATEMENT_TYPE, PREVIOUS_STATEMENT_TYPE].contains(&&*statement.statement_type) {
+        return None;
+    }
     // Go's encoding/json matches keys without regard to case, so a Go verifier would read "Name"
     // as the name that a member's policy never saw. Serde already rejects an exact repetition.
     let has_alias = |fields: &BTreeMap<String, IgnoredAny>, key: &str| {

@@ -156,15 +156,66 @@ fn invalid_statement_names_its_field() {
 
 #[test]
 fn ambiguous_in_toto_statement_has_no_subject_names() {
-    let get_names = |payload| get_subject_names(&create_dsse(IN_TOTO_PAYLOAD_TYPE, payload));
+    let get_names = |payload: &str| {
+        let payload = payload.replacen('{', r#"{"_type":"https://in-toto.io/Statement/v1","#, 1);
+        get_subject_names(&create_dsse(IN_TOTO_PAYLOAD_TYPE, &payload))
+    };
     assert_eq!(get_names(r#"{"subject":[{"name":"a"},{}]}"#), ["a", ""]);
     for payload in [
         r#"{"subject":[{"name":"a","name":"b"}]}"#,
         r#"{"subject":[{"name":"a","Name":"b"}]}"#,
         r#"{"subject":[{"name":"a"}],"subject":[{"name":"b"}]}"#,
         r#"{"subject":[{"name":"a"}],"ſubject":[{"name":"b"}]}"#,
-        r#"[[["a"]]]"#,
+        r#"{"subject":[["a"]]}"#,
+        r#"["https://in-toto.io/Statement/v1",[["a"]]]"#,
     ] {
         assert!(get_names(payload).is_empty(), "{payload}");
     }
+}
+
+#[test]
+fn only_an_in_toto_statement_of_a_known_type_verifies_and_has_names() {
+    let key = SigningKey::from_bytes(&[7; 32]);
+    let public_key = get_public_key(&key);
+    let original = create_statement(Format::Dsse, FILE_NAME, "", CONTENT).unwrap();
+    let Statement::Dsse { payload, .. } = &original else {
+        panic!("expected a dsse statement");
+    };
+    let payload = str::from_utf8(payload).unwrap();
+    for (payload_type, pattern, replacement, is_in_toto) in [
+        (IN_TOTO_PAYLOAD_TYPE, "Statement/v1", "Statement/v0.1", true),
+        (IN_TOTO_PAYLOAD_TYPE, "Statement/v1", "Statement/v2", false),
+        (IN_TOTO_PAYLOAD_TYPE, "_type", "other", false),
+        ("application/vnd.in-toto.provenance+json", "", "", true),
+        ("application/json", "", "", false),
+    ] {
+        let statement = create_dsse(payload_type, &payload.replacen(pattern, replacement, 1));
+        let signature = sign_message(&key, &build_message(&statement));
+        let bytes = encode_signature_file(&statement, &public_key, &signature);
+        let file = SignatureFile::parse(&bytes).unwrap();
+        let is_verified = file.verify(&public_key, FILE_NAME, "", CONTENT).is_ok();
+        let has_names = !get_subject_names(&statement).is_empty();
+        assert_eq!([is_verified, has_names], [is_in_toto; 2], "{statement:?}");
+    }
+}
+
+/// OpenSSH wraps at 70 columns, and `PROTOCOL.sshsig` recommends 76.
+#[test]
+fn sshsig_armor_reads_at_either_line_width() {
+    let (_, bytes) = sign_content(Format::Sshsig);
+    let lines: Vec<_> = bytes.trim_ascii().split(|byte| *byte == b'\n').collect();
+    let [header, body @ .., footer] = &lines[..] else {
+        panic!("expected a header and a footer");
+    };
+    let body = body.concat();
+    let lines = Vec::from_iter(
+        [*header]
+            .into_iter()
+            .chain(body.chunks(76))
+            .chain([*footer]),
+    );
+    assert_eq!(
+        SignatureFile::parse(&lines.join(&b'\n')).unwrap(),
+        SignatureFile::parse(&bytes).unwrap()
+    );
 }

@@ -107,7 +107,10 @@ fn requires_every_name_to_match_and_at_least_one_name() {
     let mut request_subjects = |subjects: &str| {
         let statement = Statement::Dsse {
             payload_type: "application/vnd.in-toto+json".to_owned(),
-            payload: format!(r#"{{"subject":[{subjects}]}}"#).into(),
+            payload: format!(
+                r#"{{"_type":"https://in-toto.io/Statement/v1","subject":[{subjects}]}}"#
+            )
+            .into(),
         };
         request_statement(&mut harness, 0, statement)
     };
