@@ -1,8 +1,12 @@
-//! Request bodies, bounded in size, in time and in total memory.
+//! Bounds on bodies: the size, time and total memory of requests, and the total memory of responses.
 
 use std::{sync::Arc, time::Duration};
 
-use axum::body::{Body, HttpBody};
+use axum::{
+    body::{Body, Bytes, HttpBody},
+    extract::State,
+    response::Response,
+};
 use frostproof_protocol::json::parse_json;
 use http_body_util::BodyExt;
 use serde::de::DeserializeOwned;
@@ -85,6 +89,58 @@ impl BodyBudget {
         }
         Ok(())
     }
+}
+
+/// Separate from the [`BodyBudget`], so that a client that reads slowly blocks no submission.
+#[derive(Clone)]
+pub(crate) struct ResponseBudget {
+    semaphore: Arc<Semaphore>,
+    capacity_bytes: u32,
+}
+
+/// Holds its permit until the connection has written the last byte, or has ended.
+struct MeteredBytes {
+    bytes: Bytes,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl AsRef<[u8]> for MeteredBytes {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl ResponseBudget {
+    pub fn new(capacity_bytes: u32) -> Self {
+        Self {
+            semaphore: Arc::new(Semaphore::new(capacity_bytes as usize)),
+            capacity_bytes,
+        }
+    }
+}
+
+/// A short call can yield a payload of 1 MiB, on each of thousands of streams that nobody reads.
+pub(crate) async fn meter_response(
+    State(budget): State<ResponseBudget>,
+    response: Response,
+) -> Result<Response, Problem> {
+    let size_bytes = response.body().size_hint().lower();
+    let metered_bytes = size_bytes.saturating_sub(UNMETERED_BODY_BYTES as u64);
+    if metered_bytes == 0 {
+        return Ok(response);
+    }
+    // A response that exceeds the whole budget is sent alone.
+    let permit_count = metered_bytes.min(budget.capacity_bytes.into()) as u32;
+    let Ok(_permit) = budget.semaphore.try_acquire_many_owned(permit_count) else {
+        let detail = "unread responses fill http.max_buffered_body_bytes";
+        return Err(Problem::new(ErrorCode::Unavailable, detail));
+    };
+    let (parts, body) = response.into_parts();
+    let bytes = axum::body::to_bytes(body, usize::MAX)
+        .await
+        .map_err(|error| Problem::new(ErrorCode::Unavailable, error.to_string()))?;
+    let body = Bytes::from_owner(MeteredBytes { bytes, _permit });
+    Ok(Response::from_parts(parts, body.into()))
 }
 
 /// Parses `bytes` as JSON whatever the `Content-Type`: `curl -d` sends another one by default.

@@ -13,7 +13,7 @@ use crate::{
     ApiMetrics, CommandLog, HttpOptions,
     admission::Admission,
     barrier::ReadBarrier,
-    body::BodyBudget,
+    body::{BodyBudget, ResponseBudget},
     problem::{ErrorCode, Problem},
 };
 
@@ -42,6 +42,7 @@ pub(crate) struct Api {
     pub admission: Arc<Admission>,
     pub barrier: Arc<ReadBarrier>,
     pub body_budget: BodyBudget,
+    pub response_budget: ResponseBudget,
     pub shutdown: CancellationToken,
 }
 
@@ -55,6 +56,7 @@ impl Api {
             ),
             barrier: ReadBarrier::new(context.replica.clone()),
             body_budget: BodyBudget::new(options.max_buffered_body_bytes),
+            response_budget: ResponseBudget::new(options.max_buffered_body_bytes),
             shutdown: CancellationToken::new(),
             context,
         })

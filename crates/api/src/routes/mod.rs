@@ -21,6 +21,7 @@ use utoipa::ToSchema;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use crate::{
+    body::meter_response,
     context::Api,
     extract::{PageQuery, validate_page_size},
     metrics, openapi,
@@ -52,6 +53,10 @@ pub(crate) fn build_router(api: Arc<Api>) -> Router {
     let get_document =
         move || async move { ([(header::CONTENT_TYPE, "application/json")], document) };
     router
+        .route_layer(middleware::map_response_with_state(
+            api.response_budget.clone(),
+            meter_response,
+        ))
         .route("/openapi.json", get(get_document))
         .route_layer(middleware::from_fn_with_state(
             api.context.metrics.clone(),

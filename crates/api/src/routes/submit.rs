@@ -67,7 +67,7 @@ pub(super) async fn submit_request(
     let deadline = query.compute_deadline(caller.received_at)?;
     let acknowledge = async {
         let idempotency_key = parse_idempotency_key(&headers)?;
-        let (bytes, _body_permit) = api
+        let (bytes, body_permit) = api
             .body_budget
             .read_body(body, MAX_REQUEST_BODY_BYTES)
             .await?;
@@ -84,9 +84,12 @@ pub(super) async fn submit_request(
         } else {
             api.run_blocking(prepare).await
         };
-        api.commit_request(&caller, prepared?).await
+        let request = api.commit_request(&caller, prepared?).await?;
+        // Admission bounds the payloads of new requests, but not the copies that retries hold.
+        let retained_permit = request.is_replayed.then_some(body_permit);
+        Ok((request, retained_permit))
     };
-    let mut request = acknowledge
+    let (mut request, _retained_permit) = acknowledge
         .await
         .inspect_err(|problem| api.context.metrics.record_rejection(problem))?;
     api.wait_for_outcome(&mut request, deadline).await;

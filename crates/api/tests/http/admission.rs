@@ -1,7 +1,14 @@
+use std::time::Duration;
+
 use frostproof_api::{AdmissionLimits, HttpOptions};
+use reqwest::Method;
 use serde_json::json;
+use tokio::time::timeout;
 
 use crate::cluster::*;
+
+const LARGE_PAYLOAD_BYTES: usize = 500_000;
+const TEST_TIMEOUT: Duration = Duration::from_secs(120);
 
 async fn start_cluster(admission: AdmissionLimits) -> (Cluster, Gateway, Gateway) {
     Cluster::start(HttpOptions {
@@ -125,4 +132,67 @@ async fn body_budget_rejects_large_bodies_only_and_is_released() {
             .await
             .expect_status(status);
     }
+}
+
+/// The budget holds one payload of `LARGE_PAYLOAD_BYTES`, and not two.
+async fn start_with_small_body_budget() -> (Cluster, Gateway, Gateway) {
+    Cluster::start(HttpOptions {
+        max_buffered_body_bytes: 2 * LARGE_PAYLOAD_BYTES as u32,
+        ..Default::default()
+    })
+    .await
+}
+
+#[tokio::test]
+async fn waiting_retries_count_against_the_body_budget() {
+    let (cluster, leader, _) = start_with_small_body_budget().await;
+    let body = create_dsse_body(vec![0; LARGE_PAYLOAD_BYTES]);
+    let submit =
+        |wait_seconds| (leader.client).submit_request("group-0", "key", &body, wait_seconds);
+    let request = submit(0).await.expect_status(202);
+
+    // Either call may be the one that the budget rejects.
+    let wait_for_signature = async {
+        loop {
+            let reply = submit(300).await;
+            if reply.status != 503 {
+                return reply.expect_status(200);
+            }
+        }
+    };
+    let sign_after_rejection = async {
+        // An upload alone fills the budget too, but not for 20 calls in a row.
+        let mut rejection_count = 0;
+        while rejection_count < 20 {
+            let is_rejected = submit(0).await.status == 503;
+            rejection_count = if is_rejected { rejection_count + 1 } else { 0 };
+        }
+        cluster.sign_request(get_id(&request));
+    };
+    let both = async { tokio::join!(wait_for_signature, sign_after_rejection) };
+    (timeout(TEST_TIMEOUT, both).await).expect("a waiting retry holds its part of the budget");
+}
+
+#[tokio::test]
+async fn unread_responses_count_against_a_budget_until_they_are_dropped() {
+    let (cluster, leader, _) = start_with_small_body_budget().await;
+    let client = &leader.client;
+    let body = create_dsse_body(vec![0; LARGE_PAYLOAD_BYTES]);
+    let request = (client.submit_request("group-0", "key", &body, 0).await).expect_status(202);
+    cluster.sign_request(get_id(&request));
+
+    let slow_client = create_client_builder()
+        .http2_prior_knowledge()
+        .http2_initial_stream_window_size(1024);
+    let path = format!("/v1/requests/{}", get_id(&request));
+    let call = client.build_call(Method::GET, &path).build().unwrap();
+    let unread_response = slow_client.build().unwrap().execute(call).await.unwrap();
+    assert_eq!(unread_response.status(), 200);
+    client.get(&path).await.expect_problem(503, "unavailable");
+    client.get("/v1/groups").await.expect_status(200);
+    (client.submit_request("group-0", "other", &body, 0).await).expect_status(202);
+
+    drop(unread_response);
+    let wait_for_release = async { while client.get(&path).await.status != 200 {} };
+    (timeout(TEST_TIMEOUT, wait_for_release).await).expect("the budget is released");
 }
