@@ -50,15 +50,11 @@ impl Blame {
         if is_banned || context.manifest.get_coordinator(&coordinator_key).is_none() {
             return;
         }
-        match self
-            .headers
-            .add_report(reporter, header, context.now.monotonic)
-        {
-            Some(Finding::Equivocation(proof)) => {
-                self.submit_equivocation(context, reporter, proof)
+        for finding in (self.headers).add_report(reporter, header, context.now.monotonic) {
+            match finding {
+                Finding::Equivocation(proof) => self.submit_equivocation(context, reporter, proof),
+                Finding::Forgery { reporter } => self.budgets.charge(context, reporter),
             }
-            Some(Finding::Forgery { reporter }) => self.budgets.charge(context, reporter),
-            None => {}
         }
     }
 

@@ -1,12 +1,13 @@
-//! Recently reported round headers. Signatures are verified only when two reports differ.
+//! Recently reported round headers. Signatures are verified only when two package hashes differ,
+//! so each verification leads to a ban or to a charge against a forger.
 
 use std::{
-    collections::{HashMap, VecDeque, hash_map::Entry},
+    collections::{BTreeMap, HashMap, VecDeque, hash_map::Entry},
     hash::{BuildHasher, RandomState},
     time::Duration,
 };
 
-use frostproof_protocol::{EquivocationProof, PublicKey, RoundHeader, Signed};
+use frostproof_protocol::{EquivocationProof, PublicKey, RoundHeader, Signature, Signed};
 
 /// Each reporter's ring keeps its newest `MIN_RING_SIZE` reports, and up to `MAX_RING_SIZE` that
 /// are younger than `RETENTION`.
@@ -29,6 +30,9 @@ struct ReportedRound {
     header: Signed<RoundHeader>,
     /// `None` once the header is verified.
     unverified_reporter: Option<PublicKey>,
+    /// Unverified signatures of the same body, by reporter. A coordinator can make any number of
+    /// valid ones, so verifying them on arrival would be work that nobody is charged for.
+    other_signatures: BTreeMap<PublicKey, Signature>,
     reference_count: u32,
 }
 
@@ -43,15 +47,16 @@ impl HeaderLog {
         reporter: PublicKey,
         header: Signed<RoundHeader>,
         now: Duration,
-    ) -> Option<Finding> {
+    ) -> Vec<Finding> {
         let round_key = self.hasher.hash_one(header.body.round_id);
         let round = self.rounds.entry(round_key).or_insert(ReportedRound {
             header,
             unverified_reporter: Some(reporter),
+            other_signatures: BTreeMap::new(),
             reference_count: 0,
         });
         round.reference_count += 1;
-        let finding = round.compare(reporter, header);
+        let findings = round.compare(reporter, header);
 
         let ring = self.rings.entry(reporter).or_default();
         ring.push_back((round_key, now));
@@ -60,36 +65,45 @@ impl HeaderLog {
         {
             let (evicted_key, _) = ring.pop_front().expect("the ring is not empty");
             if let Entry::Occupied(mut entry) = self.rounds.entry(evicted_key) {
+                entry.get_mut().other_signatures.remove(&reporter);
                 entry.get_mut().reference_count -= 1;
                 if entry.get().reference_count == 0 {
                     entry.remove();
                 }
             }
         }
-        finding
+        findings
     }
 }
 
 impl ReportedRound {
-    fn compare(&mut self, reporter: PublicKey, header: Signed<RoundHeader>) -> Option<Finding> {
+    fn compare(&mut self, reporter: PublicKey, header: Signed<RoundHeader>) -> Vec<Finding> {
         if header == self.header || header.body.round_id != self.header.body.round_id {
-            return None;
+            return Vec::new();
+        }
+        if header.body == self.header.body {
+            self.other_signatures.insert(reporter, header.signature);
+            return Vec::new();
         }
         let coordinator_key = header.body.round_id.coordinator_key;
         if header.verify(&coordinator_key).is_err() {
-            return Some(Finding::Forgery { reporter });
+            return vec![Finding::Forgery { reporter }];
         }
-        if let Some(reporter) = self.unverified_reporter.take()
+        let mut findings = Vec::new();
+        while let Some(reporter) = self.unverified_reporter.take()
             && self.header.verify(&coordinator_key).is_err()
         {
-            self.header = header;
-            return Some(Finding::Forgery { reporter });
+            findings.push(Finding::Forgery { reporter });
+            let Some((reporter, signature)) = self.other_signatures.pop_first() else {
+                self.header = header;
+                return findings;
+            };
+            (self.unverified_reporter, self.header.signature) = (Some(reporter), signature);
         }
-        (header.body != self.header.body).then(|| {
-            Finding::Equivocation(Box::new(EquivocationProof {
-                first: self.header,
-                second: header,
-            }))
-        })
+        findings.push(Finding::Equivocation(Box::new(EquivocationProof {
+            first: self.header,
+            second: header,
+        })));
+        findings
     }
 }

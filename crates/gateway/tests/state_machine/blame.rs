@@ -193,6 +193,23 @@ fn forged_or_flooded_reports_neither_ban_nor_hide_equivocation() {
     assert_eq!(harness.reader.list_bans().len(), 1);
 }
 
+/// A rejection shows that a signature was verified.
+#[test]
+fn other_signatures_of_one_header_are_verified_only_at_a_conflict_and_hide_nothing() {
+    let mut harness = Harness::new();
+    let [header, other] = [b"m", b"n"].map(|message| create_round(&harness, message, 0).header);
+    for forger in ["signer-1", "signer-2"] {
+        let forged = Signed::sign(header.body, &derive_node_key(forger));
+        report_header(&mut harness, forger, forged);
+    }
+    report_header(&mut harness, "signer-3", header);
+    assert_eq!(harness.metrics.rejected_submissions.get(), 0);
+
+    report_header(&mut harness, "signer-4", other);
+    assert_eq!(harness.reader.list_bans().len(), 1);
+    assert!(harness.metrics.rejected_submissions.get() > 0);
+}
+
 #[test]
 fn sixth_exclusion_refuses_pending_requests_and_bundles_reach_members_only() {
     let mut harness = Harness::new();
