@@ -75,6 +75,10 @@ macro_rules! define_behaviors {
         }
 
         impl Behavior {
+            #[cfg(test)]
+            pub(crate) const NAMES: &[&str] =
+                &[$(stringify!($signer_module),)* $(stringify!($coordinator_module),)*];
+
             pub fn get_role(&self) -> NodeRole {
                 match self {
                     $(Self::$signer(_) => NodeRole::Signer,)*

@@ -13,6 +13,10 @@ fn seed_replays_exactly() {
 fn quick_seeds_pass_and_reach_rare_branches() {
     let summary = run_seeds(0..400, 4, |seed| run_seed(seed, false)).unwrap();
     assert_eq!(summary.failure_count, 0, "{summary}");
+    for name in crate::adversary::Behavior::NAMES {
+        let has_acted = (summary.counters.0).contains_key(&format!("behavior: {name}"));
+        assert!(has_acted, "{name} acted in no seed");
+    }
     for name in [
         "attempt: fallback",
         "attempt: probe",

@@ -191,6 +191,44 @@ async fn small_wave_reports_each_target() {
     assert_eq!(repeated["targets"], report["targets"]);
 }
 
+/// Runs a named scenario on 15 signers, asserts that the promises hold, and returns its figures.
+async fn run_small_scenario(arguments: &str) -> Value {
+    let directory = TestDirectory::create();
+    let arguments = format!(
+        "run {arguments} --dir . --signers 15 --coordinators 2 --gateways 1 --rate 40 --json - \
+        --set warm_up_s=0 --set load.timeout_s=180"
+    );
+    let mut report = run_json_command(&directory.get_path(), &arguments).await;
+    assert_eq!(
+        report["figures"]["signed_count"].as_f64(),
+        report["load"]["request_count"].as_f64()
+    );
+    report["figures"].take()
+}
+
+#[tokio::test]
+async fn equivocation_flood_scenario_leaves_one_proof_and_no_case() {
+    let figures = run_small_scenario("equivocation-flood --groups 100").await;
+    assert!(figures["replay_all_groups.count"].as_f64() > Some(0.0));
+    for (name, expected) in [
+        ("ban_count", 1.0),
+        ("case_count", 0.0),
+        ("exclusion_count", 0.0),
+        ("evidence.bytes", 305.0),
+    ] {
+        assert_eq!(figures[name], expected, "{name}");
+    }
+}
+
+#[tokio::test]
+async fn hub_forger_scenario_stores_nothing() {
+    let arguments = "hub-forger --groups 100 --set topology.hub_groups=100 --duration-s 15";
+    let figures = run_small_scenario(arguments).await;
+    assert!(figures["forged_envelope.count"].as_f64() > Some(0.0));
+    assert_eq!(figures["case_count"], 0.0);
+    assert_eq!(figures["evidence.bytes"], 0.0);
+}
+
 /// Two loopback addresses stand for two machines, each with its own directory.
 #[tokio::test]
 async fn scenario_runs_on_separate_hosts() {

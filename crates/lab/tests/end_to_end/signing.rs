@@ -1,5 +1,5 @@
 use base64::{Engine, engine::general_purpose::STANDARD};
-use frostproof_lab::http::create_client_builder;
+use frostproof_lab::{harness::wait_until, http::create_client_builder};
 use ring::signature::{ED25519, UnparsedPublicKey};
 use serde_json::{Value, json};
 
@@ -41,4 +41,40 @@ async fn every_gateway_returns_the_same_signature_and_ring_accepts_it() {
     assert!(verify(1, "DSSEv1 10 text/plain 8 left-pad").is_ok());
     assert!(verify(1, "DSSEv1 10 text/plain 8 left-pod").is_err());
     assert!(verify(0, "DSSEv1 10 text/plain 8 left-pad").is_err());
+}
+
+/// Both are queued before any coordinator runs, so arrival order would sign the small request last.
+#[tokio::test(flavor = "multi_thread")]
+async fn small_request_overtakes_a_release_of_6000_packages() {
+    const RELEASE_SIZE: u64 = 6000;
+    let cluster = TestCluster::start(json!([])).await;
+    let coordinators = ["coordinator-0", "coordinator-1"];
+    for name in coordinators {
+        cluster.kill_node(name).unwrap();
+    }
+    let get_count = async |field: &str| {
+        let status = cluster.client.get_status().await?;
+        anyhow::Ok(status.other_fields[field].as_u64().unwrap())
+    };
+    let wait_until_accepted = async |count| {
+        let is_accepted =
+            async || Ok((get_count("accepted_request_count").await? == count).then_some(()));
+        wait_until(&format!("{count} requests are accepted"), is_accepted).await
+    };
+    let start_coordinators = async {
+        wait_until_accepted(RELEASE_SIZE + 1).await?;
+        (coordinators.iter()).try_for_each(|name| cluster.restart_node(name))
+    };
+    let sign_small_request = async {
+        wait_until_accepted(RELEASE_SIZE).await?;
+        tokio::try_join!(cluster.sign_release("group-1", 1), start_coordinators)?;
+        get_count("signed_request_count").await
+    };
+    let signed_count = tokio::select! {
+        result = cluster.sign_release("group-0", RELEASE_SIZE as usize) => {
+            panic!("the release ended before the small request: {result:?}")
+        }
+        result = sign_small_request => result.unwrap(),
+    };
+    assert!(signed_count < RELEASE_SIZE / 2, "{signed_count}");
 }

@@ -86,3 +86,16 @@ async fn signers_with_full_or_blocked_disks_are_routed_around() {
     };
     cluster.run_and_check(fail_disks).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn coordinator_with_a_full_disk_restarts_and_serves() {
+    let cluster = FaultCluster::start().await;
+    let fill_disk = async {
+        cluster.set_disk_state("coordinator-0", DiskState::Full)?;
+        cluster.restart_nodes(&["coordinator-0"]).await?;
+        cluster.kill_node("coordinator-1")?;
+        cluster.expect_progress().await?;
+        cluster.restart_nodes(&["coordinator-1"]).await
+    };
+    cluster.run_and_check(fill_disk).await;
+}
