@@ -13,7 +13,6 @@ mod gateway;
 mod hooks;
 mod metrics;
 mod timers;
-mod token_bucket;
 
 pub use config::Config;
 pub use context::{Now, Output};

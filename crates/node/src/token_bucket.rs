@@ -30,7 +30,7 @@ impl TokenBucket {
         self.get_token_count(now) >= count
     }
 
-    /// Adds `count` tokens, or removes them if it is negative.
+    /// Adds `count` tokens, or removes them if it is negative. The balance may fall below zero.
     pub fn add_tokens(&mut self, now: Duration, count: f64) {
         self.token_count = (self.get_token_count(now) + count).min(self.capacity);
         self.updated_at = self.updated_at.max(now);
@@ -44,10 +44,15 @@ impl TokenBucket {
         has_tokens
     }
 
-    /// Returns a time after `now` at which the bucket holds `count` tokens.
-    pub fn get_refill_time(&self, now: Duration, count: f64) -> Duration {
-        let missing_count = (count - self.get_token_count(now)).max(0.0);
-        now + Duration::from_secs_f64(missing_count / self.tokens_per_second)
+    /// Returns the time from which the bucket holds `count` tokens, which must fit its capacity.
+    pub fn get_refill_time(&self, count: f64) -> Duration {
+        let missing_count = count - self.token_count;
+        if missing_count <= 0.0 {
+            return Duration::ZERO;
+        }
+        // The extra microsecond covers rounding errors.
+        self.updated_at
+            + Duration::from_secs_f64(missing_count / self.tokens_per_second)
             + Duration::from_micros(1)
     }
 }

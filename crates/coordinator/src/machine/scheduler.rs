@@ -80,7 +80,7 @@ impl Coordinator {
                 }
                 match self.budgets.get_bucket(class) {
                     Some(bucket) if !bucket.has_tokens(now, 1.0) => {
-                        let time = bucket.get_refill_time(now, 1.0);
+                        let time = bucket.get_refill_time(1.0);
                         refill_at = Some(time.min(refill_at.unwrap_or(time)));
                     }
                     None if self.live_attempt_count >= self.config.max_live_attempts => {}

@@ -225,7 +225,7 @@ impl Coordinator {
             let background_budget = (!is_urgent).then_some(&checks.background_budget);
             let refill_at = (background_budget.into_iter().chain([&checks.total_budget]))
                 .filter(|budget| !budget.has_tokens(now, token_count))
-                .map(|budget| budget.get_refill_time(now, token_count))
+                .map(|budget| budget.get_refill_time(token_count))
                 .max();
             if refill_at.is_some() {
                 return refill_at;

@@ -1,13 +1,14 @@
 //! Each peer's budget for submissions that fail verification.
 
-use std::{collections::HashMap, time::Duration};
+use std::collections::HashMap;
 
+use frostproof_node::TokenBucket;
 use frostproof_protocol::PublicKey;
 
-use crate::{context::Context, token_bucket::TokenBucket};
+use crate::context::Context;
 
-const FAILURE_BURST_SIZE: u32 = 8;
-const FAILURE_INTERVAL: Duration = Duration::from_secs(5);
+const FAILURE_BURST_SIZE: f64 = 8.0;
+const FAILURES_PER_SECOND: f64 = 0.2;
 
 /// Survives reconnection, and has at most one entry for each key of the manifest.
 #[derive(Default)]
@@ -17,7 +18,7 @@ impl FailureBudgets {
     pub(super) fn is_exhausted(&self, context: &Context, peer: &PublicKey) -> bool {
         self.0
             .get(peer)
-            .is_some_and(|bucket| !bucket.has_token(context.now.monotonic))
+            .is_some_and(|bucket| !bucket.has_tokens(context.now.monotonic, 1.0))
     }
 
     pub(super) fn charge(&mut self, context: &Context, peer: PublicKey) {
@@ -25,9 +26,7 @@ impl FailureBudgets {
         let bucket = self
             .0
             .entry(peer)
-            .or_insert_with(|| TokenBucket::new(FAILURE_BURST_SIZE, FAILURE_INTERVAL));
-        if bucket.has_token(context.now.monotonic) {
-            bucket.take_token(context.now.monotonic);
-        }
+            .or_insert_with(|| TokenBucket::new(FAILURES_PER_SECOND, FAILURE_BURST_SIZE));
+        bucket.try_take(context.now.monotonic, 1.0);
     }
 }

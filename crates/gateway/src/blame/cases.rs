@@ -77,7 +77,8 @@ impl Blame {
         let Some(group) = find_group(context, &key) else {
             return;
         };
-        self.verification_budget.take_token(context.now.monotonic);
+        self.verification_budget
+            .add_tokens(context.now.monotonic, -1.0);
         if case.conviction.is_none() {
             context.metrics.share_verifications.inc();
             let Verdict::Invalid(conviction) = judge_share(&group, &case.record.case.proof) else {

@@ -14,6 +14,7 @@ use std::{
     time::Duration,
 };
 
+use frostproof_node::TokenBucket;
 use frostproof_protocol::{Hash, PublicKey, RequestId, RoundId, wire::GatewayToCoordinator};
 use frostproof_store::{CaseKey, CaseRecord};
 
@@ -23,12 +24,12 @@ use self::{
     header_log::HeaderLog,
     transcripts::{PendingAcknowledgement, TranscriptQueue},
 };
-use crate::{context::Context, timers::Timers, token_bucket::TokenBucket};
+use crate::{context::Context, timers::Timers};
 
 /// Judging an envelope and sending a case take one token each. A case costs the cluster at most
 /// 2n + 1 share verifications, so these limits keep a group size of 15 under 5,000 a second.
-const VERIFICATION_BURST_SIZE: u32 = 64;
-const VERIFICATION_INTERVAL: Duration = Duration::from_millis(5);
+const VERIFICATION_BURST_SIZE: f64 = 64.0;
+const VERIFICATIONS_PER_SECOND: f64 = 200.0;
 
 pub(crate) struct Blame {
     /// Proposed and committed cases.
@@ -56,7 +57,10 @@ impl Blame {
             acknowledgements: Vec::new(),
             headers: HeaderLog::default(),
             budgets: FailureBudgets::default(),
-            verification_budget: TokenBucket::new(VERIFICATION_BURST_SIZE, VERIFICATION_INTERVAL),
+            verification_budget: TokenBucket::new(
+                VERIFICATIONS_PER_SECOND,
+                VERIFICATION_BURST_SIZE,
+            ),
         }
     }
 
@@ -128,7 +132,7 @@ impl Blame {
             Some(Duration::ZERO)
         };
         let budgeted_time =
-            work_time.map(|time| time.max(self.verification_budget.get_next_token_time()));
+            work_time.map(|time| time.max(self.verification_budget.get_refill_time(1.0)));
         [budgeted_time, self.decision_timers.get_next_deadline()]
             .into_iter()
             .flatten()
@@ -141,7 +145,7 @@ impl Blame {
         while let Some(key) = self.decision_timers.pop_expired(now) {
             self.exclude_accused(context, key);
         }
-        if !self.verification_budget.has_token(now) {
+        if !self.verification_budget.has_tokens(now, 1.0) {
             return;
         }
         if let Some(key) = self.send_timers.pop_expired(now) {

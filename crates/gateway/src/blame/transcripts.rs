@@ -160,7 +160,8 @@ impl Blame {
 
         let judge = PackageJudge::new(group, package);
         for (&key, &envelope) in new_envelopes {
-            self.verification_budget.take_token(context.now.monotonic);
+            self.verification_budget
+                .add_tokens(context.now.monotonic, -1.0);
             let judge = judge.as_ref().ok()?;
             context.metrics.share_verifications.inc();
             let Verdict::Invalid(conviction) = judge.judge(&envelope) else {

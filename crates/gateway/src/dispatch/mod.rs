@@ -9,6 +9,7 @@ mod results;
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use frostproof_frost::SignatureVerifier;
+use frostproof_node::TokenBucket;
 use frostproof_protocol::{
     Name, Priority, PublicKey, RequestId,
     wire::{Dispatch, GatewayToCoordinator},
@@ -21,7 +22,7 @@ use self::{
     latency::LatencyEstimator,
     request::{PendingRequest, Stage},
 };
-use crate::{context::Context, timers::Timers, token_bucket::TokenBucket};
+use crate::{context::Context, timers::Timers};
 
 /// Keeps a large release from filling its members' queues, which they share with other groups.
 const GROUP_WINDOW_SIZE: usize = 256;
@@ -29,8 +30,8 @@ const BACKFILL_WINDOW_SIZE: usize = 64;
 /// Backfill gets one turn in this many while normal requests wait.
 const BACKFILL_TURN_INTERVAL: u64 = 16;
 /// Retries are limited to a base rate plus one for every few first dispatches.
-const RETRY_BURST_SIZE: u32 = 512;
-const RETRIES_PER_SECOND: u32 = 100;
+const RETRY_BURST_SIZE: f64 = 512.0;
+const RETRIES_PER_SECOND: f64 = 100.0;
 const DISPATCHES_PER_RETRY: u64 = 10;
 /// How long a case about a request delays its next dispatch (P4).
 const CASE_HOLD_TIMEOUT: Duration = Duration::from_secs(1);
@@ -68,10 +69,7 @@ impl Dispatcher {
             holds: Timers::default(),
             coordinators: Coordinators::default(),
             latencies: LatencyEstimator::default(),
-            retry_budget: TokenBucket::new(
-                RETRY_BURST_SIZE,
-                Duration::from_secs(1) / RETRIES_PER_SECOND,
-            ),
+            retry_budget: TokenBucket::new(RETRIES_PER_SECOND, RETRY_BURST_SIZE),
             verifiers: HashMap::new(),
             turn_count: 0,
         }
@@ -149,7 +147,7 @@ impl Dispatcher {
     pub(crate) fn get_next_timeout(&self, now: Duration) -> Option<Duration> {
         let has_retry = self.queues[QueueKind::Retry as usize].is_ready()
             && self.coordinators.has_capacity(now);
-        let retry_time = has_retry.then(|| self.retry_budget.get_next_token_time());
+        let retry_time = has_retry.then(|| self.retry_budget.get_refill_time(1.0));
         [
             self.timers.get_next_deadline(),
             self.holds.get_next_deadline(),
@@ -196,7 +194,7 @@ impl Dispatcher {
             .into_iter()
             .find(|&queue| {
                 self.queues[queue as usize].is_ready()
-                    && (queue != QueueKind::Retry || self.retry_budget.has_token(now))
+                    && (queue != QueueKind::Retry || self.retry_budget.has_tokens(now, 1.0))
             })
             .filter(|_| self.coordinators.has_capacity(now))
     }
@@ -237,11 +235,11 @@ impl Dispatcher {
         };
         self.coordinators.assign(&coordinator_key, id, size_bytes);
         if queue == QueueKind::Retry {
-            self.retry_budget.take_token(now);
+            self.retry_budget.add_tokens(now, -1.0);
         } else {
             self.turn_count += 1;
             if self.turn_count.is_multiple_of(DISPATCHES_PER_RETRY) {
-                self.retry_budget.return_token();
+                self.retry_budget.add_tokens(now, 1.0);
             }
         }
         true
