@@ -1,7 +1,11 @@
 // Builds elements. A string always becomes a text node, so no value from the API is parsed as HTML.
 
 /** @typedef {Node | string} Content */
-/** @typedef {{root: HTMLElement, update: () => void | Promise<void>}} View */
+/**
+ * A view with `setParameters` is kept when only the parameters in the URL change.
+ * @typedef {{root: HTMLElement, update: () => void | Promise<void>,
+ *   setParameters?: (parameters: URLSearchParams) => void}} View
+ */
 
 /**
  * @template {keyof HTMLElementTagNameMap} Tag

@@ -27,6 +27,13 @@ const getElement = (/** @type {string} */ id) => /** @type {HTMLElement} */ (doc
 let state = null;
 /** @type {?View} */
 let view = null;
+let viewName = "";
+
+/** @param {string} hash */
+function parseRoute(hash) {
+  const [path, ...query] = hash.slice(1).split("?");
+  return { name: VIEW_CONSTRUCTORS.has(path) ? path : "overview", parameters: new URLSearchParams(query.join("?")) };
+}
 
 /** @param {?string} message */
 function showError(message) {
@@ -58,9 +65,9 @@ async function renderView() {
   const { status } = state;
   updateChildren(getElement("identity"), `${status.deployment_id} · ${status.gateway} · ${status.version}`);
   if (!view) {
-    const [path, ...query] = location.hash.slice(1).split("?");
-    const name = VIEW_CONSTRUCTORS.has(path) ? path : "overview";
-    view = (VIEW_CONSTRUCTORS.get(name) ?? createOverview)(state, new URLSearchParams(query.join("?")));
+    const { name, parameters } = parseRoute(location.hash);
+    viewName = name;
+    view = (VIEW_CONSTRUCTORS.get(name) ?? createOverview)(state, parameters);
     getElement("view").replaceChildren(view.root);
     for (const link of getElement("navigation").querySelectorAll("a")) {
       link.ariaCurrent = name.startsWith(link.hash.slice(1)) ? "page" : null;
@@ -92,7 +99,9 @@ getElement("sign-in").onsubmit = (event) => {
 };
 getElement("sign-out").onclick = () => changeToken(null);
 window.onhashchange = () => {
-  view = null;
+  const { name, parameters } = parseRoute(location.hash);
+  if (name === viewName && view?.setParameters) view.setParameters(parameters);
+  else view = null;
   renderView().catch(handleError);
 };
 // The failure of a download.

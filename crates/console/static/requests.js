@@ -20,13 +20,10 @@ const createStateBadge = (/** @type {SigningRequest} */ { state }) => createBadg
  * @returns {View}
  */
 export function createRequestsView(_state, parameters) {
-  const getParameter = (/** @type {string} */ name) => parameters.get(name) ?? "";
-  const filter = { group: getParameter("group"), release: getParameter("release"), state: getParameter("state") };
-  const createInput = (/** @type {string} */ label, value = "") =>
-    createElement("input", { placeholder: label, ariaLabel: label, value });
-  const [id, group, release] = [createInput("Request id"), createInput("Group", filter.group), createInput("Release", filter.release)];
+  const createInput = (/** @type {string} */ label) => createElement("input", { placeholder: label, ariaLabel: label });
+  const [id, group, release] = ["Request id", "Group", "Release"].map(createInput);
   const stateSelect = createElement("select", { ariaLabel: "State" }, ...["", ...Object.keys(STATE_CLASS_NAMES)].map((value) =>
-    createElement("option", { value, selected: value === filter.state }, value || "any state")));
+    createElement("option", { value }, value || "any state")));
   const form = createElement("form", { className: "controls" }, group, release, stateSelect, id, createElement("button", {}, "Search"));
   form.onsubmit = (event) => {
     event.preventDefault();
@@ -37,10 +34,29 @@ export function createRequestsView(_state, parameters) {
 
   const results = createBlock("");
   const refresh = createElement("button", { onclick: loadPage }, "Refresh");
-  let isLoaded = false;
+  /** @type {Record<string, string>} */
+  let query = {};
+  /** @type {?Promise<void>} The load of `query`, unless it failed. */
+  let pageLoad = null;
+
+  /** @param {URLSearchParams} newParameters */
+  function setParameters(newParameters) {
+    const previousQuery = query;
+    query = { cursor: newParameters.get("cursor") ?? "" };
+    for (const [name, field] of Object.entries({ group, release, state: stateSelect })) {
+      query[name] = newParameters.get(name) ?? "";
+      // Paging must not discard what the user has typed.
+      if (query[name] !== previousQuery[name]) field.value = query[name];
+    }
+    pageLoad = null;
+    results.replaceChildren(createNote("Loading…"));
+  }
+
   async function loadPage() {
+    const requestedQuery = query;
     /** @type {{items: SigningRequest[], next_cursor: ?string}} */
-    const page = await fetchJson(["requests"], { ...filter, cursor: getParameter("cursor"), limit: `${PAGE_SIZE}` });
+    const page = await fetchJson(["requests"], { ...query, limit: `${PAGE_SIZE}` });
+    if (query !== requestedQuery) return;
     const rows = page.items.map((request) => [
       createSpan("identifier", createLink(request.id.slice(0, 8), "requests/detail", { id: request.id })),
       createLink(request.group, "groups/detail", { id: request.group }),
@@ -53,11 +69,16 @@ export function createRequestsView(_state, parameters) {
     ]);
     results.replaceChildren(
       createTable(["Id", "Group", "State", "Idempotency key", "Release", "Accepted", "Latency", "Attempts"], rows, "None on this page."),
-      createBlock("controls", refresh, page.next_cursor ? createLink("Older", "requests", { ...filter, cursor: page.next_cursor }) : ""));
-    isLoaded = true;
+      createBlock("controls", refresh, page.next_cursor ? createLink("Older", "requests", { ...query, cursor: page.next_cursor }) : ""));
   }
-  // Polling would move the rows under the pointer.
-  return { root: createPanel("Requests", form, results), update: () => (isLoaded ? undefined : loadPage()) };
+
+  // Loads once, because polling would replace the rows under the pointer.
+  const update = () => (pageLoad ??= loadPage().catch((error) => {
+    pageLoad = null;
+    throw error;
+  }));
+  setParameters(parameters);
+  return { root: createPanel("Requests", form, results), update, setParameters };
 }
 
 /**

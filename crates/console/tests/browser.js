@@ -104,11 +104,14 @@ async function testRequests() {
   await getRows("Requests").filter({ hasText: "refused" }).getByRole("link").first().click();
   await page.getByText("group_below_threshold").waitFor();
   await openView("Requests");
-  await page.getByRole("link", { name: "Older" }).click();
-  await page.waitForURL(/cursor=\d/);
-  await getRows("Requests").first().waitFor();
+  const newestRow = getRows("Requests").filter({ hasText: await getRows("Requests").getByRole("link").first().innerText() });
   await inspectPage("requests");
   await page.getByLabel("Release").fill(request.release);
+  await page.getByRole("link", { name: "Older" }).click();
+  await newestRow.waitFor({ state: "detached" });
+  await getRows("Requests").first().waitFor();
+  assert.equal(await newestRow.count(), 0);
+  assert.equal(await page.getByLabel("Release").inputValue(), request.release, "paging discarded the input");
   await clickButton("Search");
   const row = getRows("Requests").filter({ hasText: request.id.slice(0, 8) });
   await row.waitFor();
