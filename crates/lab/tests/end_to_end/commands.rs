@@ -105,12 +105,10 @@ async fn behavior_waits_for_arm_and_survives_a_restart_by_the_recorded_command()
 
     let cheater = cluster.get_node("signer-0").unwrap();
     send_signal(cheater.pid.unwrap(), Signal::KILL);
-    let has_ended = async || {
-        Ok(Usage::read_process(cheater.pid.unwrap())
-            .is_none()
-            .then_some(()))
-    };
-    wait_until("the signer has ended", has_ended).await.unwrap();
+    // The main thread can be a zombie while another thread still holds the port and the data lock.
+    let process_directory = Path::new("/proc").join(cheater.pid.unwrap().to_string());
+    let is_reaped = async || Ok((!process_directory.exists()).then_some(()));
+    wait_until("the signer is reaped", is_reaped).await.unwrap();
     let mut command = Command::new(&cheater.command[0]);
     command
         .args(&cheater.command[1..])
