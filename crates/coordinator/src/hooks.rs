@@ -79,10 +79,6 @@ impl<H: Hooks> HookedCoordinator<H> {
         &self.coordinator
     }
 
-    pub fn get_hooks_mut(&mut self) -> &mut H {
-        &mut self.hooks
-    }
-
     pub fn handle_manifest(&mut self, now: Duration, manifest: Arc<Manifest>) {
         self.coordinator.handle_manifest(now, manifest);
         self.forward_messages(now);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use frostproof_evidence::{PackageJudge, ProvenInvalid, Verdict};
-use frostproof_frost::{Commitment, MessageSigner};
+use frostproof_frost::{MessageSigner, validate_commitment};
 use frostproof_protocol::{MemberIndex, ShareEnvelope, Signature, Signed};
 
 use crate::{PreparedRound, RoundInput};
@@ -54,7 +54,7 @@ impl Job {
                 Ok(prepared) => Outcome::Prepared(Arc::new(prepared)),
                 Err(_) => Outcome::InvalidCommitments(
                     (input.commitments.iter())
-                        .filter(|(_, commitment)| Commitment::decode(commitment).is_err())
+                        .filter(|(_, commitment)| validate_commitment(commitment).is_err())
                         .fold(0, |mask, (member, _)| mask | 1 << member),
                 ),
             },

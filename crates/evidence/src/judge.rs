@@ -77,10 +77,6 @@ impl<'a> PackageJudge<'a> {
         Self::parse(group, package, package.compute_hash())
     }
 
-    pub fn get_package_hash(&self) -> Hash {
-        self.package_hash
-    }
-
     pub fn judge(&self, envelope: &Signed<ShareEnvelope>) -> Verdict {
         authenticate_envelope(self.group, self.package, self.package_hash, envelope)
             .and_then(|sender| self.decide(&sender))

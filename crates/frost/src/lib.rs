@@ -17,7 +17,7 @@ mod round;
 mod scalar;
 mod signature;
 
-pub use commitment::{Commitment, WireCommitment};
+pub use commitment::{WireCommitment, validate_commitment};
 pub use error::{Error, Result};
 pub use key_share::KeyShare;
 pub use nonce::{Nonce, NonceGenerator};

@@ -5,9 +5,7 @@ use curve25519_dalek::Scalar;
 use crate::commitment::decode_points;
 use crate::curve::{Arithmetic, Key, Point, ShareEquation, get_backend};
 use crate::scalar::{decode_identifier, decode_scalar};
-use crate::{
-    Commitment, Error, KeyShare, Nonce, Result, SignatureVerifier, WireCommitment, hash, lagrange,
-};
+use crate::{Error, KeyShare, Nonce, Result, SignatureVerifier, WireCommitment, hash, lagrange};
 
 /// The maximum length of a commitment list.
 pub const MAX_PARTICIPANT_COUNT: usize = 64;
@@ -31,20 +29,6 @@ pub struct Round {
 }
 
 impl Round {
-    /// Builds a round from validated commitments, sorted by the scalar value of the identifier.
-    pub fn from_commitments(
-        group_key: &[u8; 32],
-        message: &[u8],
-        participants: &[([u8; 32], &Commitment)],
-    ) -> Result<Self> {
-        let identifiers = decode_identifiers(participants)?;
-        let (wires, commitments) = participants
-            .iter()
-            .map(|entry| (entry.1.get_wire(), entry.1.points))
-            .unzip();
-        Self::build(group_key, message, identifiers, wires, commitments, 0)
-    }
-
     /// Builds a round from wire commitments, sorted by the scalar value of the identifier.
     pub fn from_wire(
         group_key: &[u8; 32],
@@ -73,26 +57,8 @@ impl Round {
         own_index: usize,
     ) -> Result<Self> {
         let identifiers = decode_identifiers(participants)?;
-        let wires: Vec<_> = participants.iter().map(|entry| entry.1).collect();
-        let commitments = decode_points(&wires)?;
-        Self::build(
-            group_key,
-            message,
-            identifiers,
-            wires,
-            commitments,
-            own_index,
-        )
-    }
-
-    fn build(
-        group_key: &[u8; 32],
-        message: &[u8],
-        identifiers: Vec<Scalar>,
-        wire_commitments: Vec<WireCommitment>,
-        commitments: Vec<[Point; 2]>,
-        own_index: usize,
-    ) -> Result<Self> {
+        let wire_commitments: Vec<_> = participants.iter().map(|entry| entry.1).collect();
+        let commitments = decode_points(&wire_commitments)?;
         let backend = get_backend();
         let encoded_commitments = backend
             .encode_points(commitments.as_flattened())

@@ -9,7 +9,7 @@ use curve25519_dalek::Scalar;
 use frost_ed25519::keys::{KeyPackage, SigningShare, VerifyingShare};
 use frost_ed25519::round1::SigningNonces;
 use frost_ed25519::{Identifier, Signature, SigningPackage, VerifyingKey, round2};
-use frostproof_frost::{Commitment, Error, Round, SignatureVerifier};
+use frostproof_frost::{Error, Round, SignatureVerifier};
 use proptest::prelude::*;
 use rand::rngs::StdRng;
 use rand::{Rng, RngExt, SeedableRng};
@@ -92,12 +92,7 @@ fn compare_round(threshold: usize, participant_count: usize, message: &[u8], see
     let index = rng.random_range(0..participant_count);
     let signer_round =
         Round::from_wire_for_signer(&set.members[index].key_share, message, &list).unwrap();
-    let decoded: Vec<_> = list
-        .iter()
-        .map(|entry| Commitment::decode(&entry.1).unwrap())
-        .collect();
-    let pooled: Vec<_> = list.iter().map(|entry| entry.0).zip(&decoded).collect();
-    let round = Round::from_commitments(&set.group_key, message, &pooled).unwrap();
+    let round = Round::from_wire(&set.group_key, message, &list).unwrap();
     assert_eq!(round.get_challenge(), signer_round.get_challenge());
     assert_eq!(
         round.get_encoded_commitments(),

@@ -6,7 +6,7 @@ use common::SigningSet;
 use curve25519_dalek::Scalar;
 use curve25519_dalek::constants::EIGHT_TORSION;
 use curve25519_dalek::edwards::CompressedEdwardsY;
-use frostproof_frost::{Commitment, Error, KeyShare, Nonce, Round, WireCommitment};
+use frostproof_frost::{Error, KeyShare, Nonce, Round, WireCommitment, validate_commitment};
 
 type CommitmentList = Vec<([u8; 32], WireCommitment)>;
 
@@ -69,7 +69,7 @@ fn invalid_points_are_rejected() {
         for (encoding, expected) in small_order.into_iter().chain(invalid) {
             let mut list = list.clone();
             list[2].1[index] = encoding;
-            assert_eq!(Commitment::decode(&list[2].1).unwrap_err(), expected);
+            assert_eq!(validate_commitment(&list[2].1).unwrap_err(), expected);
             assert_eq!(
                 Round::from_wire(&set.group_key, b"", &list).unwrap_err(),
                 expected

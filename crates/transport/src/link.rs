@@ -103,11 +103,6 @@ impl Link {
         self.0.peer_key
     }
 
-    /// Returns the size of the frames that have not been passed to TLS yet.
-    pub fn get_queued_bytes(&self) -> usize {
-        self.lock_queue().queued_bytes
-    }
-
     pub fn is_closed(&self) -> bool {
         self.lock_queue().is_closed
     }

@@ -173,13 +173,6 @@ impl LoadReport {
         self.outcome_counts.get(&outcome).copied().unwrap_or(0)
     }
 
-    pub fn count_violations(&self) -> usize {
-        let counts = self.outcome_counts.iter();
-        counts
-            .filter_map(|(outcome, count)| outcome.is_violation().then_some(count))
-            .sum()
-    }
-
     pub fn is_everything_signed(&self) -> bool {
         self.get_count(Outcome::Signed) == self.request_count
     }
