@@ -44,6 +44,13 @@ pub(crate) enum Table {
     Token = 14,
 }
 
+/// Whether `key` is written at most once before it is deleted, and never afterwards.
+pub(crate) fn is_single_use(key: &[u8]) -> bool {
+    [Table::Checkpoint, Table::Pending]
+        .iter()
+        .any(|table| key.first() == Some(&(*table as u8)))
+}
+
 impl Table {
     pub(crate) fn get_prefix(self) -> Key {
         vec![self as u8]

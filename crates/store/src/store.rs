@@ -188,7 +188,7 @@ impl StateMachine for Store<DiskBackend> {
     }
 
     fn create_snapshot(&mut self) -> io::Result<Snapshot> {
-        Ok(Snapshot(self.backend.create_view()))
+        Ok(Snapshot(self.backend.create_view()?))
     }
 
     fn install_snapshot(&mut self, reader: &mut dyn Read) -> io::Result<()> {

@@ -13,17 +13,24 @@ use std::{
 };
 
 use bytes::Bytes;
-use fjall::{CompressionType, Database, Keyspace, KeyspaceCreateOptions, PersistMode, Readable};
+use fjall::{
+    CompressionType, Database, Keyspace, KeyspaceCreateOptions, PersistMode, Readable,
+    compaction::Leveled,
+};
 use tokio::sync::watch;
 
-use super::{Backend, Entries, WriteBatch, create_corruption_error};
+use super::{Backend, Entries, WriteBatch, create_corruption_error, write_buffer::WriteBuffer};
 use crate::keys::Key;
 
 const CURRENT_FILE_NAME: &str = "CURRENT";
 const FORMAT_TAG: &str = "frostproof-store-v1";
 const GENERATION_PREFIX: &str = "generation-";
 const BLOCK_CACHE_BYTES: u64 = 256 << 20;
-const MEMTABLE_BYTES: u64 = 32 << 20;
+/// Each replica draws its own size, so that the replicas do not flush at the same moment.
+const MEMTABLE_BYTES: Range<u64> = 12 << 20..20 << 20;
+/// With `MEMTABLE_BYTES`, about 128 MiB are merged into the next level at a time.
+const LEVEL_0_TABLE_COUNT: u8 = 8;
+const TABLE_BYTES: u64 = 32 << 20;
 
 pub struct DiskBackend {
     directory: PathBuf,
@@ -50,6 +57,7 @@ impl DamageReporter {
 
 struct Generation {
     number: u64,
+    write_buffer: WriteBuffer,
     keyspace: Keyspace,
     database: Database,
     // Declared last, so that the database closes before its files are removed.
@@ -89,13 +97,14 @@ impl DiskBackend {
         })
     }
 
-    pub(crate) fn create_view(&self) -> DiskView {
+    pub(crate) fn create_view(&self) -> io::Result<DiskView> {
         let generation = self.get_generation();
-        DiskView {
+        generation.write_buffer.flush()?;
+        Ok(DiskView {
             snapshot: generation.database.snapshot(),
             generation,
             damage: self.damage.clone(),
-        }
+        })
     }
 
     pub(crate) fn watch_damage(&self) -> watch::Receiver<Option<String>> {
@@ -134,8 +143,11 @@ impl DiskBackend {
 
 impl Backend for DiskBackend {
     fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
-        let value = self
-            .get_generation()
+        let generation = self.get_generation();
+        if let Some(value) = generation.write_buffer.get(key) {
+            return Ok(value);
+        }
+        let value = generation
             .keyspace
             .get(key)
             .map_err(|error| self.damage.convert_read_error(error))?;
@@ -143,30 +155,21 @@ impl Backend for DiskBackend {
     }
 
     fn scan(&self, range: Range<Key>) -> Entries {
+        let generation = self.get_generation();
+        if let Err(error) = generation.write_buffer.flush() {
+            return Box::new(std::iter::once(Err(error)));
+        }
         let damage = self.damage.clone();
-        Box::new(
-            self.get_generation()
-                .keyspace
-                .range(range)
-                .map(move |guard| {
-                    let (key, value) = guard
-                        .into_inner()
-                        .map_err(|error| damage.convert_read_error(error))?;
-                    Ok((key.to_vec(), Bytes::from_owner(value)))
-                }),
-        )
+        Box::new(generation.keyspace.range(range).map(move |guard| {
+            let (key, value) = guard
+                .into_inner()
+                .map_err(|error| damage.convert_read_error(error))?;
+            Ok((key.to_vec(), Bytes::from_owner(value)))
+        }))
     }
 
     fn write(&self, writes: WriteBatch) -> io::Result<()> {
-        let generation = self.get_generation();
-        let mut batch = generation.database.batch();
-        for (key, value) in writes {
-            match value {
-                Some(value) => batch.insert(&generation.keyspace, key, &*value),
-                None => batch.remove(&generation.keyspace, key),
-            }
-        }
-        batch.commit().map_err(io::Error::other)
+        self.get_generation().write_buffer.write(writes)
     }
 }
 
@@ -202,7 +205,12 @@ impl Generation {
             .map_err(io::Error::other)?;
         let keyspace = database
             .keyspace("state", || {
-                KeyspaceCreateOptions::default().max_memtable_size(MEMTABLE_BYTES)
+                let compaction = Leveled::default()
+                    .with_l0_threshold(LEVEL_0_TABLE_COUNT)
+                    .with_table_target_size(TABLE_BYTES);
+                KeyspaceCreateOptions::default()
+                    .max_memtable_size(rand::random_range(MEMTABLE_BYTES))
+                    .compaction_strategy(Arc::new(compaction))
             })
             .map_err(io::Error::other)?;
         // A directory that failed to open is left for the operator to inspect.
@@ -210,8 +218,13 @@ impl Generation {
             path,
             is_current: AtomicBool::new(read_current_number(directory)? == Some(number)),
         };
+        let write_buffer = WriteBuffer::start({
+            let (database, keyspace) = (database.clone(), keyspace.clone());
+            move |writes| commit_writes(&database, &keyspace, writes)
+        })?;
         Ok(Self {
             number,
+            write_buffer,
             keyspace,
             database,
             directory,
@@ -242,6 +255,17 @@ impl Drop for GenerationDirectory {
             let _ = fs::remove_dir_all(&self.path);
         }
     }
+}
+
+fn commit_writes(database: &Database, keyspace: &Keyspace, writes: &WriteBatch) -> io::Result<()> {
+    let mut batch = database.batch();
+    for (key, value) in writes {
+        match value {
+            Some(value) => batch.insert(keyspace, &**key, &**value),
+            None => batch.remove(keyspace, &**key),
+        }
+    }
+    batch.commit().map_err(io::Error::other)
 }
 
 fn get_generation_name(number: u64) -> String {

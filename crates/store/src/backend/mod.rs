@@ -2,6 +2,7 @@
 
 mod disk;
 mod memory;
+mod write_buffer;
 
 use std::{collections::BTreeMap, io, ops::Range};
 

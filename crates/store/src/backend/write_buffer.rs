@@ -1,0 +1,216 @@
+//! Collects writes in memory and passes them to the storage engine on a background thread.
+//!
+//! The engine blocks its writers for up to 200 ms whenever it flushes a memtable, and the
+//! replicated log already holds every write. Most pending marks and checkpoints are deleted
+//! again before they leave the buffer.
+
+use std::{
+    collections::btree_map::Entry,
+    io, mem,
+    sync::{Arc, Condvar, Mutex, MutexGuard},
+    thread::{self, JoinHandle},
+    time::Duration,
+};
+
+use bytes::Bytes;
+
+use super::WriteBatch;
+use crate::keys::{Key, is_single_use};
+
+const FLUSH_DELAY: Duration = Duration::from_millis(200);
+/// Past this size, a writer waits for the engine.
+const MAX_BUFFERED_BYTES: usize = 32 << 20;
+
+/// Writes a batch to the engine atomically.
+type Commit = Box<dyn FnMut(&WriteBatch) -> io::Result<()> + Send>;
+
+pub(super) struct WriteBuffer {
+    shared: Arc<Shared>,
+    thread: Option<JoinHandle<()>>,
+}
+
+struct Shared {
+    state: Mutex<State>,
+    changed: Condvar,
+    /// Held for a whole flush, so that batches reach the engine in order.
+    commit: Mutex<Commit>,
+}
+
+#[derive(Default)]
+struct State {
+    active: WriteBatch,
+    active_bytes: usize,
+    /// Readable until the engine has it, and forever if the engine fails.
+    flushing: Arc<WriteBatch>,
+    failure: Option<String>,
+    is_stopping: bool,
+}
+
+impl WriteBuffer {
+    pub(super) fn start(
+        commit: impl FnMut(&WriteBatch) -> io::Result<()> + Send + 'static,
+    ) -> io::Result<Self> {
+        let shared = Arc::new(Shared {
+            state: Mutex::default(),
+            changed: Condvar::new(),
+            commit: Mutex::new(Box::new(commit)),
+        });
+        let builder = thread::Builder::new().name("store-writer".to_owned());
+        let thread = builder.spawn({
+            let shared = shared.clone();
+            move || shared.flush_periodically()
+        })?;
+        Ok(Self {
+            shared,
+            thread: Some(thread),
+        })
+    }
+
+    /// Returns `None` if the engine has the latest value, and `Some(None)` for a deleted key.
+    pub(super) fn get(&self, key: &[u8]) -> Option<Option<Bytes>> {
+        let state = self.shared.lock_state();
+        (state.active.get(key).or_else(|| state.flushing.get(key))).cloned()
+    }
+
+    /// Fails if an earlier flush has failed.
+    pub(super) fn write(&self, batch: WriteBatch) -> io::Result<()> {
+        let mut state = self.shared.lock_state();
+        state.check_failure()?;
+        if state.active.is_empty() {
+            self.shared.changed.notify_one();
+        }
+        for (key, value) in batch {
+            state.record_change(key, value);
+        }
+        let is_full = state.active_bytes > MAX_BUFFERED_BYTES;
+        drop(state);
+        if is_full { self.flush() } else { Ok(()) }
+    }
+
+    /// Returns once the engine has all earlier writes.
+    pub(super) fn flush(&self) -> io::Result<()> {
+        self.shared.flush()
+    }
+}
+
+impl Drop for WriteBuffer {
+    fn drop(&mut self) {
+        self.shared.lock_state().is_stopping = true;
+        self.shared.changed.notify_one();
+        drop(self.thread.take().map(JoinHandle::join));
+    }
+}
+
+impl Shared {
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("lock is not poisoned")
+    }
+
+    fn flush_periodically(&self) {
+        loop {
+            let is_idle = |state: &mut State| state.active.is_empty() && !state.is_stopping;
+            let state = (self.changed.wait_while(self.lock_state(), is_idle))
+                .expect("lock is not poisoned");
+            let (state, _) = (self.changed)
+                .wait_timeout_while(state, FLUSH_DELAY, |state| !state.is_stopping)
+                .expect("lock is not poisoned");
+            let is_stopping = state.is_stopping;
+            drop(state);
+            // The next write reports a failure.
+            if self.flush().is_err() || is_stopping {
+                return;
+            }
+        }
+    }
+
+    fn flush(&self) -> io::Result<()> {
+        let mut commit = self.commit.lock().expect("lock is not poisoned");
+        let mut state = self.lock_state();
+        state.check_failure()?;
+        let changes = Arc::new(mem::take(&mut state.active));
+        state.active_bytes = 0;
+        state.flushing = changes.clone();
+        drop(state);
+        let result = commit(&changes);
+        let mut state = self.lock_state();
+        match &result {
+            Ok(()) => state.flushing = Arc::default(),
+            Err(error) => state.failure = Some(error.to_string()),
+        }
+        // Freeing `changes` takes milliseconds.
+        drop(state);
+        result
+    }
+}
+
+impl State {
+    fn check_failure(&self) -> io::Result<()> {
+        (self.failure.as_deref()).map_or(Ok(()), |cause| Err(io::Error::other(cause)))
+    }
+
+    fn record_change(&mut self, key: Key, value: Option<Bytes>) {
+        self.active_bytes += key.len() + value.as_ref().map_or(0, Bytes::len);
+        let is_cancellation = value.is_none() && is_single_use(&key);
+        match self.active.entry(key) {
+            Entry::Occupied(entry) if is_cancellation && entry.get().is_some() => {
+                entry.remove();
+            }
+            entry => drop(entry.insert_entry(value)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use super::*;
+    use crate::keys::Table;
+
+    fn create_batch(key: &Key, value: Option<&'static [u8]>) -> WriteBatch {
+        [(key.clone(), value.map(Bytes::from_static))].into()
+    }
+
+    #[test]
+    fn reads_and_writes_proceed_while_the_engine_is_blocked() {
+        let (batch_sender, batches) = mpsc::channel();
+        let (release_sender, release) = mpsc::channel::<()>();
+        let buffer = WriteBuffer::start(move |batch| {
+            batch_sender.send(batch.clone()).unwrap();
+            let _ = release.recv();
+            Ok(())
+        })
+        .unwrap();
+        let [first, second] = [1, 2].map(|sequence| Table::Pending.build_sequence_key(sequence));
+        let token = Table::Token.get_prefix();
+
+        buffer.write(create_batch(&first, Some(b"a"))).unwrap();
+        assert_eq!(batches.recv().unwrap(), create_batch(&first, Some(b"a")));
+        assert_eq!(buffer.get(&first), Some(Some(Bytes::from_static(b"a"))));
+        for key in [&second, &token] {
+            buffer.write(create_batch(key, Some(b"b"))).unwrap();
+        }
+        for key in [&first, &second, &token] {
+            buffer.write(create_batch(key, None)).unwrap();
+        }
+        assert_eq!(buffer.get(&first), Some(None));
+
+        drop((release_sender, buffer));
+        // The engine may hold an older `token`, but it has never seen `second`.
+        assert_eq!(
+            batches.recv().unwrap(),
+            [(first, None), (token, None)].into()
+        );
+    }
+
+    #[test]
+    fn failed_flush_stays_readable_and_fails_later_writes() {
+        let buffer = WriteBuffer::start(|_| Err(io::Error::other("disk full"))).unwrap();
+        let key = Table::Token.get_prefix();
+        buffer.write(create_batch(&key, Some(b"a"))).unwrap();
+        assert!(buffer.flush().is_err());
+        assert_eq!(buffer.get(&key), Some(Some(Bytes::from_static(b"a"))));
+        let error = buffer.write(create_batch(&key, None)).unwrap_err();
+        assert_eq!(error.to_string(), "disk full");
+    }
+}
