@@ -17,6 +17,7 @@ mod gate_tests;
 mod leader_report;
 mod log;
 mod node;
+mod pacer;
 mod proposals;
 mod read_barrier;
 mod replica;

@@ -36,6 +36,8 @@ pub(crate) struct Node {
     pub storage: Storage,
     pub connector: Arc<dyn Connector>,
     pub network: RaftNetwork,
+    /// Weak, so that the queue closes with the last handle of the replica.
+    pub proposals: mpsc::WeakSender<Proposal>,
     /// Set after rules G1 to G4 of the boot gate.
     pub raft: OnceLock<Raft>,
     pub status: watch::Sender<Status>,
@@ -61,7 +63,12 @@ pub(crate) struct NodeInputs {
 }
 
 impl Node {
-    pub fn new(config: ReplicaConfig, storage: Storage, connector: Arc<dyn Connector>) -> Self {
+    pub fn new(
+        config: ReplicaConfig,
+        storage: Storage,
+        connector: Arc<dyn Connector>,
+        proposals: mpsc::WeakSender<Proposal>,
+    ) -> Self {
         let peers = config.peers.iter();
         let addresses: Arc<[_]> = peers
             .map(|peer| watch::Sender::new(peer.address.clone()))
@@ -80,6 +87,7 @@ impl Node {
             boot_id: rand::random(),
             storage,
             connector,
+            proposals,
             raft: OnceLock::new(),
             status: watch::Sender::default(),
             leader_report: watch::Sender::default(),

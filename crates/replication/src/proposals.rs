@@ -1,17 +1,20 @@
 //! Batches concurrent proposals into log entries, and sends each batch to the leader.
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use openraft::errors::{ClientWriteError, RaftError};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
-use crate::ProposeError;
 use crate::log::ENTRY_BATCH_BYTES;
 use crate::node::{Node, Raft};
+use crate::pacer::Pacer;
+use crate::replica::{STOPPED_CAUSE, describe_send_error};
 use crate::rpc::{AppliedBatch, CallError, Request, Response};
 use crate::types::CommandBatch;
 
@@ -22,25 +25,63 @@ pub(crate) const MAX_QUEUED_PROPOSALS: usize = 65_536;
 
 const MAX_BATCH_COMMAND_COUNT: usize = 1024;
 
-/// Proposals are batched only while this many batches are in flight, so batching adds no delay at
-/// a low rate.
-const MAX_BATCHES_IN_FLIGHT: usize = 4;
+const MAX_BATCHES_IN_FLIGHT: usize = 8;
 
+/// Commands that are committed together, in one entry.
 pub(crate) struct Proposal {
-    pub command: Bytes,
+    pub commands: Vec<Bytes>,
     pub deadline: Instant,
-    pub response: oneshot::Sender<Result<Bytes, ProposeError>>,
+    pub response: oneshot::Sender<Result<AppliedBatch, CallError>>,
+}
+
+/// Queues `commands` and waits until they are committed.
+pub(crate) async fn submit_proposal(
+    queue: &mpsc::Sender<Proposal>,
+    commands: Vec<Bytes>,
+    request_timeout: Duration,
+) -> Result<AppliedBatch, CallError> {
+    let (response, receiver) = oneshot::channel();
+    let proposal = Proposal {
+        commands,
+        deadline: Instant::now() + request_timeout,
+        response,
+    };
+    (queue.try_send(proposal)).map_err(|error| CallError::Rejected(describe_send_error(&error)))?;
+    (receiver.await).unwrap_or_else(|_| Err(CallError::Failed(STOPPED_CAUSE.to_owned())))
+}
+
+/// Adds a follower's batch to the leader's own proposals, so that they share commits.
+pub(crate) async fn commit_forwarded_batch(
+    node: &Node,
+    batch: CommandBatch,
+) -> Result<AppliedBatch, CallError> {
+    let is_leader = node.status.borrow().leader_index == Some(node.config.node_index);
+    let queue = (node.proposals.upgrade().filter(|_| is_leader))
+        .ok_or_else(|| CallError::Rejected("the replica is not the leader".to_owned()))?;
+    let commands = Arc::unwrap_or_clone(batch.0);
+    submit_proposal(&queue, commands, node.config.settings.request_timeout).await
 }
 
 /// Returns when `queue` is closed and every proposal has its result.
 pub(crate) async fn commit_proposals(node: &Node, mut queue: mpsc::Receiver<Proposal>) {
     let mut batches = FuturesUnordered::new();
+    let mut pacer = Pacer::new(Instant::now());
+    let mut timer = pin!(sleep_until(Instant::now()));
+    let mut is_paused = false;
     loop {
         tokio::select! {
             biased;
             Some(()) = batches.next() => {}
-            Some(first) = queue.recv(), if batches.len() < MAX_BATCHES_IN_FLIGHT => {
-                batches.push(commit_batch(node, collect_batch(first, &mut queue)));
+            () = &mut timer, if is_paused => is_paused = false,
+            Some(first) = queue.recv(), if !is_paused && batches.len() < MAX_BATCHES_IN_FLIGHT => {
+                let (batch, is_full) = collect_batch(first, &mut queue);
+                let command_count = batch.iter().map(|proposal| proposal.commands.len()).sum();
+                let next_start = pacer.record_batch(Instant::now(), command_count);
+                if let Some(next_start) = next_start.filter(|_| !is_full) {
+                    timer.as_mut().reset(next_start);
+                    is_paused = true;
+                }
+                batches.push(commit_batch(node, batch));
             }
             else => return,
         }
@@ -48,55 +89,58 @@ pub(crate) async fn commit_proposals(node: &Node, mut queue: mpsc::Receiver<Prop
 }
 
 /// Takes the proposals that are already queued, and rejects those whose deadline has passed.
-fn collect_batch(first: Proposal, queue: &mut mpsc::Receiver<Proposal>) -> Vec<Proposal> {
+/// Also returns whether the batch reached a size limit.
+fn collect_batch(first: Proposal, queue: &mut mpsc::Receiver<Proposal>) -> (Vec<Proposal>, bool) {
     let now = Instant::now();
     let mut batch = Vec::new();
-    let mut batch_bytes = 0;
+    let (mut batch_bytes, mut command_count) = (0, 0);
     for proposal in std::iter::once(first).chain(std::iter::from_fn(|| queue.try_recv().ok())) {
         if proposal.deadline <= now {
-            let error = ProposeError::NotAccepted(
-                "request_timeout passed while the command was queued".to_owned(),
-            );
-            let _ = proposal.response.send(Err(error));
+            let cause = "request_timeout passed while the command was queued";
+            let _ = (proposal.response).send(Err(CallError::Rejected(cause.to_owned())));
             continue;
         }
-        batch_bytes += proposal.command.len() as u64;
+        batch_bytes += proposal.commands.iter().map(Bytes::len).sum::<usize>();
+        command_count += proposal.commands.len();
         batch.push(proposal);
-        if batch_bytes >= ENTRY_BATCH_BYTES || batch.len() >= MAX_BATCH_COMMAND_COUNT {
-            break;
+        if batch_bytes as u64 >= ENTRY_BATCH_BYTES || command_count >= MAX_BATCH_COMMAND_COUNT {
+            return (batch, true);
         }
     }
-    batch
+    (batch, false)
 }
 
 async fn commit_batch(node: &Node, proposals: Vec<Proposal>) {
     let Some(deadline) = proposals.last().map(|proposal| proposal.deadline) else {
         return;
     };
-    let (commands, senders): (Vec<_>, Vec<_>) = proposals
-        .into_iter()
-        .map(|proposal| (proposal.command, proposal.response))
-        .unzip();
+    let mut commands = Vec::with_capacity(proposals.len());
+    let mut senders = Vec::with_capacity(proposals.len());
+    for proposal in proposals {
+        senders.push((proposal.response, proposal.commands.len()));
+        commands.extend(proposal.commands);
+    }
     let batch = CommandBatch(Arc::new(commands));
     let result = node
         .call_leader(deadline, |raft, leader_index| {
             commit_at(node, raft, leader_index, batch.clone())
         })
         .await;
-    let error = match result {
+    match result {
         Ok(AppliedBatch { index, responses }) => {
             // The batch is committed, so it succeeds even if this replica lags past the deadline.
             let _ = timeout_at(deadline, node.storage.applier.wait_for_index(index)).await;
-            for (sender, response) in senders.into_iter().zip(responses) {
-                let _ = sender.send(Ok(response));
+            let mut responses = responses.into_iter();
+            for (sender, command_count) in senders {
+                let responses = responses.by_ref().take(command_count).collect();
+                let _ = sender.send(Ok(AppliedBatch { index, responses }));
             }
-            return;
         }
-        Err(CallError::Rejected(cause)) => ProposeError::NotAccepted(cause),
-        Err(CallError::Failed(cause)) => ProposeError::OutcomeUnknown(cause),
-    };
-    for sender in senders {
-        let _ = sender.send(Err(error.clone()));
+        Err(error) => {
+            for (sender, _) in senders {
+                let _ = sender.send(Err(error.clone()));
+            }
+        }
     }
 }
 
@@ -115,10 +159,7 @@ async fn commit_at(
     }
 }
 
-pub(crate) async fn commit_locally(
-    raft: &Raft,
-    batch: CommandBatch,
-) -> Result<AppliedBatch, CallError> {
+async fn commit_locally(raft: &Raft, batch: CommandBatch) -> Result<AppliedBatch, CallError> {
     match raft.client_write(batch).await {
         Ok(response) => Ok(AppliedBatch {
             index: response.log_id.index,

@@ -9,18 +9,18 @@ use frostproof_transport::{
 };
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
-use tokio::time::Instant;
 
 use crate::node::{Node, NodeInputs, StopMode};
-use crate::proposals::{MAX_QUEUED_PROPOSALS, Proposal};
+use crate::proposals::{MAX_QUEUED_PROPOSALS, Proposal, submit_proposal};
 use crate::read_barrier::{BarrierSender, MAX_QUEUED_BARRIERS};
+use crate::rpc::CallError;
 use crate::rpc::LINK_EVENT_CAPACITY;
 use crate::storage::Storage;
 use crate::{
     Error, MAX_COMMAND_BYTES, ProposeError, ReadBarrierError, ReplicaConfig, StateMachine, Status,
 };
 
-const STOPPED_CAUSE: &str = "the replica has stopped";
+pub(crate) const STOPPED_CAUSE: &str = "the replica has stopped";
 
 /// One replica of the command log. Dropping the last clone stops it.
 #[derive(Clone, Debug)]
@@ -111,7 +111,12 @@ impl Replica {
         let (stop_sender, stop) = mpsc::channel(1);
         let (failure_sender, failure) = watch::channel(None);
         let (running_sender, running) = watch::channel(());
-        let node = Arc::new(Node::new(config, storage, connector));
+        let node = Arc::new(Node::new(
+            config,
+            storage,
+            connector,
+            proposal_sender.downgrade(),
+        ));
         let replica = Self {
             proposals: proposal_sender,
             barriers: barrier_sender,
@@ -157,18 +162,13 @@ impl Replica {
             );
             return Err(ProposeError::NotAccepted(cause));
         }
-        let (response, receiver) = oneshot::channel();
-        let proposal = Proposal {
-            command,
-            deadline: Instant::now() + self.request_timeout,
-            response,
-        };
-        self.proposals
-            .try_send(proposal)
-            .map_err(|error| ProposeError::NotAccepted(describe_send_error(&error)))?;
-        receiver
-            .await
-            .unwrap_or_else(|_| Err(ProposeError::OutcomeUnknown(STOPPED_CAUSE.to_owned())))
+        match submit_proposal(&self.proposals, vec![command], self.request_timeout).await {
+            Ok(mut applied) => (applied.responses.pop()).ok_or_else(|| {
+                ProposeError::OutcomeUnknown("the leader returned no response".to_owned())
+            }),
+            Err(CallError::Rejected(cause)) => Err(ProposeError::NotAccepted(cause)),
+            Err(CallError::Failed(cause)) => Err(ProposeError::OutcomeUnknown(cause)),
+        }
     }
 
     /// Returns once the local state machine holds every command committed before the call.
@@ -248,7 +248,7 @@ impl Replica {
     }
 }
 
-fn describe_send_error<T>(error: &TrySendError<T>) -> String {
+pub(crate) fn describe_send_error<T>(error: &TrySendError<T>) -> String {
     match error {
         TrySendError::Full(_) => "the queue is full",
         TrySendError::Closed(_) => STOPPED_CAUSE,

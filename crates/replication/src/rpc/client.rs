@@ -21,7 +21,7 @@ pub(super) const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
 
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
 
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 pub(crate) enum CallError {
     /// The request had no effect.
     #[error("{0}")]

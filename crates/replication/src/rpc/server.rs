@@ -118,9 +118,11 @@ async fn answer_request(
                 ))
                 .await
             }
-            (Some(raft), request) => timeout(RESPONSE_TIMEOUT, handle_raft_request(raft, request))
-                .await
-                .unwrap_or_else(|elapsed| Err(build_failure(elapsed))),
+            (Some(raft), request) => {
+                timeout(RESPONSE_TIMEOUT, handle_raft_request(node, raft, request))
+                    .await
+                    .unwrap_or_else(|elapsed| Err(build_failure(elapsed)))
+            }
         },
     };
     if request_id == NOTIFICATION_ID {
@@ -148,7 +150,11 @@ fn build_failure(cause: impl ToString) -> CallError {
     CallError::Failed(cause.to_string())
 }
 
-async fn handle_raft_request(raft: &Raft, request: Request) -> Result<Response, CallError> {
+async fn handle_raft_request(
+    node: &Node,
+    raft: &Raft,
+    request: Request,
+) -> Result<Response, CallError> {
     match request {
         Request::Append {
             vote,
@@ -209,7 +215,7 @@ async fn handle_raft_request(raft: &Raft, request: Request) -> Result<Response, 
                 .map_err(build_failure)?;
             Ok(Response::TransferAccepted)
         }
-        Request::Propose(batch) => proposals::commit_locally(raft, batch)
+        Request::Propose(batch) => proposals::commit_forwarded_batch(node, batch)
             .await
             .map(Response::Applied),
         Request::ReadIndex => read_barrier::get_local_read_index(raft)
