@@ -89,7 +89,8 @@ impl AccusationFlood {
         // The gateway verifies nothing from a sender after its valid accusation, so some go first.
         let sample = invalid.sample(&mut step.node.rng, VERIFIED_ACCUSATION_COUNT);
         let valid = Signed::sign(own, &step.node.key);
-        let accusations: Vec<_> = sample.chain([&valid]).collect();
+        // The first repetition must arrive before the flood exhausts the sender's budget.
+        let accusations: Vec<_> = sample.chain([&valid, &valid]).collect();
         let repeated = (0..self.repeat_count).flat_map(|_| invalid.iter().chain([&valid]));
         for accusation in accusations.into_iter().chain(repeated) {
             let answer = CaseAnswer::Accuse(Box::new(*accusation));

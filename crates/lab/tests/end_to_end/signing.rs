@@ -43,14 +43,14 @@ async fn every_gateway_returns_the_same_signature_and_ring_accepts_it() {
     assert!(verify(0, "DSSEv1 10 text/plain 8 left-pad").is_err());
 }
 
-/// Both are queued before any coordinator runs, so arrival order would sign the small request last.
+/// Both are queued while the coordinators are paused. In arrival order, the small request is last.
 #[tokio::test(flavor = "multi_thread")]
 async fn small_request_overtakes_a_release_of_6000_packages() {
     const RELEASE_SIZE: u64 = 6000;
     let cluster = TestCluster::start(json!([])).await;
     let coordinators = ["coordinator-0", "coordinator-1"];
     for name in coordinators {
-        cluster.kill_node(name).unwrap();
+        cluster.pause_node(name).unwrap();
     }
     let get_count = async |field: &str| {
         let status = cluster.client.get_status().await?;
@@ -61,13 +61,13 @@ async fn small_request_overtakes_a_release_of_6000_packages() {
             async || Ok((get_count("accepted_request_count").await? == count).then_some(()));
         wait_until(&format!("{count} requests are accepted"), is_accepted).await
     };
-    let start_coordinators = async {
+    let resume_coordinators = async {
         wait_until_accepted(RELEASE_SIZE + 1).await?;
-        (coordinators.iter()).try_for_each(|name| cluster.restart_node(name))
+        (coordinators.iter()).try_for_each(|name| cluster.resume_node(name))
     };
     let sign_small_request = async {
         wait_until_accepted(RELEASE_SIZE).await?;
-        tokio::try_join!(cluster.sign_release("group-1", 1), start_coordinators)?;
+        tokio::try_join!(cluster.sign_release("group-1", 1), resume_coordinators)?;
         get_count("signed_request_count").await
     };
     let signed_count = tokio::select! {
