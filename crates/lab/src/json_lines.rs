@@ -22,7 +22,19 @@ impl JsonLinesWriter {
             .with_context(|| format!("cannot open {} for appending", path.display()))
     }
 
-    /// Appends with one system call, so the lines survive SIGKILL of this process.
+    /// Like `open`, for a file with no other writer. Removes a last line that SIGKILL cut short,
+    /// which the kernel can do at a page boundary.
+    pub fn reopen(path: &Path) -> Result<Self> {
+        let writer = Self::open(path)?;
+        let bytes = fs::read(path)?;
+        let line_feed_index = bytes.iter().rposition(|byte| *byte == b'\n');
+        writer
+            .0
+            .set_len(line_feed_index.map_or(0, |index| index as u64 + 1))?;
+        Ok(writer)
+    }
+
+    /// Appends without buffering, so the lines survive SIGKILL once this returns.
     pub fn append_lines<T: Serialize>(&self, values: impl IntoIterator<Item = T>) -> Result<()> {
         let mut bytes = Vec::with_capacity(1024);
         for value in values {
@@ -38,13 +50,36 @@ pub fn read_json_lines<T: DeserializeOwned>(path: &Path) -> Result<Vec<T>> {
     let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
     let mut reader = BufReader::new(file);
     let (mut values, mut line) = (Vec::new(), Vec::new());
-    while reader.read_until(b'\n', &mut line)? > 0 {
+    loop {
+        reader.read_until(b'\n', &mut line)?;
+        let is_last_line = !line.ends_with(b"\n");
         match parse_json(&line) {
             Ok(value) => values.push(value),
-            Err(_) if !line.ends_with(b"\n") => {}
+            Err(_) if is_last_line => {}
             Err(error) => anyhow::bail!("{}, line {}: {error}", path.display(), values.len() + 1),
+        }
+        // A further read could return the rest of this line as a line of its own.
+        if is_last_line {
+            return Ok(values);
         }
         line.clear();
     }
-    Ok(values)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn incomplete_line_is_ignored_and_then_replaced() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("records.jsonl");
+        fs::write(&path, "[1]\n[2").unwrap();
+        assert_eq!(read_json_lines::<[u8; 1]>(&path).unwrap(), [[1]]);
+        JsonLinesWriter::reopen(&path)
+            .unwrap()
+            .append_lines([[3]])
+            .unwrap();
+        assert_eq!(read_json_lines::<[u8; 1]>(&path).unwrap(), [[1], [3]]);
+    }
 }

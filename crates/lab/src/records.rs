@@ -146,7 +146,7 @@ pub fn create_file_sink(records_directory: PathBuf, node_name: String) -> Record
             Entry::Vacant(entry) => {
                 let directory = records_directory.join(entry.key());
                 let path = directory.join(format!("{node_name}.jsonl"));
-                entry.insert(JsonLinesWriter::open(&path)?)
+                entry.insert(JsonLinesWriter::reopen(&path)?)
             }
         };
         writer.append_lines([record])
