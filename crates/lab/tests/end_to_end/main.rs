@@ -5,5 +5,6 @@ mod blame;
 mod commands;
 mod faults;
 mod operations;
+mod releases;
 mod signing;
 mod support;

@@ -1,6 +1,13 @@
-use std::{cell::Cell, ops::Deref, path::PathBuf};
+use std::{
+    cell::Cell,
+    ffi::OsStr,
+    ops::Deref,
+    path::{Path, PathBuf},
+    process::Command,
+};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use frostproof_client::{SignRequest, Statement};
 use frostproof_lab::{
     directory::{NodeSettings, Placement, RECORDS_DIRECTORY_NAME, Topology, create_cluster},
     harness::{Harness, StartOptions, WAIT_TIMEOUT, wait_until},
@@ -10,6 +17,33 @@ use frostproof_lab::{
 use tempfile::TempDir;
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_frostproof-lab");
+
+pub fn get_repository_path(path: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join("../..")
+        .join(path)
+}
+
+/// Returns the standard output of a command that must succeed.
+pub fn run_command(program: &str, arguments: &[&dyn AsRef<OsStr>]) -> Result<String> {
+    let output = Command::new(program).args(arguments).output();
+    let output = output.with_context(|| format!("cannot run {program}"))?;
+    let stdout = String::from_utf8(output.stdout)?;
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    ensure!(
+        output.status.success(),
+        "{program} failed:\n{stdout}{stderr}"
+    );
+    Ok(stdout)
+}
+
+pub fn create_request(group: &str, payload: &str) -> SignRequest {
+    let statement = Statement::Dsse {
+        payload_type: "text/plain".to_owned(),
+        payload: payload.to_owned().into(),
+    };
+    SignRequest::new(group.parse().unwrap(), statement)
+}
 
 /// A temporary directory that is kept, with its logs and records, unless the test passes.
 pub struct TestDirectory(TempDir);

@@ -4,45 +4,11 @@ mod console;
 mod monitoring;
 mod procedures;
 
-use std::{
-    ffi::OsStr,
-    path::{Path, PathBuf},
-    process::Command,
-};
-
-use anyhow::{Context, Result, ensure};
-use frostproof_client::{Error, SignRequest, Statement};
+use frostproof_client::Error;
 use frostproof_lab::harness::WAIT_TIMEOUT;
 use serde_json::{Value, json};
 
-use crate::support::TestCluster;
-
-fn get_repository_path(path: &str) -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR"))
-        .join("../..")
-        .join(path)
-}
-
-/// Returns the standard output of a command that must succeed.
-fn run_command(program: &str, arguments: &[&dyn AsRef<OsStr>]) -> Result<String> {
-    let output = Command::new(program).args(arguments).output();
-    let output = output.with_context(|| format!("cannot run {program}"))?;
-    let stdout = String::from_utf8(output.stdout)?;
-    let stderr = String::from_utf8_lossy(&output.stderr);
-    ensure!(
-        output.status.success(),
-        "{program} failed:\n{stdout}{stderr}"
-    );
-    Ok(stdout)
-}
-
-fn create_request(group: &str, payload: &str) -> SignRequest {
-    let statement = Statement::Dsse {
-        payload_type: "text/plain".to_owned(),
-        payload: payload.to_owned().into(),
-    };
-    SignRequest::new(group.parse().unwrap(), statement)
-}
+use crate::support::{TestCluster, create_request, get_repository_path, run_command};
 
 /// Returns the behaviors of `cheater_count` members that send invalid shares in `group`.
 fn create_cheaters(group: &str, cheater_count: usize) -> Vec<Value> {

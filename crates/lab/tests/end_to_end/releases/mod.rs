@@ -1,0 +1,226 @@
+//! The files that each release wrote, in `testdata/releases/VERSION`, which every later one must open.
+
+mod writer;
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    fs,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Result, ensure};
+use frostproof::cluster::{Cluster, reserve_ports};
+use frostproof_check::{Checker, Outcome};
+use frostproof_client::{Error, SignRequest};
+use frostproof_lab::{
+    harness::{Harness, StartOptions, WAIT_TIMEOUT, wait_until},
+    http::create_client_builder,
+};
+use frostproof_protocol::Hash;
+use frostproof_provision::{load_manifest, load_signing_key};
+use frostproof_signer::audit::{AUDIT_DIRECTORY, read_log};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use crate::support::{PROGRAM, TestDirectory, create_request, get_repository_path, run_command};
+
+const ARCHIVE_FILE_NAME: &str = "cluster.tar.gz";
+const EXPECTED_FILE_NAME: &str = "expected.json";
+const AUDITED_SIGNER: &str = "signer-0";
+
+/// What the release reported about its own files.
+#[derive(Serialize, Deserialize)]
+struct Expected {
+    /// The cluster's directory, as its configuration files name it.
+    directory: String,
+    /// Response bodies by path. A later release may add fields.
+    responses: BTreeMap<String, Value>,
+    group_token: String,
+    revoked_token: String,
+    /// The hash of each record in the audit log of `AUDITED_SIGNER`.
+    audit_hashes: Vec<Hash>,
+}
+
+fn list_releases() -> Vec<PathBuf> {
+    let entries = get_repository_path("testdata/releases").read_dir().unwrap();
+    let directories: Vec<_> = entries.map(|entry| entry.unwrap().path()).collect();
+    assert!(!directories.is_empty());
+    directories
+}
+
+/// Returns a request whose idempotency key is its payload, so that a repetition reattaches.
+fn create_stored_request(payload: &str) -> SignRequest {
+    SignRequest {
+        idempotency_key: payload.to_owned(),
+        ..create_request("group-0", payload)
+    }
+}
+
+async fn fetch_json(cluster: &Cluster, token: &str, path: &str) -> Result<Value> {
+    let url = format!("{}{path}", cluster.gateway_urls[0]);
+    let call = create_client_builder().build()?.get(url).bearer_auth(token);
+    Ok(serde_json::from_slice(&call.send().await?.bytes().await?)?)
+}
+
+fn read_audit_hashes(cluster: &Cluster) -> Result<Vec<Hash>> {
+    let directory = cluster
+        .get_node(AUDITED_SIGNER)?
+        .data_dir
+        .join(AUDIT_DIRECTORY);
+    let mut hashes = Vec::new();
+    read_log(&directory, |entry| hashes.push(entry.hash))?;
+    Ok(hashes)
+}
+
+/// Returns whether `actual` equals `expected`, apart from further fields of objects.
+fn contains_value(actual: &Value, expected: &Value) -> bool {
+    match (actual, expected) {
+        (Value::Object(actual), Value::Object(expected)) => expected.iter().all(|(name, field)| {
+            actual
+                .get(name)
+                .is_some_and(|actual| contains_value(actual, field))
+        }),
+        (Value::Array(actual), Value::Array(expected)) => {
+            actual.len() == expected.len()
+                && (actual.iter().zip(expected)).all(|(left, right)| contains_value(left, right))
+        }
+        _ => actual == expected,
+    }
+}
+
+/// Extracts the cluster, and changes only its directory and its ports.
+fn extract_cluster(release: &Path, expected: &Expected, directory: &Path) -> Result<Cluster> {
+    const HOST: &str = "127.0.0.1:";
+    let archive = release.join(ARCHIVE_FILE_NAME);
+    run_command(
+        "tar",
+        &[&"-C", &directory, &"--no-same-owner", &"-xzf", &archive],
+    )?;
+    fs::create_dir(directory.join("logs"))?;
+    let mut paths = vec![
+        directory.join("cluster.json"),
+        directory.join("manifest.json"),
+    ];
+    for entry in directory.join("nodes").read_dir()? {
+        let node_directory = entry?.path();
+        paths.extend(["config.toml", "manifest.json"].map(|name| node_directory.join(name)));
+    }
+    let mut ports = HashMap::new();
+    for path in paths.iter().filter(|path| path.exists()) {
+        let text = fs::read_to_string(path)?;
+        let text = text.replace(&expected.directory, &directory.display().to_string());
+        let mut parts = text.split(HOST);
+        let mut relocated = parts.next().unwrap_or_default().to_owned();
+        for part in parts {
+            let rest = part.trim_start_matches(|character: char| character.is_ascii_digit());
+            let port = (ports.entry(part[..part.len() - rest.len()].to_owned()))
+                .or_insert_with(|| reserve_ports(1).unwrap()[0]);
+            relocated += &format!("{HOST}{port}{rest}");
+        }
+        fs::write(path, relocated)?;
+    }
+    Cluster::load(directory)
+}
+
+async fn check_stored_cluster(release: &Path) -> Result<()> {
+    let expected: Expected = serde_json::from_slice(&fs::read(release.join(EXPECTED_FILE_NAME))?)?;
+    let directory = TestDirectory::create();
+    let cluster = extract_cluster(release, &expected, &directory.get_path().canonicalize()?)?;
+    ensure!(read_audit_hashes(&cluster)? == expected.audit_hashes);
+    let options = StartOptions {
+        program: Some(PROGRAM.into()),
+        ..StartOptions::default()
+    };
+    let harness = Harness::spawn(cluster, &options)?;
+    let (cluster, client) = (&harness.cluster, &harness.client);
+    let is_ready = async || {
+        harness.supervise(|supervisor| supervisor.check_no_exit())?;
+        Ok(harness
+            .is_node_ready(cluster.get_node("gateway-0")?)
+            .await
+            .then_some(()))
+    };
+    wait_until("the gateway is ready", is_ready).await?;
+
+    for (path, expected) in &expected.responses {
+        let actual = fetch_json(cluster, &cluster.token, path).await?;
+        ensure!(
+            contains_value(&actual, expected),
+            "{path} is {actual}, expected {expected}"
+        );
+    }
+    for (token, path, field, expected) in [
+        (&expected.group_token, "/v1/groups/group-0", "id", "group-0"),
+        (
+            &expected.group_token,
+            "/v1/groups/group-1",
+            "code",
+            "forbidden",
+        ),
+        (
+            &expected.revoked_token,
+            "/v1/groups/group-0",
+            "code",
+            "unauthenticated",
+        ),
+    ] {
+        let body = fetch_json(cluster, token, path).await?;
+        ensure!(
+            body[field] == expected,
+            "{path} is {body}, expected {expected}"
+        );
+    }
+
+    let signed = client
+        .sign(&create_stored_request("signed"), WAIT_TIMEOUT)
+        .await?;
+    let stored = expected
+        .responses
+        .get(&format!("/v1/requests/{}", signed.id));
+    ensure!(stored.is_some(), "the idempotency key made a new request");
+    // Its deadline may have passed, and then the gateway may refuse it.
+    match client
+        .sign(&create_stored_request("pending"), WAIT_TIMEOUT)
+        .await
+    {
+        Ok(_) => {}
+        Err(Error::Refused { code, .. }) if code == "deadline_exceeded" => {}
+        Err(error) => return Err(error.into()),
+    }
+    let page = fetch_json(cluster, &cluster.token, "/v1/requests?release=unfinished").await?;
+    ensure!(page["items"][0]["idempotency_key"] == "pending", "{page}");
+
+    // Without the excluded member and this one, exactly t members remain.
+    harness.kill_node("signer-1")?;
+    let mut request = create_request("group-0", "new");
+    let descriptor_hash = client.get_group(&request.group).await?.descriptor_hash;
+    request.sign_authorization(
+        descriptor_hash,
+        &load_signing_key(&cluster.client_key_file)?,
+    );
+    client.sign(&request, WAIT_TIMEOUT).await?;
+    let cluster = cluster.clone();
+    harness.stop();
+    let hashes = read_audit_hashes(&cluster)?;
+    ensure!(hashes.starts_with(&expected.audit_hashes) && hashes != expected.audit_hashes);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cluster_of_each_release_starts_with_its_state_and_signs() {
+    for release in list_releases() {
+        let result = check_stored_cluster(&release).await;
+        result.unwrap_or_else(|error| panic!("{}: {error:?}", release.display()));
+    }
+}
+
+#[test]
+fn bundles_of_each_release_are_proven() {
+    for release in list_releases() {
+        let manifest = load_manifest(release.join("manifest.json")).unwrap();
+        for name in ["exclusion.json", "equivocation.json"] {
+            let report = Checker::new(&manifest).check_file(&release.join(name));
+            assert_eq!(report.verdict, Outcome::Proven, "{report}");
+        }
+    }
+}
