@@ -2,6 +2,7 @@
 //!
 //! This crate depends only on `protocol`. It opens no file: callers pass readers.
 
+mod content;
 mod dsse;
 mod in_toto;
 mod public_key;
@@ -9,6 +10,7 @@ mod signature_file;
 mod sshsig;
 mod statement;
 
+pub use content::FileContent;
 pub use dsse::{DsseEnvelope, DsseSignature, build_dsse_envelope};
 pub use in_toto::{IN_TOTO_PAYLOAD_TYPE, RELEASE_PREDICATE_TYPE};
 pub use public_key::{

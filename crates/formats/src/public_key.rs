@@ -66,11 +66,12 @@ pub fn encode_public_key(key: &PublicKey, format: KeyFormat) -> String {
     }
 }
 
-/// Parses any [`KeyFormat`], ignoring a byte order mark and surrounding white space.
+/// Parses any [`KeyFormat`], ignoring a byte order mark and white space around each line.
 pub fn parse_public_key(text: &str) -> Result<PublicKey, PublicKeyError> {
     let text = text.trim_start_matches('\u{feff}').trim();
     let (format, result) = if text.starts_with("-----") {
-        let result = PublicKeyBytes::from_public_key_pem(text);
+        let lines: Vec<_> = text.lines().map(str::trim).collect();
+        let result = PublicKeyBytes::from_public_key_pem(&lines.join("\n"));
         let result = result.map(|key| PublicKey(key.0));
         ("PEM", result.map_err(|error| error.to_string()))
     } else if text.contains(' ') {

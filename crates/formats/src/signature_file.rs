@@ -1,6 +1,6 @@
 //! The detached signature file of each format: writing, parsing and verification.
 
-use std::io::{self, Read};
+use std::io;
 
 use frostproof_protocol::{
     DigestAlgorithm, Format, MAX_PAYLOAD_BYTES, PublicKey, Signature, SignatureError, Statement,
@@ -9,10 +9,9 @@ use frostproof_protocol::{
 };
 
 use crate::{
-    DsseEnvelope, build_dsse_envelope, build_message, compute_key_id, create_statement, dsse,
-    in_toto,
+    DsseEnvelope, FileContent, build_dsse_envelope, build_message, compute_key_id,
+    create_statement, dsse, in_toto,
     sshsig::{self, ARMOR_HEADER, ArmoredSignature},
-    statement::compute_digest,
 };
 
 /// Room for the largest payload in base64.
@@ -27,7 +26,7 @@ pub enum SignatureFileError {
     #[error("expected a DSSE envelope, an SSH signature or a raw signature of 64 bytes")]
     UnknownFormat,
     #[error("invalid DSSE envelope: {0}")]
-    Dsse(#[from] JsonError),
+    Dsse(JsonError),
     #[error("the DSSE envelope has {0} signatures: expected 1 to {MAX_DSSE_SIGNATURE_COUNT}")]
     SignatureCount(usize),
     #[error("invalid SSH signature: {0}")]
@@ -44,7 +43,7 @@ pub enum SignatureFileError {
     SubjectName(String),
     #[error("the file's SHA-256 digest is {digest}, which is not the signed digest of {name:?}")]
     SubjectDigest { name: String, digest: String },
-    #[error("cannot read the signed file: {0}")]
+    #[error("cannot read the signed file")]
     Read(#[from] io::Error),
 }
 
@@ -118,7 +117,7 @@ impl SignatureFile {
             let signature = ArmoredSignature::parse(text).map_err(SignatureFileError::Sshsig)?;
             Ok(Self(Content::Sshsig(signature)))
         } else if text.starts_with(b"{") {
-            let envelope: DsseEnvelope = parse_json(text)?;
+            let envelope: DsseEnvelope = parse_json(text).map_err(SignatureFileError::Dsse)?;
             match envelope.signatures.len() {
                 1..=MAX_DSSE_SIGNATURE_COUNT => Ok(Self(Content::Dsse(envelope))),
                 count => Err(SignatureFileError::SignatureCount(count)),
@@ -142,7 +141,7 @@ impl SignatureFile {
         group_key: &PublicKey,
         file_name: &str,
         namespace: &str,
-        content: impl Read,
+        content: impl FileContent,
     ) -> Result<(), SignatureFileError> {
         match &self.0 {
             Content::Dsse(envelope) => verify_dsse(envelope, group_key, file_name, content),
@@ -160,7 +159,7 @@ fn verify_dsse(
     envelope: &DsseEnvelope,
     group_key: &PublicKey,
     file_name: &str,
-    content: impl Read,
+    content: impl FileContent,
 ) -> Result<(), SignatureFileError> {
     let message = dsse::encode_message(&envelope.payload_type, &envelope.payload);
     let is_signed = envelope
@@ -178,7 +177,7 @@ fn verify_dsse(
     if subjects.is_empty() {
         return Err(SignatureFileError::SubjectName(file_name.to_owned()));
     }
-    let digest = hex::encode(compute_digest(DigestAlgorithm::Sha256, content)?);
+    let digest = hex::encode(content.compute_digest(DigestAlgorithm::Sha256)?);
     let has_digest = subjects
         .iter()
         .filter_map(|subject| subject.digest.get("sha256")?.as_str())
@@ -194,7 +193,7 @@ fn verify_sshsig(
     signature: &ArmoredSignature,
     group_key: &PublicKey,
     namespace: &str,
-    content: impl Read,
+    content: impl FileContent,
 ) -> Result<(), SignatureFileError> {
     if signature.key != *group_key {
         return Err(SignatureFileError::Key {
@@ -208,7 +207,7 @@ fn verify_sshsig(
             expected: namespace.to_owned(),
         });
     }
-    let digest = compute_digest(signature.hash_algorithm, content)?;
+    let digest = content.compute_digest(signature.hash_algorithm)?;
     let message = sshsig::encode_message(namespace, signature.hash_algorithm, &digest);
     Ok(verify_signature(group_key, &message, &signature.signature)?)
 }

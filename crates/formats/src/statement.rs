@@ -1,17 +1,14 @@
 //! Typed statements: their limits, their message bytes, and their creation from a file.
 
-use std::io::{self, BufRead, BufReader, Read};
+use std::io;
 
 use bytes::Bytes;
 use frostproof_protocol::{DigestAlgorithm, Format, MAX_PAYLOAD_BYTES, Statement};
-use sha2::{Digest, Sha256, Sha512};
 
-use crate::{dsse, in_toto, sshsig};
+use crate::{FileContent, dsse, in_toto, sshsig};
 
 /// The limit for `payload_type` and `namespace`.
 pub const MAX_LABEL_BYTES: usize = 256;
-
-const READ_BUFFER_BYTES: usize = 128 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StatementError {
@@ -115,11 +112,11 @@ pub fn create_statement(
     format: Format,
     file_name: &str,
     namespace: &str,
-    content: impl Read,
+    content: impl FileContent,
 ) -> io::Result<Statement> {
     let statement = match format {
         Format::Dsse => {
-            let digest = compute_digest(DigestAlgorithm::Sha256, content)?;
+            let digest = content.compute_digest(DigestAlgorithm::Sha256)?;
             Statement::Dsse {
                 payload_type: in_toto::IN_TOTO_PAYLOAD_TYPE.to_owned(),
                 payload: in_toto::encode_payload(file_name, &digest).into(),
@@ -128,42 +125,13 @@ pub fn create_statement(
         Format::Sshsig => Statement::Sshsig {
             namespace: namespace.to_owned(),
             hash_algorithm: DigestAlgorithm::Sha512,
-            digest: compute_digest(DigestAlgorithm::Sha512, content)?,
+            digest: content.compute_digest(DigestAlgorithm::Sha512)?,
         },
-        Format::Raw => {
-            let mut payload = Vec::new();
-            content
-                .take(MAX_PAYLOAD_BYTES as u64 + 1)
-                .read_to_end(&mut payload)?;
-            Statement::Raw {
-                payload: payload.into(),
-            }
-        }
+        Format::Raw => Statement::Raw {
+            payload: content.read_payload()?,
+        },
     };
     validate_statement(&statement)
         .map_err(|error| io::Error::new(io::ErrorKind::InvalidInput, error))?;
     Ok(statement)
-}
-
-pub(crate) fn compute_digest(algorithm: DigestAlgorithm, content: impl Read) -> io::Result<Bytes> {
-    match algorithm {
-        DigestAlgorithm::Sha256 => hash_stream::<Sha256>(content),
-        DigestAlgorithm::Sha512 => hash_stream::<Sha512>(content),
-    }
-}
-
-fn hash_stream<D: Digest>(content: impl Read) -> io::Result<Bytes> {
-    let mut reader = BufReader::with_capacity(READ_BUFFER_BYTES, content);
-    let mut hasher = D::new();
-    loop {
-        let chunk = match reader.fill_buf() {
-            Ok([]) => return Ok(Bytes::copy_from_slice(&hasher.finalize())),
-            Ok(chunk) => chunk,
-            Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
-            Err(error) => return Err(error),
-        };
-        hasher.update(chunk);
-        let length = chunk.len();
-        reader.consume(length);
-    }
 }

@@ -219,3 +219,10 @@ fn sshsig_armor_reads_at_either_line_width() {
         SignatureFile::parse(&bytes).unwrap()
     );
 }
+
+#[test]
+fn pem_key_may_have_white_space_around_its_lines() {
+    let (key, _) = sign_content(Format::Raw);
+    let text = encode_public_key(&key, KeyFormat::Pem).replace('\n', " \r\n  ");
+    assert_eq!(parse_public_key(&text).unwrap(), key);
+}

@@ -33,6 +33,17 @@ impl Connection {
     }
 
     pub fn build_options(&self) -> Result<ClientOptions> {
+        let options = self.build_public_options()?;
+        ensure!(
+            self.token
+                .as_ref()
+                .is_some_and(|token| !token.trim().is_empty()),
+            "no token is given: set FROSTPROOF_TOKEN or pass --token"
+        );
+        Ok(options)
+    }
+
+    fn build_public_options(&self) -> Result<ClientOptions> {
         let urls = self.urls.iter().filter(|url| !url.trim().is_empty());
         let mut options = ClientOptions::new(urls, self.token.as_deref());
         ensure!(
@@ -46,5 +57,10 @@ impl Connection {
 
     pub fn create_client(&self) -> Result<Client> {
         Ok(Client::new(self.build_options()?)?)
+    }
+
+    /// Creates a client for the calls that need no token.
+    pub fn create_public_client(&self) -> Result<Client> {
+        Ok(Client::new(self.build_public_options()?)?)
     }
 }

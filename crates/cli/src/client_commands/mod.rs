@@ -5,6 +5,7 @@ mod evidence;
 mod exclusions;
 mod group_key;
 mod groups;
+mod input_file;
 pub(crate) mod output;
 mod public_key;
 mod requests;

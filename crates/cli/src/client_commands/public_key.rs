@@ -22,7 +22,7 @@ impl Arguments {
     pub async fn run(self) -> Result<()> {
         let key = self
             .connection
-            .create_client()?
+            .create_public_client()?
             .get_group_key(&self.group)
             .await?;
         print_text(&encode_public_key(&key, self.format))

@@ -1,7 +1,6 @@
 //! `frostproof sign`.
 
 use std::{
-    fs::File,
     path::{Path, PathBuf},
     process::ExitCode,
     time::Instant,
@@ -18,6 +17,7 @@ use tokio::task::JoinSet;
 use super::{
     connection::Connection,
     group_key::KeyPin,
+    input_file::InputFile,
     output::OutputOptions,
     sign_report::{FileReport, FileState, print_reports},
     signature_path::*,
@@ -35,9 +35,9 @@ pub struct Arguments {
     /// dsse (writes FILE.dsse.json), sshsig or raw (write FILE.sig)
     #[arg(long, default_value = "dsse", value_parser = parse_format)]
     format: Format,
-    /// The namespace of an sshsig signature
-    #[arg(long, default_value = FILE_NAMESPACE)]
-    namespace: String,
+    /// The namespace of an sshsig signature [default: file]
+    #[arg(long)]
+    namespace: Option<String>,
     /// A label to list the requests by
     #[arg(long, value_name = "LABEL")]
     release: Option<String>,
@@ -73,6 +73,13 @@ struct GroupContext {
 
 impl Arguments {
     pub async fn run(self) -> Result<ExitCode> {
+        if self.namespace.is_some() && self.format != Format::Sshsig {
+            let message = format!(
+                "--namespace needs --format sshsig, but the format is {}\n",
+                self.format
+            );
+            clap::Error::raw(clap::error::ErrorKind::ArgumentConflict, message).exit();
+        }
         let pinned = self.key_pin.load_key(Some(&self.group))?;
         let requester_key = self
             .requester_key
@@ -200,23 +207,20 @@ impl Arguments {
     /// Returns `None` if the file already has a valid signature file.
     fn prepare_request(&self, path: &Path, group: &GroupContext) -> Result<Option<SignRequest>> {
         let signature_path = build_signature_path(path, self.format);
+        let namespace = self.namespace.as_deref().unwrap_or(FILE_NAMESPACE);
+        let mut file = InputFile::new(path);
         if verify_file(
-            path,
+            &mut file,
             &signature_path,
             &[self.format],
-            &self.namespace,
+            namespace,
             &group.key,
         )
         .is_ok()
         {
             return Ok(None);
         }
-        let statement = create_statement(
-            self.format,
-            get_file_name(path)?,
-            &self.namespace,
-            File::open(path)?,
-        )?;
+        let statement = create_statement(self.format, file.get_name()?, namespace, &mut file)?;
         let mut request = SignRequest {
             deadline_seconds: self.deadline_seconds,
             priority: if self.backfill {

@@ -2,7 +2,7 @@
 
 use std::{
     collections::HashSet,
-    fs::{File, Permissions},
+    fs::Permissions,
     io::Write,
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
@@ -13,6 +13,8 @@ use frostproof_formats::{MAX_SIGNATURE_FILE_BYTES, SignatureFile, get_signature_
 use frostproof_protocol::{Format, PublicKey};
 use frostproof_provision::files::{Access, read_file};
 use serde::{Deserialize, de::value::StrDeserializer};
+
+use super::input_file::InputFile;
 
 pub fn parse_format(text: &str) -> Result<Format, serde::de::value::Error> {
     Format::deserialize(StrDeserializer::new(text))
@@ -36,15 +38,9 @@ pub fn select_signed_files(paths: &[PathBuf]) -> Vec<&Path> {
         .collect()
 }
 
-/// Returns the name that a DSSE statement records.
-pub fn get_file_name(path: &Path) -> Result<&str> {
-    let name = path.file_name().context("the path has no file name")?;
-    name.to_str().context("the file name is not UTF-8")
-}
-
-/// Verifies the signature in `signature_path`, which must have one of `formats`, over `path`.
+/// Verifies the signature in `signature_path`, which must have one of `formats`, over `file`.
 pub fn verify_file(
-    path: &Path,
+    file: &mut InputFile,
     signature_path: &Path,
     formats: &[Format],
     namespace: &str,
@@ -61,12 +57,7 @@ pub fn verify_file(
         formats.contains(&format),
         "the signature has the format {format}, which needs --format {format}"
     );
-    Ok(signature.verify(
-        group_key,
-        get_file_name(path)?,
-        namespace,
-        File::open(path)?,
-    )?)
+    Ok(signature.verify(group_key, file.get_name()?, namespace, file)?)
 }
 
 /// Replaces the file atomically. There is no fsync: a rerun restores a file that a power loss damaged.

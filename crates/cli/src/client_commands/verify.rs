@@ -12,7 +12,10 @@ use frostproof_protocol::{Format, Name, PublicKey};
 use frostproof_provision::map_in_parallel;
 use serde::Serialize;
 
-use super::{connection::Connection, group_key::KeyPin, output::OutputOptions, signature_path::*};
+use super::{
+    connection::Connection, group_key::KeyPin, input_file::InputFile, output::OutputOptions,
+    signature_path::*,
+};
 
 /// Never `raw`: the signature in any envelope is also a raw signature, of a file that holds the
 /// envelope's message.
@@ -63,7 +66,7 @@ impl Arguments {
             None => {
                 let group = self.group.as_ref().context("--group is missing")?;
                 self.connection
-                    .create_client()?
+                    .create_public_client()?
                     .get_group_key(group)
                     .await?
             }
@@ -108,6 +111,12 @@ impl Arguments {
                     Vec::from_iter(candidates)
                 )
             })?;
-        verify_file(path, &signature_path, formats, &self.namespace, group_key)
+        verify_file(
+            &mut InputFile::new(path),
+            &signature_path,
+            formats,
+            &self.namespace,
+            group_key,
+        )
     }
 }

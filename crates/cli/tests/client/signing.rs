@@ -41,6 +41,11 @@ fn signs_and_verifies_files_in_both_formats() {
     }
     assert_eq!(harness.list_request_ids("").len(), 6);
 
+    let output = harness.run_command("sign --group group-0 --namespace git package-0", 2);
+    assert_contains(&output.stderr, "--namespace needs --format sshsig");
+    let output = harness.run_command("sign --group group-0 --token= package-0", 1);
+    assert_contains(&output.stderr, "set FROSTPROOF_TOKEN");
+    harness.run_command("verify --group group-0 --token= package-0", 0);
     harness.run_command("verify --group group-1 package-0", 1);
     fs::write(harness.get_path("package-1"), "modified").unwrap();
     let report = harness.run_json_command(&format!("verify --group group-0 {files}"), 1);

@@ -1,0 +1,109 @@
+//! The content of a signed file, of which a format needs either a digest or all bytes.
+
+use std::{
+    io::{self, Read},
+    sync::mpsc,
+    thread,
+};
+
+use bytes::Bytes;
+use frostproof_protocol::{DigestAlgorithm, MAX_PAYLOAD_BYTES};
+use sha2::{Digest, Sha256, Sha512};
+
+const CHUNK_BYTES: usize = 1 << 20;
+const READ_AHEAD_CHUNK_COUNT: usize = 4;
+
+/// Any reader is a `FileContent`. Another implementation can remember a digest.
+pub trait FileContent {
+    fn compute_digest(self, algorithm: DigestAlgorithm) -> io::Result<Bytes>;
+
+    /// Stops one byte beyond [`MAX_PAYLOAD_BYTES`].
+    fn read_payload(self) -> io::Result<Bytes>;
+}
+
+impl<R: Read + Send> FileContent for R {
+    fn compute_digest(self, algorithm: DigestAlgorithm) -> io::Result<Bytes> {
+        match algorithm {
+            DigestAlgorithm::Sha256 => hash_stream::<Sha256>(self),
+            DigestAlgorithm::Sha512 => hash_stream::<Sha512>(self),
+        }
+    }
+
+    fn read_payload(self) -> io::Result<Bytes> {
+        let mut payload = Vec::new();
+        self.take(MAX_PAYLOAD_BYTES as u64 + 1)
+            .read_to_end(&mut payload)?;
+        Ok(payload.into())
+    }
+}
+
+/// Replaces the content of `chunk`, which is shorter than `CHUNK_BYTES` only at the end of `reader`.
+fn read_chunk(reader: &mut impl Read, mut chunk: Vec<u8>) -> io::Result<Vec<u8>> {
+    chunk.clear();
+    reader.take(CHUNK_BYTES as u64).read_to_end(&mut chunk)?;
+    Ok(chunk)
+}
+
+/// After the first chunk, a second thread reads while this one hashes.
+fn hash_stream<D: Digest>(mut reader: impl Read + Send) -> io::Result<Bytes> {
+    let first_chunk = read_chunk(&mut reader, Vec::new())?;
+    let mut hasher = D::new_with_prefix(&first_chunk);
+    if first_chunk.len() == CHUNK_BYTES {
+        thread::scope(|scope| {
+            let (empty_sender, empty_chunks) = mpsc::channel();
+            let (full_sender, full_chunks) = mpsc::channel();
+            scope.spawn(move || {
+                let new_chunks =
+                    (0..READ_AHEAD_CHUNK_COUNT).map(|_| Vec::with_capacity(CHUNK_BYTES));
+                (new_chunks.chain(empty_chunks))
+                    .try_for_each(|chunk| full_sender.send(read_chunk(&mut reader, chunk)))
+            });
+            for chunk in full_chunks {
+                let chunk = chunk?;
+                hasher.update(&chunk);
+                if chunk.len() < CHUNK_BYTES || empty_sender.send(chunk).is_err() {
+                    break;
+                }
+            }
+            io::Result::Ok(())
+        })?;
+    }
+    Ok(Bytes::copy_from_slice(&hasher.finalize()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn digest_covers_every_byte_around_chunk_boundaries() {
+        let bytes = Vec::from_iter((0..9 * CHUNK_BYTES).map(|index| (index % 251) as u8));
+        for length in [
+            0,
+            CHUNK_BYTES - 1,
+            CHUNK_BYTES,
+            CHUNK_BYTES + 1,
+            bytes.len() - 1,
+            bytes.len(),
+        ] {
+            let content = &bytes[..length];
+            let digest = content.compute_digest(DigestAlgorithm::Sha256).unwrap();
+            assert_eq!(digest[..], Sha256::digest(content)[..], "{length}");
+        }
+    }
+
+    #[test]
+    fn read_error_after_the_first_chunk_is_returned() {
+        struct FailingReader;
+        impl Read for FailingReader {
+            fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
+                Err(io::ErrorKind::StaleNetworkFileHandle.into())
+            }
+        }
+        let content = io::repeat(1)
+            .take(3 * CHUNK_BYTES as u64)
+            .chain(FailingReader);
+        let error = content.compute_digest(DigestAlgorithm::Sha512).unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::StaleNetworkFileHandle);
+    }
+}
