@@ -65,3 +65,23 @@ link merely broke keeps a timeout of 250 to 375 ms and grants every pre-vote unt
 openraft expects a stored snapshot. Holding a view between transfers would pin old versions in the store, so ours is only a
 durable position, and a follower pulls a fresh view when it needs one. The download is spooled to a file first, because openraft
 treats a failed installation as fatal and a link can break. That costs one temporary copy on disk.
+
+## Timings on a busy machine
+
+`cargo run --release -p frostproof-replication --example benchmark` runs three replicas in one process, with loopback TLS, one
+shared disk, 2 KiB commands and a state machine that stores nothing. The ranges cover three runs on a 32-core AMD EPYC virtual
+machine whose load average from other work was 40 to 100; there is no figure from an idle machine. CPU time is the sum over all
+three replicas.
+
+| proposer | clients | commands/s | p50 | p99 | CPU per command |
+| --- | --- | --- | --- | --- | --- |
+| leader | 1 | 410 to 830 | 0.93 to 1.26 ms | 5.6 to 11.6 ms | 0.95 to 1.4 ms |
+| follower | 1 | 340 to 520 | 1.26 to 1.56 ms | 7.7 to 13.1 ms | 1.2 to 1.7 ms |
+| leader | 256 | 33,400 to 41,100 | 5.2 to 6.6 ms | 17 to 24 ms | 24 to 26 µs |
+| follower | 256 | 29,700 to 31,300 | 7.1 to 8.0 ms | 20 to 32 ms | 27 to 29 µs |
+
+| the leader | longest wait of a proposal |
+| --- | --- |
+| shuts down | at most 81 ms in 27 trials |
+| exits, which closes its links | 36 to 63 ms in 8 of 9 trials, and 432 ms in one |
+| goes silent | an election starts after 0.625 to 0.75 s |

@@ -28,3 +28,23 @@ because an extract drops a requester when no group in it lists that name. `manif
 `docs/setup.md` is the test's script, so the two cannot drift apart. Extending that test to move a gateway
 found that a reload changed every address except the replicas' own: the moved gateway never heard from
 the leader again. The timings of the bulk path are in the guide.
+
+## Timings on a busy machine
+
+Each command takes any number of groups. These are single runs of a release build for 4,000 groups, 2,500
+signers and 60,000 shares, on a 32-core machine that was busy with other work, so CPU time (user and
+system) is the reliable figure.
+
+| command | wall | CPU |
+| --- | --- | --- |
+| `keys import`, one signer in 2,000 groups | 0.09 s | 0.3 s |
+| `keys import`, all 2,500 signers, 8 at a time | 7.4 s | 25 s |
+| `manifest build --draft` | 2.3 s | 11 s |
+| `manifest enroll`, one signer in 2,000 groups | 0.4 s | 1.3 s |
+| `manifest enroll`, all 2,500 signers, 8 at a time | 12 s | 58 s |
+| `manifest build` | 2.9 s | 8.8 s |
+| `manifest check` | 0.5 s | 2.8 s |
+| `manifest check`, 40,000 groups | 5.3 s | 25 s |
+
+That manifest has 22 MB, and a typical extract 160 kB. The limits are 512 MiB for a manifest and 16 MiB
+for `registry.toml`. A node does the curve arithmetic once per group, not at each start or reload.

@@ -47,3 +47,20 @@ and an audit batch was encoded into one buffer. Values moved to the eviction que
 a time. Together, not measured apart: anonymous memory fell from 3,076 to 2,464 KiB after 2,000 rounds, and from 7,920 to
 6,152 KiB after bursts. A signer of `frostproof dev` has 1,264 KiB of anonymous memory and a proportional set size of
 1,899 KiB, but a resident size of 13,976 KiB, since that counts the shared executable in full.
+
+## Timings on a busy machine
+
+One signer in 24 groups of 10-of-15, over TLS on loopback, with the audit log on. Ranges are over three runs on a
+32-core AMD EPYC virtual machine with AVX-512 IFMA that other jobs were overloading.
+
+```
+cargo test --release -p frostproof-signer --test process -- --ignored --nocapture measure_cost
+```
+
+| traffic | CPU per round | anonymous memory |
+| --- | --- | --- |
+| 4 rounds/s | 529 to 565 µs | 1.0 MiB |
+| one round at a time, 1 ms apart | 217 to 310 µs | 2.3 MiB |
+| bursts of 1,024 | 133 to 151 µs | 6.0 MiB |
+
+The resident size adds the mapped pages of the executable, about 12 MiB, which all nodes on a machine share.

@@ -51,3 +51,17 @@ processes will cost more. Memory is 27 KiB per end after traffic, well over the 
 
 The fairness test first asserted that a second link's frame directly follows the flooding link's one waiting frame. The channel hands
 out permits in order, but the tasks then run in any order, so the bound is one channel capacity. The test now asserts that.
+
+## Timings on a busy machine
+
+`cargo run --release -p frostproof-transport --example link_cost -- 2500 20`, three runs on loopback on a 32-core AMD EPYC virtual
+machine that was running other work. The figures cover both ends. An exchange is a 1 KiB frame and its echo.
+
+| measure | result |
+| --- | --- |
+| CPU per exchange, one frame per write | 58 to 75 µs |
+| CPU per exchange, ten frames per write | 7 to 12 µs |
+| the same exchange on one plain blocking TCP connection | 18 to 47 µs |
+| 2,500 idle links | 0.02 cores |
+| resident memory per link, after that traffic | 55 KiB |
+| establishing 2,500 links, one thread at each end | 0.8 to 1.0 s |
