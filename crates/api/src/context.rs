@@ -3,6 +3,7 @@
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use axum::Router;
+use frostproof_frost::MessageSigner;
 use frostproof_protocol::{Group, Manifest, SigningKey};
 use frostproof_store::{ClusterView, Command, Response, StoreReader};
 use prometheus_client::registry::Registry;
@@ -39,6 +40,8 @@ pub struct ApiContext {
 
 pub(crate) struct Api {
     pub context: ApiContext,
+    /// Signs with `context.node_key`.
+    pub authorization_signer: MessageSigner,
     pub admission: Arc<Admission>,
     pub barrier: Arc<ReadBarrier>,
     pub body_budget: BodyBudget,
@@ -49,6 +52,7 @@ pub(crate) struct Api {
 impl Api {
     pub fn new(context: ApiContext, options: &HttpOptions) -> Arc<Self> {
         Arc::new(Self {
+            authorization_signer: MessageSigner::new(context.node_key.as_bytes()),
             admission: Admission::new(
                 options.admission,
                 context.reader.clone(),

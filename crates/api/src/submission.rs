@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use frostproof_node::get_unix_ms;
 use frostproof_protocol::{
-    Authorization, Canonical, Group, Hash, RequestId, RequesterSignature, Statement,
-    get_public_key, sign_message, verify_signature,
+    Authorization, Canonical, Group, Hash, RequestId, RequesterSignature, Signature, Statement,
+    get_public_key, verify_signature,
 };
 use frostproof_store::{
     Command, Outcome, Request, RequestHeader, RequestStatus, Response, derive_request_id,
@@ -157,7 +157,7 @@ impl Api {
                 );
                 return Err(Problem::new(ErrorCode::AuthorizationRequired, detail));
             }
-            let signature = sign_message(&self.context.node_key, &message);
+            let signature = Signature(self.authorization_signer.sign(&message));
             return Ok(RequesterSignature {
                 requester_key,
                 signature,

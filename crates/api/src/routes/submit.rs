@@ -35,7 +35,7 @@ const MAX_INLINE_BODY_BYTES: usize = 64 << 10;
 const CHUNK_REQUEST_COUNT: usize = 64;
 const MAX_CONCURRENT_CHUNK_COUNT: usize = 4;
 /// Bounds the log entries that one batch puts ahead of other callers' requests.
-const MAX_CONCURRENT_PROPOSAL_COUNT: usize = 512;
+const MAX_CONCURRENT_PROPOSAL_COUNT: usize = 128;
 
 /// Submit a request
 ///

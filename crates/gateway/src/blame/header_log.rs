@@ -21,7 +21,8 @@ type RoundKey = u64;
 #[derive(Default)]
 pub(super) struct HeaderLog {
     hasher: RandomState,
-    rounds: HashMap<RoundKey, ReportedRound>,
+    /// Boxed, because growing a table of whole entries stalls the leader for tens of milliseconds.
+    rounds: HashMap<RoundKey, Box<ReportedRound>>,
     /// A round stays while any ring refers to it, so a flooding reporter evicts only its own reports.
     rings: HashMap<PublicKey, VecDeque<(RoundKey, Duration)>>,
 }
@@ -49,11 +50,13 @@ impl HeaderLog {
         now: Duration,
     ) -> Vec<Finding> {
         let round_key = self.hasher.hash_one(header.body.round_id);
-        let round = self.rounds.entry(round_key).or_insert(ReportedRound {
-            header,
-            unverified_reporter: Some(reporter),
-            other_signatures: BTreeMap::new(),
-            reference_count: 0,
+        let round = self.rounds.entry(round_key).or_insert_with(|| {
+            Box::new(ReportedRound {
+                header,
+                unverified_reporter: Some(reporter),
+                other_signatures: BTreeMap::new(),
+                reference_count: 0,
+            })
         });
         round.reference_count += 1;
         let findings = round.compare(reporter, header);

@@ -220,7 +220,7 @@ impl Generation {
         };
         let write_buffer = WriteBuffer::start({
             let (database, keyspace) = (database.clone(), keyspace.clone());
-            move |writes| commit_writes(&database, &keyspace, writes)
+            move |writes, is_periodic| commit_writes(&database, &keyspace, writes, is_periodic)
         })?;
         Ok(Self {
             number,
@@ -257,8 +257,16 @@ impl Drop for GenerationDirectory {
     }
 }
 
-fn commit_writes(database: &Database, keyspace: &Keyspace, writes: &WriteBatch) -> io::Result<()> {
-    let mut batch = database.batch();
+fn commit_writes(
+    database: &Database,
+    keyspace: &Keyspace,
+    writes: &WriteBatch,
+    is_periodic: bool,
+) -> io::Result<()> {
+    // Frequent small syncs keep one large sync from delaying the log, which shares the disk.
+    let mut batch = database
+        .batch()
+        .durability(is_periodic.then_some(PersistMode::SyncData));
     for (key, value) in writes {
         match value {
             Some(value) => batch.insert(keyspace, &**key, &**value),

@@ -21,8 +21,8 @@ const FLUSH_DELAY: Duration = Duration::from_millis(200);
 /// Past this size, a writer waits for the engine.
 const MAX_BUFFERED_BYTES: usize = 32 << 20;
 
-/// Writes a batch to the engine atomically.
-type Commit = Box<dyn FnMut(&WriteBatch) -> io::Result<()> + Send>;
+/// Writes a batch to the engine atomically. The flag is true if no caller waits for it.
+type Commit = Box<dyn FnMut(&WriteBatch, bool) -> io::Result<()> + Send>;
 
 pub(super) struct WriteBuffer {
     shared: Arc<Shared>,
@@ -48,7 +48,7 @@ struct State {
 
 impl WriteBuffer {
     pub(super) fn start(
-        commit: impl FnMut(&WriteBatch) -> io::Result<()> + Send + 'static,
+        commit: impl FnMut(&WriteBatch, bool) -> io::Result<()> + Send + 'static,
     ) -> io::Result<Self> {
         let shared = Arc::new(Shared {
             state: Mutex::default(),
@@ -89,7 +89,7 @@ impl WriteBuffer {
 
     /// Returns once the engine has all earlier writes.
     pub(super) fn flush(&self) -> io::Result<()> {
-        self.shared.flush()
+        self.shared.flush(false)
     }
 }
 
@@ -117,13 +117,13 @@ impl Shared {
             let is_stopping = state.is_stopping;
             drop(state);
             // The next write reports a failure.
-            if self.flush().is_err() || is_stopping {
+            if self.flush(true).is_err() || is_stopping {
                 return;
             }
         }
     }
 
-    fn flush(&self) -> io::Result<()> {
+    fn flush(&self, is_periodic: bool) -> io::Result<()> {
         let mut commit = self.commit.lock().expect("lock is not poisoned");
         let mut state = self.lock_state();
         state.check_failure()?;
@@ -131,7 +131,7 @@ impl Shared {
         state.active_bytes = 0;
         state.flushing = changes.clone();
         drop(state);
-        let result = commit(&changes);
+        let result = commit(&changes, is_periodic);
         let mut state = self.lock_state();
         match &result {
             Ok(()) => state.flushing = Arc::default(),
@@ -175,7 +175,7 @@ mod tests {
     fn reads_and_writes_proceed_while_the_engine_is_blocked() {
         let (batch_sender, batches) = mpsc::channel();
         let (release_sender, release) = mpsc::channel::<()>();
-        let buffer = WriteBuffer::start(move |batch| {
+        let buffer = WriteBuffer::start(move |batch, _| {
             batch_sender.send(batch.clone()).unwrap();
             let _ = release.recv();
             Ok(())
@@ -205,7 +205,7 @@ mod tests {
 
     #[test]
     fn failed_flush_stays_readable_and_fails_later_writes() {
-        let buffer = WriteBuffer::start(|_| Err(io::Error::other("disk full"))).unwrap();
+        let buffer = WriteBuffer::start(|_, _| Err(io::Error::other("disk full"))).unwrap();
         let key = Table::Token.get_prefix();
         buffer.write(create_batch(&key, Some(b"a"))).unwrap();
         assert!(buffer.flush().is_err());
