@@ -1,7 +1,7 @@
 //! Exclusive use of a data directory.
 
 use std::{
-    fs::{DirBuilder, File, TryLockError},
+    fs::{self, DirBuilder, File, TryLockError},
     io,
     os::unix::fs::DirBuilderExt,
     path::Path,
@@ -25,6 +25,9 @@ impl Drop for DataDirectoryLock {
 
 /// Creates `path` with mode 0700 if it is missing, and locks the directory itself: no file is
 /// written, so this also works on a full disk.
+///
+/// It then fsyncs the contents. A node fsyncs only what it writes, so files that were just restored
+/// from a backup would otherwise be lost in a power loss, after the node has come to rely on them.
 pub fn lock_data_directory(path: &Path) -> io::Result<DataDirectoryLock> {
     let lock = || {
         DirBuilder::new().recursive(true).mode(0o700).create(path)?;
@@ -38,10 +41,38 @@ pub fn lock_data_directory(path: &Path) -> io::Result<DataDirectoryLock> {
             Err(TryLockError::Error(error)) => Err(error),
         }
     };
-    lock().map_err(|error| {
-        let message = format!("cannot lock data directory {}: {error}", path.display());
-        io::Error::new(error.kind(), message)
-    })
+    let lock = lock().map_err(|error| describe_error("lock data directory", path, error))?;
+    sync_tree(path)?;
+    Ok(lock)
+}
+
+fn sync_tree(path: &Path) -> io::Result<()> {
+    let sync = || {
+        let mut children = Vec::new();
+        if path.is_dir() {
+            for entry in fs::read_dir(path)? {
+                children.push(entry?.path());
+            }
+        }
+        match File::open(path)?.sync_all() {
+            // A signer or coordinator must start on a full disk, and a gateway stops at its first write.
+            Err(error) if error.kind() != io::ErrorKind::StorageFull => Err(error),
+            _ => Ok(children),
+        }
+    };
+    let children = match sync() {
+        // Not the node's own data, such as `lost+found`.
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Vec::new(),
+        result => result.map_err(|error| describe_error("fsync", path, error))?,
+    };
+    (children.iter())
+        .filter(|child| child.is_dir() || child.is_file())
+        .try_for_each(|child| sync_tree(child))
+}
+
+fn describe_error(action: &str, path: &Path, error: io::Error) -> io::Error {
+    let message = format!("cannot {action} {}: {error}", path.display());
+    io::Error::new(error.kind(), message)
 }
 
 /// Returns the space that an unprivileged process can use on the file system of `directory`.

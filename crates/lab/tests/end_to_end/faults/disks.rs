@@ -34,6 +34,24 @@ async fn gateway_with_a_full_or_failing_disk_stops() {
     cluster.run_and_check(fail_disks).await;
 }
 
+/// A node fsyncs the files that it finds at its start, since they may be an unsynced copy of a
+/// backup. A restarted coordinator has no other reason to fsync, so a failing fsync shows it.
+#[tokio::test(flavor = "multi_thread")]
+async fn existing_files_are_synced_at_start() {
+    let cluster = FaultCluster::start().await;
+    let name = "coordinator-0";
+    let restart_on_failing_disk = async {
+        cluster.set_disk_state(name, DiskState::SyncFails)?;
+        cluster.restart_node(name)?;
+        cluster.wait_for_exit(name).await?;
+        let log = cluster.read_log(name)?;
+        ensure!(log.contains("cannot fsync"), "the log of {name} is {log}");
+        cluster.set_disk_state(name, DiskState::Healthy)?;
+        cluster.restart_nodes(&[name]).await
+    };
+    cluster.run_and_check(restart_on_failing_disk).await;
+}
+
 async fn block_gateway_disk(cluster: &FaultCluster, gateway_index: usize) -> Result<()> {
     let name = cluster.list_gateways().await?.swap_remove(gateway_index);
     cluster.set_disk_state(&name, DiskState::Blocked)?;
