@@ -40,10 +40,12 @@ struct Versioned<T> {
 /// Decides the promises from the files in the cluster's directory and from other machines' digests.
 pub fn check_directory(cluster: &Cluster, digest_paths: &[PathBuf]) -> Result<CheckReport> {
     let (manifest, conditions) = (read_manifest(&cluster.manifest)?, read_conditions(cluster)?);
-    let mut digest = digest_files(cluster, &manifest, &conditions)?;
+    let mut digest = Digest::default();
     for path in digest_paths {
         digest = digest.merge(read_digest(path)?);
     }
+    let covered_nodes = digest.nodes.iter().map(String::as_str).collect();
+    let digest = digest_files(cluster, &manifest, &conditions, &covered_nodes)?.merge(digest);
     let (directory, count) = (cluster.directory.display(), digest.history_count);
     ensure!(
         count == 1,
@@ -59,15 +61,27 @@ pub fn check_directory(cluster: &Cluster, digest_paths: &[PathBuf]) -> Result<Ch
 /// Reduces the files that this machine has, for [`check_directory`] on another.
 pub fn digest_directory(cluster: &Cluster) -> Result<Digest> {
     let (manifest, conditions) = (read_manifest(&cluster.manifest)?, read_conditions(cluster)?);
-    let mut digest = digest_files(cluster, &manifest, &conditions)?;
+    let mut digest = digest_files(cluster, &manifest, &conditions, &BTreeSet::new())?;
     digest.drop_honest_rounds(&manifest, &conditions);
     Ok(digest)
 }
 
-fn digest_files(cluster: &Cluster, manifest: &Manifest, conditions: &Conditions) -> Result<Digest> {
+fn digest_files(
+    cluster: &Cluster,
+    manifest: &Manifest,
+    conditions: &Conditions,
+    covered_nodes: &BTreeSet<&str>,
+) -> Result<Digest> {
     let records_directory = cluster.directory.join(RECORDS_DIRECTORY_NAME);
     let digest_node = |node: &str| {
-        let records = read_node_records(&records_directory, node)?;
+        // A report's figures need copies of the injections and cases that other digests cover.
+        let is_copy = |records: &NodeRecords| {
+            covered_nodes.contains(node)
+                && records.envelopes.is_empty()
+                && records.attempts.is_empty()
+        };
+        let records =
+            read_node_records(&records_directory, node)?.filter(|records| !is_copy(records));
         Ok(records.map_or_else(Digest::default, |records| {
             nodes::digest_records(conditions, node, &records)
         }))

@@ -142,6 +142,7 @@ async fn inject_when_armed(harness: &Harness, faults: &[Fault]) -> Result<()> {
     let Some(end_s) = ends_s.reduce(f64::max) else {
         return Ok(());
     };
+    let ready_unix_ms = get_unix_ms();
     let zero_unix_ms = loop {
         match read_time_zero(&harness.cluster.directory) {
             Some(unix_ms) => break unix_ms,
@@ -150,7 +151,10 @@ async fn inject_when_armed(harness: &Harness, faults: &[Fault]) -> Result<()> {
     };
     let end_unix_ms =
         zero_unix_ms.saturating_add(((end_s + WAIT_TIMEOUT.as_secs_f64()) * 1000.0) as u64);
-    for record in inject_faults(harness, faults, zero_unix_ms, end_unix_ms).await? {
+    // After a restart of this machine, the faults of the past would otherwise all start at once.
+    let mut faults = faults.to_vec();
+    faults.retain(|fault| fault.get_start_unix_ms(zero_unix_ms) >= ready_unix_ms);
+    for record in inject_faults(harness, &faults, zero_unix_ms, end_unix_ms).await? {
         println!("{}", serde_json::to_string(&record)?);
     }
     Ok(())

@@ -50,8 +50,14 @@ pub struct RunArguments {
     #[arg(long = "set", value_name = "KEY=VALUE", value_parser = parse_setting)]
     settings: Vec<toml::Table>,
     /// Only write the cluster, DIR/behaviors.json and DIR/faults.json, for `up` on each machine
-    #[arg(long, requires = "dir", conflicts_with = "attach_at")]
+    #[arg(long, requires = "dir", conflicts_with_all = ["attach", "attach_at"])]
     prepare: bool,
+    /// A machine that will lose power or be cut off during the run, for the history checker
+    #[arg(long = "failing-host", value_name = "NAME", value_delimiter = ',')]
+    failing_hosts: Vec<String>,
+    /// Drive the prepared cluster in DIR, which is running, in a scenario without behaviors or faults
+    #[arg(long, requires = "dir", conflicts_with = "attach_at")]
+    attach: bool,
     /// Drive the prepared cluster in DIR, which is running and armed for this time
     #[arg(long, value_name = "UNIX_MS", requires = "dir")]
     attach_at: Option<u64>,
@@ -92,12 +98,13 @@ impl RunArguments {
     }
 
     async fn run_in(&self, scenario: Scenario, directory: &Path) -> Result<ExitCode> {
-        let report = if let Some(start_unix_ms) = self.attach_at {
+        let report = if self.attach || self.attach_at.is_some() {
             let plan = Plan::draw(scenario, Cluster::load(directory)?)?;
-            plan.run_attached(start_unix_ms).await?
+            plan.run_attached(self.attach_at).await?
         } else {
             let plan = Plan::prepare(scenario, directory, &self.placement)?;
             if self.prepare {
+                plan.write_conditions(&self.failing_hosts)?;
                 return Ok(ExitCode::SUCCESS);
             }
             plan.run_locally(None).await?

@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use frostproof::cluster::{Cluster, NodeRole};
 use frostproof_client::{Client, Exclusion};
 use frostproof_evidence::parse_bundle_json;
@@ -36,6 +36,8 @@ pub const FAULTS_FILE_NAME: &str = "faults.json";
 const PEER_SIGNATURE_COUNT: NonZeroU32 = NonZeroU32::new(200).unwrap();
 /// Leaves time to arm the behaviors and to take the first samples.
 const START_DELAY_MS: u64 = 1000;
+/// The same with a fixed time zero, where it also has to cover the warm-up's last requests.
+const ATTACHED_START_DELAY_MS: u64 = 2 * START_DELAY_MS;
 /// The longest wait for the last requests and their cases.
 const SETTLING_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long a case may take to reach a coordinator if neither it nor a gateway has a fault.
@@ -75,13 +77,28 @@ impl Plan {
             Access::Public,
             &plan.faults,
         )?;
-        let mut conditions = Conditions::from_behaviors(&plan.behaviors);
-        conditions.add_faults(&plan.faults);
-        let is_case_delayed = |fault: &Fault| !fault.node.starts_with("signer-");
-        conditions.case_delivery_ms =
-            (!plan.faults.iter().any(is_case_delayed)).then_some(CASE_DELIVERY_MS);
-        write_conditions(directory, &conditions)?;
+        plan.write_conditions(&[])?;
         Ok(plan)
+    }
+
+    /// Tells the history checker what is injected. The nodes of `failing_hosts` count as crashed.
+    pub fn write_conditions(&self, failing_hosts: &[String]) -> Result<()> {
+        let mut conditions = Conditions::from_behaviors(&self.behaviors);
+        conditions.add_faults(&self.faults);
+        let mut faulty_nodes: Vec<_> = self.faults.iter().map(|fault| &fault.node).collect();
+        for host in failing_hosts {
+            let nodes = self.cluster.nodes.iter().filter(|node| node.host == *host);
+            let names: Vec<_> = nodes.map(|node| &node.name).collect();
+            ensure!(
+                !names.is_empty(),
+                "--failing-host is {host:?}: no node runs there"
+            );
+            (conditions.crashed_nodes).extend(names.iter().copied().cloned());
+            faulty_nodes.extend(names);
+        }
+        let is_delivery_reliable = faulty_nodes.iter().all(|name| name.starts_with("signer-"));
+        conditions.case_delivery_ms = is_delivery_reliable.then_some(CASE_DELIVERY_MS);
+        write_conditions(&self.cluster.directory, &conditions)
     }
 
     pub fn draw(scenario: Scenario, cluster: Cluster) -> Result<Self> {
@@ -122,8 +139,12 @@ impl Plan {
     }
 
     /// Drives nodes that `up` runs elsewhere and that are armed for `start_unix_ms`.
-    pub async fn run_attached(&self, start_unix_ms: u64) -> Result<Report> {
-        self.finish_report(self.run_stages(None, Some(start_unix_ms)).await?)
+    pub async fn run_attached(&self, start_unix_ms: Option<u64>) -> Result<Report> {
+        ensure!(
+            start_unix_ms.is_some() || (self.behaviors.is_empty() && self.faults.is_empty()),
+            "the scenario has behaviors or faults, so it needs --attach-at with the time of `arm`"
+        );
+        self.finish_report(self.run_stages(None, start_unix_ms).await?)
     }
 
     async fn run_stages(
@@ -138,7 +159,7 @@ impl Plan {
             figures: Figures::default(),
             violations: Vec::new(),
         };
-        let workload = run.run_preliminary_stages().await?;
+        let workload = run.run_preliminary_stages(start_unix_ms).await?;
         run.run_measured_load(&workload, start_unix_ms).await
     }
 
@@ -161,7 +182,7 @@ impl Plan {
 
 impl Run<'_> {
     /// Returns the workload to measure.
-    async fn run_preliminary_stages(&mut self) -> Result<Workload> {
+    async fn run_preliminary_stages(&mut self, start_unix_ms: Option<u64>) -> Result<Workload> {
         let scenario = &self.plan.scenario;
         if let Some(harness) = self.harness.filter(|_| scenario.idle_s > 0.0) {
             eprintln!("idling for {} s", scenario.idle_s);
@@ -182,6 +203,11 @@ impl Run<'_> {
             ..scenario.load.clone()
         };
         if scenario.warm_up_s > 0.0 {
+            // As on one machine, the warm-up directly precedes the measured load.
+            if let Some(start_unix_ms) = start_unix_ms.filter(|_| scenario.capacity.is_none()) {
+                let lead_ms = (scenario.warm_up_s * 1000.0) as u64 + ATTACHED_START_DELAY_MS;
+                sleep_until_unix_ms(start_unix_ms.saturating_sub(lead_ms)).await;
+            }
             let step = create_step(workload.rate, scenario.warm_up_s);
             self.run_step("warm-up", &step).await?;
         }

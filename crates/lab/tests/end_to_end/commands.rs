@@ -250,13 +250,19 @@ async fn scenario_runs_on_separate_hosts() {
         let placement = format!("--hosts hosts --host {host} --base-port {base_port}");
         run_command(
             path,
-            &format!("run s.toml --prepare --dir {name} {placement}"),
+            &format!("run s.toml --prepare --dir {name} {placement} --failing-host 127.0.0.3"),
         )
         .await;
     }
     let (_first, mut second) = tokio::join!(
-        start_up(path, "up --dir a --host 127.0.0.2 --faults a/faults.json"),
-        start_up(path, "up --dir b --host 127.0.0.3 --faults b/faults.json"),
+        start_up(
+            path,
+            "up --dir a --host 127.0.0.2 --faults a/faults.json --record"
+        ),
+        start_up(
+            path,
+            "up --dir b --host 127.0.0.3 --faults b/faults.json --record"
+        ),
     );
     let start_unix_ms = frostproof_lab::clock::get_unix_ms() + 2000;
     let attach = format!("run s.toml --dir a --attach-at {start_unix_ms} --json -");
@@ -273,4 +279,32 @@ async fn scenario_runs_on_separate_hosts() {
         .unwrap()
         .unwrap();
     assert!(line.contains(r#""node":"coordinator-1""#), "{line}");
+
+    let conditions: Value =
+        serde_json::from_slice(&fs::read(path.join("a/conditions.json")).unwrap()).unwrap();
+    let crashed_nodes = conditions["content"]["crashed_nodes"].as_array().unwrap();
+    assert!(crashed_nodes.contains(&json!("signer-1")), "{conditions}");
+    assert!(!crashed_nodes.contains(&json!("signer-0")), "{conditions}");
+    run_command(path, "check --dir b --write-digest b.digest").await;
+    // The copy of a record file must not count as a second set of that node's records.
+    fs::create_dir_all(path.join("a/records/injections")).unwrap();
+    fs::write(path.join("a/records/injections/signer-1.jsonl"), "").unwrap();
+    let report = run_json_command(path, "report --dir a b.digest --json -").await;
+    assert!(report["check"].is_object(), "{report}");
+}
+
+#[tokio::test]
+async fn restarted_machine_does_not_repeat_past_faults() {
+    let directory = TestDirectory::create();
+    let path = &directory.get_path();
+    let faults = json!([{"at_s": 1, "node": "coordinator-0", "action": "kill"}]);
+    fs::write(path.join("f.json"), faults.to_string()).unwrap();
+    run_command(path, "init --dir c --coordinators 1 --gateways 1 --seed 6").await;
+    run_command(path, "arm --dir c --at 0").await;
+    let _up = start_up(path, "up --dir c --faults f.json").await;
+    run_command(
+        path,
+        "load --dir c --rate 50 --duration-s 1 --timeout-s 180",
+    )
+    .await;
 }
