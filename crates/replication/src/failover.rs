@@ -5,9 +5,9 @@
 //! One broken link therefore deposes no leader. An ended lease is not renewed before the next
 //! election, which is safe because reads do not rely on it.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use openraft::async_runtime::WatchReceiver;
 use openraft::errors::Fatal;
 use openraft::raft::TransferLeaderRequest;
 
@@ -42,8 +42,10 @@ async fn replace_leader(
     peer_id: u64,
     client: &PeerClient,
 ) -> Result<(), Fatal<TypeConfig>> {
+    let get_request_count = || node.vote_request_count.load(Ordering::Relaxed);
+    let initial_request_count = get_request_count();
     for attempt in 0..=ATTEMPT_COUNT {
-        let vote = raft.metrics().borrow_watched().vote;
+        let vote = raft.with_raft_state(|state| *state.vote_ref()).await?;
         if !vote.committed || vote.leader_id.node_id != peer_id || client.is_connected() {
             break;
         }
@@ -51,7 +53,9 @@ async fn replace_leader(
         let _ = raft
             .handle_transfer_leader(TransferLeaderRequest::new(vote, peer_id, None))
             .await?;
-        if attempt > 0 {
+        // Raft may be about to grant a queued vote request. A campaign behind that request would
+        // depose the new leader, and then lose with its shorter log.
+        if attempt > 0 && get_request_count() == initial_request_count {
             raft.trigger().elect(true).await?;
         }
         tokio::time::sleep(ATTEMPT_DELAY * (node.config.node_index as u32 + 1)).await;

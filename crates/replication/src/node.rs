@@ -1,5 +1,6 @@
 //! The state that a replica's tasks share, and their life cycle.
 
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -47,6 +48,8 @@ pub(crate) struct Node {
     pub snapshot_installation: Mutex<()>,
     /// Makes a leader transfer its leadership. Ignored during a transfer.
     pub transfer_request: Arc<Notify>,
+    /// Counts vote requests, other than pre-votes, before Raft receives them.
+    pub vote_request_count: AtomicU64,
 }
 
 pub(crate) enum StopMode {
@@ -93,6 +96,7 @@ impl Node {
             leader_report: watch::Sender::default(),
             snapshot_installation: Mutex::default(),
             transfer_request: Arc::default(),
+            vote_request_count: AtomicU64::default(),
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use frostproof_transport::{Link, LinkEvent, SendError};
 use futures::StreamExt;
@@ -90,6 +91,12 @@ async fn answer_request(
     request_id: u64,
     request: Request,
 ) -> Result<(), Error> {
+    if let Request::Vote {
+        is_pre_vote: false, ..
+    } = request
+    {
+        node.vote_request_count.fetch_add(1, Ordering::Relaxed);
+    }
     let result = match request {
         Request::Probe => Ok(Response::Probe(gate::answer_probe(node))),
         Request::Fetch {
