@@ -34,3 +34,33 @@ cache that is updated from those events after the commit. The leader's state mac
 
 A first version had one. A repeated `Ban` for the same coordinator stores nothing and dismisses the cases of its
 proof's round, which is the same effect with the proof in the log.
+
+## Stalls at each memtable flush
+
+At 3,000 requests/s the p99 of single seconds jumped from about 40 ms to 150 to 250 ms every few seconds. The
+first guess was the disk, but the jumps stayed with all data on tmpfs. A profile put them at the memtable flushes,
+and fjall's source gave three causes:
+
+1. It fsyncs its journal under the writers' lock before each flush. That was up to 32 MiB at once.
+2. It frees the old memtable, about 120,000 nodes, under the lock that readers take: 40 to 70 ms.
+3. Equal replicas fill their memtables at the same log entry, so all three stalled together, and on a shared disk
+   wrote about 200 MB together. Log fsyncs then took 12 to 22 ms.
+
+| option | verdict |
+| --- | --- |
+| A 4 MiB memtable | Not built. Each run spans all tables, so every four flushes would rewrite the whole first level: about 16 bytes for each byte stored. |
+| A thread that fsyncs the journal file through its own descriptor | Not built. It depends on the engine's file names and removes only cause 1. |
+| A keyspace of its own for request ids | Not built. It gives up the prefix property above. |
+| Another engine | Not needed once the engine is off the commit path. |
+| A write buffer with a background writer | Chosen. The log already holds every write, so nothing waits for the engine. Pending marks and checkpoints mostly cancel in the buffer, which leaves 5 engine entries per request in place of about 11. |
+
+The first version cancelled any insertion that was followed by a deletion. That is wrong for a key that is deleted and
+written again within one batch, as a request id can be under retention: the engine's older value would return.
+Only the two tables whose keys are never reused cancel now.
+
+The buffer alone still left one stall of 80 to 90 ms per flush at 900 requests/s. So the writer also syncs the journal every
+200 ms, and each replica draws a memtable size between 12 and 20 MiB. These two were not measured apart.
+Reads still wait for cause 2, on a memtable with a fifth of the entries.
+
+The reference wave's p99 went from 180 ms to 126 ms with these changes, one run each; `journal/baseline.md` has the
+alternating runs. With all data on tmpfs it was 113 ms.
