@@ -2,10 +2,10 @@
 
 use std::{fs, process::Stdio};
 
-use frostproof::cluster::NodeRole;
+use frostproof::cluster::{NodeRole, Signal};
 use frostproof_protocol::Format;
 
-use crate::harness::*;
+use crate::{harness::*, support::call_gateway};
 
 #[test]
 fn signs_and_verifies_files_in_both_formats() {
@@ -203,4 +203,50 @@ fn refusal_is_final_until_retry_refused_submits_one_new_request() {
     fs::remove_file(harness.get_path("nightly-0.dsse.json")).unwrap();
     harness.run_command(&retry_command, 0);
     assert_eq!(harness.list_request_ids("").len(), 4);
+}
+
+#[test]
+fn rate_limit_delays_requests_until_the_signers_raise_it() {
+    let harness = Harness::start_with(|options| {
+        let settings = toml::toml! { policy.rate_limit.statements_per_minute = 1 };
+        options.settings.insert("signer".to_owned(), settings);
+    });
+    let command = format!(
+        "sign --group group-0 {}",
+        harness.write_files("package", 50)
+    );
+    let mut signing = harness
+        .create_command(&command)
+        .stdout(Stdio::null())
+        .spawn()
+        .unwrap();
+    let signers = harness
+        .cluster
+        .nodes
+        .iter()
+        .filter(|node| node.role == NodeRole::Signer);
+    wait_until(|| {
+        signers.clone().any(|node| {
+            let (_, metrics) = call_gateway(node.get_metrics_address(), "", "/metrics", None);
+            metrics
+                .lines()
+                .any(|line| line.contains("RateLimited") && !line.ends_with(" 0"))
+        })
+    });
+    assert_eq!(signing.try_wait().unwrap(), None);
+
+    for node in signers {
+        let config = fs::read_to_string(&node.config).unwrap();
+        fs::write(
+            &node.config,
+            config.replace("per_minute = 1", "per_minute = 1000"),
+        )
+        .unwrap();
+        harness
+            .supervisor
+            .send_signal(&node.name, Signal::HUP)
+            .unwrap();
+    }
+    assert!(signing.wait().unwrap().success());
+    assert_eq!(harness.list_request_ids("").len(), 50);
 }

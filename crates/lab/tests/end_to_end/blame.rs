@@ -5,6 +5,7 @@ use frostproof_check::{Checker, Outcome};
 use frostproof_lab::{
     harness::wait_until,
     records::{CaseRecord, EnvelopeRecord, InjectionRecord, InvalidShareRecord, RecordedAnswer},
+    stats::{Scraper, sum_metric},
 };
 use frostproof_protocol::Hash;
 use frostproof_provision::read_manifest;
@@ -196,4 +197,36 @@ async fn silent_and_slow_members_are_not_blamed() {
         (5..15).map(|index| format!("signer-{index}")).collect()
     );
     cluster.assert_nobody_is_blamed().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn excluded_signer_reports_it_and_keeps_the_bundle() {
+    let cluster =
+        TestCluster::start(json!([{"node": "signer-7", "behavior": "invalid_share"}])).await;
+    cluster.arm().unwrap();
+    let get_exclusion = async || cluster.client.list_exclusions().await.unwrap().pop();
+    let exclusion = cluster
+        .sign_until("group-1", "the cheater is excluded", get_exclusion)
+        .await;
+
+    let nodes = [cluster.cluster.get_node("signer-7").unwrap().clone()];
+    let path = nodes[0]
+        .data_dir
+        .join(format!("evidence/exclusion-{}.json", exclusion.evidence_id));
+    let read_bundle = async || Ok(std::fs::read(&path).ok());
+    let bytes = wait_until("the signer has the bundle", read_bundle)
+        .await
+        .unwrap();
+    assert_eq!(
+        check_bundle(&cluster, &serde_json::from_slice(&bytes).unwrap()),
+        Outcome::Proven
+    );
+    let log = std::fs::read_to_string(&nodes[0].log).unwrap();
+    assert!(log.contains("this signer is excluded"), "{log}");
+    let scraper = Scraper::new().unwrap();
+    let scrape = async || Ok(scraper.scrape_nodes(&nodes).await.pop().flatten());
+    let metrics = wait_until("the signer serves metrics", scrape)
+        .await
+        .unwrap();
+    assert_eq!(sum_metric(&metrics, "frostproof_signer_excluded_groups"), 1);
 }
