@@ -113,7 +113,7 @@ async fn truncated_log_then_all_restart_with_old_leader_last() {
 }
 
 /// Returns a cluster in which every replica has purged the start of its log.
-async fn launch_compacted_cluster(replica_count: usize) -> Cluster {
+async fn start_compacted_cluster(replica_count: usize) -> Cluster {
     let cluster = Cluster::launch(replica_count).await;
     let first_segments: Vec<_> = (0..replica_count)
         .map(|index| cluster.list_segments(index)[0].clone())
@@ -128,7 +128,7 @@ async fn launch_compacted_cluster(replica_count: usize) -> Cluster {
 
 #[tokio::test]
 async fn empty_replica_installs_a_snapshot_under_load() {
-    let mut cluster = launch_compacted_cluster(3).await;
+    let mut cluster = start_compacted_cluster(3).await;
     let (leader, followers) = cluster.wait_for_leader().await;
     let load = cluster.start_load(leader, 200);
     cluster.crash_node(followers[0]).await;
@@ -151,7 +151,7 @@ async fn empty_replica_installs_a_snapshot_under_load() {
 
 #[tokio::test]
 async fn replica_recovers_a_lost_log_or_lost_applied_state_without_a_leader() {
-    let mut cluster = launch_compacted_cluster(3).await;
+    let mut cluster = start_compacted_cluster(3).await;
     for damage_disk in [remove_log, remove_applied_state] {
         cluster.crash_all().await;
         damage_disk(&cluster, 1);
@@ -164,7 +164,7 @@ async fn replica_recovers_a_lost_log_or_lost_applied_state_without_a_leader() {
 
 #[tokio::test]
 async fn single_replica_refuses_to_start_on_a_damaged_disk() {
-    let mut cluster = launch_compacted_cluster(1).await;
+    let mut cluster = start_compacted_cluster(1).await;
     cluster.commit_commands(0, 5, 100).await;
     cluster.crash_node(0).await;
     cluster.back_up_disk(0);
@@ -185,7 +185,7 @@ async fn single_replica_refuses_to_start_on_a_damaged_disk() {
 
 #[tokio::test]
 async fn cluster_is_restored_from_the_backup_of_one_replica() {
-    let mut cluster = launch_compacted_cluster(3).await;
+    let mut cluster = start_compacted_cluster(3).await;
     cluster.assert_nothing_lost().await;
     cluster.crash_all().await;
     cluster.back_up_disk(2);

@@ -1,0 +1,61 @@
+# Design review before release 0.1
+
+The question was whether tuning and parallel work had left repeated logic, dead code, files with several jobs or
+needless dependencies. The review used a search for repeated runs of six lines, a count of the uses of each public
+item, `cargo tree --duplicates`, and a session with the commands against a running cluster.
+
+## Repeated logic
+
+The search found 122 pairs, 86 of them alike only in shape. The 40 largest are derive lists, trait signatures of the
+adversaries, argument structs and test set-up. It did not find the one real repetition, whose copies shared no line.
+
+| candidate | decision |
+| --- | --- |
+| Two token buckets: floating-point tokens in `node`, a theoretical arrival time in the gateway | Merged into `node`. The gateway's could only take one token at a time, and the signer charges bytes. |
+| Timers: a cancellable map in the gateway, a `BinaryHeap` in the coordinator | Left. The coordinator never cancels, so its use is four lines, and the map would add a hash insert to each attempt. |
+| Three settings that each role's configuration repeats | Left. `serde(flatten)` would lose the error for an unknown setting. |
+| `map_in_parallel` in `provision` and in the signer | Left. The signer's consumes its items and runs on its configured number of threads. |
+
+## Dead code
+
+Removed: the decoded `Commitment` type with `decode_batch` and `Round::from_commitments`, since coordinators pool wire
+commitments; four unused accessors; and an unused dependency. No source file exceeds 500 lines, and none was split.
+
+## Dependencies
+
+| finding | decision |
+| --- | --- |
+| `base64` in two versions; `jiff` and `rlimit` behind a major version | Updated. |
+| `curve25519-dalek` 4 and 5, with two versions each of `sha2`, `digest` and `rand_core` | Left. `frost-ed25519` needs the older ones, and the judge must stay on that library. |
+| `hashbrown` in three versions; `itertools`, `getrandom` and `syn` in two | Left. Other crates choose them. |
+| Licences | Each linked crate is available under a permissive one. The release archive now carries their notices. |
+
+No advisory database was available, so `cargo audit` has not been run.
+
+## Tests that failed now and then
+
+| symptom | cause | fix |
+| --- | --- | --- |
+| The browser test timed out on the Requests view, on a fast idle machine | Chromium can deliver `hashchange` after the next input event. The console then rebuilt the view and dropped the typed text. | The view survives a change of its parameters. |
+| A record file had "expected value at column 1" | The reader skipped an incomplete last line, read again, and took the rest of that line for a new one. | It stops at that line. A restarted node also removes a line that SIGKILL cut. |
+| "Address already in use" | Not reproduced; three causes were found by reading. A test restarted a signer once its main thread was a zombie, while other threads could hold the port. The probe accepted the port of a node that had just stopped. The ephemeral range was assumed. | Wait for the reaping, probe without SO_REUSEADDR, and read the range. |
+
+The browser race did not show in 60 repetitions of the real test on a loaded machine. Against a mock gateway and with no
+step between the navigation and the typing, 2 of 100 repetitions lost the text, and none of 100 after the fix. The first
+guess was a poll that replaced the link during a click. That was possible too, and a page now loads once.
+
+A cluster that is initialized now and started much later can still find a port taken. Use `--base-port` for those.
+
+## Use of the commands
+
+| finding | fix |
+| --- | --- |
+| `sign --namespace git` without `--format sshsig` wrote a DSSE envelope. | It is a usage error. |
+| A missing token was reported as a missing HTTP header. | The error names `FROSTPROOF_TOKEN`. |
+| A PEM key with spaces at the ends of its lines was refused. | Accepted. |
+| The rate limit, and an excluded signer's log, gauge and bundle, had no test on a real cluster. | Added. |
+
+Of 188 variants of a configuration file, a manifest, key files, a bundle and a signature (line ends, byte order mark, key
+order, typing errors), the PEM key was the only valid file that was refused.
+
+The console still needs a token that can also sign. A read-only scope would add a variant to the stored `TokenScope`.
