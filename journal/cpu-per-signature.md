@@ -41,7 +41,7 @@ on memory that any allocator would have to touch.
 
 ## What is left
 
-- The audit log's fsync, once a second per signer, is 5 to 8% of a signer's time, and two thirds of the shared disk's writes. A
+- The audit log's fsync, once a second per signer, is 5 to 8% of a signer's time, and an estimated half of the shared disk's writes. A
   longer period would lose more of a record that cannot be recomputed, so it stays.
 - tokio's timer wheel wakes a process two or three times per timer, an estimated 2% at capacity.
 - Uncompressed commitments and a precomputed doubling chain would save an estimated 15 µs per round (`arithmetic.md`).

@@ -8,8 +8,8 @@ attempts per signature: queueing made honest members look slow, and the retries 
 timeout margin from the measured queueing delay, extends a timeout while a member keeps answering in order, and earns retries at 5% of
 first attempts under overload (`git log crates/coordinator`).
 
-With that, 9,000 requests/s offered to the full topology on 20 cores for 20 s gave 2,664 signatures/s against about 2,900 at
-saturation, with 1.002 attempts per signature, 79,263 answers of 429 and no missing result. The largest gateway had 833 MB
+With that, 9,000 requests/s offered to the full topology on 20 cores for 20 s gave 2,664 signatures/s where the same cores had sustained
+2,761/s with a p99 of 131 ms, with 1.002 attempts per signature, 79,263 answers of 429 and no missing result. The largest gateway had 833 MB
 resident. The gateway dispatched 8% of the requests again, and about half of those were signed twice.
 
 ## How much to admit
