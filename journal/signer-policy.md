@@ -18,3 +18,10 @@ honest coordinators, by replaying one authorization.
 
 The first version accepted any name under `policy.groups`, so a misspelled id silently left that group with the default
 rules. Unknown names are now errors.
+
+## What a decline names
+
+A signed decline first named only the group and the statement. A review showed that a coordinator could keep six declines of a requester
+that is not allowed, and use them to have an allowed requester's request for the same statement refused. It now names the requester
+key and the request id too. A timestamp would also close the remaining case, a predictable idempotency key after a policy change, but
+would make refusals depend on the members' clocks.

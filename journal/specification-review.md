@@ -48,7 +48,8 @@ No way was found to exclude an honest member, reuse a nonce, sign without author
 `docs/threat-model.md` lists these under "Not covered".
 
 - A policy decline names no requester and no time, so it can be replayed against a later request for the same statement. Binding it to the
-  request would not help while the coordinator chooses the request id; the authorization would need a unique field.
+  request would not help while the coordinator chooses the request id; the authorization would need a unique field. It was bound to the
+  requester and the request id afterwards, which leaves only predictable ids (`signer-policy.md`).
 - A forged header report is charged only when a true one meets it. Two colluders can therefore cause a ring's worth of verifications for
   each token of one budget.
 - Bodies of up to 64 KiB are outside both budgets.

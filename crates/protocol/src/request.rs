@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Canonical, Hash, PublicKey, Signature, json::base64_bytes};
+use crate::{Canonical, Hash, PublicKey, RequestId, Signature, json::base64_bytes};
 
 pub const MAX_PAYLOAD_BYTES: usize = 1 << 20;
 
@@ -221,6 +221,9 @@ pub enum PolicyReason {
 pub struct PolicyDecline {
     pub descriptor_hash: Hash,
     pub statement_hash: Hash,
+    /// With `request_id`, keeps the decline from counting against another request for the statement.
+    pub requester_key: PublicKey,
+    pub request_id: RequestId,
     pub reason: PolicyReason,
 }
 

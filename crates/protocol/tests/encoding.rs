@@ -151,6 +151,8 @@ fn request_objects_match_their_golden_files() {
             &PolicyDecline {
                 descriptor_hash,
                 statement_hash,
+                requester_key: PublicKey([7; 32]),
+                request_id: RequestId([8; 16]),
                 reason,
             },
         );
@@ -219,6 +221,8 @@ fn signature_does_not_transfer_to_another_object_with_the_same_fields() {
         body: PolicyDecline {
             descriptor_hash: hash,
             statement_hash: hash,
+            requester_key: PublicKey([7; 32]),
+            request_id: RequestId([8; 16]),
             reason: PolicyReason::RequesterNotAllowed,
         },
         signature: signed.signature,

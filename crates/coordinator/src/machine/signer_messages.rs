@@ -204,7 +204,7 @@ impl Coordinator {
             }
             RoundOutcome::PolicyDecline(decline) => {
                 has_declined = true;
-                self.record_policy_decline(request_serial, member, decline);
+                self.record_policy_decline(request_serial, member, *decline);
             }
             RoundOutcome::Decline(reason) => {
                 has_declined = true;
@@ -240,6 +240,8 @@ impl Coordinator {
         request.recent_decline_mask |= 1 << member;
         if !has_member(request.get_policy_declined_mask(), member)
             && decline.body.descriptor_hash == request.dispatch.descriptor_hash
+            && decline.body.requester_key == request.dispatch.authorization.requester_key
+            && decline.body.request_id == request.dispatch.request_id
             && decline.body.statement_hash == request.dispatch.statement.compute_hash()
             && decline.verify(&self.signers[signer_index].key).is_ok()
         {

@@ -121,9 +121,11 @@ impl ScriptedSigner {
                 let decline = PolicyDecline {
                     descriptor_hash: request.descriptor_hash,
                     statement_hash: request.statement.compute_hash(),
+                    requester_key: request.authorization.requester_key,
+                    request_id: request.request_id,
                     reason: PolicyReason::NameNotAllowed,
                 };
-                return RoundOutcome::PolicyDecline(Signed::sign(decline, &self.key));
+                return RoundOutcome::PolicyDecline(Box::new(Signed::sign(decline, &self.key)));
             }
             _ => {}
         }

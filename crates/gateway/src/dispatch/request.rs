@@ -122,6 +122,8 @@ impl PendingRequest {
                 continue;
             }
             let is_valid = decline.body.descriptor_hash == group.descriptor_hash
+                && decline.body.requester_key == self.request.header.authorization.requester_key
+                && decline.body.request_id == self.request.header.id
                 && decline.body.statement_hash == self.request.header.statement_hash
                 && (group.descriptor.members.get(usize::from(*index)))
                     .is_some_and(|member| decline.verify(&member.operator_key).is_ok());

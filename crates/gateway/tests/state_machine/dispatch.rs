@@ -155,6 +155,8 @@ fn policy_refusal_needs_six_verified_declines() {
     let body = PolicyDecline {
         descriptor_hash: group.descriptor_hash,
         statement_hash: dispatch.statement.compute_hash(),
+        requester_key: dispatch.authorization.requester_key,
+        request_id,
         reason: PolicyReason::NameNotAllowed,
     };
     let sign_decline = |index: u8, body| {
@@ -177,31 +179,38 @@ fn policy_refusal_needs_six_verified_declines() {
             declines,
         },
     );
-    let (second, _) = harness.dispatches.pop_front().unwrap();
-    let declines = vec![(
-        5,
-        sign_decline(
-            5,
-            PolicyDecline {
-                statement_hash: Hash([0; 32]),
-                ..body
-            },
-        ),
-    )];
-    harness.send_as_coordinator(
-        second,
-        CoordinatorToGateway::PolicyDeclined {
-            request_id,
-            declines,
+    let other_bodies = [
+        PolicyDecline {
+            statement_hash: Hash([0; 32]),
+            ..body
         },
-    );
-    assert_eq!(get_refusal_code(&harness, request_id), None);
+        PolicyDecline {
+            requester_key: PublicKey([0xff; 32]),
+            ..body
+        },
+        PolicyDecline {
+            request_id: RequestId([0; 16]),
+            ..body
+        },
+    ];
+    for other_body in other_bodies {
+        let (sender, _) = harness.dispatches.pop_back().unwrap();
+        let declines = vec![(5, sign_decline(5, other_body))];
+        harness.send_as_coordinator(
+            sender,
+            CoordinatorToGateway::PolicyDeclined {
+                request_id,
+                declines,
+            },
+        );
+        assert_eq!(get_refusal_code(&harness, request_id), None);
+        harness.advance_clock(5000);
+    }
 
-    harness.advance_clock(1000);
-    let (third, _) = harness.dispatches.pop_front().unwrap();
+    let (last, _) = harness.dispatches.pop_back().unwrap();
     let declines = vec![(5, sign_decline(5, body))];
     harness.send_as_coordinator(
-        third,
+        last,
         CoordinatorToGateway::PolicyDeclined {
             request_id,
             declines,

@@ -66,7 +66,7 @@ pub enum SignerToCoordinator {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum RoundOutcome {
     Share(Signed<ShareEnvelope>),
-    PolicyDecline(Signed<PolicyDecline>),
+    PolicyDecline(Box<Signed<PolicyDecline>>),
     Decline(DeclineReason),
 }
 

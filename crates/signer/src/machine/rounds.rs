@@ -162,9 +162,11 @@ impl Signer {
         let decline = PolicyDecline {
             descriptor_hash: round.request.descriptor_hash,
             statement_hash: round.statement_hash,
+            requester_key: round.request.authorization.requester_key,
+            request_id: round.request.request_id,
             reason,
         };
-        let outcome = RoundOutcome::PolicyDecline(self.keyring.sign_object(decline));
+        let outcome = RoundOutcome::PolicyDecline(Box::new(self.keyring.sign_object(decline)));
         self.reply_without_share(round.get_coordinator(), &round.request, outcome);
     }
 

@@ -29,7 +29,7 @@ fn request_statement(harness: &mut Harness, group_index: usize, statement: State
 #[track_caller]
 fn assert_policy_decline(reply: &Reply, reason: PolicyReason) {
     assert!(
-        matches!(reply.outcome, RoundOutcome::PolicyDecline(decline) if decline.body.reason == reason),
+        matches!(&reply.outcome, RoundOutcome::PolicyDecline(decline) if decline.body.reason == reason),
         "{reply:?}"
     );
     assert!(reply.replacement.is_some());
@@ -67,6 +67,11 @@ fn signs_and_logs_policy_decline() {
     assert_eq!(
         decline.body.statement_hash,
         request.statement.compute_hash()
+    );
+    assert_eq!(decline.body.request_id, request.request_id);
+    assert_eq!(
+        decline.body.requester_key,
+        request.authorization.requester_key
     );
     assert_eq!(decline.body.reason, PolicyReason::RequesterNotAllowed);
 
