@@ -95,7 +95,7 @@ impl Default for SchedulingConfig {
             retry_budget_percent: 30,
             extra_sets: ExtraSets::Doubtful,
             extra_set_rate: 500,
-            doubt_threshold_ms: 2000,
+            doubt_threshold_ms: 4000,
             ping_interval_ms: 30_000,
             max_live_attempts: 1536,
             max_pending_requests: 200_000,
