@@ -11,6 +11,8 @@ use frostproof_protocol::{DigestAlgorithm, MAX_PAYLOAD_BYTES};
 use sha2::{Digest, Sha256, Sha512};
 
 const CHUNK_BYTES: usize = 1 << 20;
+/// An empty buffer would grow from 32 bytes, with one system call for each size.
+const INITIAL_BUFFER_BYTES: usize = 64 << 10;
 const READ_AHEAD_CHUNK_COUNT: usize = 4;
 
 /// Any reader is a `FileContent`. Another implementation can remember a digest.
@@ -46,7 +48,7 @@ fn read_chunk(reader: &mut impl Read, mut chunk: Vec<u8>) -> io::Result<Vec<u8>>
 
 /// After the first chunk, a second thread reads while this one hashes.
 fn hash_stream<D: Digest>(mut reader: impl Read + Send) -> io::Result<Bytes> {
-    let first_chunk = read_chunk(&mut reader, Vec::new())?;
+    let first_chunk = read_chunk(&mut reader, Vec::with_capacity(INITIAL_BUFFER_BYTES))?;
     let mut hasher = D::new_with_prefix(&first_chunk);
     if first_chunk.len() == CHUNK_BYTES {
         thread::scope(|scope| {
