@@ -138,6 +138,19 @@ fn assign_hosts(text: &str, topology: &Topology) -> Result<BTreeMap<String, Stri
     Ok(assignments)
 }
 
+/// Copies the content of `source` into `destination`, with its permissions.
+pub async fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
+    let mut copy = tokio::process::Command::new("cp");
+    copy.arg("-RpT").arg(source).arg(destination);
+    let status = copy.status().await.context("cannot run cp")?;
+    ensure!(
+        status.success(),
+        "cannot copy {}: cp ended with {status}",
+        source.display()
+    );
+    Ok(())
+}
+
 pub fn write_time_zero(directory: &Path, unix_ms: u64) -> Result<()> {
     let path = directory.join(TIME_ZERO_FILE_NAME);
     Ok(replace_file(

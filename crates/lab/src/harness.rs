@@ -20,7 +20,8 @@ use crate::{
     check::{CheckReport, Conditions, check_directory, write_conditions, write_final_state},
     clock::get_unix_ms,
     directory::{
-        BEHAVIORS_FILE_NAME, HISTORY_FILE_NAME, create_client, create_load_target, write_time_zero,
+        BEHAVIORS_FILE_NAME, HISTORY_FILE_NAME, copy_directory, create_client, create_load_target,
+        write_time_zero,
     },
     http::create_client_builder,
     load::{LoadOptions, LoadReport, Workload, run_load},
@@ -222,17 +223,7 @@ impl Harness {
     pub async fn back_up_disk(&self, name: &str) -> Result<()> {
         self.kill_node(name)?;
         let data_dir = &self.cluster.get_node(name)?.data_dir;
-        let mut copy = tokio::process::Command::new("cp");
-        copy.arg("-RpT")
-            .arg(data_dir)
-            .arg(data_dir.with_extension(BACKUP_EXTENSION));
-        let status = copy.status().await.context("cannot run cp")?;
-        ensure!(
-            status.success(),
-            "cannot copy {}: cp ended with {status}",
-            data_dir.display()
-        );
-        Ok(())
+        copy_directory(data_dir, &data_dir.with_extension(BACKUP_EXTENSION)).await
     }
 
     /// Kills the node, and replaces its data directory by the copy.

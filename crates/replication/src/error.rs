@@ -12,6 +12,8 @@ pub enum Error {
     DirectoryNotEmpty(PathBuf),
     #[error("{0} holds no cluster: initialize it before the first start")]
     NotInitialized(PathBuf),
+    #[error("cannot import commands into {0}: the cluster has already elected a leader")]
+    AlreadyStarted(PathBuf),
     #[error("{0} is in use by another process")]
     DirectoryLocked(PathBuf),
     /// The stored state belongs to another cluster or another number of replicas.

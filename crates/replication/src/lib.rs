@@ -14,6 +14,7 @@ mod failover;
 mod gate;
 #[cfg(test)]
 mod gate_tests;
+mod import;
 mod leader_report;
 mod log;
 mod node;
@@ -33,6 +34,7 @@ mod types;
 
 pub use config::{Peer, ReplicaConfig, ReplicaSettings};
 pub use error::{Error, ProposeError, ReadBarrierError};
+pub use import::import_commands;
 pub use proposals::MAX_COMMAND_BYTES;
 pub use replica::Replica;
 pub use state_machine::{AppliedPosition, SnapshotSource, StateMachine};

@@ -21,7 +21,7 @@ use frostproof_transport::{Authorizer, Identity, LinkOptions, spawn_listener};
 use prometheus_client::registry::Registry;
 use tokio::sync::{mpsc, watch};
 
-pub use self::setup::{initialize, initialize_with_token};
+pub use self::setup::{import_commands, initialize, initialize_with_token};
 use self::{
     leadership::LeaderDriver,
     links::Links,

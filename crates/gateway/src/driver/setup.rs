@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use anyhow::{Context, bail};
+use bytes::Bytes;
 use frostproof_api::{create_admin_token_command, generate_token};
 use frostproof_node::lock_data_directory;
 use frostproof_protocol::{Hash, Manifest, Role, SigningKey, get_public_key};
 use frostproof_provision::{check_enrollments, load_node_manifest, load_signing_key};
 use frostproof_replication::{Peer, ReplicaConfig, ReplicaSettings};
+use frostproof_store::Store;
 
 use crate::Config;
 
@@ -30,6 +32,18 @@ pub fn initialize_with_token(config: Config, admin_token: &str) -> anyhow::Resul
         vec![create_admin_token_command(admin_token).encode()],
     )
     .with_context(|| format!("cannot create the cluster in {}", config.data_dir.display()))
+}
+
+/// Applies encoded store commands to a cluster that was created here and never started.
+pub async fn import_commands(
+    config: Config,
+    batches: impl Iterator<Item = Vec<Bytes>>,
+) -> anyhow::Result<()> {
+    let _lock = lock_data_directory(&config.data_dir)?;
+    let node_key = load_signing_key(&config.key_file)?;
+    let (_, replica_config) = load_gateway_manifest(&config, &node_key, None)?;
+    let store = Store::open(&config.data_dir.join(STATE_DIRECTORY_NAME))?;
+    Ok(frostproof_replication::import_commands(&replica_config, store, batches).await?)
 }
 
 /// Refuses a manifest under which an exclusion bundle would not be checkable (P3).

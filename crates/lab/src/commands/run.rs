@@ -103,6 +103,7 @@ impl RunArguments {
             plan.run_attached(self.attach_at).await?
         } else {
             let plan = Plan::prepare(scenario, directory, &self.placement)?;
+            plan.prefill_stores().await?;
             if self.prepare {
                 plan.write_conditions(&self.failing_hosts)?;
                 return Ok(ExitCode::SUCCESS);

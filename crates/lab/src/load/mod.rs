@@ -15,7 +15,6 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use ed25519_dalek::VerifyingKey;
-use futures::StreamExt;
 use tokio::{runtime::Handle, sync::mpsc};
 use tokio_util::sync::CancellationToken;
 
@@ -28,8 +27,6 @@ use workload::{Submission, SubmissionKind};
 use crate::{clock::get_unix_time, history::HistoryWriter};
 
 const LOAD_NICE_VALUE: i32 = -10;
-const PREFILL_BATCH_SIZE: usize = 100;
-const PREFILL_CONCURRENCY: usize = 32;
 
 /// All that the load generator knows about a cluster.
 #[derive(Clone, Debug)]
@@ -110,36 +107,6 @@ pub async fn run_load(
     }
     let start_unix_ms = start_time.as_millis() as u64;
     Ok(LoadReport::new(start_unix_ms, duration, samples))
-}
-
-/// Stores `request_count` signed requests of `payload_bytes` each, in a closed loop.
-pub async fn prefill_store(
-    target: &LoadTarget,
-    request_count: usize,
-    payload_bytes: usize,
-) -> Result<()> {
-    let submitter = Arc::new(create_submitter(target, &Workload::default(), None)?);
-    let submit_batch = |first_sequence: usize| {
-        let batch_size = PREFILL_BATCH_SIZE.min(request_count - first_sequence);
-        let submission = Submission {
-            offset: Duration::ZERO,
-            group_index: first_sequence / PREFILL_BATCH_SIZE % submitter.groups.len(),
-            payload_sizes: vec![payload_bytes; batch_size],
-            kind: SubmissionKind::Release,
-        };
-        let (submitter, now) = (submitter.clone(), Instant::now().into());
-        tokio::spawn(submitter.run_submission(submission, first_sequence as u64, now))
-    };
-    let mut batches = futures::stream::iter((0..request_count).step_by(PREFILL_BATCH_SIZE))
-        .map(submit_batch)
-        .buffer_unordered(PREFILL_CONCURRENCY);
-    while let Some(sample) = batches.next().await {
-        let outcomes = sample?.outcomes;
-        if let Some(outcome) = outcomes.iter().find(|outcome| **outcome != Outcome::Signed) {
-            anyhow::bail!("a request of the prefill ended as {outcome:?}");
-        }
-    }
-    Ok(())
 }
 
 /// Keeps the calling thread on schedule when the nodes saturate the same machine, as a client on

@@ -1,5 +1,7 @@
 //! The scenario file: what to start, what to inject, and which figures have targets.
 
+use std::num::NonZeroU64;
+
 use anyhow::{Context, Result, bail, ensure};
 use frostproof::cluster::merge_tables;
 use rand::{Rng, RngExt, seq::index};
@@ -15,7 +17,7 @@ use crate::{
 
 const SCENARIO_VERSION: u32 = 1;
 
-/// The stages run in the order of the fields from `idle_s` to `load`. Time zero, for behaviors and
+/// The stages run in the order of the fields from `prefill` to `load`. Time zero, for behaviors and
 /// faults, is the start of `load`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -30,9 +32,10 @@ pub struct Scenario {
     pub record: bool,
     /// Scrapes every node each second, which costs the nodes CPU time.
     pub sample_metrics: bool,
+    /// Finished requests that the gateways hold before their first start.
+    pub prefill: Option<Prefill>,
     /// Seconds for which the cluster is measured without load.
     pub idle_s: f64,
-    pub prefill: Option<Prefill>,
     /// Seconds of unmeasured load without releases.
     pub warm_up_s: f64,
     pub capacity: Option<CapacitySearch>,
@@ -48,7 +51,7 @@ pub struct Scenario {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Prefill {
-    pub request_count: usize,
+    pub request_count: NonZeroU64,
     pub payload_bytes: usize,
 }
 

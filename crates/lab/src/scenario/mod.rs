@@ -5,6 +5,7 @@ mod capacity;
 mod conduct;
 mod definition;
 mod figures;
+mod prefill;
 mod report;
 mod runner;
 

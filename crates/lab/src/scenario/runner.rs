@@ -16,7 +16,9 @@ use frostproof_provision::files::{Access, write_json};
 use rand::{SeedableRng, rngs::StdRng};
 use tokio::{task::block_in_place, time::sleep};
 
-use super::{Figures, REPORT_VERSION, Report, Scenario, capacity::search_capacity};
+use super::{
+    Figures, REPORT_VERSION, Report, Scenario, capacity::search_capacity, prefill::History,
+};
 use crate::{
     adversary::{BehaviorEntry, validate_behaviors},
     check::{Conditions, check_directory, settle_cluster, write_conditions, write_final_state},
@@ -27,7 +29,7 @@ use crate::{
     },
     faults::{Fault, FaultRecord, inject_faults, validate_faults},
     harness::{Harness, StartOptions},
-    load::{LoadOptions, LoadReport, LoadTarget, Outcome, Workload, prefill_store, run_load},
+    load::{LoadOptions, LoadReport, LoadTarget, Outcome, Workload, run_load},
     stats::{SHARE_VERIFICATIONS_METRIC, Scraper, sum_metric},
     usage::{Usage, read_machine_cpu_s},
 };
@@ -118,6 +120,14 @@ impl Plan {
         })
     }
 
+    /// Writes the scenario's `prefill` into the gateways of a cluster that was just prepared.
+    pub async fn prefill_stores(&self) -> Result<()> {
+        match &self.scenario.prefill {
+            Some(prefill) => History::new(prefill, &self.cluster)?.fill_stores().await,
+            None => Ok(()),
+        }
+    }
+
     /// Starts the nodes with `program`, runs the scenario, and stops them.
     pub async fn run_locally(&self, program: Option<PathBuf>) -> Result<Report> {
         let options = StartOptions {
@@ -190,10 +200,6 @@ impl Run<'_> {
             sleep(Duration::from_secs_f64(scenario.idle_s)).await;
             let cpu_s: f64 = harness.measure_usage().values().map(Usage::get_cpu_s).sum();
             self.figures.insert("idle_cores", cpu_s / scenario.idle_s);
-        }
-        if let Some(prefill) = &scenario.prefill {
-            eprintln!("storing {} requests", prefill.request_count);
-            prefill_store(&self.target, prefill.request_count, prefill.payload_bytes).await?;
         }
         let mut workload = scenario.load.clone();
         let create_step = |rate, duration_s| Workload {
@@ -304,6 +310,12 @@ impl Run<'_> {
         let client = create_client(cluster)?;
         settle_cluster(&client, SETTLING_TIMEOUT).await?;
         write_final_state(&client, &cluster.directory).await?;
+        if let Some(prefill) = &scenario.prefill {
+            let history = History::new(prefill, cluster)?;
+            if let Err(error) = history.time_reads(&mut self.figures).await {
+                self.violations.push(format!("{error:#}"));
+            }
+        }
         self.violations.extend(
             self.harness
                 .iter()

@@ -227,6 +227,17 @@ async fn hub_forger_scenario_stores_nothing() {
     assert_eq!(figures["evidence.bytes"], 0.0);
 }
 
+/// The run fails unless every gateway, the emptied one too, returns the prefilled requests.
+#[tokio::test]
+async fn emptied_gateway_recovers_the_prefilled_history() {
+    let directory = TestDirectory::create();
+    let arguments = "run long-history --dir . --groups 8 --signers 15 --rate 20 --duration-s 10 \
+        --json - --set warm_up_s=0 --set prefill.request_count=4500 --set load.timeout_s=180";
+    let report = run_json_command(&directory.get_path(), arguments).await;
+    assert_eq!(report["faults"][1]["fault"]["action"], "wipe");
+    assert_eq!(report["figures"]["lookup.count"], 900.0);
+}
+
 /// Two loopback addresses stand for two machines, each with its own directory.
 #[tokio::test]
 async fn scenario_runs_on_separate_hosts() {

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use frostproof_replication::{Error, GateState, ReplicaConfig, initialize};
+use frostproof_replication::{Error, GateState, ReplicaConfig, import_commands, initialize};
 
 use crate::cluster::Cluster;
+use crate::support::{TestMachine, build_command, get_node_directory};
 
 fn is_peer_mismatch(gate: &GateState, expected_cause: &str) -> bool {
     matches!(gate, GateState::PeerMismatch { cause, .. } if cause.contains(expected_cause))
@@ -176,4 +177,26 @@ async fn invalid_configuration_names_the_field() {
     assert_refused("leader_lease", |config| {
         config.settings.leader_lease = Duration::ZERO
     });
+}
+
+#[tokio::test]
+async fn imported_commands_reach_empty_peers_and_a_started_cluster_refuses_more() {
+    const IMPORTED_ID: u64 = 1 << 40;
+    let mut cluster = Cluster::new(3);
+    let config = cluster.configs[0].clone();
+    let import = || {
+        let machine = TestMachine::open(get_node_directory(&config));
+        let batches = [vec![build_command(IMPORTED_ID, 16)]];
+        import_commands(&config, machine, batches.into_iter())
+    };
+    cluster.initialize_node(0).unwrap();
+    import().await.unwrap();
+    cluster.start_all().await;
+    cluster.assert_nothing_lost().await;
+    for index in 0..3 {
+        let state = cluster.get_machine(index).state.lock();
+        assert!(state.get_sequence_numbers().contains_key(&IMPORTED_ID));
+    }
+    cluster.crash_all().await;
+    assert!(matches!(import().await, Err(Error::AlreadyStarted(_))));
 }
