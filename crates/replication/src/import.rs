@@ -41,12 +41,13 @@ pub async fn import_commands(
     applier
         .apply_entries(identity, initial_entries.await?)
         .await?;
-    for commands in batches {
+    let payloads = batches.map(|commands| Payload::Commands(CommandBatch(Arc::new(commands))));
+    // The blank entry moves the state past the log even if there is no batch.
+    for payload in payloads.chain([Payload::Blank]) {
         log_id = LogId {
             index: log_id.index + 1,
             ..log_id
         };
-        let payload = Payload::Commands(CommandBatch(Arc::new(commands)));
         applier
             .apply_entries(identity, vec![Entry { log_id, payload }])
             .await?;

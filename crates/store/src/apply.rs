@@ -269,7 +269,7 @@ impl Applier<'_> {
     }
 }
 
-fn build_label_keys(header: &RequestHeader, sequence: u64) -> impl Iterator<Item = Key> {
+pub(crate) fn build_label_keys(header: &RequestHeader, sequence: u64) -> impl Iterator<Item = Key> {
     let release = header
         .release
         .as_deref()

@@ -6,6 +6,8 @@
 
 mod apply;
 mod backend;
+#[cfg(feature = "bulk-load")]
+mod bulk_load;
 mod cluster_view;
 mod command;
 mod keys;

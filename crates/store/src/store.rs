@@ -33,9 +33,9 @@ struct Checkpoint {
 
 /// The single writer of the applied state.
 pub struct Store<B = DiskBackend> {
-    backend: Arc<B>,
+    pub(crate) backend: Arc<B>,
     reader: StoreReader,
-    position: Option<AppliedPosition>,
+    pub(crate) position: Option<AppliedPosition>,
 }
 
 impl Store<DiskBackend> {

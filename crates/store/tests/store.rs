@@ -388,3 +388,43 @@ fn damaged_sealed_journal_is_refused_or_leaves_a_prefix() {
         }
     }
 }
+
+#[cfg(feature = "bulk-load")]
+#[test]
+fn bulk_load_equals_applied_commands() {
+    let create_entry = |sequence: u64| {
+        let group = ["a", "b", "c"][sequence as usize % 3];
+        let request = create_request(group, &sequence.to_string(), b"payload");
+        let Command::Finish { mut outcome, .. } = create_finish(&request, sequence as u8) else {
+            unreachable!()
+        };
+        if sequence.is_multiple_of(7) {
+            outcome.result = RequestResult::Refused {
+                code: RefusalCode::DeadlineExceeded,
+                detail: String::new(),
+            };
+        }
+        (Request::clone(&request), outcome)
+    };
+    let commands = (0..50).map(create_entry).flat_map(|(request, outcome)| {
+        let request_id = request.header.id;
+        let finish = Command::Finish {
+            request_id,
+            outcome,
+        };
+        [Command::Submit(request.into()), finish]
+    });
+    let ((_first, mut applied), (_second, mut loaded)) = (open_store(), open_store());
+    apply(&mut applied, &Vec::from_iter(commands));
+    loaded.load_finished_requests(50, create_entry).unwrap();
+    apply(&mut loaded, &[]);
+    let [expected, actual] = [&mut applied, &mut loaded].map(|store| {
+        // The second batch records the current first pending sequence.
+        apply(store, &[]);
+        let (snapshot, mut bytes) = (store.create_snapshot().unwrap(), Vec::new());
+        snapshot.write_to(&mut bytes).unwrap();
+        bytes
+    });
+    assert!(expected == actual, "the snapshots differ");
+    assert!(loaded.load_finished_requests(1, create_entry).is_err());
+}

@@ -35,14 +35,17 @@ pub fn initialize_with_token(config: Config, admin_token: &str) -> anyhow::Resul
 }
 
 /// Applies encoded store commands to a cluster that was created here and never started.
+/// `prepare_store` runs first, on the empty store.
 pub async fn import_commands(
     config: Config,
+    prepare_store: impl FnOnce(&mut Store) -> std::io::Result<()>,
     batches: impl Iterator<Item = Vec<Bytes>>,
 ) -> anyhow::Result<()> {
     let _lock = lock_data_directory(&config.data_dir)?;
     let node_key = load_signing_key(&config.key_file)?;
     let (_, replica_config) = load_gateway_manifest(&config, &node_key, None)?;
-    let store = Store::open(&config.data_dir.join(STATE_DIRECTORY_NAME))?;
+    let mut store = Store::open(&config.data_dir.join(STATE_DIRECTORY_NAME))?;
+    prepare_store(&mut store)?;
     Ok(frostproof_replication::import_commands(&replica_config, store, batches).await?)
 }
 

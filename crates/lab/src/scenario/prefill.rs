@@ -1,7 +1,7 @@
 //! A long history of finished requests: writes it into the gateways' stores, and times reads of it.
 //!
-//! The requests take the store's ordinary write path, so its tables have the shape of a real
-//! history. Nothing is signed: the signatures are random bytes.
+//! Most requests are written as sorted tables. The newest take the store's ordinary write path,
+//! so that its upper levels are as full as in a real history. Nothing is signed: the signatures are random bytes.
 
 use std::{fs::File, sync::Arc, time::Instant};
 
@@ -13,11 +13,10 @@ use frostproof_protocol::{
     wire::AttemptSummary,
 };
 use frostproof_store::{
-    Command, Outcome, Request, RequestHeader, RequestResult, derive_request_id,
+    Command, Outcome, Request, RequestHeader, RequestResult, Store, derive_request_id,
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use rand_distr::Zipf;
-use rayon::prelude::*;
 
 use super::{Figures, definition::Prefill};
 use crate::{
@@ -25,7 +24,9 @@ use crate::{
     load::{PAYLOAD_TYPE, build_payload},
 };
 
-const BATCH_REQUEST_COUNT: u64 = 2000;
+const BATCH_REQUEST_COUNT: u64 = 200;
+/// One request in this many takes the write path.
+const WRITE_PATH_DIVISOR: u64 = 25;
 const READ_COUNT_PER_GATEWAY: usize = 300;
 /// The history starts on 2026-01-01 and has one request per millisecond.
 const FIRST_UNIX_MS: u64 = 1_767_225_600_000;
@@ -65,8 +66,7 @@ impl<'a> History<'a> {
         let started_at = Instant::now();
         let create_batch = |first_sequence| {
             (first_sequence..request_count.min(first_sequence + BATCH_REQUEST_COUNT))
-                .into_par_iter()
-                .flat_map_iter(|sequence| {
+                .flat_map(|sequence| {
                     let (request, outcome) = self.create_request(sequence);
                     let request_id = request.header.id;
                     let finish = Command::Finish {
@@ -77,11 +77,15 @@ impl<'a> History<'a> {
                 })
                 .collect()
         };
-        let batches = (0..request_count)
+        let bulk_count = request_count - request_count / WRITE_PATH_DIVISOR;
+        let load_tables = |store: &mut Store| {
+            store.load_finished_requests(bulk_count, |sequence| self.create_request(sequence))
+        };
+        let batches = (bulk_count..request_count)
             .step_by(BATCH_REQUEST_COUNT as usize)
             .map(create_batch);
         let config = frostproof_gateway::Config::load(&first.config)?;
-        frostproof_gateway::import_commands(config, batches).await?;
+        frostproof_gateway::import_commands(config, load_tables, batches).await?;
         eprintln!("stored them in {:.0?}", started_at.elapsed());
         for gateway in gateways.filter(|node| node.config.exists()) {
             copy_directory(&first.data_dir, &gateway.data_dir).await?;
