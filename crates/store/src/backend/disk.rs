@@ -15,7 +15,7 @@ use std::{
 use bytes::Bytes;
 use fjall::{
     CompressionType, Database, Keyspace, KeyspaceCreateOptions, PersistMode, Readable,
-    compaction::Leveled,
+    compaction::Leveled, config::PartitioningPolicy,
 };
 use tokio::sync::watch;
 
@@ -208,7 +208,12 @@ impl Generation {
                 let compaction = Leveled::default()
                     .with_l0_threshold(LEVEL_0_TABLE_COUNT)
                     .with_table_target_size(TABLE_BYTES);
+                // Below level 0, the filter of a table of request ids can exceed a shard of the block
+                // cache. Unpartitioned, it would be read again for each look-up.
+                let partitioning = PartitioningPolicy::new([false, true]);
                 KeyspaceCreateOptions::default()
+                    .filter_block_partitioning_policy(partitioning.clone())
+                    .index_block_partitioning_policy(partitioning)
                     .max_memtable_size(rand::random_range(MEMTABLE_BYTES))
                     .compaction_strategy(Arc::new(compaction))
             })
