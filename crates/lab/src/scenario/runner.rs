@@ -325,7 +325,11 @@ impl Run<'_> {
             .list_exclusions()
             .await
             .context("cannot list the exclusions")?;
-        let stats = scraper.collect_stats(&cluster.nodes).await;
+        // Thousands of remote signers, some of them unreachable, could take minutes to scrape.
+        let are_signers_scraped = self.harness.is_some() || scenario.sample_metrics;
+        let mut nodes = cluster.nodes.clone();
+        nodes.retain(|node| are_signers_scraped || node.role != NodeRole::Signer);
+        let stats = scraper.collect_stats(&nodes).await;
         if scenario.sample_metrics && stats.metrics.contains_key(NodeRole::Gateway.as_str()) {
             let stored_bytes = stats.max_evidence_bytes_per_gateway as f64;
             let overhead_bytes =
