@@ -1,0 +1,110 @@
+# Tens of machines, and 1,000
+
+One machine cannot show what a real network, real partitions and a thousand hosts do to the wave, nor what limits
+throughput once signers have CPUs of their own. [independent-check.md](independent-check.md) has the power-loss runs.
+
+## The machines
+
+AMD EPYC (Zen 5, with IFMA) virtual machines. Gateways, coordinators and the load generator have 8 virtual CPUs each,
+and share a site with a third of the signers; two more sites are 80 ms away. All traffic passes through user-space
+tunnels on the machines' own CPUs. A round trip inside a site takes about 3 ms, and 3 to 16 ms under load; one connection
+carried 52 to 183 MB/s. Hosts steal up to 1.4 of a machine's 8 CPUs, and that varies by the minute.
+Each run used `scripts/lab-machine` and a new cluster with the full topology.
+
+## The wave (T1, T3, T9, T13)
+
+| machines | commit | seed | p50 | p99 | p99.9 | max | exclusion p99 | ban | slowest release |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 35, smaller (below) | e0048fe | 1 | 135.1 | 244.3 | 305.8 | 433 | 322 | 79 | 849 |
+| 38 | 6158903 | 1 | 99.4 | 122.9 | 206.1 | | 235 | 89 | 560 |
+| 38 | 6158903 | 2 | 100.7 | 123.4 | 201.7 | | 284 | 118 | 638 |
+| 38 | 6158903 | 3 | 99.6 | 128.1 | 205.0 | | 280 | 89 | 569 |
+| 1,000, abandoned (below) | 696bbac | 1 | 103 | 194 | 255 | infinite | | | |
+| 1,000 | 696bbac | 1 | 98.2 | 191.7 | 302.3 | 3,198 | 358 | 139 | 625 |
+| 1,000 | 696bbac | 2 | 106.6 | 201.1 | 340.2 | 3,565 | 444 | 102 | 706 |
+| 1,000 | 696bbac | 3 | 97.8 | 189.5 | 248.2 | 399 | 295 | 135 | 659 |
+
+Times are in milliseconds. The history checker passed in every run but the abandoned one.
+
+- **p50 misses its 90 ms everywhere.** Besides the 80 ms, a request makes about five round trips inside the site: from
+  the client, to the leader, two commits and the dispatch. At 3 ms each they alone exceed the 10 ms that T1 allows.
+- **The first run** had gateways with 4 CPUs and coordinators with 2, and the leader's host stole 1.25 CPUs. Minutes later,
+  the same machines gave a median of 98 ms.
+- **On 1,000 machines,** 992 single-CPU machines hold two or three signers each. On top of the wave's own faults, 30 of
+  them lose power at 25 s, and 15 more are cut off from gateways and coordinators at 40 s; both last to the end of the load.
+  A change of the partition takes up to 14 s to reach all machines. All 2,500 signers had connected before the warm-up.
+- **p99 is 190 ms there and 125 ms on 38 machines,** so it has moved from one round trip to two, and one run misses by 1 ms.
+  Three things differ: the machine count, the extra faults, and `doubt_threshold_ms`, which went from 2,000 to 4,000 between
+  the commits (attempts per signature are 1.31 on 1,000 machines). No run separates them. Most single seconds still have
+  a p99 near 120 ms, and the others near 190 ms, also before the first machine fails.
+- **The waits of over 3 s** fall between 47 and 52 s, when one coordinator is dead, one is banned and 45 machines are gone. They were not traced.
+- **The abandoned run.** At 58.3 s a second member of one group was excluded while four others had no power. Nine members
+  cannot sign, so six requests stayed pending, as P2 allows. The script that drove the runs stopped the cluster on a timer
+  before the final state was read, so the run has no verdict, and its percentiles come from the client history. In the later
+  runs the failed machines return at 59 s, which gives such requests a finite latency.
+
+## Failover (T6)
+
+Longest added wait in milliseconds at 900 requests/s.
+
+| fault | runs | target |
+| --- | --- | --- |
+| coordinator killed | 222, 105, 218 | 300 |
+| coordinator paused | 289, 274, 296 | 1,000 |
+| coordinator cut off | 275, 279, 270 | 1,000 |
+| leader killed | 280, 282, 335 | 1,500 |
+| leader paused | 1,291, 1,264, 1,287 | 1,500 |
+| leader cut off | 1,285, 1,298, 1,274, 1,271, 1,295 | 1,500 |
+
+Kills and pauses are three runs of `failover` on 38 machines at 6158903. The load generator verified every signature, but
+its digests were not copied before the machines were released, so the history checker did not run. The same mistake lost a
+first run with partitions. The second is one run of `steady` on 35 machines at 696bbac, in which a machine was cut off from all
+others for 4 s, eight times; it passed the checker. A silent leader probably costs 1.3 s because the load generator
+gives up on a silent gateway only after 1 s.
+
+## Capacity (T5)
+
+Three searches at 6158903, with 4 coordinators, 30 signer machines of 4 CPUs and no added delay, found **3,901, 7,381 and 4,886/s**
+with p99 <= 100 ms, against a target of 9,000. None held that limit for the following 10 s at 95% of the rate: p99 was 119, 215 and
+139 ms. The median is already 24 to 28 ms at 3,000/s and 50 ms at 7,400/s, and one slow 6 s step ends a search: in the first,
+4,050/s gave a p99 of 232 ms and 3,901/s then gave 51 ms. At 9,112/s the best p99 seen was 151 ms.
+
+## Throughput against machines
+
+To see throughput and not single stalls, these searches allow a p99 of 500 ms. Each point is one search.
+
+| signer machines | coordinators | signatures/s | what is saturated |
+| --- | --- | --- | --- |
+| 3 | 8 | 923 | signer machines: 3.6 of 4 CPUs busy, 1.6 of them in the kernel, with 833 processes each |
+| 6 | 8 | 2,234 | signer machines: 3.5 of 4 |
+| 15 | 8 | 7,709 | signer machines: 3.4 of 4 |
+| 30 | 1 | 4,556 | the coordinator machine's tunnel thread, at 0.95 CPUs; the coordinator uses 2.3 of 8 |
+| 30 | 2 | 8,470 | the tunnel thread at 0.83, and the leader close to its limit |
+| 30 | 4 | 9,112 | the leader |
+| 30 | 8 | 12,302 | the leader; coordinator machines use 2.4 of 8 CPUs and signer machines 2.6 of 4 |
+
+Up to 15 machines, throughput grows faster than the machine count, probably because a signer that wakes up finds more work.
+
+**The limit is the gateway leader's state machine, which runs in one task.** With 8 coordinators and another machine as leader,
+throughput stopped at 8,800 to 9,500/s, so the last step of the table is within the variation between machines. Two guesses were wrong:
+
+| guess | test | result |
+| --- | --- | --- |
+| The tunnels' bandwidth | payloads of 200 to 300 bytes, at 14,000/s | 8,245/s |
+| The busiest group's limit of requests in flight | uniform groups, at 11,000/s | 6,870/s |
+
+In those overloaded runs no machine had more than 6 of 8 CPUs busy, but one worker thread of the leader reached 0.8 CPUs.
+`perf` on the leader at 11,000/s offered, as shares of the whole process:
+
+| where | share |
+| --- | --- |
+| `LeaderDriver::run`, the one task | 20.6% |
+| of which results from coordinators (signature verification: 4.8%) | 9.4% |
+| of which outputs | 4.7% |
+| of which header reports, ten per signature | 4.2% |
+| compaction | 14.1% |
+| applying entries | 12.1% |
+| across these: `malloc` and `free`; the kernel's preparation of new pages | 16%; 10.6% |
+
+Beyond the limit, throughput falls by about a fifth. Nothing was changed for this. The next steps would be to verify results and
+compare headers outside that task, and another allocator.
