@@ -93,3 +93,46 @@ Slow, but not wrong, and left as it is:
   the likely cause; this was not traced.
 - A gateway that clients can reach but its peers cannot holds a call for 5 s before its 503, and a request can meet it twice.
 - After all coordinators restarted, a few requests waited 23 s although most were signed within 9 s. This was not traced.
+
+## The repeat on the final code
+
+One run of a release build of 696bbac, with the same machine layout, scenario, seed and schedule, by another model that had not
+written the system. All 24 faults were applied. The history checker reports that P1 to P8 hold, from the records of 2,504 nodes.
+The audit script reports 0 violations, and equal listings on the three gateways. No node stopped by itself.
+
+| measure | result |
+| --- | --- |
+| requests sent, acknowledged, signed, and found stored | 555,322 each; none refused or throttled |
+| replies | 566,290 signed, 56,842 pending, 61,836 with 503; 374,112 calls had no response |
+| invalid signatures, lost requests, conflicting replies | 0 |
+| envelopes; reused nonces | 7,796,918; 0 |
+| pairs of a cheater and a group; excluded; honest members accused | 61; 61; 0 |
+| bans | the one equivocator, after 85 ms |
+| exclusion delay | p50 241 ms, longest 16.8 s |
+| latency over the whole run | p50 110 ms, p99 16.6 s, longest 38.4 s |
+| a stale gateway copies 0.9 to 1.3 GB and serves | after 31 to 46 s; the other two serve meanwhile |
+
+The longest outages, from every second of the report:
+
+| start, s | fault | lasts, s | longest wait of a request, s |
+| --- | --- | --- | --- |
+| 497 | what coordinators send to gateways is lost | 12 | 38, into the next fault |
+| 65 | what a site sends is lost | 20 | 23 |
+| 10, 45 | a site is cut off, in both directions or one | 12 | 19 |
+| 370, 420, 520 | all gateways lose power, and one returns stale | 10 | 19, 19, 16 |
+| 480 | each gateway is cut off from the others | 8 | 13 |
+| 465 | all coordinators lose power | 4 | 11 |
+
+As in the second run, some requests from the partition at 497 s were still pending when the next fault began, 11 s after the heal.
+This was not traced.
+
+The record decides P1 to P8, S1, the retention of D3, and the API's promises of one id, one result and no 404 after an
+acknowledgement. It shows D1, D2, N2, N3 and S2 only by their effects: nothing lost, no nonce reused, nothing left pending.
+It does not decide:
+
+- N1, and D3's bounds on memory and restart time.
+- S3, since nothing was refused, and B5's case of an equivocation that surfaces after an exclusion.
+- That a stale gateway does not vote before it has caught up. Its log shows only that the copy precedes the open gate.
+- Five gateways, torn blocks, full or failing disks, and clock jumps.
+- Admission control (no 429 occurred), a key reused with another statement, tokens, client-signed authorizations, signer policies,
+  `retention_days`, manifest reloads, and the SSHSIG and raw formats.
