@@ -14,7 +14,9 @@ import json
 import multiprocessing
 import sys
 import tempfile
+from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 from nacl.exceptions import BadSignatureError
 from nacl.signing import VerifyKey
@@ -34,23 +36,25 @@ CHEATING_BEHAVIORS = {
     "invalid_share",
     "sequential_colluder",
 }
+# Key, group, payload size, request id, and the signature or "refused" once there is a result.
+Request = tuple[str, str, int, str, str | None]
 
 
 class Findings:
     """Counts, violations, and the facts that can only be compared across machines."""
 
-    def __init__(self):
-        self.counts = collections.Counter()
-        self.violations = []
-        self.facts = collections.defaultdict(set)
-        self.fingerprints = {"signed": set(), "submitted": set()}
+    def __init__(self) -> None:
+        self.counts: collections.Counter[str] = collections.Counter()
+        self.violations: list[str] = []
+        self.facts: dict[str, set[str]] = collections.defaultdict(set)
+        self.fingerprints: dict[str, set[bytes]] = {"signed": set(), "submitted": set()}
 
-    def check(self, name, is_satisfied, subject):
+    def check(self, name: str, is_satisfied: bool, subject: object) -> None:
         self.counts[f"checked: {name}"] += 1
         if not is_satisfied:
             self.violations.append(f"{name}: {subject}")
 
-    def merge(self, other):
+    def merge(self, other: "Findings") -> None:
         self.counts.update(other.counts)
         self.violations += other.violations
         for name, facts in other.facts.items():
@@ -58,7 +62,7 @@ class Findings:
         for name, fingerprints in other.fingerprints.items():
             self.fingerprints[name] |= fingerprints
 
-    def save(self, path):
+    def save(self, path: Path) -> None:
         content = {
             "counts": self.counts,
             "violations": self.violations,
@@ -71,7 +75,7 @@ class Findings:
         path.write_text(json.dumps(content))
 
     @classmethod
-    def load(cls, path):
+    def load(cls, path: Path) -> "Findings":
         content, findings = json.loads(path.read_text()), cls()
         findings.counts.update(content["counts"])
         findings.violations = content["violations"]
@@ -84,15 +88,15 @@ class Findings:
 
 
 class Gateway:
-    def __init__(self, url, token):
+    def __init__(self, url: str, token: str) -> None:
         self.connection = http.client.HTTPConnection(url.removeprefix("http://"), timeout=60)
         self.headers = {"Authorization": f"Bearer {token}"}
 
-    def get_document(self, path):
+    def get_document(self, path: str) -> Any:
         self.connection.request("GET", path, headers=self.headers)
         return json.loads(self.connection.getresponse().read())
 
-    def list_items(self, path):
+    def list_items(self, path: str) -> Iterator[Any]:
         cursor = ""
         while True:
             page = self.get_document(f"{path}?limit=1000{cursor}")
@@ -102,21 +106,21 @@ class Gateway:
             cursor = f"&cursor={page['next_cursor']}"
 
 
-def read_lines(path):
+def read_lines(path: Path) -> Iterator[Any]:
     with path.open() as file:
         yield from map(json.loads, file)
 
 
-def compute_fingerprint(group, message_hash):
+def compute_fingerprint(group: str, message_hash: str) -> bytes:
     return hashlib.sha256(f"{group} {message_hash}".encode()).digest()[:FINGERPRINT_BYTES]
 
 
-def audit_nodes(directory):
+def audit_nodes(directory: Path) -> Findings:
     findings, records = Findings(), directory / "records"
     behaviors = json.loads((directory / "behaviors.json").read_text())
     malicious_nodes = {entry["node"] for entry in behaviors if entry["behavior"] != "slow"}
     # Shared by the machine's signers, which also reveals generators with a common state.
-    first_uses = {}
+    first_uses: dict[bytes, int] = {}
     for path in records.glob("*.jsonl"):
         is_honest = path.stem not in malicious_nodes
         findings.counts["signers with envelopes"] += 1
@@ -142,9 +146,10 @@ def audit_nodes(directory):
     return findings
 
 
-def read_acknowledged_requests(directory, findings):
-    """Return (key, group, payload_bytes, id, signature or None) for each acknowledged key."""
-    sent, ids, results = {}, {}, {}
+def read_acknowledged_requests(directory: Path, findings: Findings) -> list[Request]:
+    sent: dict[str, tuple[str, int]] = {}
+    ids: dict[str, str] = {}
+    results: dict[str, str] = {}
     for event in read_lines(directory / "history.jsonl"):
         if event["event"] == "sent":
             sent[event["key"]] = (event["group"], event["payload_bytes"])
@@ -167,10 +172,10 @@ def read_acknowledged_requests(directory, findings):
     return [(key, *sent[key], request_id, results.get(key)) for key, request_id in ids.items()]
 
 
-def audit_requests(url, token, requests):
+def audit_requests(url: str, token: str, requests: list[tuple[Request, bytes]]) -> Findings:
     """Look up each request. The gateway's copy of the payload must be the one that was sent."""
     findings, gateway = Findings(), Gateway(url, token)
-    for key, group, payload_bytes, request_id, result, public_key in requests:
+    for (key, group, payload_bytes, request_id, result), public_key in requests:
         stored = gateway.get_document(f"/v1/requests/{request_id}")
         state = stored.get("state")
         findings.counts[f"requests stored as {state} {stored.get('code', '')}"] += 1
@@ -196,7 +201,7 @@ def audit_requests(url, token, requests):
     return findings
 
 
-def hash_state(url, token):
+def hash_state(url: str, token: str) -> str:
     gateway, state_hash = Gateway(url, token), hashlib.sha256()
     for path in ("/v1/requests", "/v1/exclusions", "/v1/equivocations"):
         for item in gateway.list_items(path):
@@ -204,7 +209,7 @@ def hash_state(url, token):
     return state_hash.hexdigest()
 
 
-def audit_bundle(url, token, evidence_id):
+def audit_bundle(url: str, token: str, evidence_id: str) -> Findings:
     findings, gateway = Findings(), Gateway(url, token)
     with tempfile.TemporaryDirectory() as directory:
         manifest, bundle = Path(directory, "manifest.json"), Path(directory, "bundle.json")
@@ -215,7 +220,7 @@ def audit_bundle(url, token, evidence_id):
     return findings
 
 
-def audit_clients(directory):
+def audit_clients(directory: Path) -> Findings:
     findings, cluster = Findings(), json.loads((directory / "cluster.json").read_text())
     urls, token = cluster["gateway_urls"], cluster["token"]
     public_keys = {group["id"]: bytes.fromhex(group["public_key"]) for group in cluster["groups"]}
@@ -228,8 +233,8 @@ def audit_clients(directory):
         state_hashes = pool.starmap_async(hash_state, [(url, token) for url in urls], 1)
         evidence = [(urls[0], token, item["evidence_id"]) for item in exclusions + bans]
         bundle_findings = pool.starmap_async(audit_bundle, evidence)
-        requests = read_acknowledged_requests(directory, findings)
-        requests = [(*request, public_keys[request[1]]) for request in requests]
+        acknowledged = read_acknowledged_requests(directory, findings)
+        requests = [(request, public_keys[request[1]]) for request in acknowledged]
         chunks = [
             (urls[index % len(urls)], token, requests[offset : offset + LOOKUP_CHUNK_SIZE])
             for index, offset in enumerate(range(0, len(requests), LOOKUP_CHUNK_SIZE))
@@ -240,7 +245,7 @@ def audit_clients(directory):
     return findings
 
 
-def decide_promises(paths):
+def decide_promises(paths: list[Path]) -> int:
     findings = Findings()
     for path in paths:
         findings.merge(Findings.load(path))
@@ -275,7 +280,7 @@ def decide_promises(paths):
     return int(bool(findings.violations))
 
 
-def main():
+def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     commands = parser.add_subparsers(required=True)
     for name, audit in (("nodes", audit_nodes), ("clients", audit_clients)):
@@ -289,7 +294,7 @@ def main():
     command.add_argument("outputs", type=Path, nargs="+")
     command.set_defaults(run=lambda options: decide_promises(options.outputs))
     options = parser.parse_args()
-    return options.run(options)
+    return int(options.run(options) or 0)
 
 
 if __name__ == "__main__":

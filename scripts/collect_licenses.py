@@ -8,17 +8,19 @@ import re
 import subprocess
 import sys
 from collections import defaultdict
+from collections.abc import Collection
 from pathlib import Path
+from typing import Any
 
 NOTICE_FILE_NAME = re.compile(r"licen[cs]e|copying|copyright|notice|unlicense", re.IGNORECASE)
 SEPARATOR = "=" * 100
 
 
-def run_cargo(*arguments):
+def run_cargo(*arguments: str) -> str:
     return subprocess.check_output(["cargo", *arguments, "--locked"], text=True)
 
 
-def list_linked_crates(package_names):
+def list_linked_crates(package_names: list[str]) -> list[dict[str, Any]]:
     """`cargo metadata` alone would add the crates of features that only other packages enable."""
     tree = run_cargo(
         "tree",
@@ -35,7 +37,7 @@ def list_linked_crates(package_names):
     ]
 
 
-def read_notices(crate):
+def read_notices(crate: dict[str, Any]) -> Collection[str]:
     """Includes subdirectories, where a crate keeps the notices of code that it has vendored."""
     paths = sorted(Path(crate["manifest_path"]).parent.rglob("*"))
     return {
@@ -45,7 +47,7 @@ def read_notices(crate):
     }.keys()
 
 
-def main():
+def main() -> None:
     print(
         "These programs contain the Rust standard library (MIT OR Apache-2.0) and these crates.\n"
     )

@@ -30,7 +30,7 @@ def main() -> None:
             axes.plot([second[key] or math.nan for second in seconds], label=label, linewidth=1.2)
         axes.set(title=title, ylabel="latency (ms)", ylim=(0, None))
         axes.grid(alpha=0.3)
-    rows[0][0].legend(ncols=len(PERCENTILES), loc="upper left")
+    figure.legend(handles=rows[0][0].lines, ncols=len(PERCENTILES), loc="outside upper center")
     rows[-1][0].set_xlabel("second in which the request was sent")
     figure.savefig(arguments.output, metadata={"Date": None})
 
