@@ -74,3 +74,6 @@ during which the other requests are slowest. Only `never` on seed 3 met all of T
 The default is `doubtful` with 4,000 ms, because the p99 matters more than CPU time and real signers do not share a machine. The
 evidence for it is the model and two noisy runs. Use `never` where the signers' CPU is scarce, and `always` only where it is
 plentiful and the p99.9 matters.
+
+The final runs with 4,000 ms gave a p99 of 122 to 137 ms on one machine, about 1.6 round trips. The aim of 1.25 was reached only in the
+model. On 1,000 machines it was 190 to 201 ms, and no run there tried 2,000 ms (`many-machines.md`).

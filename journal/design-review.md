@@ -2,7 +2,7 @@
 
 The question was whether tuning and parallel work had left repeated logic, dead code, files with several jobs or
 needless dependencies. The review used a search for repeated runs of six lines, a count of the uses of each public
-item, `cargo tree --duplicates`, and a session with the commands against a running cluster.
+item, `cargo tree --duplicates`, and using the commands against a running cluster.
 
 ## Repeated logic
 
