@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use borsh::BorshSerialize;
 use bytes::Bytes;
-use frostproof_protocol::Hash;
+use frostproof_protocol::{Hash, wire::encode_message};
 
 pub(crate) type Key = Vec<u8>;
 
@@ -91,5 +91,5 @@ pub(crate) fn get_prefix_range(prefix: Key) -> Range<Key> {
 }
 
 pub(crate) fn encode_value(value: &impl BorshSerialize) -> Bytes {
-    borsh::to_vec(value).expect("no field reaches 4 GiB").into()
+    encode_message(value)
 }

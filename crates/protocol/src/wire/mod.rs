@@ -16,10 +16,12 @@ use crate::{DecodeError, MAX_PAYLOAD_BYTES};
 /// Holds one payload with a package, a header and the signatures of the largest group.
 pub const MAX_FRAME_BYTES: usize = MAX_PAYLOAD_BYTES + (64 << 10);
 
+/// Makes one allocation of the exact size. `borsh::to_vec` starts at 1 KiB and doubles, and `Bytes`
+/// needs a second allocation for a vector with spare capacity.
 pub fn encode_message(message: &impl BorshSerialize) -> Bytes {
-    borsh::to_vec(message)
-        .expect("no field reaches 4 GiB")
-        .into()
+    let mut bytes = Vec::with_capacity(borsh::object_length(message).unwrap_or_default());
+    (message.serialize(&mut bytes)).expect("no field reaches 4 GiB");
+    bytes.into()
 }
 
 pub fn decode_message<T: BorshDeserialize>(frame: &[u8]) -> Result<T, DecodeError> {
