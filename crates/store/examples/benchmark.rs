@@ -1,0 +1,245 @@
+//! Applies an open-loop stream of requests to stores that share a disk, each beside an imitation
+//! of its log. Reports the time in `fdatasync` and in `apply`, CPU time and written bytes. Linux only.
+//!
+//! Arguments: DIRECTORY REPLICA_COUNT STORED_REQUEST_COUNT REQUESTS_PER_S DURATION_S
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    env,
+    error::Error,
+    fs::{self, File},
+    io,
+    os::unix::fs::FileExt,
+    path::Path,
+    sync::{Arc, Barrier},
+    thread,
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use frostproof_protocol::{
+    Hash, Name, Priority, PublicKey, RequesterSignature, Signature, Statement,
+};
+use frostproof_replication::{AppliedPosition, SnapshotSource, StateMachine};
+use frostproof_store::{
+    Command, Outcome, Request, RequestHeader, RequestResult, Response, Store, derive_request_id,
+};
+use rand::{RngExt, SeedableRng, rngs::SmallRng};
+
+const GROUP_COUNT: f64 = 4000.0;
+const STORED_PAYLOAD_BYTES: usize = 300;
+/// One stored request in this many takes the write path, which fills the upper levels.
+const WRITE_PATH_DIVISOR: u64 = 25;
+const BATCH_INTERVAL: Duration = Duration::from_millis(2);
+/// A request finishes this many batches after its submission.
+const SIGNING_BATCH_COUNT: usize = 10;
+const LOG_FILE_BYTES: u64 = 8 << 20;
+/// The default `retained_log_bytes`.
+const PERSIST_INTERVAL_BYTES: u64 = 128 << 20;
+
+/// Milliseconds for each request of a replica.
+#[derive(Default)]
+struct Samples {
+    log_ms: Vec<f64>,
+    apply_ms: Vec<f64>,
+    total_ms: Vec<f64>,
+}
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let arguments: Vec<String> = env::args().skip(1).collect();
+    let [directory, numbers @ ..] = &arguments[..] else {
+        return Err("missing DIRECTORY".into());
+    };
+    let numbers: Vec<u64> = (numbers.iter().map(|text| text.parse())).collect::<Result<_, _>>()?;
+    let [replica_count, stored_count, rate, duration_s] = numbers[..] else {
+        return Err("expected REPLICA_COUNT STORED_REQUEST_COUNT REQUESTS_PER_S DURATION_S".into());
+    };
+    let directory = tempfile::tempdir_in(directory)?;
+    let barrier = Arc::new(Barrier::new(replica_count as usize + 1));
+    let replicas: Vec<_> = (0..replica_count)
+        .map(|index| {
+            let (path, barrier) = (directory.path().join(index.to_string()), barrier.clone());
+            let builder = thread::Builder::new().name("apply-and-load".to_owned());
+            builder.spawn(move || {
+                let mut store = fill_store(&path, stored_count).expect("cannot fill the store");
+                barrier.wait();
+                let samples = apply_load(&mut store, &path, stored_count, rate, duration_s)
+                    .expect("cannot apply the load");
+                // The main thread reads this thread's CPU time between the two waits.
+                barrier.wait();
+                barrier.wait();
+                samples
+            })
+        })
+        .collect::<Result<_, _>>()?;
+    barrier.wait();
+    let before = read_usage()?;
+    barrier.wait();
+    let after = read_usage()?;
+    barrier.wait();
+
+    for (name, amount) in after {
+        let amount = amount - before.get(&name).unwrap_or(&0.0);
+        let per_request = amount / (replica_count * rate * duration_s) as f64;
+        if per_request >= 0.05 {
+            println!("{name} per request: {per_request:.1}");
+        }
+    }
+    let mut all = Samples::default();
+    for replica in replicas {
+        let samples = replica.join().expect("a replica does not panic");
+        all.log_ms.extend(samples.log_ms);
+        all.apply_ms.extend(samples.apply_ms);
+        all.total_ms.extend(samples.total_ms);
+    }
+    print_percentiles("log", all.log_ms);
+    print_percentiles("apply", all.apply_ms);
+    print_percentiles("total with queueing", all.total_ms);
+    Ok(())
+}
+
+fn fill_store(directory: &Path, stored_count: u64) -> io::Result<Store> {
+    let mut store = Store::open(directory)?;
+    let create_stored = |sequence| create_request(sequence, Some(STORED_PAYLOAD_BYTES));
+    let bulk_count = stored_count - stored_count / WRITE_PATH_DIVISOR;
+    store.load_finished_requests(bulk_count, create_stored)?;
+    for start in (bulk_count..stored_count).step_by(200) {
+        let commands: Vec<_> = (start..stored_count.min(start + 200))
+            .flat_map(|sequence| encode_commands(create_stored(sequence)))
+            .collect();
+        apply_batch(&mut store, &commands)?;
+    }
+    store.create_snapshot()?.persist()?;
+    Ok(store)
+}
+
+fn apply_load(
+    store: &mut Store,
+    directory: &Path,
+    first_sequence: u64,
+    rate: u64,
+    duration_s: u64,
+) -> io::Result<Samples> {
+    let log = File::create(directory.join("log"))?;
+    log.write_all_at(&vec![0; LOG_FILE_BYTES as usize], 0)?;
+    log.sync_all()?;
+    let mut samples = Samples::default();
+    let mut finishes = VecDeque::from(vec![Vec::new(); SIGNING_BATCH_COUNT]);
+    let (mut sent_count, mut log_bytes, mut persisted_bytes) = (0, 0, 0);
+    let started_at = Instant::now();
+    let get_elapsed_ms = || started_at.elapsed().as_secs_f64() * 1000.0;
+    while sent_count < rate * duration_s {
+        thread::sleep(BATCH_INTERVAL);
+        let due_count = (get_elapsed_ms() / 1000.0 * rate as f64) as u64;
+        let batch = sent_count..due_count.min(rate * duration_s);
+        let (mut commands, later): (Vec<_>, Vec<_>) = (batch.clone())
+            .map(|index| encode_commands(create_request(first_sequence + index, None)).into())
+            .unzip();
+        finishes.push_back(later);
+        commands.extend(finishes.pop_front().into_iter().flatten());
+
+        let entry = commands.concat();
+        let start_ms = get_elapsed_ms();
+        log.write_all_at(&entry, log_bytes % LOG_FILE_BYTES)?;
+        log.sync_data()?;
+        log_bytes += entry.len() as u64;
+        let logged_ms = get_elapsed_ms();
+        apply_batch(store, &commands)?;
+        if log_bytes - persisted_bytes > PERSIST_INTERVAL_BYTES {
+            persisted_bytes = log_bytes;
+            let snapshot = store.create_snapshot()?;
+            thread::spawn(move || snapshot.persist().expect("cannot persist the store"));
+        }
+        let applied_ms = get_elapsed_ms();
+        sent_count = batch.end;
+        for index in batch {
+            samples.log_ms.push(logged_ms - start_ms);
+            samples.apply_ms.push(applied_ms - logged_ms);
+            (samples.total_ms).push(applied_ms - index as f64 * 1000.0 / rate as f64);
+        }
+    }
+    Ok(samples)
+}
+
+fn apply_batch(store: &mut Store, commands: &[Bytes]) -> io::Result<()> {
+    let position = AppliedPosition {
+        index: (store.get_applied_position()?).map_or(0, |position| position.index + 1),
+        metadata: vec![0; 120],
+    };
+    for response in store.apply(commands, position)? {
+        assert_eq!(Response::decode(&response)?, Response::Applied);
+    }
+    Ok(())
+}
+
+/// Without `payload_bytes`, the payload has 200 to 4,096 bytes. Groups are about Zipf-distributed.
+fn create_request(sequence: u64, payload_bytes: Option<usize>) -> (Request, Outcome) {
+    let mut rng = SmallRng::seed_from_u64(sequence);
+    let parse_name = |text: &str| text.parse::<Name>().expect("the name is valid");
+    let group = parse_name(&format!("group-{}", GROUP_COUNT.powf(rng.random()) as u32));
+    let mut payload = vec![0; payload_bytes.unwrap_or_else(|| rng.random_range(200..=4096))];
+    rng.fill(&mut payload[..]);
+    let key = format!("key-{sequence}");
+    let header = RequestHeader {
+        id: derive_request_id(&group, &key),
+        group,
+        idempotency_key: Some(key),
+        release: None,
+        priority: Priority::Normal,
+        statement_hash: Hash(rng.random()),
+        authorization: RequesterSignature {
+            requester_key: PublicKey([1; 32]),
+            signature: Signature(rng.random()),
+        },
+        accepted_at_unix_ms: sequence,
+        deadline_unix_ms: sequence + 3_600_000,
+    };
+    let statement = Statement::Raw {
+        payload: payload.into(),
+    };
+    let outcome = Outcome {
+        finished_at_unix_ms: sequence + 90,
+        result: RequestResult::Signed {
+            signature: Signature(rng.random()),
+            coordinator: parse_name("coordinator-0"),
+            attempt_count: 1,
+            attempts: Vec::new(),
+        },
+    };
+    (Request { header, statement }, outcome)
+}
+
+fn encode_commands((request, outcome): (Request, Outcome)) -> [Bytes; 2] {
+    let finish = Command::Finish {
+        request_id: request.header.id,
+        outcome,
+    };
+    [Command::Submit(request.into()).encode(), finish.encode()]
+}
+
+/// Returns the CPU time and the written bytes of the live threads, summed by thread name.
+fn read_usage() -> Result<BTreeMap<String, f64>, Box<dyn Error>> {
+    let mut usage = BTreeMap::new();
+    for task in fs::read_dir("/proc/self/task")? {
+        let task = task?.path();
+        let [Ok(name), Ok(schedstat), Ok(counters)] =
+            ["comm", "schedstat", "io"].map(|file| fs::read_to_string(task.join(file)))
+        else {
+            continue;
+        };
+        let cpu_ns = schedstat.split(' ').next();
+        let bytes = (counters.lines()).find_map(|line| line.strip_prefix("wchar: "));
+        for (unit, text, divisor) in [("CPU µs", cpu_ns, 1000.0), ("bytes", bytes, 1.0)] {
+            *usage.entry(format!("{unit} {}", name.trim())).or_default() +=
+                text.ok_or("unknown /proc format")?.parse::<f64>()? / divisor;
+        }
+    }
+    Ok(usage)
+}
+
+fn print_percentiles(name: &str, mut samples_ms: Vec<f64>) {
+    samples_ms.sort_by(f64::total_cmp);
+    let [p50, p99, p999, max] = [0.5, 0.99, 0.999, 1.0]
+        .map(|fraction| samples_ms[((samples_ms.len() - 1) as f64 * fraction) as usize]);
+    println!("{name} ms: p50 {p50:.2}, p99 {p99:.2}, p99.9 {p999:.2}, max {max:.1}");
+}
