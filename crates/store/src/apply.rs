@@ -8,7 +8,7 @@ use frostproof_protocol::{
 
 use crate::{
     BanRecord, CaseKey, CaseRecord, Command, ExclusionRecord, Outcome, Request, RequestHeader,
-    RequestResult, Response, StoreEvent, TokenRecord, Totals,
+    RequestResult, Response, StoreEvent, StoreReader, TokenRecord, Totals,
     keys::{Key, Table, append_sequence},
     transaction::Transaction,
 };
@@ -17,6 +17,7 @@ const MAX_PRUNE_COUNT: usize = 1000;
 
 pub(crate) struct Applier<'a> {
     pub(crate) transaction: Transaction<'a>,
+    pub(crate) reader: &'a StoreReader,
     pub(crate) totals: Totals,
     pub(crate) events: Vec<StoreEvent>,
 }
@@ -89,17 +90,11 @@ impl Applier<'_> {
     }
 
     fn finish_request(&mut self, request_id: RequestId, outcome: Outcome) -> io::Result<bool> {
-        let Some(sequence) = self
-            .transaction
-            .read(&Table::RequestId.build_key(&request_id))?
-        else {
+        let Some(sequence) = self.find_pending_sequence(&request_id)? else {
             return Ok(false);
         };
-        let pending_key = Table::Pending.build_sequence_key(sequence);
-        if !self.transaction.contains(&pending_key)? {
-            return Ok(false);
-        }
-        self.transaction.delete(pending_key);
+        self.transaction
+            .delete(Table::Pending.build_sequence_key(sequence));
         self.transaction
             .put(Table::Outcome.build_sequence_key(sequence), &outcome);
         match outcome.result {
@@ -115,6 +110,25 @@ impl Applier<'_> {
             outcome: Arc::new(outcome),
         });
         Ok(true)
+    }
+
+    fn find_pending_sequence(&self, request_id: &RequestId) -> io::Result<Option<u64>> {
+        let build_pending_key = |sequence| Table::Pending.build_sequence_key(sequence);
+        // The working set holds the state before this batch.
+        let cached = (self.reader.lock().pending.get(request_id)).map(|pending| pending.sequence);
+        if cached.is_some_and(|sequence| !self.transaction.is_changed(&build_pending_key(sequence)))
+        {
+            return Ok(cached);
+        }
+        match self
+            .transaction
+            .read(&Table::RequestId.build_key(request_id))?
+        {
+            Some(sequence) if self.transaction.contains(&build_pending_key(sequence))? => {
+                Ok(Some(sequence))
+            }
+            _ => Ok(None),
+        }
     }
 
     fn prune_requests(&mut self, finished_before_unix_ms: u64) -> io::Result<bool> {

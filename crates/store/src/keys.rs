@@ -5,8 +5,10 @@ use std::ops::Range;
 use borsh::BorshSerialize;
 use bytes::Bytes;
 use frostproof_protocol::{Hash, wire::encode_message};
+use smallvec::SmallVec;
 
-pub(crate) type Key = Vec<u8>;
+/// The keys of a request fit inline.
+pub(crate) type Key = SmallVec<[u8; 24]>;
 
 pub(crate) const MAX_KEY_BYTES: usize = 128;
 
@@ -42,6 +44,8 @@ pub(crate) enum Table {
     Evidence = 13,
     /// Token hash to `Option<TokenRecord>`, which is `None` once revoked.
     Token = 14,
+    /// Number of a value segment to its `SegmentUsage`. Local to a replica, and the last table.
+    Segment = 15,
 }
 
 /// Whether `key` is written at most once before it is deleted, and never afterwards.
@@ -53,12 +57,11 @@ pub(crate) fn is_single_use(key: &[u8]) -> bool {
 
 impl Table {
     pub(crate) fn get_prefix(self) -> Key {
-        vec![self as u8]
+        Key::from_slice(&[self as u8])
     }
 
     pub(crate) fn build_key(self, suffix: &impl BorshSerialize) -> Key {
-        let mut key = Vec::with_capacity(40);
-        key.push(self as u8);
+        let mut key = self.get_prefix();
         suffix
             .serialize(&mut key)
             .expect("writing to a vector does not fail");
@@ -71,12 +74,16 @@ impl Table {
 
     /// A truncated hash keeps index keys short. Readers compare the label itself.
     pub(crate) fn build_label_prefix(self, label: &str) -> Key {
-        [&[self as u8], &Hash::digest(label.as_bytes()).0[..12]].concat()
+        let mut prefix = self.get_prefix();
+        prefix.extend_from_slice(&Hash::digest(label.as_bytes()).0[..12]);
+        prefix
     }
 }
 
 pub(crate) fn append_sequence(prefix: &[u8], sequence: u64) -> Key {
-    [prefix, &sequence.to_be_bytes()].concat()
+    let mut key = Key::from_slice(prefix);
+    key.extend_from_slice(&sequence.to_be_bytes());
+    key
 }
 
 pub(crate) fn parse_sequence(key: &[u8]) -> u64 {
@@ -88,6 +95,11 @@ pub(crate) fn get_prefix_range(prefix: Key) -> Range<Key> {
     let mut end = prefix.clone();
     end.resize(MAX_KEY_BYTES, u8::MAX);
     prefix..end
+}
+
+/// Returns the range of the keys that are equal on all replicas.
+pub(crate) fn get_state_range() -> Range<Key> {
+    Table::Checkpoint.get_prefix()..Table::Segment.get_prefix()
 }
 
 pub(crate) fn encode_value(value: &impl BorshSerialize) -> Bytes {

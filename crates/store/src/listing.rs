@@ -6,6 +6,7 @@ use frostproof_protocol::Name;
 
 use crate::{
     RequestResult, RequestStatus, StoreReader,
+    backend::Order,
     keys::{Table, append_sequence, parse_sequence},
 };
 
@@ -90,6 +91,8 @@ impl StoreReader {
         filter: &RequestFilter,
         end: u64,
     ) -> Box<dyn Iterator<Item = io::Result<u64>>> {
+        let totals = self.get_totals();
+        let start = totals.pruned_count.min(end);
         let prefix = match (filter.state, &filter.release, &filter.group) {
             (_, Some(release), _) => Table::ByRelease.build_label_prefix(release),
             (Some(RequestState::Pending), ..) => {
@@ -108,12 +111,12 @@ impl StoreReader {
             }
             (Some(RequestState::Refused), ..) => Table::Refused.get_prefix(),
             (.., Some(group)) => Table::ByGroup.build_label_prefix(group),
-            _ => Table::Header.get_prefix(),
+            _ => return Box::new((start..end.min(totals.accepted_count)).rev().map(Ok)),
         };
-        let start = self.get_totals().pruned_count.min(end);
-        let entries = self
-            .backend
-            .scan(append_sequence(&prefix, start)..append_sequence(&prefix, end));
-        Box::new(entries.rev().map(|entry| Ok(parse_sequence(&entry?.0))))
+        let entries = self.backend.scan(
+            append_sequence(&prefix, start)..append_sequence(&prefix, end),
+            Order::Descending,
+        );
+        Box::new(entries.map(|entry| Ok(parse_sequence(&entry?.0))))
     }
 }

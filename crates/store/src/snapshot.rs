@@ -7,7 +7,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use frostproof_replication::SnapshotSource;
 use sha2::{Digest, Sha256};
 
-use crate::{backend::DiskView, keys::Key};
+use crate::{
+    backend::{DiskView, Order},
+    keys::{Key, MAX_KEY_BYTES, get_state_range},
+};
 
 const FORMAT_TAG: [u8; 23] = *b"frostproof-snapshot-v1\n";
 const BUFFER_BYTES: usize = 256 << 10;
@@ -24,11 +27,12 @@ impl SnapshotSource for Snapshot {
         let mut writer = BufWriter::with_capacity(BUFFER_BYTES, writer);
         let mut hasher = Sha256::new();
         writer.write_all(&FORMAT_TAG)?;
-        self.0.visit_entries(|key, value| {
-            hash_entry(&mut hasher, key, value);
-            (key, value).serialize(&mut writer)
-        })?;
-        (Key::new(), <[u8; 32]>::from(hasher.finalize())).serialize(&mut writer)?;
+        for entry in self.0.clone().into_entries(Order::Ascending) {
+            let (key, value) = entry?;
+            hash_entry(&mut hasher, &key, &value);
+            (&key[..], &value[..]).serialize(&mut writer)?;
+        }
+        (Vec::<u8>::new(), <[u8; 32]>::from(hasher.finalize())).serialize(&mut writer)?;
         writer.flush()
     }
 }
@@ -44,17 +48,20 @@ pub(crate) fn read_entries(
         ));
     }
     let mut hasher = Sha256::new();
+    let state_range = get_state_range();
     let mut previous_key = Key::new();
     let mut read_entry = move || {
-        let key = Key::deserialize_reader(&mut reader)?;
+        let key = Key::from_slice(&Vec::deserialize_reader(&mut reader)?);
         if key.is_empty() {
             if <[u8; 32]>::deserialize_reader(&mut reader)? != *hasher.finalize_reset() {
                 return Err(create_format_error("its digest does not match its content"));
             }
             return Ok(None);
         }
-        if key <= previous_key || key.len() > crate::keys::MAX_KEY_BYTES {
-            return Err(create_format_error("a key is out of order or too long"));
+        if key <= previous_key || key.len() > MAX_KEY_BYTES || !state_range.contains(&key) {
+            return Err(create_format_error(
+                "a key is out of order, too long or of an unknown table",
+            ));
         }
         previous_key.clone_from(&key);
         let value = Vec::<u8>::deserialize_reader(&mut reader)?;

@@ -13,7 +13,7 @@ use frostproof_replication::{AppliedPosition, StateMachine};
 use crate::{
     Command, DiskBackend, MemoryBackend, Response, Snapshot, StoreReader, Totals,
     apply::Applier,
-    backend::{Backend, create_corruption_error},
+    backend::{Backend, Order, create_corruption_error},
     keys::{Table, encode_value, parse_sequence},
     snapshot::read_entries,
     transaction::Transaction,
@@ -53,7 +53,7 @@ impl Store<DiskBackend> {
                 .ok()
                 .and_then(|cause| cause.clone());
             match cause {
-                Some(cause) => create_corruption_error(cause),
+                Some(message) => io::Error::new(io::ErrorKind::InvalidData, message),
                 None => std::future::pending().await,
             }
         }
@@ -81,8 +81,11 @@ impl<B: Backend> Store<B> {
             let working_set = self.reader.lock();
             (working_set.totals, working_set.get_first_pending_sequence())
         };
+        let mut transaction = Transaction::new(&*self.backend);
+        transaction.reserve(commands.len(), borsh::object_length(&commands)?);
         let mut applier = Applier {
-            transaction: Transaction::new(&*self.backend),
+            transaction,
+            reader: &self.reader,
             totals,
             events: Vec::new(),
         };
@@ -94,6 +97,7 @@ impl<B: Backend> Store<B> {
             mut transaction,
             totals,
             events,
+            ..
         } = applier;
 
         if let Some(previous) = &self.position {
@@ -151,15 +155,19 @@ impl<B: Backend> Store<B> {
 fn read_checkpoint(backend: &dyn Backend) -> io::Result<Option<(u64, Checkpoint)>> {
     let build_key = |index| Table::Checkpoint.build_sequence_key(index);
     let Some((key, value)) = backend
-        .scan(build_key(0)..build_key(u64::MAX))
-        .next_back()
+        .scan(build_key(0)..build_key(u64::MAX), Order::Descending)
+        .next()
         .transpose()?
     else {
         return Ok(None);
     };
     let index = parse_sequence(&key);
     let earlier_range = build_key(index.saturating_sub(GAP_SEARCH_ENTRY_COUNT))..key;
-    if let Some((earlier_key, _)) = backend.scan(earlier_range).next().transpose()? {
+    if let Some((earlier_key, _)) = backend
+        .scan(earlier_range, Order::Ascending)
+        .next()
+        .transpose()?
+    {
         return Err(create_corruption_error(format_args!(
             "writes between log indexes {} and {index} are missing",
             parse_sequence(&earlier_key)
@@ -188,7 +196,7 @@ impl StateMachine for Store<DiskBackend> {
     }
 
     fn create_snapshot(&mut self) -> io::Result<Snapshot> {
-        Ok(Snapshot(self.backend.create_view()?))
+        Ok(Snapshot(self.backend.create_view()))
     }
 
     fn install_snapshot(&mut self, reader: &mut dyn Read) -> io::Result<()> {

@@ -3,16 +3,22 @@
 use std::{collections::BTreeMap, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
+use bytes::{BufMut, Bytes, BytesMut};
 
 use crate::{
-    backend::{Backend, WriteBatch, create_corruption_error},
-    keys::{Key, encode_value, get_prefix_range},
+    backend::{Backend, Order, WriteBatch, create_corruption_error},
+    keys::{Key, get_prefix_range},
 };
+
+/// Estimates for `Transaction::reserve`.
+const WRITES_PER_COMMAND: usize = 4;
+const CHECKPOINT_BYTES: usize = 256;
 
 pub(crate) struct Transaction<'a> {
     backend: &'a dyn Backend,
     writes: WriteBatch,
+    /// Values share allocations, because another thread frees them, which is slow for small blocks.
+    value_arena: BytesMut,
 }
 
 impl<'a> Transaction<'a> {
@@ -20,11 +26,22 @@ impl<'a> Transaction<'a> {
         Self {
             backend,
             writes: WriteBatch::new(),
+            value_arena: BytesMut::new(),
         }
+    }
+
+    /// Allocates room for the writes of `command_count` commands that have `command_bytes` in all.
+    pub(crate) fn reserve(&mut self, command_count: usize, command_bytes: usize) {
+        self.writes.reserve(command_count * WRITES_PER_COMMAND + 2);
+        self.value_arena.reserve(command_bytes + CHECKPOINT_BYTES);
     }
 
     pub(crate) fn contains(&self, key: &Key) -> io::Result<bool> {
         Ok(self.get(key)?.is_some())
+    }
+
+    pub(crate) fn is_changed(&self, key: &Key) -> bool {
+        self.writes.contains_key(key)
     }
 
     pub(crate) fn read<T: BorshDeserialize>(&self, key: &Key) -> io::Result<Option<T>> {
@@ -42,13 +59,14 @@ impl<'a> Transaction<'a> {
     pub(crate) fn read_prefix<T: BorshDeserialize>(&self, prefix: Key) -> io::Result<Vec<T>> {
         let range = get_prefix_range(prefix);
         let mut entries = BTreeMap::new();
-        for entry in self.backend.scan(range.clone()) {
+        for entry in self.backend.scan(range.clone(), Order::Ascending) {
             let (key, value) = entry?;
             entries.insert(key, Some(value));
         }
         entries.extend(
             self.writes
-                .range(range)
+                .iter()
+                .filter(|(key, _)| range.contains(key))
                 .map(|(key, value)| (key.clone(), value.clone())),
         );
         entries
@@ -60,10 +78,14 @@ impl<'a> Transaction<'a> {
 
     /// Returns the stored size of the value.
     pub(crate) fn put(&mut self, key: Key, value: &impl BorshSerialize) -> u64 {
-        let value = encode_value(value);
-        let size_bytes = value.len() as u64;
-        self.writes.insert(key, Some(value));
-        size_bytes
+        let size_bytes = borsh::object_length(value).expect("no field reaches 4 GiB");
+        if self.value_arena.capacity() < size_bytes {
+            self.value_arena = BytesMut::with_capacity(size_bytes);
+        }
+        (value.serialize(&mut (&mut self.value_arena).writer())).expect("no field reaches 4 GiB");
+        self.writes
+            .insert(key, Some(self.value_arena.split().freeze()));
+        size_bytes as u64
     }
 
     pub(crate) fn delete(&mut self, key: Key) {

@@ -12,7 +12,7 @@ use tokio::sync::{mpsc, watch};
 
 use crate::{
     BanRecord, CaseKey, CaseRecord, ExclusionRecord, Outcome, Request, TokenRecord, Totals,
-    backend::Backend,
+    backend::{Backend, Order},
     keys::{Table, parse_sequence},
     transaction::Transaction,
 };
@@ -88,7 +88,7 @@ impl WorkingSet {
 
         let range = Table::Pending.build_sequence_key(first_pending_sequence)
             ..Table::Pending.build_sequence_key(u64::MAX);
-        for entry in backend.scan(range) {
+        for entry in backend.scan(range, Order::Ascending) {
             let sequence = parse_sequence(&entry?.0);
             let request = Arc::new(Request {
                 header: reader.read_required(&Table::Header.build_sequence_key(sequence))?,

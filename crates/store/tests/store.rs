@@ -352,16 +352,56 @@ async fn waiter_receives_the_outcome() {
 }
 
 #[test]
+fn batch_may_finish_prune_and_resubmit_a_pending_request() {
+    use Response::*;
+    let (_directory, mut store) = open_store();
+    let request = create_request("g", "k", b"");
+    let submit = Command::Submit(request.clone());
+    apply(&mut store, std::slice::from_ref(&submit));
+    let commands = [
+        create_finish(&request, 1),
+        create_finish(&request, 2),
+        Command::Prune {
+            finished_before_unix_ms: 2,
+        },
+        submit,
+        create_finish(&request, 3),
+    ];
+    assert_eq!(
+        apply(&mut store, &commands),
+        [Applied, Unchanged, Applied, Applied, Applied]
+    );
+    let status = store
+        .get_reader()
+        .get_request(&request.header.id)
+        .unwrap()
+        .unwrap();
+    assert_eq!(
+        (status.sequence, status.outcome.unwrap().finished_at_unix_ms),
+        (1, 3)
+    );
+}
+
+#[test]
 fn damaged_sealed_journal_is_refused_or_leaves_a_prefix() {
     let (directory, mut store) = open_store();
-    let requests: Vec<_> = (0..100)
-        .map(|index| create_request("g", &index.to_string(), &[index; 1 << 20]))
-        .collect();
-    for request in &requests {
-        apply(&mut store, &[Command::Submit(request.clone())]);
+    for index in 0..100 {
+        // Tokens are stored in the index, so these fill more than one of its journals.
+        let token = TokenRecord {
+            token_hash: Hash([index; 32]),
+            id: index.to_string(),
+            name: "n".repeat(1 << 20),
+            scope: TokenScope::AllGroups,
+            created_at_unix_ms: 0,
+        };
+        let request = create_request("g", &index.to_string(), b"");
+        apply(
+            &mut store,
+            &[Command::Submit(request), Command::AddToken(token)],
+        );
     }
     drop(store);
-    let mut journals: Vec<_> = fs::read_dir(directory.path().join("generation-0"))
+    let mut journals: Vec<_> = fs::read_dir(directory.path().join("generation-0/index"))
         .unwrap()
         .map(|entry| entry.unwrap().path())
         .filter(|path| path.extension().is_some_and(|extension| extension == "jnl"))

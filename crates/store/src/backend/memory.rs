@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, io, ops::Range, sync::RwLock};
 
 use bytes::Bytes;
 
-use super::{Backend, Entries, WriteBatch};
+use super::{Backend, Entries, Order, WriteBatch};
 use crate::keys::Key;
 
 #[derive(Default)]
@@ -20,13 +20,13 @@ impl Backend for MemoryBackend {
             .cloned())
     }
 
-    fn scan(&self, range: Range<Key>) -> Entries {
+    fn scan(&self, range: Range<Key>, order: Order) -> Entries {
         let map = self.0.read().expect("lock is not poisoned");
         let entries: Vec<_> = map
             .range(range)
             .map(|(key, value)| Ok((key.clone(), value.clone())))
             .collect();
-        Box::new(entries.into_iter())
+        Box::new(order.arrange(entries.into_iter()))
     }
 
     fn write(&self, batch: WriteBatch) -> io::Result<()> {

@@ -1,13 +1,20 @@
 //! The ordered key-value interface under the store: on disk for gateways, in memory for simulation.
 
 mod disk;
+mod engine;
+mod locator_page;
 mod memory;
+#[cfg(test)]
+mod tests;
+mod value_log;
+mod version_1;
 mod write_buffer;
 
-use std::{collections::BTreeMap, io, ops::Range};
+use std::{collections::HashMap, io, iter::Rev, ops::Range};
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
+use itertools::Either;
 
 pub use disk::DiskBackend;
 pub(crate) use disk::DiskView;
@@ -16,12 +23,27 @@ pub use memory::MemoryBackend;
 use crate::keys::Key;
 
 /// `None` deletes the key.
-pub type WriteBatch = BTreeMap<Key, Option<Bytes>>;
-pub type Entries = Box<dyn DoubleEndedIterator<Item = io::Result<(Key, Bytes)>>>;
+pub type WriteBatch = HashMap<Key, Option<Bytes>>;
+pub type Entries = Box<dyn Iterator<Item = io::Result<(Key, Bytes)>>>;
+
+#[derive(Clone, Copy)]
+pub enum Order {
+    Ascending,
+    Descending,
+}
+
+impl Order {
+    fn arrange<I: DoubleEndedIterator>(self, ascending: I) -> Either<I, Rev<I>> {
+        match self {
+            Self::Ascending => Either::Left(ascending),
+            Self::Descending => Either::Right(ascending.rev()),
+        }
+    }
+}
 
 pub trait Backend: Send + Sync + 'static {
     fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>>;
-    fn scan(&self, range: Range<Key>) -> Entries;
+    fn scan(&self, range: Range<Key>, order: Order) -> Entries;
     /// Atomic, and not yet durable on return.
     fn write(&self, batch: WriteBatch) -> io::Result<()>;
 }

@@ -1,28 +1,33 @@
 //! Collects writes in memory and passes them to the storage engine on a background thread.
 //!
-//! The engine blocks its writers for up to 200 ms whenever it flushes a memtable, and the
+//! The engine syncs the values of each batch, and the
 //! replicated log already holds every write. Most pending marks and checkpoints are deleted
 //! again before they leave the buffer.
 
 use std::{
-    collections::btree_map::Entry,
+    cmp::Ordering,
+    collections::{BTreeMap, hash_map::Entry},
     io, mem,
+    ops::Range,
     sync::{Arc, Condvar, Mutex, MutexGuard},
     thread::{self, JoinHandle},
     time::Duration,
 };
 
 use bytes::Bytes;
+use itertools::{EitherOrBoth, Itertools};
 
-use super::WriteBatch;
+use super::{Entries, Order, WriteBatch};
 use crate::keys::{Key, is_single_use};
 
 const FLUSH_DELAY: Duration = Duration::from_millis(200);
 /// Past this size, a writer waits for the engine.
 const MAX_BUFFERED_BYTES: usize = 32 << 20;
 
-/// Writes a batch to the engine atomically. The flag is true if no caller waits for it.
-type Commit = Box<dyn FnMut(&WriteBatch, bool) -> io::Result<()> + Send>;
+/// Writes a batch to the engine atomically.
+type Commit = Box<dyn FnMut(&WriteBatch) -> io::Result<()> + Send>;
+
+pub(super) type SortedChanges = BTreeMap<Key, Option<Bytes>>;
 
 pub(super) struct WriteBuffer {
     shared: Arc<Shared>,
@@ -48,7 +53,7 @@ struct State {
 
 impl WriteBuffer {
     pub(super) fn start(
-        commit: impl FnMut(&WriteBatch, bool) -> io::Result<()> + Send + 'static,
+        commit: impl FnMut(&WriteBatch) -> io::Result<()> + Send + 'static,
     ) -> io::Result<Self> {
         let shared = Arc::new(Shared {
             state: Mutex::default(),
@@ -72,6 +77,19 @@ impl WriteBuffer {
         (state.active.get(key).or_else(|| state.flushing.get(key))).cloned()
     }
 
+    /// Returns the changes in `range` that the engine may lack.
+    pub(super) fn copy_changes(&self, range: &Range<Key>) -> SortedChanges {
+        let state = self.shared.lock_state();
+        let changes: Vec<_> = (state.flushing.iter().chain(&state.active))
+            .filter(|(key, _)| range.contains(key))
+            .map(|(key, value)| (key.clone(), value.clone()))
+            .collect();
+        drop(state);
+        let mut sorted = SortedChanges::new();
+        sorted.extend(changes);
+        sorted
+    }
+
     /// Fails if an earlier flush has failed.
     pub(super) fn write(&self, batch: WriteBatch) -> io::Result<()> {
         let mut state = self.shared.lock_state();
@@ -89,8 +107,30 @@ impl WriteBuffer {
 
     /// Returns once the engine has all earlier writes.
     pub(super) fn flush(&self) -> io::Result<()> {
-        self.shared.flush(false)
+        self.shared.flush()
     }
+}
+
+/// Applies `changes` to `entries`, which are sorted in `order`.
+pub(super) fn overlay_changes(
+    changes: SortedChanges,
+    entries: impl Iterator<Item = io::Result<(Key, Bytes)>> + 'static,
+    order: Order,
+) -> Entries {
+    let merged = (order.arrange(changes.into_iter())).merge_join_by(
+        entries,
+        move |(changed_key, _), entry| match (entry, order) {
+            (Ok((key, _)), Order::Ascending) => changed_key.cmp(key),
+            (Ok((key, _)), Order::Descending) => key.cmp(changed_key),
+            (Err(_), _) => Ordering::Greater,
+        },
+    );
+    Box::new(merged.filter_map(|item| match item {
+        EitherOrBoth::Left((key, value)) | EitherOrBoth::Both((key, value), _) => {
+            value.map(|value| Ok((key, value)))
+        }
+        EitherOrBoth::Right(entry) => Some(entry),
+    }))
 }
 
 impl Drop for WriteBuffer {
@@ -117,21 +157,22 @@ impl Shared {
             let is_stopping = state.is_stopping;
             drop(state);
             // The next write reports a failure.
-            if self.flush(true).is_err() || is_stopping {
+            if self.flush().is_err() || is_stopping {
                 return;
             }
         }
     }
 
-    fn flush(&self, is_periodic: bool) -> io::Result<()> {
+    fn flush(&self) -> io::Result<()> {
         let mut commit = self.commit.lock().expect("lock is not poisoned");
         let mut state = self.lock_state();
         state.check_failure()?;
-        let changes = Arc::new(mem::take(&mut state.active));
+        let next = WriteBatch::with_capacity(state.active.len());
+        let changes = Arc::new(mem::replace(&mut state.active, next));
         state.active_bytes = 0;
         state.flushing = changes.clone();
         drop(state);
-        let result = commit(&changes, is_periodic);
+        let result = commit(&changes);
         let mut state = self.lock_state();
         match &result {
             Ok(()) => state.flushing = Arc::default(),
@@ -175,7 +216,7 @@ mod tests {
     fn reads_and_writes_proceed_while_the_engine_is_blocked() {
         let (batch_sender, batches) = mpsc::channel();
         let (release_sender, release) = mpsc::channel::<()>();
-        let buffer = WriteBuffer::start(move |batch, _| {
+        let buffer = WriteBuffer::start(move |batch| {
             batch_sender.send(batch.clone()).unwrap();
             let _ = release.recv();
             Ok(())
@@ -205,7 +246,7 @@ mod tests {
 
     #[test]
     fn failed_flush_stays_readable_and_fails_later_writes() {
-        let buffer = WriteBuffer::start(|_, _| Err(io::Error::other("disk full"))).unwrap();
+        let buffer = WriteBuffer::start(|_| Err(io::Error::other("disk full"))).unwrap();
         let key = Table::Token.get_prefix();
         buffer.write(create_batch(&key, Some(b"a"))).unwrap();
         assert!(buffer.flush().is_err());

@@ -18,6 +18,8 @@ enum Damage {
     Truncate,
     /// Inverts one byte in every 64 KiB of content, and at least one.
     Corrupt,
+    /// Inverts every 64th byte. No stored header or signed outcome is shorter.
+    CorruptEachRecord,
 }
 
 fn list_files(directory: &Path) -> Result<Vec<PathBuf>> {
@@ -51,6 +53,9 @@ fn damage_files(directory: &Path, pattern: &str, damage: Damage) -> Result<()> {
         };
         match damage {
             Damage::Truncate => bytes.truncate(end / 2),
+            Damage::CorruptEachRecord => {
+                (bytes.iter_mut().step_by(64)).for_each(|byte| *byte ^= 0xff)
+            }
             Damage::Corrupt => {
                 let first = (end / 2).min(32 << 10);
                 (first..=end)
@@ -130,9 +135,9 @@ async fn gateway_store_is_truncated_or_corrupted() {
     damage_gateways(&[".jnl", "state/", ""]).await;
 }
 
-/// A table is read only on demand, so its damage is not seen at the start.
+/// A finished request is read only on demand, so its damage is not seen at the start.
 #[tokio::test(flavor = "multi_thread")]
-async fn gateway_with_a_corrupted_table_stops() {
+async fn gateway_with_a_corrupted_value_segment_stops() {
     let cluster = FaultCluster::start().await;
     let name = cluster.list_gateways().await.unwrap().swap_remove(1);
     let data_dir = &cluster.cluster.get_node(&name).unwrap().data_dir;
@@ -146,22 +151,22 @@ async fn gateway_with_a_corrupted_table_stops() {
         timeout_s: frostproof_lab::harness::WAIT_TIMEOUT.as_secs_f64(),
         ..Workload::default()
     };
-    let has_table = async || {
+    let has_segment = async || {
         cluster.run_load(&workload).await?;
-        let is_table = |path: &PathBuf| {
+        let is_segment = |path: &PathBuf| {
             path.parent()
-                .is_some_and(|parent| parent.ends_with("tables"))
+                .is_some_and(|parent| parent.ends_with("values"))
                 && fs::metadata(path).is_ok_and(|file| file.len() > 16 << 20)
         };
-        Ok(list_files(data_dir)?.iter().any(is_table).then_some(()))
+        Ok(list_files(data_dir)?.iter().any(is_segment).then_some(()))
     };
-    wait_until("the store has a table", has_table)
+    wait_until("the store has a large value segment", has_segment)
         .await
         .unwrap();
-    let corrupt_table = async {
+    let corrupt_segment = async {
         cluster.expect_progress().await?;
         cluster.kill_node(&name)?;
-        damage_files(data_dir, "keyspaces/1/tables/", Damage::Corrupt)?;
+        damage_files(data_dir, "/values/", Damage::CorruptEachRecord)?;
         let log_offset = cluster.read_log(&name)?.len();
         cluster.restart_node(&name)?;
         let client = cluster.connect_to_gateway(&name)?;
@@ -175,11 +180,11 @@ async fn gateway_with_a_corrupted_table_stops() {
         };
         let status = tokio::select! {
             status = cluster.wait_for_exit(&name) => status?,
-            () = read_requests => bail!("{name} listed requests from a corrupted table"),
+            () = read_requests => bail!("{name} listed requests from a corrupted segment"),
         };
         replace_disk(&cluster, &name, status, log_offset).await
     };
-    cluster.run_and_check(corrupt_table).await;
+    cluster.run_and_check(corrupt_segment).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

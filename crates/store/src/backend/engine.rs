@@ -1,0 +1,279 @@
+//! An ordered map in two parts. Headers, statements and outcomes, which are most of the bytes, go to
+//! the value log. All other entries and the locators go to the index, an LSM tree.
+//!
+//! A batch syncs its values before it enters the index, so the index alone decides which batches
+//! a crash leaves.
+
+use std::{
+    collections::VecDeque,
+    fs::File,
+    io, mem,
+    ops::{Bound, Range},
+    path::Path,
+    sync::{Arc, Mutex, MutexGuard},
+};
+
+use bytes::Bytes;
+use fjall::{
+    CompressionType, Database, Keyspace, KeyspaceCreateOptions, PersistMode, Readable,
+    compaction::Leveled,
+    config::{CompressionPolicy, PartitioningPolicy},
+};
+use itertools::{Either, Itertools};
+
+use super::{
+    Entries, Order, WriteBatch, create_corruption_error,
+    locator_page::{LocatorPage, get_page_key, is_paged},
+    value_log::{ValueDirectory, ValueWriter},
+};
+use crate::keys::{Key, Table, encode_value, get_prefix_range, parse_sequence};
+
+pub(super) const KEYSPACE_NAME: &str = "state";
+const BLOCK_CACHE_BYTES: u64 = 256 << 20;
+/// Small, because reads wait while a flushed memtable is freed. Each replica draws its own size, so that the replicas do not flush at the same moment.
+const MEMTABLE_BYTES: Range<u64> = 3 << 20..5 << 20;
+const LEVEL_0_TABLE_COUNT: u8 = 8;
+/// A compaction syncs each table, so this bounds its bursts of writes.
+const TABLE_BYTES: u64 = 4 << 20;
+
+pub(super) struct Engine {
+    keyspace: Keyspace,
+    database: Database,
+    values: ValueDirectory,
+    /// Replaced whenever segments die.
+    epoch: Mutex<Epoch>,
+    writer: Mutex<Writer>,
+}
+
+/// A reader takes a clone before it reads a locator. That keeps each segment that is live at
+/// that time from being removed.
+type Epoch = Arc<()>;
+
+struct Writer {
+    values: ValueWriter,
+    /// Oldest first, each with the epoch that ended when the segments died.
+    dead_segments: VecDeque<(Epoch, Vec<u32>)>,
+}
+
+/// A point-in-time view of an [`Engine`].
+#[derive(Clone)]
+pub(super) struct EngineView {
+    snapshot: fjall::Snapshot,
+    keyspace: Keyspace,
+    values: ValueDirectory,
+    _epoch: Epoch,
+}
+
+impl Engine {
+    pub(super) fn open(directory: &Path) -> io::Result<Self> {
+        let database = Database::builder(directory.join("index"))
+            .cache_size(BLOCK_CACHE_BYTES)
+            .journal_compression(CompressionType::None)
+            // The replicated log holds every write until `persist`, so a write needs no system call.
+            .manual_journal_persist(true)
+            .open()
+            .map_err(io::Error::other)?;
+        let keyspace = database
+            .keyspace(KEYSPACE_NAME, create_keyspace_options)
+            .map_err(io::Error::other)?;
+        let segments = keyspace
+            .range(get_prefix_range(Table::Segment.get_prefix()))
+            .map(|guard| {
+                let (key, usage) = guard.into_inner().map_err(convert_read_error)?;
+                Ok((parse_sequence(&key) as u32, borsh::from_slice(&usage)?))
+            })
+            .collect::<io::Result<_>>()?;
+        let values = ValueDirectory(directory.join("values"));
+        let value_writer = ValueWriter::open(values.clone(), segments)?;
+        File::open(directory)?.sync_all()?;
+        Ok(Self {
+            keyspace,
+            database,
+            values,
+            epoch: Mutex::default(),
+            writer: Mutex::new(Writer {
+                dead_segments: [(Epoch::default(), value_writer.find_dead_segments()?)].into(),
+                values: value_writer,
+            }),
+        })
+    }
+
+    pub(super) fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
+        if !is_paged(key) {
+            let value = self.keyspace.get(key).map_err(convert_read_error)?;
+            return Ok(value.map(Bytes::from_owner));
+        }
+        let _epoch = self.lock_epoch().clone();
+        match self.read_page(&get_page_key(key))?.get_locator(key) {
+            Some(locator) => Ok(self.values.read_values(&[(key.into(), locator)])?.pop()),
+            None => Ok(None),
+        }
+    }
+
+    pub(super) fn create_view(&self) -> EngineView {
+        let epoch = self.lock_epoch().clone();
+        EngineView {
+            snapshot: self.database.snapshot(),
+            keyspace: self.keyspace.clone(),
+            values: self.values.clone(),
+            _epoch: epoch,
+        }
+    }
+
+    /// Atomic, and durable after [`Self::persist`]. Must not be called again after an error.
+    pub(super) fn commit(&self, writes: &WriteBatch) -> io::Result<()> {
+        let mut writer = self.lock_writer();
+        let mut batch = self.database.batch();
+        let mut write_entry = |key: &[u8], value: Option<&[u8]>| match value {
+            Some(value) => batch.insert(&self.keyspace, key, value),
+            None => batch.remove(&self.keyspace, key),
+        };
+        let writes = writes.iter().sorted_unstable_by_key(|(key, _)| *key);
+        for (page_key, writes) in &writes.chunk_by(|(key, _)| find_page_key(key)) {
+            let Some(page_key) = page_key else {
+                writes.for_each(|(key, value)| write_entry(key, value.as_deref()));
+                continue;
+            };
+            let mut page = self.read_page(&page_key)?;
+            for (key, value) in writes {
+                if let Some(previous) = page.get_locator(key) {
+                    writer.values.release_record(previous)?;
+                }
+                let locator = (value.as_ref()).map(|value| writer.values.append_value(key, value));
+                page.set_locator(key, locator.transpose()?);
+            }
+            write_entry(&page_key, (!page.is_empty()).then(|| page.as_bytes()));
+        }
+        let mut dead_segments = Vec::new();
+        for (segment, usage) in writer.values.finish_batch()? {
+            let value = usage.as_ref().map(encode_value);
+            write_entry(&build_segment_key(segment), value.as_deref());
+            dead_segments.extend(usage.is_none().then_some(segment));
+        }
+        batch.commit().map_err(io::Error::other)?;
+
+        if !dead_segments.is_empty() {
+            let epoch = mem::take(&mut *self.lock_epoch());
+            writer.dead_segments.push_back((epoch, dead_segments));
+        }
+        self.remove_dead_segments(&mut writer)
+    }
+
+    /// Fills an empty engine with `entries`, which are in ascending key order.
+    pub(super) fn ingest(
+        &self,
+        entries: impl Iterator<Item = io::Result<(Key, Vec<u8>)>>,
+    ) -> io::Result<()> {
+        let values = &mut self.lock_writer().values;
+        let mut ingestion = self.keyspace.start_ingestion().map_err(io::Error::other)?;
+        let mut write_entry =
+            |key: &[u8], value: &[u8]| ingestion.write(key, value).map_err(io::Error::other);
+        entries.process_results(|entries| {
+            for (page_key, mut entries) in &entries.chunk_by(|(key, _)| find_page_key(key)) {
+                let Some(page_key) = page_key else {
+                    entries.try_for_each(|(key, value)| write_entry(&key, &value))?;
+                    continue;
+                };
+                let mut page = LocatorPage::EMPTY;
+                for (key, value) in entries {
+                    page.set_locator(&key, Some(values.append_value(&key, &value)?));
+                }
+                write_entry(&page_key, page.as_bytes())?;
+            }
+            io::Result::Ok(())
+        })??;
+        for (segment, usage) in values.finish_batch()? {
+            let usage = usage.expect("ingestion releases no record");
+            write_entry(&build_segment_key(segment), &encode_value(&usage))?;
+        }
+        ingestion.finish().map_err(io::Error::other)
+    }
+
+    pub(super) fn persist(&self) -> io::Result<()> {
+        (self.database.persist(PersistMode::SyncAll)).map_err(io::Error::other)
+    }
+
+    fn remove_dead_segments(&self, writer: &mut Writer) -> io::Result<()> {
+        let has_no_reader = |(epoch, _): &mut (Epoch, _)| Arc::strong_count(epoch) == 1;
+        while let Some((_, segments)) = writer.dead_segments.pop_front_if(has_no_reader) {
+            // Otherwise a crash could restore locators of the removed records.
+            self.persist()?;
+            (segments.into_iter()).try_for_each(|segment| self.values.remove_segment(segment))?;
+        }
+        Ok(())
+    }
+
+    fn read_page(&self, page_key: &[u8]) -> io::Result<LocatorPage> {
+        let bytes = self.keyspace.get(page_key).map_err(convert_read_error)?;
+        bytes.map_or(Ok(LocatorPage::EMPTY), |bytes| LocatorPage::decode(&bytes))
+    }
+
+    fn lock_epoch(&self) -> MutexGuard<'_, Epoch> {
+        self.epoch.lock().expect("lock is not poisoned")
+    }
+
+    fn lock_writer(&self) -> MutexGuard<'_, Writer> {
+        self.writer.lock().expect("lock is not poisoned")
+    }
+}
+
+impl EngineView {
+    pub(super) fn scan(self, range: Range<Key>, order: Order) -> Entries {
+        let end = find_page_key(&range.end)
+            .map_or_else(|| Bound::Excluded(range.end.clone()), Bound::Included);
+        let bounds = (Bound::Included(range.start.clone()), end);
+        let guards = order.arrange(self.snapshot.range(&self.keyspace, bounds));
+        let entries = guards.map(move |guard| {
+            // The closure owns all of `self`, and with it the epoch.
+            let view = &self;
+            let (key, value) = guard.into_inner().map_err(convert_read_error)?;
+            if !is_paged(&key) {
+                let entry = (Key::from_slice(&key), Bytes::from_owner(value));
+                return Ok(Either::Left(std::iter::once(entry)));
+            }
+            let page = LocatorPage::decode(&value)?;
+            let records: Vec<_> = (page.list_records(&key))
+                .filter(|(key, _)| range.contains(key))
+                .collect();
+            let values = view.values.read_values(&records)?;
+            let keys = records.into_iter().map(|(key, _)| key);
+            Ok(Either::Right(order.arrange(keys.zip(values))))
+        });
+        Box::new(entries.flatten_ok())
+    }
+}
+
+/// The engine stores these options when it creates the keyspace.
+fn create_keyspace_options() -> KeyspaceCreateOptions {
+    let compaction = Leveled::default()
+        .with_l0_threshold(LEVEL_0_TABLE_COUNT)
+        .with_table_target_size(TABLE_BYTES);
+    // The filter of an ingested table can exceed a shard of the block cache. Unpartitioned, it
+    // would be read again for each look-up.
+    let partitioning = PartitioningPolicy::new([false, true]);
+    KeyspaceCreateOptions::default()
+        .filter_block_partitioning_policy(partitioning.clone())
+        .index_block_partitioning_policy(partitioning)
+        // The keys are hashes.
+        .data_block_compression_policy(CompressionPolicy::disabled())
+        .max_memtable_size(rand::random_range(MEMTABLE_BYTES))
+        .compaction_strategy(Arc::new(compaction))
+}
+
+fn find_page_key(key: &[u8]) -> Option<Key> {
+    is_paged(key).then(|| get_page_key(key))
+}
+
+fn build_segment_key(segment: u32) -> Key {
+    Table::Segment.build_sequence_key(segment.into())
+}
+
+/// An error of the operating system, such as too many open files, may be transient.
+pub(super) fn convert_read_error(error: fjall::Error) -> io::Error {
+    if let fjall::Error::Io(cause) | fjall::Error::Storage(fjall::LsmError::Io(cause)) = &error
+        && cause.raw_os_error().is_some()
+    {
+        return io::Error::other(error);
+    }
+    create_corruption_error(error)
+}

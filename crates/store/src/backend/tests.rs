@@ -1,0 +1,258 @@
+//! The disk backend against the memory backend, and against damaged and earlier files.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+use super::*;
+use crate::keys::{Table, get_state_range};
+
+const LARGE_VALUE_BYTES: usize = 1 << 20;
+
+fn collect_entries(entries: Entries) -> Vec<(Key, Bytes)> {
+    entries.map(Result::unwrap).collect()
+}
+
+fn read_all(backend: &dyn Backend) -> Vec<(Key, Bytes)> {
+    collect_entries(backend.scan(get_state_range(), Order::Ascending))
+}
+
+fn build_statement_key(sequence: u64) -> Key {
+    Table::Statement.build_sequence_key(sequence)
+}
+
+/// Each byte of a value is its sequence. `None` deletes the statements.
+fn write_statements(backend: &DiskBackend, sequences: Range<u64>, value_bytes: Option<usize>) {
+    let writes = sequences.map(|sequence| {
+        let value = value_bytes.map(|length| vec![sequence as u8; length].into());
+        (build_statement_key(sequence), value)
+    });
+    backend.write(writes.collect()).unwrap();
+    backend.create_view().persist().unwrap();
+}
+
+fn list_files(directory: &Path) -> Vec<PathBuf> {
+    let entries = fs::read_dir(directory).unwrap();
+    let mut paths: Vec<_> = entries.map(|entry| entry.unwrap().path()).collect();
+    paths.sort();
+    paths
+}
+
+fn list_segments(directory: &Path) -> Vec<PathBuf> {
+    list_files(&directory.join("generation-0/values"))
+}
+
+fn modify_file(path: &Path, modify: impl FnOnce(&mut Vec<u8>)) {
+    let mut bytes = fs::read(path).unwrap();
+    modify(&mut bytes);
+    fs::write(path, bytes).unwrap();
+}
+
+fn assert_damage_is_reported(backend: &DiskBackend, key: &[u8]) {
+    assert!(backend.watch_damage().borrow().is_none());
+    let error = backend.get(key).unwrap_err();
+    assert_eq!(error.kind(), io::ErrorKind::InvalidData, "{error}");
+    assert!(backend.watch_damage().borrow().is_some());
+    let mut entries = backend.scan(get_state_range(), Order::Ascending);
+    assert!(entries.any(|entry| entry.is_err()));
+}
+
+#[test]
+fn random_operations_match_the_memory_backend() {
+    let mut rng = StdRng::seed_from_u64(1);
+    let draw_key = |rng: &mut StdRng| {
+        let tables = [
+            Table::RequestId,
+            Table::Header,
+            Table::Outcome,
+            Table::Refused,
+        ];
+        tables[rng.random_range(0..tables.len())].build_sequence_key(rng.random_range(0..200))
+    };
+    let directory = tempfile::tempdir().unwrap();
+    let mut disk = DiskBackend::open(directory.path()).unwrap();
+    let memory = MemoryBackend::default();
+    for step in 0..300 {
+        let (earlier_view, earlier_entries) = (disk.create_view(), read_all(&memory));
+        // Phases of mostly deletions leave whole pages empty.
+        let insertion_probability = [0.8, 0.02][step / 75 % 2];
+        let batch: WriteBatch = (0..rng.random_range(0..100))
+            .map(|_| {
+                let value = (0..rng.random_range(0..20))
+                    .map(|_| rng.random::<u8>())
+                    .collect();
+                (
+                    draw_key(&mut rng),
+                    rng.random_bool(insertion_probability).then_some(value),
+                )
+            })
+            .collect();
+        memory.write(batch.clone()).unwrap();
+        disk.write(batch).unwrap();
+        if rng.random_bool(0.3) {
+            disk.create_view().persist().unwrap();
+        }
+        assert_eq!(
+            collect_entries(earlier_view.into_entries(Order::Ascending)),
+            earlier_entries
+        );
+
+        if step % 29 == 0 {
+            drop(disk);
+            disk = DiskBackend::open(directory.path()).unwrap();
+        } else if step % 41 == 0 {
+            let entries = read_all(&disk).into_iter();
+            disk.replace(entries.map(|(key, value)| Ok((key, value.into()))))
+                .unwrap();
+        }
+        let mut keys = [draw_key(&mut rng), draw_key(&mut rng)];
+        keys.sort();
+        let [start, end] = keys;
+        assert_eq!(disk.get(&start).unwrap(), memory.get(&start).unwrap());
+        for order in [Order::Ascending, Order::Descending] {
+            assert_eq!(
+                collect_entries(disk.scan(start.clone()..end.clone(), order)),
+                collect_entries(memory.scan(start.clone()..end.clone(), order)),
+            );
+        }
+    }
+}
+
+#[test]
+fn segment_is_removed_after_its_last_value_and_its_last_reader() {
+    let directory = tempfile::tempdir().unwrap();
+    let backend = DiskBackend::open(directory.path()).unwrap();
+    write_statements(&backend, 0..130, Some(LARGE_VALUE_BYTES));
+    let segments = list_segments(directory.path());
+    assert_eq!(segments.len(), 3);
+
+    let view = backend.create_view();
+    write_statements(&backend, 0..127, None);
+    assert_eq!(
+        view.into_entries(Order::Ascending)
+            .map(Result::unwrap)
+            .count(),
+        130
+    );
+    write_statements(&backend, 130..131, Some(1));
+    assert_eq!(list_segments(directory.path()), segments[1..]);
+
+    // A crash before the removal leaves the file.
+    drop(backend);
+    fs::write(&segments[0], b"dead").unwrap();
+    let backend = DiskBackend::open(directory.path()).unwrap();
+    assert_eq!(read_all(&backend).len(), 4);
+    write_statements(&backend, 127..131, None);
+    // The view that persisted the deletions was a reader too.
+    write_statements(&backend, 131..132, Some(1));
+    assert_eq!(list_segments(directory.path()), segments[2..]);
+}
+
+#[test]
+fn values_that_a_crash_left_without_their_locators_are_overwritten() {
+    let directory = tempfile::tempdir().unwrap();
+    let open_backend = || DiskBackend::open(directory.path()).unwrap();
+    write_statements(&open_backend(), 0..3, Some(100));
+    let segment = list_segments(directory.path()).remove(0);
+    modify_file(&segment, |bytes| bytes.extend([0xff; 1000]));
+    fs::write(segment.with_file_name("0000000001"), [0xff; 1000]).unwrap();
+
+    write_statements(&open_backend(), 3..70, Some(LARGE_VALUE_BYTES));
+    let entries = read_all(&open_backend());
+    assert_eq!(entries.len(), 70);
+    for (sequence, (_, value)) in (0..).zip(entries) {
+        let length = if sequence < 3 { 100 } else { LARGE_VALUE_BYTES };
+        assert!(value == vec![sequence; length], "value {sequence} differs");
+    }
+}
+
+#[test]
+fn corrupted_value_fails_its_read() {
+    let directory = tempfile::tempdir().unwrap();
+    let backend = DiskBackend::open(directory.path()).unwrap();
+    write_statements(&backend, 0..3, Some(100));
+    modify_file(&list_segments(directory.path())[0], |bytes| bytes[150] ^= 1);
+    assert!(backend.get(&build_statement_key(0)).unwrap().is_some());
+    assert_damage_is_reported(&backend, &build_statement_key(1));
+}
+
+#[test]
+fn corrupted_index_table_fails_its_read() {
+    let directory = tempfile::tempdir().unwrap();
+    let build_key = |sequence| Table::RequestId.build_sequence_key(sequence);
+    let backend = DiskBackend::open(directory.path()).unwrap();
+    let entries = (0..10_000).map(|sequence| Ok((build_key(sequence), vec![0; 8])));
+    backend.replace(entries).unwrap();
+    let tables = list_files(
+        &directory
+            .path()
+            .join("generation-1/index/keyspaces/1/tables"),
+    );
+    modify_file(&tables[0], |bytes| bytes[100] ^= 1);
+    assert_damage_is_reported(&backend, &build_key(0));
+}
+
+#[test]
+fn short_or_missing_segment_is_refused() {
+    let damages: [fn(&Path); 2] = [
+        |path| modify_file(path, |bytes| bytes.truncate(bytes.len() - 1)),
+        |path| fs::remove_file(path).unwrap(),
+    ];
+    for damage in damages {
+        let directory = tempfile::tempdir().unwrap();
+        let backend = DiskBackend::open(directory.path()).unwrap();
+        write_statements(&backend, 0..3, Some(100));
+        damage(&list_segments(directory.path())[0]);
+        assert_damage_is_reported(&backend, &build_statement_key(2));
+        drop(backend);
+        let error = DiskBackend::open(directory.path()).err().unwrap();
+        assert!(error.to_string().contains("values/0000000000"), "{error}");
+    }
+}
+
+#[test]
+fn version_1_is_converted_whole_after_an_interrupted_conversion() {
+    let directory = tempfile::tempdir().unwrap();
+    let tables = [
+        Table::RequestId,
+        Table::Header,
+        Table::Statement,
+        Table::Outcome,
+        Table::Token,
+    ];
+    let expected: Vec<(Key, Bytes)> = (tables.into_iter())
+        .flat_map(|table| (0..150).map(move |sequence| table.build_sequence_key(sequence)))
+        .map(|key| (key.clone(), key.repeat(3).into()))
+        .collect();
+    {
+        let path = directory.path().join("generation-4");
+        let database = fjall::Database::builder(path).open().unwrap();
+        let keyspace = database.keyspace("state", Default::default).unwrap();
+        for (key, value) in &expected {
+            keyspace.insert(&**key, &**value).unwrap();
+        }
+    }
+    let current_path = directory.path().join("CURRENT");
+    fs::write(&current_path, "frostproof-store-v1 4\n").unwrap();
+    let partial_path = directory.path().join("generation-5/index");
+    fs::create_dir_all(&partial_path).unwrap();
+    fs::write(partial_path.join("version"), b"partial").unwrap();
+
+    for _ in 0..2 {
+        assert_eq!(
+            read_all(&DiskBackend::open(directory.path()).unwrap()),
+            expected
+        );
+        assert_eq!(
+            fs::read_to_string(&current_path).unwrap(),
+            "frostproof-store-v2 5\n"
+        );
+        assert!(!directory.path().join("generation-4").exists());
+    }
+    fs::write(&current_path, "frostproof-store-v3 5\n").unwrap();
+    assert!(DiskBackend::open(directory.path()).is_err());
+    assert!(partial_path.exists());
+}

@@ -1,0 +1,233 @@
+//! Append-only segment files of values. A value is written once and never moved.
+//!
+//! ```text
+//! record: CRC-32 of key and value u32 | value
+//! ```
+//!
+//! The files have no structure of their own: the index holds each record's [`Locator`] and each
+//! segment's [`SegmentUsage`]. Bytes that it does not refer to are left by a crash, and overwritten.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs::{self, File},
+    io, mem,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use super::create_corruption_error;
+use crate::keys::Key;
+
+/// The unit in which retention frees disk space.
+const SEGMENT_BYTES: usize = 64 << 20;
+/// A commit of the replicated log, which shares the disk, queues behind this much at most.
+const SYNC_INTERVAL_BYTES: usize = 1 << 20;
+const CHECKSUM_BYTES: usize = 4;
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(super) struct Locator {
+    pub segment: u32,
+    pub offset: u32,
+    /// Includes the checksum, so it is never 0.
+    pub length: u32,
+}
+
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct SegmentUsage {
+    length: u32,
+    live_record_count: u32,
+}
+
+#[derive(Clone)]
+pub(super) struct ValueDirectory(pub PathBuf);
+
+pub(super) struct ValueWriter {
+    directory: ValueDirectory,
+    /// The segments with a live record, and the head.
+    segments: BTreeMap<u32, SegmentUsage>,
+    changed_segments: BTreeSet<u32>,
+    head_segment: u32,
+    /// Opened by the first write, so that a store that is refused at start-up stays unchanged.
+    head_file: Option<File>,
+    /// The unwritten end of the head segment.
+    buffer: Vec<u8>,
+}
+
+impl ValueDirectory {
+    /// Reads the value of each key, with one system call for each run of adjacent records.
+    pub(super) fn read_values(&self, records: &[(Key, Locator)]) -> io::Result<Vec<Bytes>> {
+        let is_adjacent = |(_, first): &(Key, Locator), (_, second): &(Key, Locator)| {
+            first.segment == second.segment && first.offset + first.length == second.offset
+        };
+        let mut values = Vec::with_capacity(records.len());
+        for run in records.chunk_by(is_adjacent) {
+            let (_, start) = run[0];
+            let path = self.get_segment_path(start.segment);
+            let mut bytes = vec![0; run.iter().map(|(_, locator)| locator.length as usize).sum()];
+            File::open(&path)
+                .and_then(|file| file.read_exact_at(&mut bytes, start.offset.into()))
+                .map_err(|error| convert_read_error(&path, error))?;
+            let mut bytes = Bytes::from(bytes);
+            for (key, locator) in run {
+                let mut checksum = bytes.split_to(locator.length as usize);
+                let value = checksum.split_off(CHECKSUM_BYTES);
+                if *checksum != compute_checksum(key, &value) {
+                    return Err(create_corruption_error(format_args!(
+                        "{} fails its checksum at offset {}",
+                        path.display(),
+                        locator.offset
+                    )));
+                }
+                values.push(value);
+            }
+        }
+        Ok(values)
+    }
+
+    pub(super) fn remove_segment(&self, segment: u32) -> io::Result<()> {
+        match fs::remove_file(self.get_segment_path(segment)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result,
+        }
+    }
+
+    fn get_segment_path(&self, segment: u32) -> PathBuf {
+        self.0.join(format!("{segment:010}"))
+    }
+}
+
+impl ValueWriter {
+    /// Fails if one of `segments` is missing or too short.
+    pub(super) fn open(
+        directory: ValueDirectory,
+        segments: BTreeMap<u32, SegmentUsage>,
+    ) -> io::Result<Self> {
+        fs::create_dir_all(&directory.0)?;
+        for (&segment, usage) in &segments {
+            let path = directory.get_segment_path(segment);
+            let metadata = fs::metadata(&path).map_err(|error| convert_read_error(&path, error))?;
+            if metadata.len() < usage.length.into() {
+                return Err(create_corruption_error(format_args!(
+                    "{} has {} bytes, expected {}",
+                    path.display(),
+                    metadata.len(),
+                    usage.length
+                )));
+            }
+        }
+        Ok(Self {
+            directory,
+            head_segment: segments.keys().next_back().copied().unwrap_or(0),
+            segments,
+            changed_segments: BTreeSet::new(),
+            head_file: None,
+            buffer: Vec::new(),
+        })
+    }
+
+    /// Returns the segments that had no live record but were not yet removed when the process ended.
+    pub(super) fn find_dead_segments(&self) -> io::Result<Vec<u32>> {
+        let mut dead_segments = Vec::new();
+        for entry in fs::read_dir(&self.directory.0)? {
+            let segment = entry?.file_name().to_string_lossy().parse().ok();
+            dead_segments.extend(segment.filter(|segment| {
+                *segment < self.head_segment && !self.segments.contains_key(segment)
+            }));
+        }
+        Ok(dead_segments)
+    }
+
+    /// The record is readable and durable after [`Self::finish_batch`].
+    pub(super) fn append_value(&mut self, key: &[u8], value: &[u8]) -> io::Result<Locator> {
+        if self.get_head_length() as usize >= SEGMENT_BYTES {
+            self.sync_buffer()?;
+            self.changed_segments.insert(self.head_segment);
+            self.head_segment += 1;
+            self.head_file = None;
+        } else if self.buffer.len() >= SYNC_INTERVAL_BYTES {
+            self.sync_buffer()?;
+        }
+        self.buffer.extend(compute_checksum(key, value));
+        self.buffer.extend_from_slice(value);
+        self.changed_segments.insert(self.head_segment);
+        let usage = self.segments.entry(self.head_segment).or_default();
+        let locator = Locator {
+            segment: self.head_segment,
+            offset: usage.length,
+            length: u32::try_from(CHECKSUM_BYTES + value.len()).map_err(io::Error::other)?,
+        };
+        usage.length += locator.length;
+        usage.live_record_count += 1;
+        Ok(locator)
+    }
+
+    pub(super) fn release_record(&mut self, Locator { segment, .. }: Locator) -> io::Result<()> {
+        let usage = (self.segments.get_mut(&segment))
+            .filter(|usage| usage.live_record_count > 0)
+            .ok_or_else(|| {
+                create_corruption_error(format_args!("segment {segment} has no live record"))
+            })?;
+        usage.live_record_count -= 1;
+        self.changed_segments.insert(segment);
+        Ok(())
+    }
+
+    /// Syncs all records, and returns the usage of each changed segment, or `None` for a dead one.
+    pub(super) fn finish_batch(&mut self) -> io::Result<Vec<(u32, Option<SegmentUsage>)>> {
+        self.sync_buffer()?;
+        let changes = mem::take(&mut self.changed_segments)
+            .into_iter()
+            .map(|segment| {
+                if segment != self.head_segment && self.segments[&segment].live_record_count == 0 {
+                    self.segments.remove(&segment);
+                }
+                (segment, self.segments.get(&segment).copied())
+            });
+        Ok(changes.collect())
+    }
+
+    fn get_head_length(&self) -> u32 {
+        (self.segments.get(&self.head_segment)).map_or(0, |usage| usage.length)
+    }
+
+    fn sync_buffer(&mut self) -> io::Result<()> {
+        if self.buffer.is_empty() {
+            return Ok(());
+        }
+        let offset = u64::from(self.get_head_length()) - self.buffer.len() as u64;
+        let file = match &self.head_file {
+            Some(file) => file,
+            None => {
+                let path = self.directory.get_segment_path(self.head_segment);
+                let file = (File::options().write(true).create(true).truncate(false)).open(path)?;
+                file.set_len(offset)?;
+                File::open(&self.directory.0)?.sync_all()?;
+                self.head_file.insert(file)
+            }
+        };
+        file.write_all_at(&self.buffer, offset)?;
+        self.buffer.clear();
+        file.sync_data()
+    }
+}
+
+/// Covers the key, so that a record at the wrong offset is detected too.
+fn compute_checksum(key: &[u8], value: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(key);
+    hasher.update(value);
+    hasher.finalize().to_le_bytes()
+}
+
+/// Other errors of the operating system, such as too many open files, may be transient.
+fn convert_read_error(path: &Path, error: io::Error) -> io::Error {
+    match error.kind() {
+        io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof => {
+            create_corruption_error(format_args!("{}: {error}", path.display()))
+        }
+        _ => error,
+    }
+}
