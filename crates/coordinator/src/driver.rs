@@ -290,13 +290,12 @@ impl<H: Hooks> Driver<H> {
     }
 
     fn flush_outputs(&mut self) {
+        let mut signer_frames = Vec::new();
         while let Some(output) = self.machine.poll_output() {
             match output {
                 Output::Signers(keys, message) => {
                     let frame = encode_message(&message);
-                    for key in &keys {
-                        self.send_frame(key, frame.clone());
-                    }
+                    signer_frames.extend(keys.into_iter().map(|key| (key, frame.clone())));
                 }
                 Output::Gateway(key, message) => self.send_frame(&key, encode_message(&message)),
                 Output::CloseLink(key) => {
@@ -305,6 +304,11 @@ impl<H: Hooks> Driver<H> {
                 }
                 Output::Event(_) => {}
             }
+        }
+        // A link's task starts with its first frame, so the others must follow at once to share the write.
+        signer_frames.sort_by_key(|(key, _)| *key);
+        for (key, frame) in signer_frames {
+            self.send_frame(&key, frame);
         }
         while let Some(job) = self.machine.poll_job() {
             let result_sender = self.result_sender.clone();

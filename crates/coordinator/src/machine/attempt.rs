@@ -102,6 +102,7 @@ impl Coordinator {
                 let link = &mut self.signers[signer_index].link;
                 link.outstanding_rounds.insert(round_counter);
                 link.outstanding_bytes += size_bytes;
+                link.batch_index = Some(self.batch.index);
                 Slot {
                     member,
                     signer_index,
@@ -198,9 +199,11 @@ impl Coordinator {
         for slot in &mut attempt.slots {
             let signer = &mut self.signers[slot.signer_index];
             signer.link.sent_count += 1;
+            // The later rounds of this batch are already outstanding, but queue behind this one.
+            let rounds = &signer.link.outstanding_rounds;
             slot.position = QueuePosition {
                 sequence: signer.link.sent_count,
-                depth: signer.link.outstanding_rounds.len() as u32 - 1,
+                depth: (rounds.len() - rounds.range(round_counter..).count()) as u32,
                 bytes: signer.link.outstanding_bytes,
             };
             signer_keys.push(signer.key);

@@ -4,6 +4,7 @@ mod attempt;
 mod blame;
 mod extra_attempts;
 mod gateway;
+mod package_batch;
 mod queues;
 mod request;
 mod scheduler;
@@ -25,8 +26,8 @@ use frostproof_protocol::{
 use rand::{Rng, RngExt, SeedableRng, rngs::StdRng};
 
 use self::{
-    attempt::Attempt, blame::Blame, gateway::Leader, queues::Queues, request::Request,
-    scheduler::Budgets, share_checks::ShareChecks,
+    attempt::Attempt, blame::Blame, gateway::Leader, package_batch::PackageBatch, queues::Queues,
+    request::Request, scheduler::Budgets, share_checks::ShareChecks,
 };
 use crate::{
     Input, Job, JobResult, Metrics, Output, SchedulingConfig, job::Outcome, signer::SignerState,
@@ -71,6 +72,7 @@ pub struct Coordinator {
     next_round_counter: u64,
     live_attempt_count: usize,
     preparing_count: usize,
+    batch: PackageBatch,
     retained_bytes: usize,
     share_checks: ShareChecks,
     blame: Blame,
@@ -148,6 +150,7 @@ impl Coordinator {
             next_round_counter: 0,
             live_attempt_count: 0,
             preparing_count: 0,
+            batch: PackageBatch::default(),
             retained_bytes: 0,
             share_checks: ShareChecks::default(),
             blame: Blame::default(),
@@ -211,7 +214,7 @@ impl Coordinator {
         match result.outcome {
             Outcome::Prepared(prepared) => {
                 self.preparing_count -= 1;
-                self.send_package(now, round_counter, prepared);
+                self.batch.push_package(now, round_counter, prepared);
             }
             Outcome::InvalidCommitments(mask) => {
                 self.preparing_count -= 1;
@@ -250,7 +253,10 @@ impl Coordinator {
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
         let timer_at = self.timers.peek().map(|Reverse((deadline, _))| *deadline);
-        timer_at.into_iter().chain(self.refill_at).min()
+        [timer_at, self.refill_at, self.batch.deadline]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
@@ -270,7 +276,12 @@ impl Coordinator {
 
     fn start_queued_work(&mut self, now: Duration) {
         let checks_refill_at = self.start_share_checks(now);
-        let attempts_refill_at = self.start_attempts(now);
+        let mut attempts_refill_at = self.start_attempts(now);
+        if self.is_batch_due(now) {
+            self.send_batch(now);
+            // An attempt that was aborted instead of sent has queued its request again.
+            attempts_refill_at = self.start_attempts(now);
+        }
         self.refill_at = checks_refill_at.into_iter().chain(attempts_refill_at).min();
     }
 

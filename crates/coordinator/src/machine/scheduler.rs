@@ -225,8 +225,9 @@ impl Coordinator {
             let is_overdue = has_member(request.overdue_mask, member);
             let latency = link.latency.get_share_latency(now);
             let mut cost = latency + SERVICE_TIME * link.outstanding_rounds.len() as u32;
-            // A member that has just answered is the least likely to be paused.
-            if !has_answered {
+            // A member that has just answered is the least likely to be paused, and one that
+            // the current batch wakes anyway signs at less cost.
+            if !has_answered && link.batch_index != Some(self.batch.index) {
                 cost += (MIN_ROTATION_RANGE.max(latency / 4)).mul_f32(self.rng.random());
             }
             candidates.push(Candidate {

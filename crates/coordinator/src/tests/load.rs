@@ -29,6 +29,24 @@ fn burst_far_deeper_than_the_pool_takes_few_round_trips() {
 }
 
 #[test]
+fn simultaneous_requests_prefer_the_same_signers() {
+    let mut network = start_model(1, 15);
+    network.set_round_trip(0..15, ms(80));
+    network.run_for(ms(60_000));
+    let mut used_mask = 0;
+    for _ in 0..10 {
+        network.events.clear();
+        network.submit_requests(0, 4);
+        network.wait_until_signed();
+        let attempts = network.list_attempts();
+        let batch_mask = attempts.iter().fold(0, |mask, attempt| mask | attempt.1);
+        assert!(batch_mask.count_ones() <= 12, "{batch_mask:b}");
+        used_mask |= batch_mask;
+    }
+    assert_eq!(used_mask.count_ones(), 15);
+}
+
+#[test]
 fn huge_release_does_not_delay_other_groups() {
     // In the first case both groups have the same signers.
     for (signer_count, max_latency) in [(15, ms(180)), (100, ms(85))] {

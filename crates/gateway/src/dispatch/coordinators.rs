@@ -82,6 +82,11 @@ impl Coordinators {
         self.states.values().any(|state| state.has_capacity(now))
     }
 
+    pub(super) fn can_take_batch(&self, key: &PublicKey, now: Duration) -> bool {
+        (self.states.get(key))
+            .is_some_and(|state| state.probation.is_none() && state.has_capacity(now))
+    }
+
     /// Prefers the coordinator that has not had the request for longest, so that retries cycle through all.
     pub(super) fn select(
         &self,

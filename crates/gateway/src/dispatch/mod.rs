@@ -3,6 +3,7 @@
 mod coordinators;
 mod fair_queue;
 mod latency;
+mod pacer;
 mod request;
 mod results;
 
@@ -20,6 +21,7 @@ use self::{
     coordinators::Coordinators,
     fair_queue::FairQueue,
     latency::LatencyEstimator,
+    pacer::Pacer,
     request::{PendingRequest, Stage},
 };
 use crate::{context::Context, timers::Timers};
@@ -29,6 +31,8 @@ const GROUP_WINDOW_SIZE: usize = 256;
 const BACKFILL_WINDOW_SIZE: usize = 64;
 /// Backfill gets one turn in this many while normal requests wait.
 const BACKFILL_TURN_INTERVAL: u64 = 16;
+/// A larger batch is split over coordinators, since each one sends its batch serially.
+const MAX_BATCH_SIZE: usize = 128;
 /// Retries are limited to a base rate plus one for every few first dispatches.
 const RETRY_BURST_SIZE: f64 = 512.0;
 const RETRIES_PER_SECOND: f64 = 100.0;
@@ -53,6 +57,7 @@ pub(crate) struct Dispatcher {
     holds: Timers<RequestId>,
     coordinators: Coordinators,
     latencies: LatencyEstimator,
+    pacer: Pacer,
     retry_budget: TokenBucket,
     /// By group key, so at most one per group of the manifest. Reuse makes a check 3 times faster.
     verifiers: HashMap<[u8; 32], Option<SignatureVerifier>>,
@@ -69,6 +74,7 @@ impl Dispatcher {
             holds: Timers::default(),
             coordinators: Coordinators::default(),
             latencies: LatencyEstimator::default(),
+            pacer: Pacer::default(),
             retry_budget: TokenBucket::new(RETRIES_PER_SECOND, RETRY_BURST_SIZE),
             verifiers: HashMap::new(),
             turn_count: 0,
@@ -145,14 +151,19 @@ impl Dispatcher {
     }
 
     pub(crate) fn get_next_timeout(&self, now: Duration) -> Option<Duration> {
-        let has_retry = self.queues[QueueKind::Retry as usize].is_ready()
-            && self.coordinators.has_capacity(now);
-        let retry_time = has_retry.then(|| self.retry_budget.get_refill_time(1.0));
+        let is_ready = |queue: QueueKind| self.queues[queue as usize].is_ready();
+        let batch_time = self.pacer.get_next_batch_time();
+        let dispatch_time = if is_ready(QueueKind::Normal) || is_ready(QueueKind::Backfill) {
+            Some(batch_time).filter(|time| *time > now)
+        } else {
+            is_ready(QueueKind::Retry)
+                .then(|| batch_time.max(self.retry_budget.get_refill_time(1.0)))
+        };
         [
             self.timers.get_next_deadline(),
             self.holds.get_next_deadline(),
             self.coordinators.get_next_stall_time(),
-            retry_time,
+            dispatch_time.filter(|_| self.coordinators.has_capacity(now)),
         ]
         .into_iter()
         .flatten()
@@ -175,11 +186,17 @@ impl Dispatcher {
     /// Dispatches queued requests while a coordinator has room for them.
     pub(crate) fn dispatch_requests(&mut self, context: &mut Context) {
         let now = context.now.monotonic;
+        if now < self.pacer.get_next_batch_time() {
+            return;
+        }
+        let mut batch = None;
         while let Some(queue) = self.select_queue(now) {
             let (group, id) = self.queues[queue as usize]
                 .pop()
                 .expect("the selected queue is ready");
-            if !self.dispatch_request(context, id, queue) {
+            if self.dispatch_request(context, id, queue, &mut batch) {
+                self.pacer.record_dispatch(now, &group);
+            } else {
                 self.queues[queue as usize].release(&group);
             }
         }
@@ -199,8 +216,15 @@ impl Dispatcher {
             .filter(|_| self.coordinators.has_capacity(now))
     }
 
-    /// Returns whether the request was assigned to a coordinator.
-    fn dispatch_request(&mut self, context: &mut Context, id: RequestId, queue: QueueKind) -> bool {
+    /// Returns whether the request was assigned to a coordinator. `batch` is the coordinator that
+    /// takes the first dispatches of this batch, and how many it has taken.
+    fn dispatch_request(
+        &mut self,
+        context: &mut Context,
+        id: RequestId,
+        queue: QueueKind,
+        batch: &mut Option<(PublicKey, usize)>,
+    ) -> bool {
         let now = context.now.monotonic;
         let Some(pending) = self
             .requests
@@ -221,11 +245,22 @@ impl Dispatcher {
             pending.dispatch_count,
         );
         self.timers.set(id, now + timeout);
-        let coordinator_key = (self.coordinators)
-            .select(now, |key| {
-                pending.find_dispatch(key).map(|record| record.last_sent_at)
-            })
-            .expect("a coordinator has capacity");
+        let select_coordinator = || {
+            let get_last_dispatch_time =
+                |key: &PublicKey| pending.find_dispatch(key).map(|record| record.last_sent_at);
+            (self.coordinators.select(now, get_last_dispatch_time))
+                .expect("a coordinator has capacity")
+        };
+        let coordinator_key = if self.pacer.is_batching() && pending.dispatch_count == 0 {
+            batch.take_if(|(key, size)| {
+                *size == MAX_BATCH_SIZE || !self.coordinators.can_take_batch(key, now)
+            });
+            let (key, size) = batch.get_or_insert_with(|| (select_coordinator(), 0));
+            *size += 1;
+            *key
+        } else {
+            select_coordinator()
+        };
         if !send_dispatch(context, pending, coordinator_key) {
             return false;
         }

@@ -31,7 +31,11 @@ pub fn get_node_key(name: &str) -> PublicKey {
 
 impl Harness {
     pub fn new() -> Self {
-        let fixture = Fixture::new(3, 16, 10, 15);
+        Self::with_groups(3)
+    }
+
+    pub fn with_groups(group_count: usize) -> Self {
+        let fixture = Fixture::new(group_count, 16, 10, 15);
         let mut document = fixture.manifest.get_document().clone();
         for group in &mut document.groups[1..] {
             group.group_key = get_node_key(&group.id);
