@@ -39,6 +39,8 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct StartOptions {
     /// The `frostproof-lab` executable. The default is the current one.
     pub program: Option<PathBuf>,
+    /// The `frostproof-signer` executable, for the signers that need no hooks.
+    pub signer_program: Option<PathBuf>,
     pub behaviors: Vec<BehaviorEntry>,
     /// Added to the links of the signers whose index is not a multiple of 3.
     pub round_trip_ms: f64,

@@ -32,6 +32,7 @@ pub fn build_node_command(
 ) -> Vec<String> {
     let mut command = node.build_command(program);
     command.insert(1, "node".to_owned());
+    let plain_length = command.len();
     let signer_index = node.name.strip_prefix("signer-");
     let signer_index = signer_index.and_then(|index| index.parse::<usize>().ok());
     if options.round_trip_ms > 0.0 && signer_index.is_some_and(|index| index % 3 != 0) {
@@ -45,6 +46,10 @@ pub fn build_node_command(
         command.push(format!("--name={}", node.name));
         command.push(format!("--behaviors={}", serde_json::json!(entries)));
         command.extend(is_recording.then(|| "--record".to_owned()));
+    }
+    let is_plain_signer = node.role == NodeRole::Signer && command.len() == plain_length;
+    if let Some(program) = options.signer_program.as_ref().filter(|_| is_plain_signer) {
+        command.splice(..3, [program.display().to_string()]);
     }
     command
 }

@@ -81,6 +81,9 @@ pub struct UpArguments {
     /// Write the records for the history checker to DIR/records
     #[arg(long)]
     record: bool,
+    /// Run the signers that have no behavior, delay or records from this `frostproof-signer`
+    #[arg(long, value_name = "FILE")]
+    signer_program: Option<PathBuf>,
     /// Start only this machine's nodes
     #[arg(long, value_name = "NAME")]
     host: Option<String>,
@@ -97,6 +100,7 @@ impl UpArguments {
         validate_faults(&faults, &cluster)?;
         let options = StartOptions {
             program: None,
+            signer_program: self.signer_program,
             behaviors: self
                 .behaviors
                 .as_deref()

@@ -61,6 +61,9 @@ pub struct RunArguments {
     /// Drive the prepared cluster in DIR, which is running and armed for this time
     #[arg(long, value_name = "UNIX_MS", requires = "dir")]
     attach_at: Option<u64>,
+    /// Run the signers that have no behavior, delay or records from this `frostproof-signer`
+    #[arg(long, value_name = "FILE")]
+    signer_program: Option<PathBuf>,
     #[command(flatten)]
     placement: Placement,
 }
@@ -108,7 +111,7 @@ impl RunArguments {
                 plan.write_conditions(&self.failing_hosts)?;
                 return Ok(ExitCode::SUCCESS);
             }
-            plan.run_locally(None).await?
+            plan.run_locally(self.signer_program.clone()).await?
         };
         write_json_file(&directory.join(REPORT_FILE_NAME), &report)?;
         conclude_run(&report, self.json.as_deref())

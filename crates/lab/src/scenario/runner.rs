@@ -128,10 +128,11 @@ impl Plan {
         }
     }
 
-    /// Starts the nodes with `program`, runs the scenario, and stops them.
-    pub async fn run_locally(&self, program: Option<PathBuf>) -> Result<Report> {
+    /// Starts the nodes, runs the scenario, and stops them.
+    pub async fn run_locally(&self, signer_program: Option<PathBuf>) -> Result<Report> {
         let options = StartOptions {
-            program,
+            program: None,
+            signer_program,
             behaviors: self.behaviors.clone(),
             round_trip_ms: self.scenario.round_trip_ms,
             record: self.scenario.record,

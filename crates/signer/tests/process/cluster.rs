@@ -36,7 +36,6 @@ use tokio::{
     sync::mpsc,
 };
 
-pub const CONFIG_VARIABLE: &str = "FROSTPROOF_TEST_SIGNER_CONFIG";
 /// Only a failing test waits this long.
 pub const TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -158,9 +157,8 @@ impl Cluster {
         // With SIGXFSZ ignored, a write over the file size limit fails as on a full disk.
         let mut child = Command::new("sh")
             .args(["-c", "trap '' XFSZ; exec \"$@\"", "sh"])
-            .arg(std::env::current_exe().unwrap())
-            .args(["--ignored", "--exact", "--nocapture", "run_signer_process"])
-            .env(CONFIG_VARIABLE, self.get_path("signer.toml"))
+            .args([env!("CARGO_BIN_EXE_frostproof-signer"), "--config"])
+            .arg(self.get_path("signer.toml"))
             .env_remove("RUST_LOG")
             .stdout(Stdio::null())
             .stderr(Stdio::piped())

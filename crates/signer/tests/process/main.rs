@@ -16,16 +16,10 @@ use frostproof_protocol::{
     },
 };
 use frostproof_provision::{save_key_shares, save_manifest};
-use frostproof_signer::{Config, NoHooks};
+use frostproof_signer::Config;
 use rustix::process::Signal;
 
-use self::cluster::{CONFIG_VARIABLE, Cluster, wait_for};
-
-#[test]
-#[ignore = "the child process of the other tests"]
-fn run_signer_process() -> anyhow::Result<()> {
-    frostproof_signer::run(Config::load(std::env::var(CONFIG_VARIABLE)?)?, NoHooks)
-}
+use self::cluster::{Cluster, wait_for};
 
 async fn wait_until(is_done: impl Fn() -> bool) {
     wait_for(async {

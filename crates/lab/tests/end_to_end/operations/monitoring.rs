@@ -176,6 +176,11 @@ fn stock_tool_systemd_accepts_the_unit_and_rates_it_hardened() -> Result<()> {
         .replace("/usr/local/bin/frostproof", crate::support::PROGRAM);
     let path = directory.get_path().join("frostproof@signer.service");
     fs::write(&path, unit)?;
+    let drop_in = read_repository_file("deploy/systemd/frostproof@signer.service.d/program.conf")
+        .replace("/usr/local/bin/frostproof-signer", crate::support::PROGRAM);
+    let drop_in_directory = path.with_extension("service.d");
+    fs::create_dir(&drop_in_directory)?;
+    fs::write(drop_in_directory.join("program.conf"), drop_in)?;
     run_command(
         "systemd-analyze",
         &[&"verify", &"--recursive-errors=no", &path],
