@@ -14,6 +14,7 @@ use crate::{
     ApiMetrics, CommandLog, HttpOptions,
     admission::Admission,
     barrier::ReadBarrier,
+    batch_pacer::BatchPacer,
     body::{BodyBudget, ResponseBudget},
     problem::{ErrorCode, Problem},
 };
@@ -44,6 +45,7 @@ pub(crate) struct Api {
     pub authorization_signer: MessageSigner,
     pub admission: Arc<Admission>,
     pub barrier: Arc<ReadBarrier>,
+    pub batch_pacer: BatchPacer,
     pub body_budget: BodyBudget,
     pub response_budget: ResponseBudget,
     pub shutdown: CancellationToken,
@@ -59,6 +61,7 @@ impl Api {
                 context.data_dir.clone(),
             ),
             barrier: ReadBarrier::new(context.replica.clone()),
+            batch_pacer: BatchPacer::new(options.admission.batch_items_per_second),
             body_budget: BodyBudget::new(options.max_buffered_body_bytes),
             response_budget: ResponseBudget::new(options.max_buffered_body_bytes),
             shutdown: CancellationToken::new(),

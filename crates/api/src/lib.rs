@@ -6,6 +6,7 @@
 mod admission;
 mod authentication;
 mod barrier;
+mod batch_pacer;
 mod body;
 mod command_log;
 mod config;

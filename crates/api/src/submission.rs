@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use frostproof_node::get_unix_ms;
 use frostproof_protocol::{
-    Authorization, Canonical, Group, Hash, RequestId, RequesterSignature, Signature, Statement,
-    get_public_key, verify_signature,
+    Authorization, Canonical, Group, Hash, Name, RequestId, RequesterSignature, Signature,
+    Statement, get_public_key, verify_signature,
 };
 use frostproof_store::{
     Command, Outcome, Request, RequestHeader, RequestStatus, Response, derive_request_id,
@@ -27,6 +27,13 @@ pub(crate) struct Prepared {
     statement: Statement,
     statement_hash: Hash,
     step: Step,
+}
+
+impl Prepared {
+    /// Returns `None` unless the request has to be proposed.
+    pub fn get_proposed_group(&self) -> Option<&Name> {
+        matches!(self.step, Step::Propose(..)).then(|| self.group.get_id())
+    }
 }
 
 enum Step {
@@ -114,6 +121,7 @@ impl Api {
         )?;
         let authorization =
             self.authorize_statement(group, statement_hash, request.authorization)?;
+        self.batch_pacer.record_request(group_id, Instant::now());
         let accepted_at_unix_ms = get_unix_ms();
         let header = RequestHeader {
             id,

@@ -1,6 +1,9 @@
 //! Submitting requests, singly and in batches.
 
-use std::sync::{Arc, OnceLock};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use axum::{
     Json,
@@ -13,6 +16,7 @@ use frostproof_protocol::MAX_PAYLOAD_BYTES;
 use futures::{StreamExt, stream};
 use serde::Serialize;
 use serde_json::value::RawValue;
+use tokio::time::{Instant, sleep_until};
 use utoipa::ToSchema;
 
 use crate::{
@@ -36,6 +40,8 @@ const CHUNK_REQUEST_COUNT: usize = 64;
 const MAX_CONCURRENT_CHUNK_COUNT: usize = 4;
 /// Bounds the log entries that one batch puts ahead of other callers' requests.
 const MAX_CONCURRENT_PROPOSAL_COUNT: usize = 128;
+/// Pacing may delay a batch by half of its `wait`, or by this much if that is more.
+const MIN_PACING_ALLOWANCE: Duration = Duration::from_secs(1);
 
 /// Submit a request
 ///
@@ -141,7 +147,8 @@ pub(super) async fn submit_batch(
         .read_body(body, MAX_BATCH_BODY_BYTES)
         .await?;
     let items = api.run_blocking(move |_| split_batch(&bytes)).await?;
-    let mut results = commit_batch(&api, &caller, items).await;
+    let pacing_allowance = ((deadline - caller.received_at) / 2).max(MIN_PACING_ALLOWANCE);
+    let mut results = commit_batch(&api, &caller, items, pacing_allowance).await;
     for result in &mut results {
         match result {
             Ok(request) => api.wait_for_outcome(request, deadline).await,
@@ -174,16 +181,21 @@ async fn commit_batch(
     api: &Arc<Api>,
     caller: &Caller,
     items: Vec<Box<RawValue>>,
+    pacing_allowance: Duration,
 ) -> Vec<Result<Acknowledged, Problem>> {
     // Once the log is unavailable, the remaining items fail without a timeout each.
     let log_failure = &OnceLock::<Problem>::new();
+    let (started_at, item_count) = (Instant::now(), items.len() as u32);
     stream::iter(items)
         .chunks(CHUNK_REQUEST_COUNT)
         .map(|chunk| prepare_chunk(api, caller.clone(), chunk))
         .buffered(MAX_CONCURRENT_CHUNK_COUNT)
         .flat_map(stream::iter)
-        .map(|prepared| async move {
+        .zip(stream::iter(1..))
+        .map(|(prepared, item_number)| async move {
             let prepared = prepared?;
+            let latest_start = started_at + pacing_allowance * item_number / item_count;
+            pace_item(api, &prepared, latest_start).await;
             if let Some(problem) = log_failure.get() {
                 return Err(problem.clone());
             }
@@ -198,6 +210,16 @@ async fn commit_batch(
         .buffered(MAX_CONCURRENT_PROPOSAL_COUNT)
         .collect()
         .await
+}
+
+async fn pace_item(api: &Api, prepared: &Prepared, latest_start: Instant) {
+    let now = Instant::now();
+    if let Some(group) = prepared.get_proposed_group()
+        && let start = api.batch_pacer.schedule_item(group, now, latest_start)
+        && start > now
+    {
+        api.shutdown.run_until_cancelled(sleep_until(start)).await;
+    }
 }
 
 async fn prepare_chunk(
