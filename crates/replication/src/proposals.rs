@@ -25,7 +25,9 @@ pub(crate) const MAX_QUEUED_PROPOSALS: usize = 65_536;
 
 const MAX_BATCH_COMMAND_COUNT: usize = 1024;
 
-const MAX_BATCHES_IN_FLIGHT: usize = 8;
+/// A follower's batch is in flight for two round trips and a pause of the leader's pacer. This many
+/// cover 64 ms at one batch per millisecond.
+const MAX_BATCHES_IN_FLIGHT: usize = 64;
 
 /// Commands that are committed together, in one entry.
 pub(crate) struct Proposal {

@@ -155,17 +155,21 @@ impl Replica {
     /// and the response may come from a repetition.
     /// Concurrent proposals have no defined order.
     pub async fn propose(&self, command: Bytes) -> Result<Bytes, ProposeError> {
-        if command.len() > MAX_COMMAND_BYTES {
-            let cause = format!(
-                "it has {} bytes, over the limit of {MAX_COMMAND_BYTES}",
-                command.len()
-            );
+        (self.propose_all(vec![command]).await?.pop()).ok_or_else(|| {
+            ProposeError::OutcomeUnknown("the leader returned no response".to_owned())
+        })
+    }
+
+    /// Like [`Replica::propose`], for commands that share one log entry. `MAX_COMMAND_BYTES` limits
+    /// their total size.
+    pub async fn propose_all(&self, commands: Vec<Bytes>) -> Result<Vec<Bytes>, ProposeError> {
+        let size_bytes: usize = commands.iter().map(Bytes::len).sum();
+        if size_bytes > MAX_COMMAND_BYTES {
+            let cause = format!("it has {size_bytes} bytes, over the limit of {MAX_COMMAND_BYTES}");
             return Err(ProposeError::NotAccepted(cause));
         }
-        match submit_proposal(&self.proposals, vec![command], self.request_timeout).await {
-            Ok(mut applied) => (applied.responses.pop()).ok_or_else(|| {
-                ProposeError::OutcomeUnknown("the leader returned no response".to_owned())
-            }),
+        match submit_proposal(&self.proposals, commands, self.request_timeout).await {
+            Ok(applied) => Ok(applied.responses),
             Err(CallError::Rejected(cause)) => Err(ProposeError::NotAccepted(cause)),
             Err(CallError::Failed(cause)) => Err(ProposeError::OutcomeUnknown(cause)),
         }
