@@ -2,39 +2,45 @@
 //! so each verification leads to a ban or to a charge against a forger.
 
 use std::{
-    collections::{BTreeMap, HashMap, VecDeque, hash_map::Entry},
+    collections::{BTreeMap, HashMap, VecDeque},
     hash::{BuildHasher, RandomState},
     time::Duration,
 };
 
 use frostproof_protocol::{EquivocationProof, PublicKey, RoundHeader, Signature, Signed};
+use slab::Slab;
 
 /// Each reporter's ring keeps its newest `MIN_RING_SIZE` reports, and up to `MAX_RING_SIZE` that
-/// are younger than `RETENTION`.
+/// are younger than `RETENTION_SECONDS`.
 const MIN_RING_SIZE: usize = 256;
 const MAX_RING_SIZE: usize = 8192;
-const RETENTION: Duration = Duration::from_secs(15);
+const RETENTION_SECONDS: u32 = 15;
 
 /// A keyed hash of a round id, a seventh of its size.
 type RoundKey = u64;
+/// An index into `HeaderLog::rounds`.
+type RoundIndex = u32;
 
+/// The cost of a report is its cache misses, so an eviction normally reads only the ring and
+/// `reference_counts`.
 #[derive(Default)]
 pub(super) struct HeaderLog {
     hasher: RandomState,
-    /// Boxed, because growing a table of whole entries stalls the leader for tens of milliseconds.
-    rounds: HashMap<RoundKey, Box<ReportedRound>>,
+    round_indexes: HashMap<RoundKey, RoundIndex>,
+    rounds: Slab<ReportedRound>,
     /// A round stays while any ring refers to it, so a flooding reporter evicts only its own reports.
-    rings: HashMap<PublicKey, VecDeque<(RoundKey, Duration)>>,
+    reference_counts: Vec<u32>,
+    /// Each report with its time in seconds.
+    rings: HashMap<PublicKey, VecDeque<(RoundIndex, u32)>>,
+    /// Unverified signatures of a stored header's body, by reporter. A coordinator can make any number
+    /// of valid ones, so verifying them on arrival would be work that nobody is charged for.
+    other_signatures: BTreeMap<(RoundIndex, PublicKey), Signature>,
 }
 
 struct ReportedRound {
     header: Signed<RoundHeader>,
     /// `None` once the header is verified.
     unverified_reporter: Option<PublicKey>,
-    /// Unverified signatures of the same body, by reporter. A coordinator can make any number of
-    /// valid ones, so verifying them on arrival would be work that nobody is charged for.
-    other_signatures: BTreeMap<PublicKey, Signature>,
-    reference_count: u32,
 }
 
 pub(super) enum Finding {
@@ -50,42 +56,54 @@ impl HeaderLog {
         now: Duration,
     ) -> Vec<Finding> {
         let round_key = self.hasher.hash_one(header.body.round_id);
-        let round = self.rounds.entry(round_key).or_insert_with(|| {
-            Box::new(ReportedRound {
+        let round_index = *self.round_indexes.entry(round_key).or_insert_with(|| {
+            let round_index = self.rounds.insert(ReportedRound {
                 header,
                 unverified_reporter: Some(reporter),
-                other_signatures: BTreeMap::new(),
-                reference_count: 0,
-            })
+            });
+            if round_index == self.reference_counts.len() {
+                self.reference_counts.push(0);
+            }
+            RoundIndex::try_from(round_index).expect("the rings hold fewer than 2^32 reports")
         });
-        round.reference_count += 1;
-        let findings = round.compare(reporter, header);
+        self.reference_counts[round_index as usize] += 1;
+        let findings = self.compare_header(round_index, reporter, header);
 
+        let now_seconds = now.as_secs() as u32;
         let ring = self.rings.entry(reporter).or_default();
-        ring.push_back((round_key, now));
+        ring.push_back((round_index, now_seconds));
         while ring.len() > MAX_RING_SIZE
-            || (ring.len() > MIN_RING_SIZE && ring[0].1 + RETENTION < now)
+            || (ring.len() > MIN_RING_SIZE && ring[0].1 + RETENTION_SECONDS < now_seconds)
         {
-            let (evicted_key, _) = ring.pop_front().expect("the ring is not empty");
-            if let Entry::Occupied(mut entry) = self.rounds.entry(evicted_key) {
-                entry.get_mut().other_signatures.remove(&reporter);
-                entry.get_mut().reference_count -= 1;
-                if entry.get().reference_count == 0 {
-                    entry.remove();
-                }
+            let (evicted_index, _) = ring.pop_front().expect("the ring is not empty");
+            self.other_signatures.remove(&(evicted_index, reporter));
+            let reference_count = &mut self.reference_counts[evicted_index as usize];
+            *reference_count -= 1;
+            if *reference_count == 0 {
+                let round_id = self
+                    .rounds
+                    .remove(evicted_index as usize)
+                    .header
+                    .body
+                    .round_id;
+                self.round_indexes.remove(&self.hasher.hash_one(round_id));
             }
         }
         findings
     }
-}
 
-impl ReportedRound {
-    fn compare(&mut self, reporter: PublicKey, header: Signed<RoundHeader>) -> Vec<Finding> {
-        if header == self.header || header.body.round_id != self.header.body.round_id {
+    fn compare_header(
+        &mut self,
+        round_index: RoundIndex,
+        reporter: PublicKey,
+        header: Signed<RoundHeader>,
+    ) -> Vec<Finding> {
+        let round = &mut self.rounds[round_index as usize];
+        if header == round.header || header.body.round_id != round.header.body.round_id {
             return Vec::new();
         }
-        if header.body == self.header.body {
-            self.other_signatures.insert(reporter, header.signature);
+        if header.body == round.header.body {
+            (self.other_signatures).insert((round_index, reporter), header.signature);
             return Vec::new();
         }
         let coordinator_key = header.body.round_id.coordinator_key;
@@ -93,20 +111,60 @@ impl ReportedRound {
             return vec![Finding::Forgery { reporter }];
         }
         let mut findings = Vec::new();
-        while let Some(reporter) = self.unverified_reporter.take()
-            && self.header.verify(&coordinator_key).is_err()
+        let key_range = (round_index, PublicKey([0; 32]))..=(round_index, PublicKey([u8::MAX; 32]));
+        let mut other_signatures = self.other_signatures.extract_if(key_range, |_, _| true);
+        while let Some(reporter) = round.unverified_reporter.take()
+            && round.header.verify(&coordinator_key).is_err()
         {
             findings.push(Finding::Forgery { reporter });
-            let Some((reporter, signature)) = self.other_signatures.pop_first() else {
-                self.header = header;
+            let Some(((_, reporter), signature)) = other_signatures.next() else {
+                round.header = header;
                 return findings;
             };
-            (self.unverified_reporter, self.header.signature) = (Some(reporter), signature);
+            (round.unverified_reporter, round.header.signature) = (Some(reporter), signature);
         }
         findings.push(Finding::Equivocation(Box::new(EquivocationProof {
-            first: self.header,
+            first: round.header,
             second: header,
         })));
         findings
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use frostproof_protocol::{BootId, Hash, RoundId};
+
+    use super::*;
+
+    #[test]
+    fn eviction_frees_everything_that_a_report_stored() {
+        let mut log = HeaderLog::default();
+        for counter in 0..10 * MIN_RING_SIZE as u64 {
+            let body = RoundHeader {
+                round_id: RoundId {
+                    coordinator_key: PublicKey([9; 32]),
+                    boot_id: BootId([0; 16]),
+                    counter,
+                },
+                package_hash: Hash([0; 32]),
+            };
+            for reporter in [1, 2] {
+                let signature = Signature([reporter; 64]);
+                let findings = log.add_report(
+                    PublicKey([reporter; 32]),
+                    Signed { body, signature },
+                    Duration::from_secs(counter),
+                );
+                assert!(findings.is_empty());
+            }
+        }
+        let entry_counts = [
+            log.rounds.len(),
+            log.round_indexes.len(),
+            log.other_signatures.len(),
+        ];
+        assert_eq!(entry_counts, [MIN_RING_SIZE; 3]);
+        assert_eq!(log.reference_counts.len(), MIN_RING_SIZE + 1);
     }
 }
