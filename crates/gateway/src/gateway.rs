@@ -13,16 +13,20 @@ use frostproof_protocol::{
 use frostproof_store::{ClusterView, CoordinatorView, SlowSignerView, StoreEvent, StoreReader};
 
 use crate::{
-    Metrics, Now, Output, announcements::Announcements, blame::Blame, context::Context,
-    dispatch::Dispatcher,
+    Metrics, Now, Output, Verdict, Verification,
+    announcements::Announcements,
+    blame::Blame,
+    context::Context,
+    dispatch::{Answer, Dispatcher},
 };
 
 /// Lives for one term of leadership, and holds nothing that a new leader cannot rebuild.
 ///
 /// The driver passes the initial events of a store subscription, then `handle_connect` for each
 /// live link, and from then on every store event and link event in order. After any input it
-/// drains `poll_output`, and it calls `handle_timeout` at `get_next_timeout`. Peers are told of a
-/// change only when its store event arrives, so no message precedes the commit that it depends on.
+/// drains `poll_output` and `poll_verification`, and it calls `handle_timeout` at
+/// `get_next_timeout`. Verdicts may return late and in any order. Peers are told of a change only
+/// when its store event arrives, so no message precedes the commit that it depends on.
 pub struct Gateway {
     term: u64,
     context: Context,
@@ -168,14 +172,15 @@ impl Gateway {
                 attempt_count,
                 attempts,
             } => {
-                self.dispatcher.handle_signature(
-                    context,
+                let answer = Answer {
                     sender,
                     request_id,
                     signature,
                     attempt_count,
                     attempts,
-                );
+                    received_at: now.monotonic,
+                };
+                self.dispatcher.handle_signature(context, answer);
             }
             CoordinatorToGateway::PolicyDeclined {
                 request_id,
@@ -245,6 +250,16 @@ impl Gateway {
             self.dispatcher.dispatch_requests(&mut self.context);
         }
         self.context.outputs.pop_front()
+    }
+
+    pub fn poll_verification(&mut self) -> Option<Verification> {
+        self.dispatcher.poll_verification()
+    }
+
+    /// `verdict` must come from a verification of this instance, and not of an earlier term's.
+    pub fn handle_verdict(&mut self, now: Now, verdict: Verdict) {
+        self.context.now = now;
+        self.dispatcher.handle_verdict(&mut self.context, verdict);
     }
 
     /// Returns whether requests are pending while no coordinator responds.

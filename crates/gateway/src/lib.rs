@@ -16,6 +16,7 @@ mod timers;
 
 pub use config::Config;
 pub use context::{Now, Output};
+pub use dispatch::{Verdict, Verification};
 pub use driver::{import_commands, initialize, initialize_with_token, run};
 pub use gateway::Gateway;
 pub use hooks::{Hooks, NoHooks};

@@ -6,8 +6,13 @@ mod latency;
 mod pacer;
 mod request;
 mod results;
+mod verification;
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    collections::{HashMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use frostproof_frost::SignatureVerifier;
 use frostproof_node::TokenBucket;
@@ -17,6 +22,8 @@ use frostproof_protocol::{
 };
 use frostproof_store::{RefusalCode, Request, RequestResult};
 
+pub(crate) use self::verification::Answer;
+pub use self::verification::{Verdict, Verification};
 use self::{
     coordinators::Coordinators,
     fair_queue::FairQueue,
@@ -60,7 +67,8 @@ pub(crate) struct Dispatcher {
     pacer: Pacer,
     retry_budget: TokenBucket,
     /// By group key, so at most one per group of the manifest. Reuse makes a check 3 times faster.
-    verifiers: HashMap<[u8; 32], Option<SignatureVerifier>>,
+    verifiers: HashMap<[u8; 32], Option<Arc<SignatureVerifier>>>,
+    verifications: VecDeque<Verification>,
     turn_count: u64,
 }
 
@@ -77,6 +85,7 @@ impl Dispatcher {
             pacer: Pacer::default(),
             retry_budget: TokenBucket::new(RETRIES_PER_SECOND, RETRY_BURST_SIZE),
             verifiers: HashMap::new(),
+            verifications: VecDeque::new(),
             turn_count: 0,
         }
     }

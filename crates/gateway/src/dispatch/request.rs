@@ -2,11 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use frostproof_formats::build_message;
-use frostproof_frost::SignatureVerifier;
-use frostproof_protocol::{
-    Group, MemberIndex, PolicyDecline, PolicyReason, PublicKey, Signature, Signed,
-};
+use frostproof_protocol::{Group, MemberIndex, PolicyDecline, PolicyReason, PublicKey, Signed};
 use frostproof_store::{RefusalCode, Request, RequestResult};
 
 use super::QueueKind;
@@ -100,15 +96,6 @@ impl PendingRequest {
             .iter_mut()
             .find(|record| record.coordinator_key == *coordinator_key);
         record.is_some_and(|record| std::mem::take(&mut record.is_answer_expected))
-    }
-
-    /// P1.
-    pub(super) fn verify_signature(
-        &self,
-        verifier: &SignatureVerifier,
-        signature: &Signature,
-    ) -> bool {
-        verifier.verify(&build_message(&self.request.statement), &signature.0)
     }
 
     /// Keeps the declines that verify, and stops at the first that does not.

@@ -1,54 +1,67 @@
 //! Handles what coordinators answer, and finishes requests.
 
+use std::sync::Arc;
+
 use frostproof_frost::SignatureVerifier;
 use frostproof_protocol::{
-    MemberIndex, PolicyDecline, PublicKey, RequestId, Signature, Signed,
-    wire::{AttemptSummary, GatewayToCoordinator, MAX_ATTEMPT_SUMMARY_COUNT},
+    MemberIndex, PolicyDecline, PublicKey, RequestId, Signed,
+    wire::{GatewayToCoordinator, MAX_ATTEMPT_SUMMARY_COUNT},
 };
 use frostproof_store::{Command, Outcome, RequestResult};
 
-use super::{Dispatcher, QueueKind, request::Stage};
+use super::{Answer, Dispatcher, QueueKind, Verdict, Verification, request::Stage};
 use crate::context::Context;
 
 impl Dispatcher {
-    pub(crate) fn handle_signature(
-        &mut self,
-        context: &mut Context,
-        sender: PublicKey,
-        id: RequestId,
-        signature: Signature,
-        attempt_count: u32,
-        mut attempts: Vec<AttemptSummary>,
-    ) {
-        let Some(pending) = self.requests.get_mut(&id) else {
+    pub(crate) fn handle_signature(&mut self, context: &Context, answer: Answer) {
+        if let Some(pending) = self.requests.get_mut(&answer.request_id)
+            && let Some(group) = context.manifest.get_group(&pending.request.header.group)
+            && let Some(coordinator) = context.manifest.get_peer(&answer.sender)
+            && pending.take_expected_answer(&answer.sender)
+        {
+            let verifier = (self.verifiers.entry(group.descriptor.group_key.0))
+                .or_insert_with_key(|key| SignatureVerifier::new(key).ok().map(Arc::new));
+            self.verifications.push_back(Verification {
+                answer,
+                coordinator: coordinator.name.clone(),
+                request: pending.request.clone(),
+                verifier: verifier.clone(),
+            });
+        }
+    }
+
+    pub(crate) fn poll_verification(&mut self) -> Option<Verification> {
+        self.verifications.pop_front()
+    }
+
+    /// The request may have finished, or been dispatched again, during the verification.
+    pub(crate) fn handle_verdict(&mut self, context: &mut Context, verdict: Verdict) {
+        let Verdict {
+            answer,
+            coordinator,
+            is_valid,
+        } = verdict;
+        let Answer {
+            sender,
+            request_id: id,
+            signature,
+            attempt_count,
+            mut attempts,
+            received_at,
+        } = answer;
+        if !is_valid {
+            context.metrics.invalid_results.inc();
+            tracing::warn!(%coordinator, request = %id, "the returned signature does not verify");
+            return self.handle_failure(context, sender, id);
+        }
+        let Some(pending) = self.requests.get(&id) else {
             return;
         };
         let group_id = pending.request.header.group.clone();
-        let (Some(group), Some(coordinator)) = (
-            context.manifest.get_group(&group_id),
-            context.manifest.get_peer(&sender),
-        ) else {
-            return;
-        };
-        if !pending.take_expected_answer(&sender) {
-            return;
-        }
-        let verifier = (self.verifiers.entry(group.descriptor.group_key.0))
-            .or_insert_with_key(|key| SignatureVerifier::new(key).ok());
-        if !verifier
-            .as_ref()
-            .is_some_and(|verifier| pending.verify_signature(verifier, &signature))
-        {
-            context.metrics.invalid_results.inc();
-            tracing::warn!(coordinator = %coordinator.name, request = %id, "the returned signature does not verify");
-            return self.handle_failure(context, sender, id);
-        }
-        let coordinator = coordinator.name.clone();
-
         let record = pending
             .find_dispatch(&sender)
             .expect("an answer was expected");
-        let latency = context.now.monotonic.saturating_sub(record.first_sent_at);
+        let latency = received_at.saturating_sub(record.first_sent_at);
         // After a repeated dispatch, the time may include an outage of any length.
         if record.first_sent_at == record.last_sent_at {
             let is_late = latency

@@ -2,28 +2,32 @@
 
 use std::{future::pending, pin::pin, sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use frostproof_node::get_unix_ms;
 use frostproof_protocol::{
     Manifest, PublicKey, Role,
     wire::{decode_message, encode_message},
 };
-use frostproof_replication::{Replica, Status};
+use frostproof_replication::{MAX_COMMAND_BYTES, Replica, Status};
 use frostproof_store::{ClusterView, Command, StoreEvent, StoreReader};
 use frostproof_transport::LinkEvent;
 use tokio::{
     sync::{mpsc, watch},
-    task::JoinSet,
+    task::{JoinError, JoinSet},
     time::Instant,
 };
 
 use super::{EVENT_CHANNEL_CAPACITY, links::Links};
-use crate::{Gateway, Hooks, Metrics, Now, Output};
+use crate::{Gateway, Hooks, Metrics, Now, Output, Verdict, Verification};
 
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
 /// A leader with pending requests that hears from no coordinator for this long lets another
 /// gateway lead, which may reach one (P2). It exceeds the time that a refusal needs (S3).
 const ISOLATION_TIMEOUT: Duration = Duration::from_secs(8);
 const PROPOSAL_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Up to this many signatures are verified in the driver's own task, which saves two wake-ups.
+/// More arrive together when the driver is busy, and they go to other tasks in jobs of this size.
+const VERIFICATION_JOB_SIZE: usize = 8;
 
 pub(super) struct LeaderDriver<H> {
     pub(super) replica: Replica,
@@ -46,6 +50,13 @@ pub(super) struct Term {
     store_events: mpsc::UnboundedReceiver<StoreEvent>,
     /// Dropped with the term; the next leader proposes whatever is still needed.
     proposals: JoinSet<()>,
+    verifications: JoinSet<Vec<Verdict>>,
+}
+
+enum TermEvent {
+    /// `None` if a snapshot has replaced the state.
+    Store(Option<StoreEvent>),
+    Verdicts(Vec<Verdict>),
 }
 
 impl<H: Hooks> LeaderDriver<H> {
@@ -72,15 +83,12 @@ impl<H: Hooks> LeaderDriver<H> {
                 1.. = link_events.recv_many(&mut events, EVENT_CHANNEL_CAPACITY) => {
                     events.drain(..).for_each(|event| self.handle_link_event(event));
                 }
-                event = receive_store_event(&mut self.term) => self.handle_store_event(event),
+                event = receive_term_event(&mut self.term) => self.handle_term_event(event),
                 () = &mut timer, if deadline.is_some() => {}
             }
-            while let Some(event) = self
-                .term
-                .as_mut()
-                .and_then(|term| term.store_events.try_recv().ok())
-            {
-                self.handle_store_event(Some(event));
+            self.start_verifications();
+            while let Some(event) = self.term.as_mut().and_then(Term::try_receive_event) {
+                self.handle_term_event(event);
             }
             if self
                 .get_deadline()
@@ -89,6 +97,22 @@ impl<H: Hooks> LeaderDriver<H> {
                 self.update_gateway(|gateway, now| gateway.handle_timeout(now));
             }
             self.perform_outputs();
+        }
+    }
+
+    fn start_verifications(&mut self) {
+        let now = self.get_now();
+        let Some(term) = &mut self.term else { return };
+        let mut verifications: Vec<_> =
+            std::iter::from_fn(|| term.gateway.poll_verification()).collect();
+        if verifications.len() <= VERIFICATION_JOB_SIZE {
+            return (verifications.into_iter())
+                .for_each(|verification| term.gateway.handle_verdict(now, verification.run()));
+        }
+        while !verifications.is_empty() {
+            let job =
+                verifications.split_off(verifications.len().saturating_sub(VERIFICATION_JOB_SIZE));
+            (term.verifications).spawn(async { job.into_iter().map(Verification::run).collect() });
         }
     }
 
@@ -142,6 +166,7 @@ impl<H: Hooks> LeaderDriver<H> {
             isolated_tick_count: 0,
             store_events: subscription.events,
             proposals: JoinSet::new(),
+            verifications: JoinSet::new(),
         });
     }
 
@@ -187,15 +212,19 @@ impl<H: Hooks> LeaderDriver<H> {
         {
             let finished_before_unix_ms =
                 get_unix_ms().saturating_sub(retention.as_millis() as u64);
-            self.propose_command(&Command::Prune {
+            let command = Command::Prune {
                 finished_before_unix_ms,
-            });
+            };
+            self.propose_commands(vec![command.encode()]);
         }
     }
 
-    fn handle_store_event(&mut self, event: Option<StoreEvent>) {
+    fn handle_term_event(&mut self, event: TermEvent) {
         match event {
-            Some(event) => {
+            TermEvent::Verdicts(verdicts) => self.update_gateway(|gateway, now| {
+                (verdicts.into_iter()).for_each(|verdict| gateway.handle_verdict(now, verdict));
+            }),
+            TermEvent::Store(Some(event)) => {
                 if let StoreEvent::Excluded(record) = &event {
                     tracing::warn!(group = %record.group, member = %record.member, evidence_id = %record.evidence_id, "member excluded");
                 } else if let StoreEvent::Banned(record) = &event {
@@ -204,7 +233,7 @@ impl<H: Hooks> LeaderDriver<H> {
                 self.update_gateway(|gateway, now| gateway.handle_store_event(now, event));
             }
             // Only a follower installs a snapshot.
-            None => self.term = None,
+            TermEvent::Store(None) => self.term = None,
         }
     }
 
@@ -251,6 +280,7 @@ impl<H: Hooks> LeaderDriver<H> {
     }
 
     fn perform_outputs(&mut self) {
+        let (mut commands, mut command_bytes) = (Vec::new(), 0);
         while let Some(output) = self
             .term
             .as_mut()
@@ -263,7 +293,13 @@ impl<H: Hooks> LeaderDriver<H> {
                 }
                 Output::SendToSigners(peers, message) => (&peers[..], encode_message(message)),
                 Output::Propose(command) => {
-                    self.propose_command(command);
+                    let command = command.encode();
+                    if command_bytes + command.len() > MAX_COMMAND_BYTES {
+                        self.propose_commands(std::mem::take(&mut commands));
+                        command_bytes = 0;
+                    }
+                    command_bytes += command.len();
+                    commands.push(command);
                     continue;
                 }
                 Output::Disconnect(peer) => {
@@ -279,6 +315,7 @@ impl<H: Hooks> LeaderDriver<H> {
                 }
             }
         }
+        self.propose_commands(commands);
     }
 
     fn close_link(&self, peer: &PublicKey) {
@@ -287,23 +324,44 @@ impl<H: Hooks> LeaderDriver<H> {
         }
     }
 
-    fn propose_command(&mut self, command: &Command) {
-        let Some(Term { proposals, .. }) = &mut self.term else {
+    fn propose_commands(&mut self, commands: Vec<Bytes>) {
+        let Some(Term { proposals, .. }) = self.term.as_mut().filter(|_| !commands.is_empty())
+        else {
             return;
         };
         while proposals.try_join_next().is_some() {}
-        let (replica, command) = (self.replica.clone(), command.encode());
+        let replica = self.replica.clone();
         proposals.spawn(async move {
-            while replica.propose(command.clone()).await.is_err() {
+            while replica.propose_all(commands.clone()).await.is_err() {
                 tokio::time::sleep(PROPOSAL_RETRY_DELAY).await;
             }
         });
     }
 }
 
-async fn receive_store_event(term: &mut Option<Term>) -> Option<StoreEvent> {
-    match term {
-        Some(term) => term.store_events.recv().await,
-        None => pending().await,
+impl Term {
+    fn try_receive_event(&mut self) -> Option<TermEvent> {
+        match self.verifications.try_join_next() {
+            Some(result) => Some(result.into()),
+            None => Some(TermEvent::Store(Some(self.store_events.try_recv().ok()?))),
+        }
+    }
+}
+
+impl From<Result<Vec<Verdict>, JoinError>> for TermEvent {
+    fn from(result: Result<Vec<Verdict>, JoinError>) -> Self {
+        // A job is cancelled only when the runtime shuts down.
+        Self::Verdicts(result.unwrap_or_default())
+    }
+}
+
+async fn receive_term_event(term: &mut Option<Term>) -> TermEvent {
+    let Some(term) = term else {
+        return pending().await;
+    };
+    tokio::select! {
+        biased;
+        Some(result) = term.verifications.join_next() => result.into(),
+        event = term.store_events.recv() => TermEvent::Store(event),
     }
 }

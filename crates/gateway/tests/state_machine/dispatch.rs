@@ -4,7 +4,7 @@ use frostproof_evidence::fixture::derive_member_key;
 use frostproof_protocol::{wire::*, *};
 use frostproof_store::{RefusalCode, RequestResult};
 
-use crate::harness::Harness;
+use crate::harness::{Harness, get_node_key};
 
 const NO_DEADLINE: u64 = u64::MAX;
 
@@ -273,4 +273,31 @@ fn policy_refusal_needs_six_verified_declines() {
         get_refusal_code(&harness, request_id),
         Some(RefusalCode::PolicyDeclined)
     );
+}
+
+#[test]
+fn late_verdict_finishes_a_request_that_has_moved_and_the_first_verdict_wins() {
+    let mut harness = Harness::new();
+    let id = harness.submit_request("group-1", "a", NO_DEADLINE);
+    let first = harness.dispatches.pop_front().unwrap();
+    let first_verdict = harness.verify_returned_signature(&first).unwrap();
+    // One dispatch pays for one verification.
+    assert!(harness.verify_returned_signature(&first).is_none());
+    harness
+        .gateway
+        .handle_disconnect(harness.get_now(), first.0);
+    harness.process_outputs();
+    let second = harness.dispatches.pop_front().unwrap();
+    let second_verdict = harness.verify_returned_signature(&second).unwrap();
+    assert_eq!(harness.get_result(id), None);
+
+    harness.deliver_verdict(first_verdict);
+    let Some(RequestResult::Signed { coordinator, .. }) = harness.get_result(id) else {
+        panic!("the request is not signed");
+    };
+    assert_eq!(get_node_key(&coordinator), first.0);
+    harness
+        .gateway
+        .handle_verdict(harness.get_now(), second_verdict);
+    assert_eq!(harness.gateway.poll_output(), None);
 }

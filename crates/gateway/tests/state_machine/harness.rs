@@ -1,7 +1,7 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use frostproof_evidence::fixture::{Fixture, derive_node_key};
-use frostproof_gateway::{Gateway, Metrics, Now, Output};
+use frostproof_gateway::{Gateway, Metrics, Now, Output, Verdict};
 use frostproof_protocol::{wire::*, *};
 use frostproof_replication::AppliedPosition;
 use frostproof_store::*;
@@ -135,7 +135,23 @@ impl Harness {
         )
     }
 
-    pub fn return_signature(&mut self, (coordinator, dispatch): &(PublicKey, Dispatch)) {
+    pub fn return_signature(&mut self, dispatch: &(PublicKey, Dispatch)) {
+        let verdict = self.verify_returned_signature(dispatch);
+        verdict
+            .into_iter()
+            .for_each(|verdict| self.deliver_verdict(verdict));
+    }
+
+    pub fn deliver_verdict(&mut self, verdict: Verdict) {
+        self.gateway.handle_verdict(self.get_now(), verdict);
+        self.process_outputs();
+    }
+
+    /// Returns `None` if the gateway ignores the signature.
+    pub fn verify_returned_signature(
+        &mut self,
+        (coordinator, dispatch): &(PublicKey, Dispatch),
+    ) -> Option<Verdict> {
         let group = self
             .manifest
             .get_group_by_hash(&dispatch.descriptor_hash)
@@ -144,7 +160,8 @@ impl Harness {
             &derive_node_key(group.get_id()),
             &frostproof_formats::build_message(&dispatch.statement),
         );
-        self.send_as_coordinator(
+        self.gateway.handle_coordinator_message(
+            self.get_now(),
             *coordinator,
             CoordinatorToGateway::Signed {
                 request_id: dispatch.request_id,
@@ -153,6 +170,7 @@ impl Harness {
                 attempts: vec![],
             },
         );
+        Some(self.gateway.poll_verification()?.run())
     }
 
     pub fn send_as_coordinator(&mut self, sender: PublicKey, message: CoordinatorToGateway) {
@@ -185,6 +203,9 @@ impl Harness {
 
     pub fn process_outputs(&mut self) {
         loop {
+            while let Some(verification) = self.gateway.poll_verification() {
+                (self.gateway).handle_verdict(self.get_now(), verification.run());
+            }
             match self.gateway.poll_output() {
                 Some(Output::Propose(command)) => self.commit_command(*command),
                 Some(Output::SendToCoordinator(key, GatewayToCoordinator::Dispatch(dispatch))) => {

@@ -49,6 +49,8 @@ pub(super) enum NodeEvent {
     Timer(Duration),
     JobFinished(coordinator::JobResult),
     SetAuditLogAvailable(bool),
+    /// With the term that started the verification.
+    Verified(u64, gateway::Verdict),
     ApplyLog,
     /// A gateway learns that a later term than this one exists.
     EndTerm(u64),
@@ -218,6 +220,11 @@ impl Simulation {
                     signer.set_audit_log_available(is_available);
                 }
             }
+            NodeEvent::Verified(number, verdict) => node.process.update_term(|term| {
+                if term.number == number {
+                    term.gateway.handle_verdict(now, verdict);
+                }
+            }),
             NodeEvent::ApplyLog => self.apply_log(index),
             NodeEvent::EndTerm(number) => self.end_term(index, number),
         }
@@ -267,9 +274,14 @@ impl Simulation {
                         return;
                     };
                     let number = term.number;
-                    match term.gateway.poll_output() {
-                        Some(output) => self.perform_gateway_output(index, number, output),
-                        None => break term.gateway.get_next_timeout(),
+                    if let Some(output) = term.gateway.poll_output() {
+                        self.perform_gateway_output(index, number, output);
+                    } else if let Some(verification) = term.gateway.poll_verification() {
+                        let delay = draw_delay(&mut self.rng, self.plan.max_job_delay);
+                        let event = NodeEvent::Verified(number, verification.run());
+                        self.schedule_node_event(delay, index, event);
+                    } else {
+                        break term.gateway.get_next_timeout();
                     }
                 }
             }
