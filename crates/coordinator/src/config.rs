@@ -81,7 +81,8 @@ pub struct SchedulingConfig {
 pub enum ExtraSets {
     /// A second attempt starts only after a failure or a timeout.
     Never,
-    /// Extra sets omit the distant members that have not been heard from recently.
+    /// Extra sets omit the distant members that have not been heard from recently. They stop
+    /// while no attempt stalls.
     Doubtful,
     /// Extra sets omit every member of the first set: three sets for 10 of 15.
     Always,
@@ -95,7 +96,7 @@ impl Default for SchedulingConfig {
             retry_budget_percent: 30,
             extra_sets: ExtraSets::Doubtful,
             extra_set_rate: 500,
-            doubt_threshold_ms: 4000,
+            doubt_threshold_ms: 2000,
             ping_interval_ms: 30_000,
             max_live_attempts: 1536,
             max_pending_requests: 200_000,

@@ -27,6 +27,7 @@ const BYTES_PER_SLOT: usize = 1024;
 pub struct Attempt {
     pub request_serial: u64,
     pub group_index: usize,
+    pub kind: AttemptKind,
     /// `None` until the package is sent.
     pub prepared: Option<Arc<PreparedRound>>,
     /// In ascending member index.
@@ -160,6 +161,7 @@ impl Coordinator {
         let attempt = Box::new(Attempt {
             request_serial,
             group_index,
+            kind,
             prepared: None,
             slots,
             started_at: now,

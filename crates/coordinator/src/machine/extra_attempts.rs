@@ -8,11 +8,12 @@ use super::Coordinator;
 use crate::{
     AttemptKind, ExtraSets,
     selection::{Candidate, Health, Selection, has_member, iter_members, select_members},
-    signer::SignerState,
+    signer::{MAX_DOUBT, SignerState},
 };
 
-/// Beyond this, longer silence says no more about whether a signer is paused.
-const MAX_DOUBT: Duration = Duration::from_secs(2);
+/// Doubtful members get no more extra sets after this many without a stalled attempt, so traffic
+/// without faults takes one attempt per signature. In the reference wave, one in 20 meets a stall.
+pub const DOUBTFUL_SETS_PER_STALL: u32 = 128;
 /// Exceeds every latency, so that an avoided member is selected last.
 const AVOIDANCE_COST: Duration = Duration::from_secs(3600);
 
@@ -23,6 +24,7 @@ impl Coordinator {
         let threshold = self.groups[group_index].get_threshold();
         let (mut doubts, min_doubt) = match self.config.extra_sets {
             ExtraSets::Never => return,
+            ExtraSets::Doubtful if self.budgets.doubtful_set_count == 0 => return,
             ExtraSets::Doubtful => (
                 self.compute_doubts(now, group_index, first_mask),
                 Duration::from_millis(self.config.doubt_threshold_ms),
@@ -54,12 +56,20 @@ impl Coordinator {
             }
             doubts.retain(|(member, _)| has_member(mask, *member));
             self.budgets.extra_sets.add_tokens(now, -1.0);
+            self.budgets.doubtful_set_count = self.budgets.doubtful_set_count.saturating_sub(1);
             self.start_attempt(now, request_serial, mask, AttemptKind::Extra);
         }
     }
 
-    /// Returns, for each member whose timeout would be noticed late, the time for which it could
-    /// have been paused without this coordinator knowing.
+    /// Records that an attempt of `kind` still lacks a share well after its timeout.
+    pub(super) fn record_stall(&mut self, kind: AttemptKind) {
+        // Probes and fallbacks select members that are known to fail.
+        if !matches!(kind, AttemptKind::Probe | AttemptKind::Fallback) {
+            self.budgets.doubtful_set_count = DOUBTFUL_SETS_PER_STALL;
+        }
+    }
+
+    /// Returns the doubt of each member whose timeout would be noticed late.
     fn compute_doubts(
         &self,
         now: Duration,
@@ -79,9 +89,8 @@ impl Coordinator {
         iter_members(mask)
             .filter_map(|member| {
                 let link = get_link(member);
-                let round_trip = link.latency.get_round_trip();
-                let doubt = (now.saturating_sub(link.last_heard_at) + round_trip).min(MAX_DOUBT);
-                (round_trip > min_round_trip).then_some((member, doubt))
+                (link.latency.get_round_trip() > min_round_trip)
+                    .then(|| (member, link.get_doubt(now)))
             })
             .collect()
     }

@@ -7,13 +7,14 @@ use rand::RngExt;
 
 use super::{
     Coordinator,
+    extra_attempts::DOUBTFUL_SETS_PER_STALL,
     queues::{CLASSES, Class},
     request::RequestState,
 };
 use crate::{
     AttemptKind, SchedulingConfig,
     selection::{Candidate, Health, Rank, Selection, has_member, iter_members, select_members},
-    signer::SERVICE_TIME,
+    signer::{MAX_DOUBT, SERVICE_TIME},
 };
 
 /// Bounds the unfinished prepare jobs, so that under CPU saturation requests wait in the fair
@@ -28,6 +29,11 @@ const BACKFILL_TURN_INTERVAL: u32 = 16;
 const CHEATER_FAILURE_COUNT: u16 = 4;
 /// Members whose latencies differ by less than this, or by less than a quarter, rotate.
 const MIN_ROTATION_RANGE: Duration = Duration::from_millis(5);
+/// Among distant members, doubt replaces this part of the random term. A member that was heard
+/// from recently is less likely to be paused, so fewer requests need an extra set.
+const DOUBT_WEIGHT: f32 = 0.75;
+/// One selection in this many ignores doubt, so that idle members rotate in too (S2).
+const RANDOM_SELECTION_INTERVAL: u32 = 8;
 /// Under overload a retry displaces a request, so the budget earns less.
 const OVERLOAD_RETRY_BUDGET_PERCENT: u32 = 5;
 
@@ -35,6 +41,8 @@ pub struct Budgets {
     retries: TokenBucket,
     fallbacks: TokenBucket,
     pub extra_sets: TokenBucket,
+    /// The extra sets for doubtful members that may start before an attempt stalls again.
+    pub doubtful_set_count: u32,
     pub probes: TokenBucket,
     normal_turn_count: u32,
 }
@@ -47,6 +55,7 @@ impl Budgets {
             // Separate, so that groups that cannot sign do not use up the retries of the others.
             fallbacks: TokenBucket::new(200.0, 500.0),
             extra_sets: TokenBucket::new(extra_set_rate, (extra_set_rate / 10.0).max(2.0)),
+            doubtful_set_count: DOUBTFUL_SETS_PER_STALL,
             probes: TokenBucket::new(50.0, 50.0),
             normal_turn_count: 0,
         }
@@ -201,6 +210,7 @@ impl Coordinator {
         let is_two_round = self.config.pool_size == 0;
         let mut candidates = Vec::with_capacity(group.signer_indices.len());
         let mut starved_mask = 0;
+        let prefers_recent = !self.rng.random_ratio(1, RANDOM_SELECTION_INTERVAL);
         for (member, &signer_index) in (0..).zip(&group.signer_indices) {
             let signer = &self.signers[signer_index];
             let link = &signer.link;
@@ -228,7 +238,12 @@ impl Coordinator {
             // A member that has just answered is the least likely to be paused, and one that
             // the current batch wakes anyway signs at less cost.
             if !has_answered && link.batch_index != Some(self.batch.index) {
-                cost += (MIN_ROTATION_RANGE.max(latency / 4)).mul_f32(self.rng.random());
+                let mut fraction: f32 = self.rng.random();
+                if prefers_recent && latency / 4 > MIN_ROTATION_RANGE {
+                    let doubt = link.get_doubt(now).div_duration_f32(MAX_DOUBT);
+                    fraction += (doubt - fraction) * DOUBT_WEIGHT;
+                }
+                cost += (MIN_ROTATION_RANGE.max(latency / 4)).mul_f32(fraction);
             }
             candidates.push(Candidate {
                 member,

@@ -85,6 +85,8 @@ impl Coordinator {
             return self.expire_attempt(now, round_counter);
         }
         if attempt.check_at.take_if(|time| *time <= now).is_some() {
+            let kind = attempt.kind;
+            self.record_stall(kind);
             self.queue_background_check(now, round_counter);
         }
 

@@ -27,6 +27,9 @@ const TIME_PER_MIB: Duration = Duration::from_millis(100);
 /// A signer with several threads may answer this many packages out of order.
 const MAX_REORDER_DISTANCE: u64 = 16;
 
+/// Beyond this, longer silence says no more about whether a signer is paused.
+pub const MAX_DOUBT: Duration = Duration::from_secs(2);
+
 const MIN_WINDOW: usize = 32;
 const MAX_WINDOW: usize = 768;
 const MAX_WINDOW_BYTES: usize = 8 << 20;
@@ -127,6 +130,11 @@ impl SignerState {
 }
 
 impl LinkState {
+    /// Returns the time for which the signer could have been paused without this coordinator knowing.
+    pub fn get_doubt(&self, now: Duration) -> Duration {
+        (now.saturating_sub(self.last_heard_at) + self.latency.get_round_trip()).min(MAX_DOUBT)
+    }
+
     /// Returns the timeout of a package that is not queued behind others.
     pub fn get_timeout(&self, now: Duration, margin: Duration) -> Duration {
         let latency = self.latency.get_share_latency(now);

@@ -254,3 +254,42 @@ fn fast_network_gets_no_extra_set() {
     network.start();
     assert_eq!(network.sign_request().attempt_count, 1);
 }
+
+#[test]
+fn extra_sets_stop_without_stalls_and_resume_after_one() {
+    let mut network = start_network(SchedulingConfig::default());
+    let sign_after_silence = |network: &mut Network| {
+        network.run_for(ms(3000));
+        network.sign_request().attempt_count
+    };
+    assert!(sign_after_silence(&mut network) > 1);
+    for _ in 0..200 {
+        sign_after_silence(&mut network);
+    }
+    assert_eq!(sign_after_silence(&mut network), 1);
+
+    // Every set has one of these six members.
+    for signer in &mut network.signers[..6] {
+        signer.busy_until = network.now + ms(500);
+    }
+    network.sign_request();
+    assert!(sign_after_silence(&mut network) > 1);
+}
+
+#[test]
+fn selection_prefers_distant_members_that_answered_recently() {
+    let mut network = start_network(create_single_set_config());
+    let mut repeat_count = 0;
+    for _ in 0..50 {
+        network.run_for(ms(3000));
+        network.sign_request();
+        network.sign_request();
+        let attempts = network.list_attempts();
+        let [.., first, second] = attempts[..] else {
+            panic!("expected at least 2 attempts");
+        };
+        repeat_count += u32::from(first.1 == second.1);
+    }
+    // Two uniformly random sets are equal once in 3,003 pairs.
+    assert!((25..50).contains(&repeat_count), "{repeat_count} repeats");
+}

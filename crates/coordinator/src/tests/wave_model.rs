@@ -23,6 +23,20 @@ const RELEASE_SIZE: usize = 500;
 const FAULTY_SIGNER_COUNT: usize = SIGNER_COUNT / 100;
 /// Requests in groups of this popularity rank or worse arrive less than once in 10 s.
 const COLD_GROUP_RANK: usize = 1000;
+/// Fault-free load before time zero, as in the lab's scenario.
+const WARM_UP_SECONDS: f64 = 5.0;
+
+/// The differences from the reference wave on one machine.
+#[derive(Clone, Copy, Debug, Default)]
+struct Conditions {
+    /// Each group stays on one coordinator.
+    has_affinity: bool,
+    is_fault_free: bool,
+    /// Round trips are 3 ms longer, and vary by 2 ms on average.
+    has_jitter: bool,
+    /// 3% of the signers fall silent at 25 s, and 1.5% at 40 s.
+    has_machine_faults: bool,
+}
 
 #[derive(Clone, Copy)]
 enum Action {
@@ -43,7 +57,7 @@ enum Action {
     RemoveCoordinator,
 }
 
-fn generate_actions(seed: u64) -> Vec<(f64, Action)> {
+fn generate_actions(conditions: Conditions, seed: u64) -> Vec<(f64, Action)> {
     let mut rng = StdRng::seed_from_u64(seed);
     let cumulative_weights: Vec<f64> = (1..=GROUP_COUNT)
         .scan(0.0, |sum, rank| {
@@ -55,7 +69,7 @@ fn generate_actions(seed: u64) -> Vec<(f64, Action)> {
         (20.0, Action::RemoveCoordinator),
         (40.0, Action::RemoveCoordinator),
     ];
-    let mut time = 0.0;
+    let mut time = -WARM_UP_SECONDS;
     while time < WAVE_SECONDS {
         let weight = rng.random_range(0.0..cumulative_weights[GROUP_COUNT - 1]);
         let group_index = cumulative_weights.partition_point(|sum| *sum < weight);
@@ -93,21 +107,43 @@ fn generate_actions(seed: u64) -> Vec<(f64, Action)> {
             time += seconds;
         }
     }
+    if conditions.has_machine_faults {
+        for (time, count) in [(25.0, 75), (40.0, 38)] {
+            actions.extend((0..count).map(|_| {
+                let action = Action::Misbehave {
+                    signer_index: rng.random_range(0..SIGNER_COUNT),
+                    behavior: Behavior::Silent,
+                };
+                (time, action)
+            }));
+        }
+    }
+    if conditions.is_fault_free {
+        actions.retain(|(_, action)| {
+            matches!(action, Action::Request { .. } | Action::Release { .. })
+        });
+    }
     actions.sort_by(|left, right| left.0.total_cmp(&right.0));
     actions
 }
 
-/// Returns one row of the table. With `has_affinity`, each group stays on one coordinator.
+/// Returns one row of the table.
 fn run_wave(
     deployment: &Deployment,
     config: SchedulingConfig,
-    has_affinity: bool,
+    conditions: Conditions,
     seed: u64,
 ) -> String {
     let mut network = Network::with_deployment(config, deployment, Cryptography::Modelled, seed);
     network.mean_wakeup_delay = Duration::from_micros(300);
     for signer in network.signers.iter_mut().step_by(3) {
         signer.round_trip = Duration::from_micros(100);
+    }
+    if conditions.has_jitter {
+        network.mean_wakeup_delay = ms(2);
+        for signer in &mut network.signers {
+            signer.round_trip += ms(3);
+        }
     }
     network.start();
     network.run_for(ms(30_000));
@@ -118,18 +154,18 @@ fn run_wave(
     let mut placements = Vec::new();
     let (mut wave_requests, mut releases) = (Vec::new(), Vec::new());
     let choose_coordinator = |group_index: usize, request_index: usize, coordinator_count| {
-        (if has_affinity {
+        (if conditions.has_affinity {
             group_index
         } else {
             request_index
         }) % coordinator_count
     };
-    for (time, action) in generate_actions(seed) {
-        network.run_until(started_at + Duration::from_secs_f64(time));
+    for (time, action) in generate_actions(conditions, seed) {
+        network.run_until(started_at + Duration::from_secs_f64(WARM_UP_SECONDS + time));
         let first_index = network.requests.len();
         let (group_index, request_count) = match action {
             Action::Request { group_index } => {
-                wave_requests.push(first_index);
+                wave_requests.extend((time >= 0.0).then_some(first_index));
                 (group_index, 1)
             }
             Action::Release { group_index } => {
@@ -177,6 +213,7 @@ fn run_wave(
             network.dispatch_request(coordinator_index, index);
         }
     }
+    network.set_behavior(0..SIGNER_COUNT, Behavior::Honest);
     network.wait_until_signed();
 
     let compute_percentiles = |min_group_index: usize| {
@@ -194,7 +231,7 @@ fn run_wave(
         .map(|release| network.get_max_latency(release))
         .max();
     let slow_count = (wave_requests.iter())
-        .filter(|index| network.requests[**index].latency > Some(ms(110)))
+        .filter(|index| network.requests[**index].latency > Some(ms(140)))
         .count();
     format!(
         "{p50} | {p99} | {p999} | {:.2} | {cold_p50} | {cold_p99} | {} | {:.2} | {:.1}",
@@ -205,16 +242,42 @@ fn run_wave(
     )
 }
 
-#[test]
-#[ignore = "prints a table for the journal; run with --release and --nocapture"]
-fn every_design_signs_the_whole_reference_wave() {
-    let deployment = Deployment::generate(&DealerOptions {
+fn generate_deployment() -> Deployment {
+    Deployment::generate(&DealerOptions {
         group_count: GROUP_COUNT,
         signer_count: SIGNER_COUNT,
         coordinator_count: 4,
         ..DealerOptions::default()
     })
-    .unwrap();
+    .unwrap()
+}
+
+const HEADER: &str = "run | seed | p50 | p99 | p99.9 | % over 140 ms | cold p50 | cold p99 | \
+                      slowest release | attempts | control messages";
+
+fn print_runs(
+    name: &str,
+    deployment: &Deployment,
+    config: &SchedulingConfig,
+    conditions: Conditions,
+) {
+    std::thread::scope(|scope| {
+        let threads = [1, 2, 3].map(|seed| {
+            (
+                seed,
+                scope.spawn(move || run_wave(deployment, config.clone(), conditions, seed)),
+            )
+        });
+        for (seed, thread) in threads {
+            println!("{name} | {seed} | {}", thread.join().unwrap());
+        }
+    });
+}
+
+#[test]
+#[ignore = "prints a table for the journal; run with --release and --nocapture"]
+fn every_design_signs_the_whole_reference_wave() {
+    let deployment = generate_deployment();
     type Change = fn(&mut SchedulingConfig);
     let designs: [(&str, Change); 12] = [
         ("two rounds", |config| config.pool_size = 0),
@@ -242,27 +305,35 @@ fn every_design_signs_the_whole_reference_wave() {
             (config.extra_sets, config.doubt_threshold_ms) = (ExtraSets::Doubtful, 4000);
         }),
     ];
-    println!(
-        "design | affinity | seed | p50 | p99 | p99.9 | % over 110 ms | cold p50 | cold p99 | \
-         slowest release | attempts | control messages"
-    );
+    println!("{HEADER}");
     for (name, change) in designs {
         let mut config = create_single_set_config();
         change(&mut config);
-        std::thread::scope(|scope| {
-            let runs =
-                [(false, 1), (false, 2), (false, 3), (true, 1)].map(|(has_affinity, seed)| {
-                    let (deployment, config) = (&deployment, config.clone());
-                    let thread =
-                        scope.spawn(move || run_wave(deployment, config, has_affinity, seed));
-                    (has_affinity, seed, thread)
-                });
-            for (has_affinity, seed, thread) in runs {
-                println!(
-                    "{name} | {has_affinity} | {seed} | {}",
-                    thread.join().unwrap()
-                );
-            }
-        });
+        print_runs(name, &deployment, &config, Conditions::default());
+    }
+}
+
+#[test]
+#[ignore = "prints a table for the journal; run with --release and --nocapture"]
+fn default_settings_sign_the_wave_under_every_condition() {
+    let deployment = generate_deployment();
+    type Change = fn(&mut Conditions);
+    let changes: [(&str, Change); 6] = [
+        ("no faults", |conditions| conditions.is_fault_free = true),
+        ("wave", |_| {}),
+        ("affinity", |conditions| conditions.has_affinity = true),
+        ("jitter", |conditions| conditions.has_jitter = true),
+        ("machine faults", |conditions| {
+            conditions.has_machine_faults = true
+        }),
+        ("jitter and machine faults", |conditions| {
+            (conditions.has_jitter, conditions.has_machine_faults) = (true, true);
+        }),
+    ];
+    println!("{HEADER}");
+    for (name, change) in changes {
+        let mut conditions = Conditions::default();
+        change(&mut conditions);
+        print_runs(name, &deployment, &SchedulingConfig::default(), conditions);
     }
 }
