@@ -28,6 +28,8 @@ pub(super) struct Coordinators {
 #[derive(Default)]
 pub(super) struct CoordinatorState {
     pub(super) outstanding: BTreeSet<RequestId>,
+    /// Past their timeout or reported as failed. The coordinator may still finish them.
+    overdue: BTreeSet<RequestId>,
     pub(super) latency: Duration,
     outstanding_bytes: usize,
     last_heard_at: Duration,
@@ -54,11 +56,21 @@ impl Coordinators {
         self.states.insert(key, state);
     }
 
+    /// Returns the requests that need another coordinator now.
     pub(super) fn remove(&mut self, key: &PublicKey) -> BTreeSet<RequestId> {
-        self.states
-            .remove(key)
-            .map(|state| state.outstanding)
-            .unwrap_or_default()
+        let Some(mut state) = self.states.remove(key) else {
+            return BTreeSet::new();
+        };
+        state.outstanding.extend(self.filter_unheld(state.overdue));
+        state.outstanding
+    }
+
+    /// Keeps the requests that no coordinator holds. A dispatch of one duplicates no work.
+    fn filter_unheld(&self, ids: BTreeSet<RequestId>) -> impl Iterator<Item = RequestId> {
+        ids.into_iter().filter(|id| {
+            !(self.states.values())
+                .any(|state| state.outstanding.contains(id) || state.overdue.contains(id))
+        })
     }
 
     pub(super) fn get_states(&self) -> &BTreeMap<PublicKey, CoordinatorState> {
@@ -118,6 +130,7 @@ impl Coordinators {
             .states
             .get_mut(key)
             .expect("a selected coordinator is connected");
+        state.overdue.remove(&id);
         state.outstanding.insert(id);
         state.outstanding_bytes += size_bytes;
         state.last_dispatch_count = self.dispatch_count;
@@ -128,6 +141,18 @@ impl Coordinators {
             && state.outstanding.remove(id)
         {
             state.outstanding_bytes -= size_bytes;
+        }
+    }
+
+    pub(super) fn add_overdue_request(&mut self, key: &PublicKey, id: RequestId) {
+        if let Some(state) = self.states.get_mut(key) {
+            state.overdue.insert(id);
+        }
+    }
+
+    pub(super) fn remove_overdue_request(&mut self, key: &PublicKey, id: &RequestId) {
+        if let Some(state) = self.states.get_mut(key) {
+            state.overdue.remove(id);
         }
     }
 
@@ -174,18 +199,26 @@ impl Coordinators {
         false
     }
 
-    pub(super) fn list_stalled_requests(&self, now: Duration) -> Vec<RequestId> {
-        let stalled = self.states.values().filter(|state| state.is_stalled(now));
-        stalled
-            .flat_map(|state| state.outstanding.iter().copied())
-            .collect()
+    /// Returns the requests that need another coordinator because theirs has stalled.
+    pub(super) fn take_stalled_requests(&mut self, now: Duration) -> Vec<RequestId> {
+        let (mut ids, mut overdue) = (Vec::new(), BTreeSet::new());
+        for state in self
+            .states
+            .values_mut()
+            .filter(|state| state.is_stalled(now))
+        {
+            ids.extend(&state.outstanding);
+            overdue.append(&mut state.overdue);
+        }
+        ids.extend(self.filter_unheld(overdue));
+        ids
     }
 
     pub(super) fn get_next_stall_time(&self) -> Option<Duration> {
         let busy = self
             .states
             .values()
-            .filter(|state| !state.outstanding.is_empty());
+            .filter(|state| !state.outstanding.is_empty() || !state.overdue.is_empty());
         busy.map(|state| state.last_heard_at + STALL_TIMEOUT).min()
     }
 }

@@ -181,7 +181,7 @@ impl Dispatcher {
 
     pub(crate) fn handle_timeout(&mut self, context: &mut Context) {
         let now = context.now.monotonic;
-        for id in self.coordinators.list_stalled_requests(now) {
+        for id in self.coordinators.take_stalled_requests(now) {
             self.fail_over_request(id);
         }
         while let Some(id) = self.holds.pop_expired(now) {
@@ -301,7 +301,7 @@ impl Dispatcher {
         {
             self.record_result(context, &coordinator_key, true);
         }
-        self.release_assignment(id);
+        self.mark_overdue(id);
 
         let now = context.now.monotonic;
         let pending = self
@@ -370,6 +370,17 @@ impl Dispatcher {
             .expect("only a pending request is queued");
         pending.stage = Stage::Queued;
         self.queues[queue as usize].push_back(&pending.request.header.group, id);
+    }
+
+    /// Ends the assignment, but remembers that the coordinator still holds the request.
+    fn mark_overdue(&mut self, id: RequestId) {
+        if let Stage::Assigned {
+            coordinator_key, ..
+        } = self.requests[&id].stage
+        {
+            self.coordinators.add_overdue_request(&coordinator_key, id);
+        }
+        self.release_assignment(id);
     }
 
     fn release_assignment(&mut self, id: RequestId) {

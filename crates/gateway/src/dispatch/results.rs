@@ -126,7 +126,7 @@ impl Dispatcher {
         if is_first_dispatch {
             self.record_result(context, &sender, true);
         }
-        self.release_assignment(id);
+        self.mark_overdue(id);
         if has_untried {
             self.enqueue_request(id, QueueKind::Retry);
         }
@@ -184,11 +184,11 @@ impl Dispatcher {
             .remove(&request_id)
             .into_iter()
             .flat_map(|pending| pending.dispatches);
-        for record in dispatches.filter(|record| Some(record.coordinator_key) != finisher) {
-            context.send_to_coordinator(
-                record.coordinator_key,
-                GatewayToCoordinator::Cancel { request_id },
-            );
+        for key in dispatches.map(|record| record.coordinator_key) {
+            self.coordinators.remove_overdue_request(&key, &request_id);
+            if Some(key) != finisher {
+                context.send_to_coordinator(key, GatewayToCoordinator::Cancel { request_id });
+            }
         }
     }
 

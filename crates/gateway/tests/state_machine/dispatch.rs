@@ -65,6 +65,52 @@ fn disconnect_moves_requests_without_a_timeout() {
     assert_ne!(harness.dispatches.pop_front().unwrap().0, first);
 }
 
+/// Far more than the burst of the retry budget.
+const BACKLOG_SIZE: usize = 2000;
+
+/// Submits a backlog, and lets it time out at both coordinators.
+fn create_overdue_backlog() -> Harness {
+    let mut harness = Harness::new();
+    for index in 0..BACKLOG_SIZE {
+        harness.submit_request("group-1", &index.to_string(), NO_DEADLINE);
+    }
+    harness.advance_clock(3000);
+    assert!(harness.dispatches.len() >= BACKLOG_SIZE);
+    harness
+}
+
+/// Signs what is dispatched to `coordinator`, while no time passes.
+fn sign_dispatches(harness: &mut Harness, coordinator: PublicKey) -> usize {
+    while let Some(dispatch) = harness.dispatches.pop_front() {
+        if dispatch.0 == coordinator {
+            harness.return_signature(&dispatch);
+        }
+    }
+    harness.reader.get_totals().signed_count as usize
+}
+
+#[test]
+fn overdue_requests_of_restarted_coordinators_skip_the_retry_budget() {
+    let mut harness = create_overdue_backlog();
+    harness.dispatches.clear();
+    let (now, coordinators) = (harness.get_now(), harness.coordinators);
+    for coordinator in coordinators {
+        harness.gateway.handle_disconnect(now, coordinator);
+    }
+    harness.gateway.handle_connect(now, coordinators[0]);
+    harness.process_outputs();
+    assert_eq!(sign_dispatches(&mut harness, coordinators[0]), BACKLOG_SIZE);
+}
+
+#[test]
+fn overdue_requests_of_a_stalled_coordinator_skip_the_retry_budget() {
+    let mut harness = create_overdue_backlog();
+    let [stalled, responsive] = harness.coordinators;
+    harness.paused_coordinator = Some(stalled);
+    harness.advance_clock(400);
+    assert_eq!(sign_dispatches(&mut harness, responsive), BACKLOG_SIZE);
+}
+
 #[test]
 fn paused_coordinator_gets_no_requests() {
     let mut harness = Harness::new();
