@@ -24,11 +24,12 @@ pub fn spawn_dialer(
         let mut backoff = options.min_reconnect_backoff;
         let mut last_dial_error = None;
         while !events.is_closed() {
+            let dialed_at = Instant::now();
             let handshake = handshake::limit_duration(&options, async {
                 let stream = connector.connect(&address).await?;
                 handshake::connect_session(stream, config.clone(), &options).await
             });
-            match cancellation.run_until_cancelled(handshake).await {
+            let backoff_start = match cancellation.run_until_cancelled(handshake).await {
                 None => return,
                 Some(Ok(session)) => {
                     tracing::debug!(address, "link established");
@@ -41,6 +42,7 @@ pub fn spawn_dialer(
                     if connected_at.elapsed() >= options.max_reconnect_backoff {
                         backoff = options.min_reconnect_backoff;
                     }
+                    Instant::now()
                 }
                 Some(Err(error)) => {
                     // One line per cause, not one per retry.
@@ -49,9 +51,13 @@ pub fn spawn_dialer(
                         tracing::warn!(address, error, "cannot establish a link; retrying");
                         last_dial_error = Some(error);
                     }
+                    // A dial that timed out has already waited.
+                    dialed_at
                 }
-            }
-            let delay = tokio::time::sleep(backoff.mul_f64(rand::random_range(0.5..1.0)));
+            };
+            let delay = tokio::time::sleep_until(
+                backoff_start + backoff.mul_f64(rand::random_range(0.5..1.0)),
+            );
             if cancellation.run_until_cancelled(delay).await.is_none() {
                 return;
             }

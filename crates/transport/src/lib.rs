@@ -14,6 +14,8 @@ mod handshake;
 mod link;
 mod listener;
 mod options;
+#[cfg(target_os = "linux")]
+mod retransmission;
 mod stream;
 mod task;
 #[cfg(test)]
