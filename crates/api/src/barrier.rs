@@ -10,6 +10,7 @@ use tokio::time::{Instant, timeout};
 use crate::{
     CommandLog, LogError,
     context::LOG_TIMEOUT,
+    isolation::{ISOLATED_CAUSE, IsolationMonitor},
     problem::{ErrorCode, Problem},
 };
 
@@ -21,6 +22,7 @@ const LEASE_RENEWAL_AGE: Duration = Duration::from_millis(250);
 
 pub(crate) struct ReadBarrier {
     log: Arc<dyn CommandLog>,
+    isolation: Arc<IsolationMonitor>,
     /// The local state contains everything that was committed before this instant.
     synchronized_at: Mutex<Option<Instant>>,
     /// Held during a barrier. The next barrier serves all calls that queued meanwhile.
@@ -28,9 +30,10 @@ pub(crate) struct ReadBarrier {
 }
 
 impl ReadBarrier {
-    pub fn new(log: Arc<dyn CommandLog>) -> Arc<Self> {
+    pub fn new(log: Arc<dyn CommandLog>, isolation: Arc<IsolationMonitor>) -> Arc<Self> {
         Arc::new(Self {
             log,
+            isolation,
             synchronized_at: Mutex::default(),
             barrier_lock: Arc::default(),
         })
@@ -50,9 +53,11 @@ impl ReadBarrier {
                 self.run_barrier().await
             }
         };
-        let cause = match timeout(LOG_TIMEOUT, barrier).await {
-            Ok(Ok(())) => return Ok(()),
-            Ok(Err(error)) => error.to_string(),
+        let isolation = self.isolation.get_token();
+        let cause = match timeout(LOG_TIMEOUT, isolation.run_until_cancelled(barrier)).await {
+            Ok(Some(Ok(()))) => return Ok(()),
+            Ok(Some(Err(error))) => error.to_string(),
+            Ok(None) => ISOLATED_CAUSE.to_owned(),
             Err(_) => format!("no leader answered within {LOG_TIMEOUT:?}"),
         };
         let detail = format!("this gateway cannot confirm that its state is current: {cause}");

@@ -16,6 +16,7 @@ use crate::{
     barrier::ReadBarrier,
     batch_pacer::BatchPacer,
     body::{BodyBudget, ResponseBudget},
+    isolation::{ISOLATED_CAUSE, IsolationMonitor},
     problem::{ErrorCode, Problem},
 };
 
@@ -46,6 +47,7 @@ pub(crate) struct Api {
     pub admission: Arc<Admission>,
     pub barrier: Arc<ReadBarrier>,
     pub batch_pacer: BatchPacer,
+    pub isolation: Arc<IsolationMonitor>,
     pub body_budget: BodyBudget,
     pub response_budget: ResponseBudget,
     pub shutdown: CancellationToken,
@@ -53,6 +55,7 @@ pub(crate) struct Api {
 
 impl Api {
     pub fn new(context: ApiContext, options: &HttpOptions) -> Arc<Self> {
+        let isolation = IsolationMonitor::start(context.replica.clone());
         Arc::new(Self {
             authorization_signer: MessageSigner::new(context.node_key.as_bytes()),
             admission: Admission::new(
@@ -60,8 +63,9 @@ impl Api {
                 context.reader.clone(),
                 context.data_dir.clone(),
             ),
-            barrier: ReadBarrier::new(context.replica.clone()),
             batch_pacer: BatchPacer::new(options.admission.batch_items_per_second),
+            barrier: ReadBarrier::new(context.replica.clone(), isolation.clone()),
+            isolation,
             body_budget: BodyBudget::new(options.max_buffered_body_bytes),
             response_budget: ResponseBudget::new(options.max_buffered_body_bytes),
             shutdown: CancellationToken::new(),
@@ -84,9 +88,12 @@ impl Api {
 
     pub async fn propose_command(&self, command: &Command) -> Result<Response, Problem> {
         let proposal = self.context.replica.propose(command.encode());
+        let isolation = self.isolation.get_token();
+        let proposal = isolation.run_until_cancelled(proposal);
         let cause = match tokio::time::timeout(LOG_TIMEOUT, proposal).await {
-            Ok(Ok(response)) => return Ok(Response::decode(&response)?),
-            Ok(Err(error)) => error.to_string(),
+            Ok(Some(Ok(response))) => return Ok(Response::decode(&response)?),
+            Ok(Some(Err(error))) => error.to_string(),
+            Ok(None) => ISOLATED_CAUSE.to_owned(),
             Err(_) => format!("no majority of gateways confirmed it within {LOG_TIMEOUT:?}"),
         };
         let detail = format!("the commit is not confirmed: {cause}");

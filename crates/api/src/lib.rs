@@ -12,6 +12,7 @@ mod command_log;
 mod config;
 mod context;
 mod extract;
+mod isolation;
 mod lingering_stream;
 mod metrics;
 mod openapi;

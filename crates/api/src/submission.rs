@@ -240,11 +240,13 @@ impl Api {
         })
     }
 
-    /// Fills in the outcome if it arrives before `deadline` and shutdown. This cannot fail: the
-    /// request is durable, so "pending" is a true answer whatever happens to this gateway.
-    pub async fn wait_for_outcome(&self, request: &mut Acknowledged, deadline: Instant) {
+    /// Fills in the outcome if it arrives before `deadline`, shutdown and isolation. This cannot
+    /// fail: the request is durable, so "pending" is a true answer whatever happens to this gateway.
+    ///
+    /// Returns whether the request has its outcome.
+    pub async fn wait_for_outcome(&self, request: &mut Acknowledged, deadline: Instant) -> bool {
         if request.outcome.is_some() || deadline <= Instant::now() {
-            return;
+            return request.outcome.is_some();
         }
         let (reader, id) = (&self.context.reader, request.header.id);
         let wait = async {
@@ -260,12 +262,15 @@ impl Api {
                 }
             }
         };
-        if let Some(Ok(Ok(outcome))) = self
+        let isolation = self.isolation.get_token();
+        let wait = isolation.run_until_cancelled(wait);
+        if let Some(Ok(Some(Ok(outcome)))) = self
             .shutdown
             .run_until_cancelled(timeout_at(deadline, wait))
             .await
         {
             request.outcome = outcome;
         }
+        request.outcome.is_some()
     }
 }

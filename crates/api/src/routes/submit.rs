@@ -149,9 +149,10 @@ pub(super) async fn submit_batch(
     let items = api.run_blocking(move |_| split_batch(&bytes)).await?;
     let pacing_allowance = ((deadline - caller.received_at) / 2).max(MIN_PACING_ALLOWANCE);
     let mut results = commit_batch(&api, &caller, items, pacing_allowance).await;
+    let mut is_waiting = true;
     for result in &mut results {
         match result {
-            Ok(request) => api.wait_for_outcome(request, deadline).await,
+            Ok(request) => is_waiting = is_waiting && api.wait_for_outcome(request, deadline).await,
             Err(problem) => api.context.metrics.record_rejection(problem),
         }
     }

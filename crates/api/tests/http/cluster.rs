@@ -59,6 +59,8 @@ pub struct ModelReplica {
     log: Arc<Mutex<Log>>,
     gateway_index: usize,
     pub is_partitioned: AtomicBool,
+    /// While partitioned, calls wait for a leader in place of failing.
+    pub is_blocking: AtomicBool,
     /// Commits each proposal twice and returns the second response, as after a retry.
     pub is_duplicating: AtomicBool,
 }
@@ -67,6 +69,9 @@ impl ModelReplica {
     async fn reach_leader(&self) -> Result<(), LogError> {
         tokio::task::yield_now().await;
         if self.is_partitioned.load(Ordering::Relaxed) {
+            if self.is_blocking.load(Ordering::Relaxed) {
+                std::future::pending::<()>().await;
+            }
             return Err(LogError("no leader is known".into()));
         }
         Ok(())
@@ -314,6 +319,7 @@ impl Cluster {
             log: self.log.clone(),
             gateway_index,
             is_partitioned: false.into(),
+            is_blocking: false.into(),
             is_duplicating: false.into(),
         });
         let mut registry = Registry::default();

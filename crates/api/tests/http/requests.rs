@@ -1,4 +1,4 @@
-use std::sync::atomic::Ordering;
+use std::{sync::atomic::Ordering, time::Duration};
 
 use base64::{Engine, engine::general_purpose::STANDARD};
 use frostproof_formats::SignatureFile;
@@ -124,6 +124,36 @@ async fn retry_succeeds_after_group_is_retired() {
         .submit_request("group-0", "new", &body, 0)
         .await
         .expect_problem(403, "group_retired");
+}
+
+#[tokio::test]
+async fn isolated_gateway_ends_calls_before_their_timeouts() {
+    let (_cluster, leader, _) = Cluster::start(Default::default()).await;
+    let (client, replica) = (&leader.client, &leader.replica);
+    let body = create_dsse_body("release");
+    replica.is_blocking.store(true, Ordering::Relaxed);
+    let isolate_after_commit = async {
+        let path = format!("/v1/requests/{}", derive_id("first"));
+        while client.get(&path).await.status != 202 {}
+        replica.is_partitioned.store(true, Ordering::Relaxed);
+        client.submit_request("group-0", "second", &body, 0).await
+    };
+    let calls = async {
+        tokio::join!(
+            client.submit_request("group-0", "first", &body, 300),
+            isolate_after_commit
+        )
+    };
+    let (long_poll, submission) = (tokio::time::timeout(Duration::from_secs(120), calls).await)
+        .expect("the long poll outlasted the isolation");
+    long_poll.expect_status(202);
+    let look_up = client
+        .get(&format!("/v1/requests/{}", derive_id("second")))
+        .await;
+    for reply in [submission, look_up] {
+        let detail = reply.expect_problem(503, "unavailable");
+        assert!(detail.contains("no leader is known"), "{detail}");
+    }
 }
 
 #[tokio::test]
