@@ -94,6 +94,7 @@ impl Coordinator {
         };
         let group_index = request.group_index;
         let group = &mut self.groups[group_index];
+        group.last_attempt_at = now;
         let round_counter = self.next_round_counter;
         self.next_round_counter += 1;
         let size_bytes = request.dispatch.statement.get_size_bytes();

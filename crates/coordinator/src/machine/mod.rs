@@ -93,6 +93,7 @@ struct GroupState {
     /// The members whose `waiting_groups` list this group.
     waiting_mask: u64,
     live_attempt_count: usize,
+    last_attempt_at: Duration,
 }
 
 impl GroupState {
@@ -325,6 +326,7 @@ impl Coordinator {
                 excluded_mask: 0,
                 waiting_mask: 0,
                 live_attempt_count: 0,
+                last_attempt_at: Duration::ZERO,
             });
             self.queues.add_group();
         }

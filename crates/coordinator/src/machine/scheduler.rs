@@ -32,7 +32,9 @@ const MIN_ROTATION_RANGE: Duration = Duration::from_millis(5);
 /// Among distant members, doubt replaces this part of the random term. A member that was heard
 /// from recently is less likely to be paused, so fewer requests need an extra set.
 const DOUBT_WEIGHT: f32 = 0.75;
-/// One selection in this many ignores doubt, so that idle members rotate in too (S2).
+/// Selection ignores doubt in a group whose last attempt is more recent than this, and at random in
+/// one of `RANDOM_SELECTION_INTERVAL` other cases, so that idle members rotate in too (S2).
+const BUSY_GROUP_INTERVAL: Duration = Duration::from_millis(125);
 const RANDOM_SELECTION_INTERVAL: u32 = 8;
 /// Under overload a retry displaces a request, so the budget earns less.
 const OVERLOAD_RETRY_BUDGET_PERCENT: u32 = 5;
@@ -210,7 +212,8 @@ impl Coordinator {
         let is_two_round = self.config.pool_size == 0;
         let mut candidates = Vec::with_capacity(group.signer_indices.len());
         let mut starved_mask = 0;
-        let prefers_recent = !self.rng.random_ratio(1, RANDOM_SELECTION_INTERVAL);
+        let prefers_recent = now >= group.last_attempt_at + BUSY_GROUP_INTERVAL
+            && !self.rng.random_ratio(1, RANDOM_SELECTION_INTERVAL);
         for (member, &signer_index) in (0..).zip(&group.signer_indices) {
             let signer = &self.signers[signer_index];
             let link = &signer.link;

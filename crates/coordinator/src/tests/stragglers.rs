@@ -283,6 +283,7 @@ fn selection_prefers_distant_members_that_answered_recently() {
     for _ in 0..50 {
         network.run_for(ms(3000));
         network.sign_request();
+        network.run_for(ms(200));
         network.sign_request();
         let attempts = network.list_attempts();
         let [.., first, second] = attempts[..] else {
