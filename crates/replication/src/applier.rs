@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io::{self, BufReader, Read};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -106,6 +107,7 @@ struct SharedApplier {
     /// The newest state that is known to be durable.
     persisted: Mutex<Option<AppliedState>>,
     apply_timer: StallTimer,
+    applied_command_count: AtomicU64,
 }
 
 #[derive(Clone)]
@@ -119,6 +121,7 @@ impl Applier {
             machine: Mutex::new(Box::new(machine)),
             persisted: Mutex::default(),
             apply_timer: StallTimer::default(),
+            applied_command_count: AtomicU64::default(),
         })))
     }
 
@@ -129,6 +132,11 @@ impl Applier {
     /// Returns the age of the running call of [`StateMachine::apply`], or zero.
     pub fn get_stall_time(&self) -> Duration {
         self.0.apply_timer.get_elapsed()
+    }
+
+    /// Counts from the start of this replica.
+    pub fn get_applied_command_count(&self) -> u64 {
+        self.0.applied_command_count.load(Ordering::Relaxed)
     }
 
     pub fn get_applied_log_id(&self) -> Option<LogId> {
@@ -265,6 +273,7 @@ impl Applier {
             );
             return Err(io::Error::other(message));
         }
+        (self.0.applied_command_count).fetch_add(commands.len() as u64, Ordering::Relaxed);
         self.0.applied.send_replace(Some(state));
         let mut responses = responses.into_iter();
         Ok(command_counts

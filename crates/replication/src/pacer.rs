@@ -1,41 +1,71 @@
-//! Spaces batches out under heavy load.
+//! Spaces batches out under heavy load (`journal/gateway-cpu.md`).
 //!
-//! A commit costs about 1 ms of CPU and three fsyncs whatever its size. The interval between
-//! batches is proportional to the recent command rate, and absent while that rate is low.
+//! A commit costs about 1 ms of CPU and three fsyncs whatever its size, and a forwarded batch
+//! several wake-ups. The interval between batches grows with the rate at which commands are
+//! applied, which every replica sees, and is absent while that rate is low.
 
 use std::time::Duration;
 
 use tokio::time::Instant;
 
 const RATE_WINDOW: Duration = Duration::from_millis(100);
-/// Batches are spaced out from 2,500 commands/s, which is above the peak load of 900 requests/s.
-const INTERVAL_PER_RECENT_COMMAND: Duration = Duration::from_micros(4);
+/// In commands/s. The peak load of 900 requests/s, at two commands each, waits for nothing.
+const UNPACED_RATE: f64 = 2500.0;
+/// In commands/s. The leader's interval reaches `MAX_INTERVAL` here.
+const FULLY_PACED_RATE: f64 = 7000.0;
 /// The resolution of the timer.
 const MIN_INTERVAL: Duration = Duration::from_millis(1);
-const MAX_INTERVAL: Duration = Duration::from_millis(5);
+const MAX_INTERVAL: Duration = Duration::from_millis(8);
+/// A follower's batch waits again at the leader, so its own interval is shorter.
+const FOLLOWER_INTERVAL_DIVISOR: u32 = 3;
 
 pub(crate) struct Pacer {
-    /// Decays exponentially, with `RATE_WINDOW` as the time constant.
-    recent_command_count: f64,
+    /// In commands/s, averaged exponentially with `RATE_WINDOW` as the time constant.
+    rate: f64,
+    applied_count: u64,
     updated_at: Instant,
 }
 
 impl Pacer {
     pub fn new(now: Instant) -> Self {
         Self {
-            recent_command_count: 0.0,
+            rate: 0.0,
+            applied_count: 0,
             updated_at: now,
         }
     }
 
     /// Returns the earliest start of the next batch, or `None` if it may start at once.
-    pub fn record_batch(&mut self, now: Instant, command_count: usize) -> Option<Instant> {
-        let age = (now - self.updated_at).div_duration_f64(RATE_WINDOW);
-        self.recent_command_count = self.recent_command_count * (-age).exp() + command_count as f64;
-        self.updated_at = now;
-        let interval = INTERVAL_PER_RECENT_COMMAND.mul_f64(self.recent_command_count);
+    /// `applied_count` is the number of commands that this replica has applied since its start.
+    pub fn record_batch(
+        &mut self,
+        now: Instant,
+        applied_count: u64,
+        is_leader: bool,
+    ) -> Option<Instant> {
+        self.update_rate(now, applied_count);
+        let load_fraction = (self.rate - UNPACED_RATE) / (FULLY_PACED_RATE - UNPACED_RATE);
+        if load_fraction < 0.0 {
+            return None;
+        }
+        let mut interval =
+            MIN_INTERVAL + (MAX_INTERVAL - MIN_INTERVAL).mul_f64(load_fraction.min(1.0));
+        if !is_leader {
+            interval /= FOLLOWER_INTERVAL_DIVISOR;
+        }
         // The timer rounds up.
-        (interval >= MIN_INTERVAL).then(|| now + interval.min(MAX_INTERVAL) - MIN_INTERVAL / 2)
+        (interval >= MIN_INTERVAL).then(|| now + interval - MIN_INTERVAL / 2)
+    }
+
+    fn update_rate(&mut self, now: Instant, applied_count: u64) {
+        let elapsed = now - self.updated_at;
+        if elapsed.is_zero() {
+            return;
+        }
+        let latest_rate = (applied_count - self.applied_count) as f64 / elapsed.as_secs_f64();
+        let weight = 1.0 - (-elapsed.div_duration_f64(RATE_WINDOW)).exp();
+        self.rate += (latest_rate - self.rate) * weight;
+        (self.applied_count, self.updated_at) = (applied_count, now);
     }
 }
 
@@ -44,10 +74,10 @@ mod tests {
     use super::*;
 
     /// Returns the delay after the last batch of one second at `command_count` per millisecond.
-    fn measure_delay(pacer: &mut Pacer, command_count: usize) -> Option<Duration> {
+    fn measure_delay(pacer: &mut Pacer, command_count: u64, is_leader: bool) -> Option<Duration> {
         let mut record_batch = || {
             let now = pacer.updated_at + Duration::from_millis(1);
-            Some(pacer.record_batch(now, command_count)? - now)
+            Some(pacer.record_batch(now, pacer.applied_count + command_count, is_leader)? - now)
         };
         (0..1000).fold(None, |_, _| record_batch())
     }
@@ -55,11 +85,19 @@ mod tests {
     #[test]
     fn delays_batches_only_under_heavy_load() {
         let mut pacer = Pacer::new(Instant::now());
-        assert_eq!(measure_delay(&mut pacer, 2), None);
-        assert!(measure_delay(&mut pacer, 5).unwrap() < MAX_INTERVAL / 2);
-        assert!(
-            (MAX_INTERVAL / 2..MAX_INTERVAL).contains(&measure_delay(&mut pacer, 1000).unwrap())
-        );
-        assert_eq!(measure_delay(&mut pacer, 1), None);
+        assert_eq!(measure_delay(&mut pacer, 2, true), None);
+        assert!(measure_delay(&mut pacer, 3, true).unwrap() < MAX_INTERVAL / 2);
+        assert_eq!(measure_delay(&mut pacer, 3, false), None);
+        let leader_delay = measure_delay(&mut pacer, 1000, true).unwrap();
+        assert!((MAX_INTERVAL / 2..MAX_INTERVAL).contains(&leader_delay));
+        assert!(measure_delay(&mut pacer, 1000, false).unwrap() < leader_delay / 2);
+        assert_eq!(measure_delay(&mut pacer, 1, true), None);
+    }
+
+    #[test]
+    fn commands_since_an_old_batch_are_not_taken_for_a_burst() {
+        let mut pacer = Pacer::new(Instant::now());
+        let now = pacer.updated_at + Duration::from_secs(100);
+        assert_eq!(pacer.record_batch(now, 100_000, true), None);
     }
 }

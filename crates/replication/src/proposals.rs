@@ -57,11 +57,14 @@ pub(crate) async fn commit_forwarded_batch(
     node: &Node,
     batch: CommandBatch,
 ) -> Result<AppliedBatch, CallError> {
-    let is_leader = node.status.borrow().leader_index == Some(node.config.node_index);
-    let queue = (node.proposals.upgrade().filter(|_| is_leader))
+    let queue = (node.proposals.upgrade().filter(|_| is_leader(node)))
         .ok_or_else(|| CallError::Rejected("the replica is not the leader".to_owned()))?;
     let commands = Arc::unwrap_or_clone(batch.0);
     submit_proposal(&queue, commands, node.config.settings.request_timeout).await
+}
+
+fn is_leader(node: &Node) -> bool {
+    node.status.borrow().leader_index == Some(node.config.node_index)
 }
 
 /// Returns when `queue` is closed and every proposal has its result.
@@ -77,8 +80,8 @@ pub(crate) async fn commit_proposals(node: &Node, mut queue: mpsc::Receiver<Prop
             () = &mut timer, if is_paused => is_paused = false,
             Some(first) = queue.recv(), if !is_paused && batches.len() < MAX_BATCHES_IN_FLIGHT => {
                 let (batch, is_full) = collect_batch(first, &mut queue);
-                let command_count = batch.iter().map(|proposal| proposal.commands.len()).sum();
-                let next_start = pacer.record_batch(Instant::now(), command_count);
+                let applied_count = node.storage.applier.get_applied_command_count();
+                let next_start = pacer.record_batch(Instant::now(), applied_count, is_leader(node));
                 if let Some(next_start) = next_start.filter(|_| !is_full) {
                     timer.as_mut().reset(next_start);
                     is_paused = true;
