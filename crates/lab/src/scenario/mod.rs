@@ -5,6 +5,7 @@ mod capacity;
 mod conduct;
 mod definition;
 mod figures;
+mod peers;
 mod prefill;
 mod report;
 mod runner;

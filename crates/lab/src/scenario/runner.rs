@@ -1,7 +1,6 @@
 //! Runs a scenario's stages, on this machine's own cluster or against one on other machines.
 
 use std::{
-    num::NonZeroU32,
     path::{Path, PathBuf},
     time::{Duration, Instant},
 };
@@ -10,14 +9,14 @@ use anyhow::{Context, Result, ensure};
 use frostproof::cluster::{Cluster, NodeRole};
 use frostproof_client::{Client, Exclusion};
 use frostproof_evidence::parse_bundle_json;
-use frostproof_peers::{measure_crrl, measure_frost_ed25519};
 use frostproof_protocol::Evidence;
 use frostproof_provision::files::{Access, write_json};
 use rand::{SeedableRng, rngs::StdRng};
 use tokio::{task::block_in_place, time::sleep};
 
 use super::{
-    Figures, REPORT_VERSION, Report, Scenario, capacity::search_capacity, prefill::History,
+    Figures, REPORT_VERSION, Report, Scenario, capacity::search_capacity,
+    peers::insert_peer_figures, prefill::History,
 };
 use crate::{
     adversary::{BehaviorEntry, validate_behaviors},
@@ -35,7 +34,6 @@ use crate::{
 };
 
 pub const FAULTS_FILE_NAME: &str = "faults.json";
-const PEER_SIGNATURE_COUNT: NonZeroU32 = NonZeroU32::new(200).unwrap();
 /// Leaves time to arm the behaviors and to take the first samples.
 const START_DELAY_MS: u64 = 1000;
 /// The same with a fixed time zero, where it also has to cover the warm-up's last requests.
@@ -176,15 +174,7 @@ impl Plan {
 
     fn finish_report(&self, mut report: Report) -> Result<Report> {
         if self.scenario.measure_peers {
-            for (name, time) in [
-                (
-                    "peers.frost-ed25519_ms",
-                    measure_frost_ed25519(PEER_SIGNATURE_COUNT)?,
-                ),
-                ("peers.crrl_ms", measure_crrl(PEER_SIGNATURE_COUNT)?),
-            ] {
-                report.figures.insert(name, time.as_secs_f64() * 1000.0);
-            }
+            insert_peer_figures(&mut report.figures)?;
         }
         report.evaluate(&self.cluster.directory)?;
         Ok(report)
