@@ -30,7 +30,15 @@ commitments; four unused accessors; and an unused dependency. No source file exc
 | `hashbrown` in three versions; `itertools`, `getrandom` and `syn` in two | Left. Other crates choose them. |
 | Licences | Each linked crate is available under a permissive one. The release archive now carries their notices. |
 
-No advisory database was available, so `cargo audit` has not been run.
+`cargo audit` 0.23, with the advisory database of 2027-01-01, reports three crates. All come in through `frost-ed25519` 3.0.0, its latest version.
+
+| advisory | does it apply | decision |
+| --- | --- | --- |
+| RUSTSEC-2026-0620: wrong products for chosen points in the AVX-512 backend of curve25519-dalek 4.1.3 | Only with a nightly compiler, on a processor with IFMA. The judge would then use that backend, and a coordinator chooses the points. | 4.1.4 has the fix, but `frost-ed25519` requires exactly 4.1.3. The evidence crate now refuses to compile on nightly, except for fuzzing. The check was tried by inverting it on stable. |
+| Nine soundness advisories for the containers of `heapless` 0.7 | No: `frost-core` calls only postcard's `to_allocvec` and `from_bytes`. | Left. |
+| `atomic-polyfill` is unmaintained | No: `heapless` uses it only on microcontrollers. | Left. |
+
+The starting design had warned of the IFMA bug in 5.0, and we had assumed that it was new in that version.
 
 ## Tests that failed now and then
 

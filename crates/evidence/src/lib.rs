@@ -4,6 +4,14 @@
 //! Only this crate constructs the `Proven*` types. It does no I/O, and depends on the protocol
 //! crate and `frost-ed25519`, never on the tuned signing code (B3).
 
+// `frost-ed25519` 3.0 requires exactly curve25519-dalek 4.1.3. Only a nightly compiler enables that
+// version's AVX-512 backend, whose wrong products for chosen points would reach the judge.
+#[cfg(all(target_arch = "x86_64", not(fuzzing)))]
+#[rustversion::nightly]
+compile_error!(
+    "a nightly compiler enables faulty arithmetic in curve25519-dalek 4.1.3 (RUSTSEC-2026-0620); build with stable Rust"
+);
+
 mod bundle_file;
 mod exclusion;
 #[cfg(feature = "fixture")]
