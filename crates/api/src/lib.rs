@@ -11,6 +11,7 @@ mod body;
 mod command_log;
 mod config;
 mod context;
+mod executor;
 mod extract;
 mod isolation;
 mod lingering_stream;

@@ -24,7 +24,7 @@ use hyper::{
     service::{Service, service_fn},
 };
 use hyper_util::{
-    rt::{TokioExecutor, TokioIo, TokioTimer},
+    rt::{TokioIo, TokioTimer},
     server::conn::auto,
     service::TowerToHyperService,
 };
@@ -38,7 +38,12 @@ use tokio_util::{
     task::TaskTracker,
 };
 
-use crate::{HttpConfig, lingering_stream::LingeringStream, tls::TlsServer};
+use crate::{
+    HttpConfig,
+    executor::{ConnectionThreads, StreamExecutor},
+    lingering_stream::LingeringStream,
+    tls::TlsServer,
+};
 
 /// Applies to the TLS handshake, and again to the headers of the first request.
 const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
@@ -85,16 +90,8 @@ impl ApiServer {
         let listener = bind_tcp_listener(*listen)?;
         let local_address = listener.local_addr()?;
 
-        let mut http = auto::Builder::new(TokioExecutor::new());
-        http.http1()
-            .timer(TokioTimer::new())
-            .header_read_timeout(IDLE_TIMEOUT);
-        http.http2()
-            .timer(TokioTimer::new())
-            .keep_alive_interval(IDLE_TIMEOUT)
-            .max_concurrent_streams(MAX_CONCURRENT_STREAMS);
         let server = Arc::new(Server {
-            http,
+            threads: ConnectionThreads::start()?,
             tls,
             service: TowerToHyperService::new(router),
             tasks: TaskTracker::new(),
@@ -140,7 +137,7 @@ impl ApiServer {
 }
 
 struct Server {
-    http: auto::Builder<TokioExecutor>,
+    threads: ConnectionThreads,
     tls: Option<TlsServer>,
     service: TowerToHyperService<Router>,
     tasks: TaskTracker,
@@ -150,16 +147,20 @@ struct Server {
 impl Server {
     async fn accept_connections(self: Arc<Self>, listener: TcpListener, max_connections: u32) {
         let connections = Arc::new(Semaphore::new(max_connections as usize));
-        while let Ok(permit) = connections.clone().acquire_owned().await {
+        for runtime in self.threads.cycle_runtimes() {
+            let Ok(permit) = connections.clone().acquire_owned().await else {
+                return;
+            };
             match listener.accept().await {
                 Ok((stream, address)) => {
                     let server = self.clone();
-                    self.tasks.spawn(async move {
+                    let connection = async move {
                         if let Err(error) = server.serve_connection(stream).await {
                             tracing::debug!(%address, %error, "HTTP connection failed");
                         }
                         drop(permit);
-                    });
+                    };
+                    self.tasks.spawn_on(connection, runtime);
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept an HTTP connection");
@@ -170,6 +171,8 @@ impl Server {
     }
 
     async fn serve_connection(&self, stream: TcpStream) -> Result<(), axum::BoxError> {
+        // Registers the socket with this thread's runtime.
+        let stream = TcpStream::from_std(stream.into_std()?)?;
         stream.set_nodelay(true)?;
         let stream = LingeringStream::new(stream);
         let stream: BoxedStream = match &self.tls {
@@ -191,7 +194,8 @@ impl Server {
                 response
             })
         });
-        let mut connection = pin!(self.http.serve_connection(TokioIo::new(stream), service));
+        let http = configure_http(self.threads.create_executor());
+        let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service));
         // A child token has its own lock, so connections do not contend when they poll it.
         let shutdown = self.shutdown.child_token();
         let first_request_timeout = async {
@@ -208,6 +212,18 @@ impl Server {
         }
         connection.await
     }
+}
+
+fn configure_http(executor: StreamExecutor) -> auto::Builder<StreamExecutor> {
+    let mut http = auto::Builder::new(executor);
+    http.http1()
+        .timer(TokioTimer::new())
+        .header_read_timeout(IDLE_TIMEOUT);
+    http.http2()
+        .timer(TokioTimer::new())
+        .keep_alive_interval(IDLE_TIMEOUT)
+        .max_concurrent_streams(MAX_CONCURRENT_STREAMS);
+    http
 }
 
 /// hyper closes an HTTP/1 connection whose request body is unread, but does not announce it, and

@@ -92,6 +92,33 @@ async fn serves_http2_without_tls() {
 }
 
 #[tokio::test]
+async fn one_http2_connection_serves_more_streams_than_its_thread_takes() {
+    const CALL_COUNT: usize = 300;
+    let (cluster, leader, _) = Cluster::start(Default::default()).await;
+    let client = create_client_builder()
+        .http2_prior_knowledge()
+        .build()
+        .unwrap();
+    let calls = (0..CALL_COUNT).map(|index| {
+        let url = format!("{}/v1/groups/group-0/requests?wait=300", leader.client.url);
+        let call = client.post(url).bearer_auth(ADMIN_TOKEN);
+        Reply::fetch(call.body(create_dsse_body(index.to_string()).to_string()))
+    });
+    let (replies, ()) = tokio::join!(futures::future::join_all(calls), async {
+        cluster.wait_until_pending(CALL_COUNT).await;
+        let page = leader
+            .client
+            .get("/v1/requests?limit=1000")
+            .await
+            .expect_status(200);
+        for request in page["items"].as_array().unwrap() {
+            cluster.sign_request(get_id(request));
+        }
+    });
+    assert!(replies.iter().all(|reply| reply.status == 200));
+}
+
+#[tokio::test]
 async fn client_that_writes_whole_body_first_receives_413() {
     let (_cluster, leader, _) = Cluster::start(Default::default()).await;
     let body = vec![b' '; 16 << 20];
