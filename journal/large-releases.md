@@ -1,0 +1,48 @@
+# Large releases and other groups
+
+Problem: T9 allows the p99 of other groups to rise by less than half while one group signs 6,000 packages. On the full topology it
+rose by 30, 50 and 74%, most in the release's first second. It had not been profiled.
+
+## Where the delay comes from
+
+The cluster here has 600 signers and 960 groups on 18 CPUs of Zen 5, with 80 ms of delay, three releases per run, and compilers running
+beside it at a lower priority. Other traffic is 300 requests/s, which leaves about the same share of the CPUs idle as 900/s does on 32.
+Each single request was classified by its time within the release, and by whether its group shares a member with the release's group.
+
+| time since the release began | p50, p90 without a shared member | with one |
+| --- | --- | --- |
+| between releases (both kinds) | 87, 91 | |
+| 0 to 0.1 s | 90, 99 | 89, 104 |
+| 0.3 to 0.4 s | 114, 133 | 116, 138 |
+| 0.4 to 0.5 s | 114, 156 | 112, 139 |
+| 0.6 to 1 s | 106, 119 | 106, 120 |
+| 1 to 2.5 s | 97 to 100, 107 to 113 | 96 to 100, 105 to 111 |
+
+Times are in milliseconds. Three guesses were wrong:
+
+- **Queues and empty nonce pools at the 15 members.** Groups that share no member are delayed just as much.
+- **Parsing 13 MB, and the body's share of the HTTP/2 connection.** The first 100 ms, in which both happen, are the least affected.
+- **One cause.** The peak is the second in which three gateways commit and store the whole batch: 36 log writes took over 10 ms, up to
+  67 ms, and 10 applies up to 43 ms. But a plateau follows for as long as the group signs at its window's limit. With other traffic at
+  900/s, the 18 CPUs were saturated and the plateau was as high as the peak.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| A smaller dispatch window | Not built. It leaves the peak, and the busiest group needs its window at 9,000 requests/s. |
+| Fewer proposals in flight per batch | Not built. The rate then depends on the commit latency, and is highest where one disk is shared. |
+| A rate for each group's batch items, at admission | Chosen. It spreads the commits, and the dispatches follow at the same rate. |
+
+| `batch_items_per_second` | p99 between releases | during | during each release | a release takes | log writes over 10 ms |
+| --- | --- | --- | --- | --- | --- |
+| unlimited | 132 (p90 91) | 138 (p90 115) | 119, 150, 136 | 2.7 to 3.1 s | 36 |
+| **2,000** | 92 (p90 87) | 103 (p90 97) | 100, 105, 105 | 3.5 s | 9 |
+| 1,200 | 95 (p90 91) | 103 (p90 97) | 99, 104, 104 | 5.2 to 5.5 s | 8 |
+
+These are one run each, and the first had more work beside it than the others, which also spoiled its p99 between releases.
+
+The rate applies only while the gateway sees requests of another group, so a lone client loses nothing. Clients give up 3 s after their
+`wait`, so pacing ends after half of `wait` or 1 s, whichever is longer. It is spread evenly over that time: a cut-off would release
+the rest as one burst. A batch that spans many groups is not slowed down. Neither is a release that is sent as single calls, and one
+that is sent to three gateways gets three times the rate.
