@@ -61,3 +61,19 @@ Verifying in each coordinator's link task was rejected: that task does not know 
 could demand any number of verifications.
 
 A follower kept 8 batches in flight. With round trips of several milliseconds it uses them all before the first returns, so the limit is now 64.
+
+## Light load
+
+At 900/s nearly every command is a commit of its own, and the gateways take 3.4 ms per signature: 39% in the Raft threads, 15% in the log's
+write and fdatasync, and 22% in futex, epoll and eventfd calls (the shares overlap). They make 31 thread switches and 4 disk flushes per
+signature. The leader's Raft thread is busy half of the time, so fewer commits might have shortened T2's tail. In
+`experiments/one-commit-in-flight` the leader's next batch waits for a running one, or for 1 ms:
+
+| batches in flight before the wait, three paired runs | gateway CPU, ms | p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| no wait | 2.03, 2.36, 2.90 | 11.4, 12.1, 7.3 | 35, 36, 17 |
+| 2 | 2.02, 2.31, 2.83 | 12.2, 12.6, 7.6 | 33, 34, 16 |
+| 1 | 1.85, 2.15, 2.48 | 13.3, 13.1, 8.4 | 30, 35, 17 |
+
+It saves a tenth of the CPU time and costs 1 to 2 ms at the median, with no clear gain at p99 on this busy machine. Rejected. The wake-ups
+of a lone commit are unchanged.
