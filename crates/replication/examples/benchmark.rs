@@ -3,7 +3,7 @@
 //!
 //! `cargo run --release -p frostproof-replication --example benchmark [DIRECTORY]`
 
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::net::TcpListener;
 use std::path::Path;
 use std::sync::Arc;
@@ -46,6 +46,7 @@ impl SnapshotSource for NullSnapshot {
 
 impl StateMachine for NullMachine {
     type Snapshot = NullSnapshot;
+    type Sink = Vec<u8>;
 
     fn get_applied_position(&self) -> io::Result<Option<AppliedPosition>> {
         Ok(self.0.lock().clone())
@@ -60,8 +61,12 @@ impl StateMachine for NullMachine {
         self.get_applied_position().map(NullSnapshot)
     }
 
-    fn install_snapshot(&mut self, mut reader: &mut dyn Read) -> io::Result<()> {
-        let position: Option<(u64, Vec<u8>)> = borsh::from_reader(&mut reader)?;
+    fn create_snapshot_sink(&mut self) -> io::Result<Vec<u8>> {
+        Ok(Vec::new())
+    }
+
+    fn install_snapshot(&mut self, sink: Vec<u8>) -> io::Result<()> {
+        let position: Option<(u64, Vec<u8>)> = borsh::from_slice(&sink)?;
         *self.0.lock() = position.map(|(index, metadata)| AppliedPosition { index, metadata });
         Ok(())
     }

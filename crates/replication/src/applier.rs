@@ -1,7 +1,7 @@
 //! Drives the application's [`StateMachine`], and implements openraft's interface over it.
 
-use std::fs::File;
-use std::io::{self, BufReader, Read};
+use std::any::Any;
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -17,11 +17,10 @@ use tokio::sync::watch;
 
 use crate::blocking::run_blocking;
 use crate::stall_timer::StallTimer;
-use crate::state_machine::{AppliedPosition, SnapshotSource, StateMachine};
+use crate::state_machine::{AppliedPosition, SnapshotSink, SnapshotSource, StateMachine};
 use crate::types::{ClusterIdentity, Entry, LogId, Payload, TypeConfig, build_membership};
 
 const METADATA_VERSION: u8 = 1;
-const SNAPSHOT_READ_BUFFER_BYTES: usize = 1 << 20;
 
 /// One call of [`StateMachine::apply`] ends with the entry that reaches this size.
 const APPLY_BATCH_BYTES: u64 = 4 << 20;
@@ -72,7 +71,8 @@ trait DynStateMachine: Send {
         position: AppliedPosition,
     ) -> io::Result<Vec<Bytes>>;
     fn create_view(&mut self) -> io::Result<Box<dyn SnapshotSource>>;
-    fn replace_state(&mut self, reader: &mut dyn Read) -> io::Result<()>;
+    fn create_sink(&mut self) -> io::Result<Box<dyn SnapshotSink>>;
+    fn replace_state(&mut self, sink: Box<dyn Any>) -> io::Result<()>;
 }
 
 impl<S: StateMachine> DynStateMachine for S {
@@ -94,8 +94,12 @@ impl<S: StateMachine> DynStateMachine for S {
         Ok(Box::new(self.create_snapshot()?))
     }
 
-    fn replace_state(&mut self, reader: &mut dyn Read) -> io::Result<()> {
-        self.install_snapshot(reader)
+    fn create_sink(&mut self) -> io::Result<Box<dyn SnapshotSink>> {
+        Ok(Box::new(self.create_snapshot_sink()?))
+    }
+
+    fn replace_state(&mut self, sink: Box<dyn Any>) -> io::Result<()> {
+        self.install_snapshot(*sink.downcast().expect("`create_sink` made the sink"))
     }
 }
 
@@ -182,19 +186,21 @@ impl Applier {
         }
     }
 
-    /// Replaces the state with the snapshot in `file`, which must end at `expected_log_id`.
-    pub async fn install_snapshot_file(
+    /// Blocks.
+    pub fn create_sink(&self) -> io::Result<Box<dyn SnapshotSink>> {
+        self.0.machine.lock().create_sink()
+    }
+
+    /// Replaces the state with the snapshot in `sink`, which must end at `expected_log_id`.
+    pub async fn install_snapshot(
         &self,
-        file: File,
+        sink: Box<dyn SnapshotSink>,
         expected_log_id: Option<LogId>,
     ) -> io::Result<()> {
         let applier = self.clone();
         run_blocking(move || {
             let mut machine = applier.0.machine.lock();
-            machine.replace_state(&mut BufReader::with_capacity(
-                SNAPSHOT_READ_BUFFER_BYTES,
-                file,
-            ))?;
+            machine.replace_state(sink)?;
             match machine.load_applied_state()? {
                 Some(state) if Some(state.log_id) == expected_log_id => {
                     applier.record_persisted_state(&state);
@@ -287,7 +293,7 @@ impl Applier {
 ///
 /// A local snapshot is only a durable position. A peer that needs the data downloads a new view,
 /// so that no view pins old versions of the state between transfers.
-pub(crate) type SnapshotData = Option<File>;
+pub(crate) type SnapshotData = Option<Box<dyn SnapshotSink>>;
 
 #[derive(Clone)]
 pub(crate) struct RaftApplier {
@@ -352,10 +358,10 @@ impl RaftStateMachine<TypeConfig> for RaftApplier {
         meta: &SnapshotMetaOf<TypeConfig>,
         data: SnapshotData,
     ) -> io::Result<()> {
-        let file =
+        let sink =
             data.ok_or_else(|| io::Error::other("snapshot to install was not downloaded"))?;
         self.applier
-            .install_snapshot_file(file, meta.last_log_id.map(Into::into))
+            .install_snapshot(sink, meta.last_log_id.map(Into::into))
             .await
     }
 

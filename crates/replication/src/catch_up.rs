@@ -101,15 +101,13 @@ pub(crate) async fn copy_log(
                 }
             }
             FetchResponse::Purged => {
-                let (state, file) = download_snapshot(node, peer_index).await?;
+                let (state, sink) = download_snapshot(node, peer_index).await?;
                 if state.log_id.index < first_index {
                     return Err(build_peer_error(format!(
                         "the snapshot ends before index {first_index}"
                     )));
                 }
-                applier
-                    .install_snapshot_file(file, Some(state.log_id))
-                    .await?;
+                applier.install_snapshot(sink, Some(state.log_id)).await?;
                 node.storage.align_log().await?;
                 first_index = state.log_id.index + 1;
             }

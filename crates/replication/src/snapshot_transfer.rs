@@ -1,28 +1,24 @@
 //! Streams a snapshot from one replica to another.
 //!
-//! The receiver always pulls, over a link of its own, so a transfer delays no heartbeat. It spools
-//! the stream to an unnamed file, because openraft treats a failed installation as fatal.
+//! The receiver always pulls, over a link of its own, so a transfer delays no heartbeat. It fills
+//! a sink before it tells openraft, because openraft treats a failed installation as fatal.
 
-use std::fs::File;
-use std::io::{self, BufWriter, Seek, Write};
+use std::io::{self, BufWriter, Read, Write};
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use futures::StreamExt;
 use openraft::{Snapshot, SnapshotMeta};
-use tokio::sync::{Mutex, mpsc};
+use tokio::sync::{Mutex, mpsc, oneshot};
 
 use crate::applier::{AppliedState, Applier};
 use crate::blocking::run_blocking;
 use crate::node::{Node, Raft};
 use crate::rpc::{CallError, PeerClient, Request, Response};
-use crate::state_machine::SnapshotSource;
+use crate::state_machine::{SnapshotSink, SnapshotSource};
 use crate::types::{LogId, Vote};
 
 const CHUNK_BYTES: usize = 1 << 20;
 const CHUNKS_IN_FLIGHT: usize = 8;
-
-/// The spool file is flushed at this interval, so that its writeback never floods the disk queue.
-const SPOOL_SYNC_INTERVAL_BYTES: u64 = 8 << 20;
 
 impl From<io::Error> for CallError {
     fn from(error: io::Error) -> Self {
@@ -100,11 +96,11 @@ impl Write for ChunkWriter<'_> {
     }
 }
 
-/// Downloads the current state of a peer. Returns the file positioned at its start.
+/// Downloads the current state of a peer.
 pub(crate) async fn download_snapshot(
     node: &Node,
     peer_index: usize,
-) -> Result<(AppliedState, File), CallError> {
+) -> Result<(AppliedState, Box<dyn SnapshotSink>), CallError> {
     let address = node.addresses[peer_index].subscribe();
     let client = PeerClient::connect(&node.config, peer_index, address, node.connector.clone());
     client
@@ -121,8 +117,32 @@ pub(crate) async fn download_snapshot(
     let peer = &node.config.peers[peer_index].name;
     tracing::info!(peer, index = state.log_id.index, "downloading a snapshot");
 
-    let data_dir = node.config.data_dir.clone();
-    let mut file = run_blocking(move || tempfile::tempfile_in(data_dir)).await?;
+    let applier = node.storage.applier.clone();
+    let mut sink = run_blocking(move || applier.create_sink()).await?;
+    let (chunk_sender, chunks) = mpsc::channel(CHUNKS_IN_FLIGHT);
+    let (result_sender, result) = oneshot::channel();
+    // Not a blocking task, for the same reason as the export.
+    std::thread::Builder::new()
+        .name("snapshot-import".to_owned())
+        .spawn(move || {
+            let result = sink.read_from(&mut ChunkReader {
+                chunks,
+                chunk: Bytes::new(),
+                is_complete: false,
+            });
+            let _ = result_sender.send(result.map(|()| sink));
+        })?;
+    let length = forward_chunks(&client, chunk_sender).await?;
+    let sink = result.await.map_err(io::Error::other)??;
+    tracing::info!(peer, length, "downloaded a snapshot");
+    Ok((state, sink))
+}
+
+/// Returns the number of bytes, after the empty last chunk or once the receiver stops reading.
+async fn forward_chunks(
+    client: &PeerClient,
+    chunks: mpsc::Sender<Bytes>,
+) -> Result<u64, CallError> {
     let mut responses = futures::stream::repeat_with(|| client.call(Request::ReadSnapshot))
         .buffered(CHUNKS_IN_FLIGHT);
     let mut length = 0;
@@ -131,22 +151,27 @@ pub(crate) async fn download_snapshot(
             Some(Response::SnapshotChunk { offset, bytes }) if offset == length => bytes,
             _ => return Err(CallError::from_unexpected_response()),
         };
-        if bytes.is_empty() {
-            file.rewind()?;
-            tracing::info!(peer, length, "downloaded a snapshot");
-            return Ok((state, file));
-        }
-        let is_sync_due =
-            length % SPOOL_SYNC_INTERVAL_BYTES + bytes.len() as u64 >= SPOOL_SYNC_INTERVAL_BYTES;
         length += bytes.len() as u64;
-        file = run_blocking(move || {
-            file.write_all(&bytes)?;
-            if is_sync_due {
-                file.sync_data()?;
-            }
-            Ok(file)
-        })
-        .await?;
+        let is_last = bytes.is_empty();
+        if chunks.send(bytes).await.is_err() || is_last {
+            return Ok(length);
+        }
+    }
+}
+
+struct ChunkReader {
+    chunks: mpsc::Receiver<Bytes>,
+    chunk: Bytes,
+    is_complete: bool,
+}
+
+impl Read for ChunkReader {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.chunk.is_empty() && !self.is_complete {
+            self.chunk = (self.chunks.blocking_recv()).ok_or(io::ErrorKind::ConnectionAborted)?;
+            self.is_complete = self.chunk.is_empty();
+        }
+        (&mut self.chunk).reader().read(buffer)
     }
 }
 
@@ -182,7 +207,7 @@ pub(crate) async fn install_leader_snapshot(
             snapshot: None,
         }
     } else {
-        let (state, file) = download_snapshot(node, leader_index).await?;
+        let (state, sink) = download_snapshot(node, leader_index).await?;
         if Some(state.log_id) < last_log_id || state.log_id.ballot > vote.ballot {
             return Err(CallError::Rejected(
                 "the sender of the request no longer leads".to_owned(),
@@ -190,7 +215,7 @@ pub(crate) async fn install_leader_snapshot(
         }
         Snapshot {
             meta: state.to_snapshot_meta(),
-            snapshot: Some(file),
+            snapshot: Some(sink),
         }
     };
     let result = raft.install_full_snapshot(vote.into(), snapshot).await;

@@ -1,5 +1,6 @@
 //! The interface between the replicated log and the state that it is applied to.
 
+use std::any::Any;
 use std::io::{self, Read, Write};
 
 use bytes::Bytes;
@@ -19,6 +20,8 @@ pub struct AppliedPosition {
 pub trait StateMachine: Send + 'static {
     /// A point-in-time view of the state.
     type Snapshot: SnapshotSource;
+    /// Holds a received state until it is installed.
+    type Sink: SnapshotSink;
 
     /// Returns the position of the last `apply` or `install_snapshot`, or `None` for empty state.
     fn get_applied_position(&self) -> io::Result<Option<AppliedPosition>>;
@@ -32,11 +35,27 @@ pub trait StateMachine: Send + 'static {
     /// Returns a view of the current state in constant time.
     fn create_snapshot(&mut self) -> io::Result<Self::Snapshot>;
 
-    /// Replaces all state with the output of [`SnapshotSource::write_to`].
+    /// Returns an empty sink. Filling or dropping it does not change the state.
+    fn create_snapshot_sink(&mut self) -> io::Result<Self::Sink>;
+
+    /// Replaces all state with the content of a filled `sink`.
     ///
-    /// The new state is durable on return. After a crash or an error from `reader`, the state is
-    /// either the previous one or the new one.
-    fn install_snapshot(&mut self, reader: &mut dyn Read) -> io::Result<()>;
+    /// The new state is durable on return. After a crash, the state is either the previous one or
+    /// the new one.
+    fn install_snapshot(&mut self, sink: Self::Sink) -> io::Result<()>;
+}
+
+/// Receives a snapshot while its [`StateMachine`] goes on applying commands.
+pub trait SnapshotSink: Any + Send + Sync {
+    /// Stores the output of [`SnapshotSource::write_to`]. Called once. An error only ends the transfer.
+    fn read_from(&mut self, reader: &mut dyn Read) -> io::Result<()>;
+}
+
+/// For a state that fits in memory.
+impl SnapshotSink for Vec<u8> {
+    fn read_from(&mut self, reader: &mut dyn Read) -> io::Result<()> {
+        reader.read_to_end(self).map(drop)
+    }
 }
 
 /// A point-in-time view of a [`StateMachine`].

@@ -1,6 +1,6 @@
 //! Runs openraft's storage test suite on the log and the state machine adapter.
 
-use std::io::{self, Read, Seek, Write};
+use std::io::{self, Write};
 
 use bytes::Bytes;
 use futures::Stream;
@@ -31,6 +31,7 @@ impl SnapshotSource for PositionMachine {
 
 impl StateMachine for PositionMachine {
     type Snapshot = Self;
+    type Sink = Vec<u8>;
 
     fn get_applied_position(&self) -> io::Result<Option<AppliedPosition>> {
         Ok(self
@@ -48,8 +49,12 @@ impl StateMachine for PositionMachine {
         Ok(self.clone())
     }
 
-    fn install_snapshot(&mut self, mut reader: &mut dyn Read) -> io::Result<()> {
-        self.0 = borsh::from_reader(&mut reader)?;
+    fn create_snapshot_sink(&mut self) -> io::Result<Vec<u8>> {
+        Ok(Vec::new())
+    }
+
+    fn install_snapshot(&mut self, sink: Vec<u8>) -> io::Result<()> {
+        self.0 = borsh::from_slice(&sink)?;
         Ok(())
     }
 }
@@ -68,9 +73,14 @@ impl RaftStateMachine<TypeConfig> for DownloadingApplier {
         let Some(mut snapshot) = self.0.get_current_snapshot().await? else {
             return Ok(None);
         };
-        let file = snapshot.snapshot.insert(tempfile::tempfile()?);
-        self.0.applier.create_view()?.unwrap().1.write_to(file)?;
-        file.rewind()?;
+        let mut sink = Vec::new();
+        self.0
+            .applier
+            .create_view()?
+            .unwrap()
+            .1
+            .write_to(&mut sink)?;
+        snapshot.snapshot = Some(Box::new(sink));
         Ok(Some(snapshot))
     }
 

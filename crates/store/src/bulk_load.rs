@@ -66,7 +66,9 @@ impl Store {
                 encode_value(outcome)
             }))
             .chain(index_keys.into_iter().map(|key| (key, Vec::new())));
-        self.backend.replace(entries.map(Ok))?;
+        let generation = self.backend.create_generation()?;
+        generation.ingest(entries.map(Ok))?;
+        self.backend.install_generation(generation)?;
         self.get_reader().lock().totals = Totals {
             accepted_count: request_count,
             signed_count: request_count - refused_count,

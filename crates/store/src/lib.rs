@@ -25,6 +25,6 @@ pub use command::{Command, Response};
 pub use listing::{Page, RequestFilter, RequestState};
 pub use reader::StoreReader;
 pub use records::*;
-pub use snapshot::Snapshot;
+pub use snapshot::{IncomingSnapshot, Snapshot};
 pub use store::Store;
 pub use working_set::{PendingLoad, StoreEvent, Subscription};

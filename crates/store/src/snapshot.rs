@@ -4,11 +4,11 @@
 use std::io::{self, BufReader, BufWriter, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use frostproof_replication::SnapshotSource;
+use frostproof_replication::{SnapshotSink, SnapshotSource};
 use sha2::{Digest, Sha256};
 
 use crate::{
-    backend::{DiskView, Order},
+    backend::{DiskView, Generation, Order},
     keys::{Key, MAX_KEY_BYTES, get_state_range},
 };
 
@@ -17,6 +17,15 @@ const BUFFER_BYTES: usize = 256 << 10;
 
 /// A point-in-time view of the store.
 pub struct Snapshot(pub(crate) DiskView);
+
+/// A state that is written beside the current one, and removed unless it is installed.
+pub struct IncomingSnapshot(pub(crate) Generation);
+
+impl SnapshotSink for IncomingSnapshot {
+    fn read_from(&mut self, reader: &mut dyn Read) -> io::Result<()> {
+        self.0.ingest(read_entries(reader)?)
+    }
+}
 
 impl SnapshotSource for Snapshot {
     fn persist(&self) -> io::Result<()> {
@@ -38,7 +47,7 @@ impl SnapshotSource for Snapshot {
 }
 
 /// The iterator yields an error if the stream is truncated, out of order or fails its digest.
-pub(crate) fn read_entries(
+fn read_entries(
     reader: &mut dyn Read,
 ) -> io::Result<impl Iterator<Item = io::Result<(Key, Vec<u8>)>>> {
     let mut reader = BufReader::with_capacity(BUFFER_BYTES, reader);

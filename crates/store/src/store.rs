@@ -1,21 +1,16 @@
 //! Applies batches of commands atomically, and connects the store to the replicated log.
 
-use std::{
-    io::{self, Read},
-    path::Path,
-    sync::Arc,
-};
+use std::{io, path::Path, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use frostproof_replication::{AppliedPosition, StateMachine};
 
 use crate::{
-    Command, DiskBackend, MemoryBackend, Response, Snapshot, StoreReader, Totals,
+    Command, DiskBackend, IncomingSnapshot, MemoryBackend, Response, Snapshot, StoreReader, Totals,
     apply::Applier,
     backend::{Backend, Order, create_corruption_error},
     keys::{Table, encode_value, parse_sequence},
-    snapshot::read_entries,
     transaction::Transaction,
     working_set::WorkingSet,
 };
@@ -178,6 +173,7 @@ fn read_checkpoint(backend: &dyn Backend) -> io::Result<Option<(u64, Checkpoint)
 
 impl StateMachine for Store<DiskBackend> {
     type Snapshot = Snapshot;
+    type Sink = IncomingSnapshot;
 
     fn get_applied_position(&self) -> io::Result<Option<AppliedPosition>> {
         Ok(self.position.clone())
@@ -199,8 +195,12 @@ impl StateMachine for Store<DiskBackend> {
         Ok(Snapshot(self.backend.create_view()))
     }
 
-    fn install_snapshot(&mut self, reader: &mut dyn Read) -> io::Result<()> {
-        self.backend.replace(read_entries(reader)?)?;
+    fn create_snapshot_sink(&mut self) -> io::Result<IncomingSnapshot> {
+        self.backend.create_generation().map(IncomingSnapshot)
+    }
+
+    fn install_snapshot(&mut self, sink: IncomingSnapshot) -> io::Result<()> {
+        self.backend.install_generation(sink.0)?;
         self.reload()
     }
 }

@@ -1,7 +1,7 @@
 use std::{fs, path::Path, sync::Arc};
 
 use frostproof_protocol::*;
-use frostproof_replication::{AppliedPosition, SnapshotSource, StateMachine};
+use frostproof_replication::{AppliedPosition, SnapshotSink, SnapshotSource, StateMachine};
 use frostproof_store::*;
 
 fn parse_name(text: &str) -> Name {
@@ -214,14 +214,16 @@ fn restart_and_snapshot_restore_the_working_set() {
     );
     let mut corrupt = stream.clone();
     corrupt[stream.len() / 2] ^= 1;
-    assert!(other.install_snapshot(&mut &corrupt[..]).is_err());
-    assert!(
-        other
-            .install_snapshot(&mut &stream[..stream.len() - 1])
-            .is_err()
-    );
+    for mut damaged in [&corrupt[..], &stream[..stream.len() - 1]] {
+        let mut sink = other.create_snapshot_sink().unwrap();
+        assert!(sink.read_from(&mut damaged).is_err());
+    }
+    // `CURRENT` and one generation: the failed transfers left nothing.
+    assert_eq!(fs::read_dir(other_directory.path()).unwrap().count(), 2);
+    let mut sink = other.create_snapshot_sink().unwrap();
+    sink.read_from(&mut &stream[..]).unwrap();
     assert_eq!(other.get_reader().get_totals().accepted_count, 1);
-    other.install_snapshot(&mut &stream[..]).unwrap();
+    other.install_snapshot(sink).unwrap();
     let other = reopen_store(other, other_directory.path());
     assert_eq!(
         other.get_reader().subscribe().initial_events,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -94,6 +94,7 @@ impl SnapshotSource for TestSnapshot {
 
 impl StateMachine for TestMachine {
     type Snapshot = TestSnapshot;
+    type Sink = Vec<u8>;
 
     fn get_applied_position(&self) -> io::Result<Option<AppliedPosition>> {
         Ok(self
@@ -129,11 +130,15 @@ impl StateMachine for TestMachine {
         Ok(TestSnapshot(self.clone(), self.state.lock().clone()))
     }
 
-    fn install_snapshot(&mut self, mut reader: &mut dyn Read) -> io::Result<()> {
+    fn create_snapshot_sink(&mut self) -> io::Result<Vec<u8>> {
+        Ok(Vec::new())
+    }
+
+    fn install_snapshot(&mut self, sink: Vec<u8>) -> io::Result<()> {
         let installed_snapshot_count = self.state.lock().installed_snapshot_count + 1;
         *self.state.lock() = State {
             installed_snapshot_count,
-            ..borsh::from_reader(&mut reader)?
+            ..borsh::from_slice(&sink)?
         };
         self.create_snapshot()?.persist()
     }

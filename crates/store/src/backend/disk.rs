@@ -8,7 +8,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc, RwLock,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
 };
 
@@ -31,6 +31,7 @@ const GENERATION_PREFIX: &str = "generation-";
 pub struct DiskBackend {
     directory: PathBuf,
     current: RwLock<Arc<Generation>>,
+    next_number: AtomicU64,
     damage: DamageReporter,
 }
 
@@ -48,7 +49,7 @@ impl DamageReporter {
     }
 }
 
-struct Generation {
+pub(crate) struct Generation {
     number: u64,
     write_buffer: WriteBuffer,
     engine: Arc<Engine>,
@@ -100,6 +101,7 @@ impl DiskBackend {
         remove_other_generations(directory, Some(generation.number))?;
         Ok(Self {
             directory: directory.to_owned(),
+            next_number: AtomicU64::new(generation.number + 1),
             current: RwLock::new(Arc::new(generation)),
             damage: DamageReporter::default(),
         })
@@ -113,14 +115,14 @@ impl DiskBackend {
         self.damage.0.subscribe()
     }
 
-    /// Replaces all content with `entries`, which are in ascending key order.
-    pub(crate) fn replace(
-        &self,
-        entries: impl Iterator<Item = io::Result<(Key, Vec<u8>)>>,
-    ) -> io::Result<()> {
+    /// Returns an empty generation, whose files are removed if it is dropped before its installation.
+    pub(crate) fn create_generation(&self) -> io::Result<Generation> {
+        let number = self.next_number.fetch_add(1, Ordering::Relaxed);
+        Generation::open(&self.directory, number)
+    }
+
+    pub(crate) fn install_generation(&self, generation: Generation) -> io::Result<()> {
         let previous = self.get_generation();
-        let generation = Generation::open(&self.directory, previous.number + 1)?;
-        generation.engine.ingest(entries)?;
         generation.make_current(&self.directory)?;
         previous
             .directory
@@ -185,6 +187,14 @@ impl DiskView {
 }
 
 impl Generation {
+    /// Fills an empty generation with `entries`, which are in ascending key order.
+    pub(crate) fn ingest(
+        &self,
+        entries: impl Iterator<Item = io::Result<(Key, Vec<u8>)>>,
+    ) -> io::Result<()> {
+        self.engine.ingest(entries)
+    }
+
     fn open(directory: &Path, number: u64) -> io::Result<Self> {
         let path = directory.join(get_generation_name(number));
         let engine = Arc::new(Engine::open(&path)?);

@@ -17,7 +17,7 @@ use bytes::Bytes;
 use itertools::Either;
 
 pub use disk::DiskBackend;
-pub(crate) use disk::DiskView;
+pub(crate) use disk::{DiskView, Generation};
 pub use memory::MemoryBackend;
 
 use crate::keys::Key;

@@ -34,6 +34,12 @@ fn write_statements(backend: &DiskBackend, sequences: Range<u64>, value_bytes: O
     backend.create_view().persist().unwrap();
 }
 
+fn replace_entries(backend: &DiskBackend, entries: impl Iterator<Item = (Key, Vec<u8>)>) {
+    let generation = backend.create_generation().unwrap();
+    generation.ingest(entries.map(Ok)).unwrap();
+    backend.install_generation(generation).unwrap();
+}
+
 fn list_files(directory: &Path) -> Vec<PathBuf> {
     let entries = fs::read_dir(directory).unwrap();
     let mut paths: Vec<_> = entries.map(|entry| entry.unwrap().path()).collect();
@@ -105,8 +111,7 @@ fn random_operations_match_the_memory_backend() {
             disk = DiskBackend::open(directory.path()).unwrap();
         } else if step % 41 == 0 {
             let entries = read_all(&disk).into_iter();
-            disk.replace(entries.map(|(key, value)| Ok((key, value.into()))))
-                .unwrap();
+            replace_entries(&disk, entries.map(|(key, value)| (key, value.into())));
         }
         let mut keys = [draw_key(&mut rng), draw_key(&mut rng)];
         keys.sort();
@@ -184,8 +189,8 @@ fn corrupted_index_table_fails_its_read() {
     let directory = tempfile::tempdir().unwrap();
     let build_key = |sequence| Table::RequestId.build_sequence_key(sequence);
     let backend = DiskBackend::open(directory.path()).unwrap();
-    let entries = (0..10_000).map(|sequence| Ok((build_key(sequence), vec![0; 8])));
-    backend.replace(entries).unwrap();
+    let entries = (0..10_000).map(|sequence| (build_key(sequence), vec![0; 8]));
+    replace_entries(&backend, entries);
     let tables = list_files(
         &directory
             .path()

@@ -16,8 +16,8 @@ use super::{
 };
 use crate::support::{PROGRAM, TestDirectory, create_request, get_repository_path, run_command};
 
-/// More than the store's memtable holds, so that the store has a table file.
-const LARGE_REQUEST_COUNT: usize = 34;
+/// More than a segment of the store's value log holds.
+const LARGE_REQUEST_COUNT: usize = 66;
 
 /// Starts two 3-of-5 groups. The one gateway has no peer that could replace a file that it cannot read.
 async fn start_cluster(directory: &TestDirectory) -> Result<Harness> {
