@@ -17,6 +17,12 @@ const LATE_RATE_WEIGHT: f32 = 1.0 / 16.0;
 const REQUIRED_PROBE_COUNT: u32 = 3;
 const MIN_PROBE_INTERVAL: u64 = 16;
 const MAX_PROBE_INTERVAL: u64 = 2048;
+/// A coordinator is slow while its share of slow results exceeds the best one's by this much.
+const MAX_SLOW_RATE_EXCESS: f32 = 0.3;
+const SLOW_RATE_WEIGHT: f32 = 1.0 / 64.0;
+/// A slow coordinator ranks as if it had this many more requests, so it takes only the overflow of
+/// a heavy load, and a probe every `MIN_PROBE_INTERVAL` dispatches while it is idle.
+const SLOW_PENALTY_COUNT: usize = 128;
 
 #[derive(Default)]
 pub(super) struct Coordinators {
@@ -35,6 +41,8 @@ pub(super) struct CoordinatorState {
     last_heard_at: Duration,
     last_dispatch_count: u64,
     late_rate: f32,
+    slow_rate: f32,
+    is_slow: bool,
     probation: Option<Probation>,
 }
 
@@ -111,13 +119,14 @@ impl Coordinators {
             .filter(|(_, state)| state.has_capacity(now));
         let best = candidates.min_by_key(|(key, state)| {
             let is_demoted = state.probation.as_ref().is_some_and(|probation| {
-                !state.outstanding.is_empty()
-                    || self.dispatch_count < state.last_dispatch_count + probation.probe_interval
+                !state.is_probe_due(self.dispatch_count, probation.probe_interval)
             });
+            let is_penalized =
+                state.is_slow && !state.is_probe_due(self.dispatch_count, MIN_PROBE_INTERVAL);
             (
                 get_last_dispatch_time(key),
                 is_demoted,
-                state.outstanding.len(),
+                state.outstanding.len() + SLOW_PENALTY_COUNT * usize::from(is_penalized),
                 state.last_dispatch_count,
             )
         });
@@ -156,20 +165,40 @@ impl Coordinators {
         }
     }
 
-    pub(super) fn record_latency(&mut self, key: &PublicKey, latency: Duration) {
+    pub(super) fn record_latency(
+        &mut self,
+        key: &PublicKey,
+        latency: Duration,
+        is_slow: bool,
+        now: Duration,
+    ) {
+        let best_slow_rate = self.find_best_rate(key, now, |state| state.slow_rate);
         if let Some(state) = self.states.get_mut(key) {
             state.latency = (state.latency * 15 + latency) / 16;
+            state.slow_rate += (f32::from(is_slow) - state.slow_rate) * SLOW_RATE_WEIGHT;
+            state.is_slow =
+                best_slow_rate.is_some_and(|best| state.slow_rate > best + MAX_SLOW_RATE_EXCESS);
         }
+    }
+
+    /// Returns the lowest rate among the coordinators in good standing, other than `key`.
+    fn find_best_rate(
+        &self,
+        key: &PublicKey,
+        now: Duration,
+        get_rate: fn(&CoordinatorState) -> f32,
+    ) -> Option<f32> {
+        (self.states.iter())
+            .filter(|(other, state)| {
+                *other != key && state.probation.is_none() && !state.is_stalled(now)
+            })
+            .map(|(_, state)| get_rate(state))
+            .reduce(f32::min)
     }
 
     /// Returns whether this result demoted the coordinator.
     pub(super) fn record_result(&mut self, key: &PublicKey, is_late: bool, now: Duration) -> bool {
-        let best_late_rate = (self.states.iter())
-            .filter(|(other, state)| {
-                *other != key && state.probation.is_none() && !state.is_stalled(now)
-            })
-            .map(|(_, state)| state.late_rate)
-            .reduce(f32::min);
+        let best_late_rate = self.find_best_rate(key, now, |state| state.late_rate);
         let Some(state) = self.states.get_mut(key) else {
             return false;
         };
@@ -224,6 +253,10 @@ impl Coordinators {
 }
 
 impl CoordinatorState {
+    fn is_probe_due(&self, dispatch_count: u64, probe_interval: u64) -> bool {
+        self.outstanding.is_empty() && dispatch_count >= self.last_dispatch_count + probe_interval
+    }
+
     fn is_stalled(&self, now: Duration) -> bool {
         now >= self.last_heard_at + STALL_TIMEOUT
     }

@@ -31,6 +31,11 @@ impl LatencyEstimator {
         self.get_expected_latency(group, size_bytes) * 3 / 2 + SLACK
     }
 
+    /// A slower result is normal for one request, but not for most of a coordinator's.
+    pub(super) fn get_slow_threshold(&self, group: &Name, size_bytes: usize) -> Duration {
+        self.get_expected_latency(group, size_bytes) * 17 / 16 + SLACK
+    }
+
     /// Leaves the coordinator time for two attempts, and doubles with each earlier dispatch.
     pub(super) fn get_timeout(
         &self,

@@ -64,13 +64,13 @@ impl Dispatcher {
         let latency = received_at.saturating_sub(record.first_sent_at);
         // After a repeated dispatch, the time may include an outage of any length.
         if record.first_sent_at == record.last_sent_at {
-            let is_late = latency
-                > self
-                    .latencies
-                    .get_late_threshold(&group_id, pending.get_size_bytes());
+            let size_bytes = pending.get_size_bytes();
+            let is_late = latency > self.latencies.get_late_threshold(&group_id, size_bytes);
+            let is_slow = latency > self.latencies.get_slow_threshold(&group_id, size_bytes);
             let is_assignee = pending.stage.is_assigned_to(&sender);
             self.latencies.record_latency(&group_id, latency);
-            self.coordinators.record_latency(&sender, latency);
+            self.coordinators
+                .record_latency(&sender, latency, is_slow, context.now.monotonic);
             if is_assignee {
                 self.record_result(context, &sender, is_late);
             }

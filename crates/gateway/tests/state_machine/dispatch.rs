@@ -1,5 +1,7 @@
 use std::collections::{BTreeSet, HashMap};
 
+use std::{collections::BTreeMap, time::Duration};
+
 use frostproof_evidence::fixture::derive_member_key;
 use frostproof_protocol::{wire::*, *};
 use frostproof_store::{RefusalCode, RequestResult};
@@ -154,6 +156,47 @@ fn coordinator_that_drops_requests_is_demoted_and_regains_its_share() {
     assert_eq!(harness.metrics.coordinator_demotions.get(), 1);
     count_dispatches(&mut harness, 1500, false);
     assert_eq!(count_dispatches(&mut harness, 100, false), 50);
+}
+
+#[test]
+fn slower_coordinator_gets_only_probes_until_it_recovers() {
+    let mut harness = Harness::new();
+    let slower = harness.coordinators[0];
+    let mut results = BTreeMap::new();
+    let mut request_count = 0;
+    // Submits a request every 2 ms. The other coordinator answers after 90 ms.
+    let mut count_dispatches = |count: usize, latency_ms: u64| {
+        let mut slower_count = 0;
+        for _ in 0..count {
+            request_count += 1;
+            harness.submit_request("group-1", &request_count.to_string(), NO_DEADLINE);
+            for dispatch in std::mem::take(&mut harness.dispatches) {
+                slower_count += usize::from(dispatch.0 == slower);
+                let latency_ms = if dispatch.0 == slower { latency_ms } else { 90 };
+                let due_at = harness.elapsed + Duration::from_millis(latency_ms);
+                results.insert((due_at, dispatch.1.request_id), dispatch);
+            }
+            harness.advance_clock(2);
+            while let Some(entry) = results
+                .first_entry()
+                .filter(|entry| entry.key().0 <= harness.elapsed)
+            {
+                harness.return_signature(&entry.remove());
+            }
+        }
+        slower_count
+    };
+    count_dispatches(500, 90);
+    count_dispatches(500, 135);
+    let slower_count = count_dispatches(1000, 135);
+    assert!((1..50).contains(&slower_count), "{slower_count} dispatches");
+    count_dispatches(4000, 90);
+    let slower_count = count_dispatches(1000, 90);
+    assert!(
+        (450..550).contains(&slower_count),
+        "{slower_count} dispatches"
+    );
+    assert_eq!(harness.metrics.coordinator_demotions.get(), 0);
 }
 
 #[test]
