@@ -69,11 +69,69 @@ during which the other requests are slowest. Only `never` on seed 3 met all of T
 | doubtful, 4,000 ms | 87, 87 | 162, 138 | 235, 228 | 1.30 |
 | never | 94, 86 | 198, 566 | 262, 739 | 1.03 |
 
-## Decision
+## The first decision
 
-The default is `doubtful` with 4,000 ms, because the p99 matters more than CPU time and real signers do not share a machine. The
+The default became `doubtful` with 4,000 ms, because the p99 matters more than CPU time and real signers do not share a machine. The
 evidence for it is the model and two noisy runs. Use `never` where the signers' CPU is scarce, and `always` only where it is
 plentiful and the p99.9 matters.
 
 The final runs with 4,000 ms gave a p99 of 122 to 137 ms on one machine, about 1.6 round trips. The aim of 1.25 was reached only in the
 model. On 1,000 machines it was 190 to 201 ms, and no run there tried 2,000 ms (`many-machines.md`).
+
+## Why the p99 doubled on 1,000 machines
+
+Latency has two modes, one round trip and two, so the p99 jumps when the second holds 1% of the requests. The useful measure is that
+share. The model gained the differences of the large run, a warm-up of 5 s, and a limit of 140 ms in place of 110. Seeds 1 to 3:
+
+| conditions | 4,000 ms: % over 140 ms | 2,000 ms |
+| --- | --- | --- |
+| the wave | 0.64, 0.78, 0.59 | 0.37, 0.47, 0.32 |
+| 3 ms more per round trip, and 2 ms of jitter | 0.68, 0.78, 0.65 | 0.39, 0.50, 0.35 |
+| 4.5% of the signers fall silent | 0.83, 0.99, 0.79 | 0.49, 0.59, 0.45 |
+| both | 0.87, **1.02**, 0.81 | 0.50, 0.62, 0.50 |
+
+The threshold adds 0.3 points, the failed machines 0.2, and jitter 0.04. Neither of the first two crosses 1% alone. The first suspect,
+jitter on machines with one CPU, was wrong as far as the model can show.
+
+### A lower threshold at the old price
+
+2,000 ms takes 1.54 attempts in the wave, and 1.57 without any fault. Each row is under both conditions, at 2,000 ms unless stated.
+
+| change | % over 140 ms | attempts | without faults |
+| --- | --- | --- | --- |
+| none, at 4,000 ms | 0.81 to 1.02 | 1.33 | 1.38 |
+| none | 0.50 to 0.62 | 1.54 | 1.57 |
+| Stop after 128 extra sets without a stall | 0.49 to 0.60 | 1.50 | 1.01 |
+| Add a member's silence to its cost, up to 20 ms; up to 60 ms | 0.50 to 0.65; 0.52 to 0.67 | 1.42; 1.36 | 1.45; 1.39 |
+| Scale the random term by the silence | 0.50 to 0.62 | 1.44 | |
+| The same, counting up to 4 s of silence, at 3,000 ms | 0.66 to 0.77 | 1.33 | |
+| The same, counting up to 2 s, at 1,000 ms | 0.31 to 0.43 | 1.67 | |
+| Stop, and let silence replace three quarters of the random term, except in one selection of eight | 0.53 to 0.69 | 1.36 | 1.01 |
+| The same with nine tenths and one of 16; at 1,500 ms | 0.54 to 0.70; 0.43 to 0.54 | 1.34; 1.43 | 1.01 |
+| Three quarters and one of eight, and never in a busy group (chosen) | 0.55 to 0.71 | 1.37 | 1.01 |
+
+Adding silence to the cost would prefer a recently heard member that is 60 ms slower. Replacing part of the random term cannot. The last row
+exists because the two before it failed the test of rotation (S2): a group with steady traffic kept the same ten members.
+
+### On 35 machines
+
+The wave with 90 more signers paused from 25 s or 40 s until 59 s, one run each. Coordinators had 4 CPUs, and 27 signer machines had 2.
+
+| code | threshold | seed | p50 | p99 | % over 160 ms | attempts |
+| --- | --- | --- | --- | --- | --- | --- |
+| 696bbac, without the added pauses | 4,000 | 1 | 95.8 | 140 | 0.83 | 1.33 |
+| 696bbac | 4,000 | 1; 2 | 99.2; 98.1 | 139; 138 | 0.91; 0.91 | 1.32; 1.31 |
+| 696bbac | 2,000 | 1 | 98.8 | 126 | 0.61 | 1.53 |
+| chosen | 2,000 | 1 | 96.3 | 129 | 0.66 | 1.38 |
+| chosen | 1,500 | 1 | 94.6 | 117 | 0.50 | 1.47 |
+| chosen, with the rule for slow coordinators | 2,000 | 2 | 100.4 | 140 | 0.72 | 1.40 |
+| the same, without the added pauses | 2,000 | 1 | 101.2 | 132 | 0.62 | 1.41 |
+
+Five more runs without that rule, one at 696bbac and four with the chosen design, had a p99 of 194 to 237 ms while the hosts were busy.
+`gateway-dispatch.md` traces that to one slow coordinator. A real network thus starts at 0.8%, and 0.9% with the failures. No run here
+crossed 1% for those two causes alone, so the last 0.1 points on 1,000 machines are inferred, not reproduced.
+
+## Decision
+
+The default is `doubtful` with 2,000 ms, the stop and the preference. 1,500 ms has more margin, and is better where signers have CPUs of their own.
+It is not the default because 1.43 attempts cost 5 ms of the median where all signers share a machine.

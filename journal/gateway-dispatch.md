@@ -27,3 +27,31 @@ Dispatching a 6,000-package release at once would queue it at the 15 members, wh
 it, and every queued request would time out and be hedged. With 256 in flight, a group at an 80 ms round trip
 can still do about 2,800 a second. A request gives its slot back at its timeout, so a group that cannot sign holds
 no slot for long.
+
+## A coordinator that is only half again as slow
+
+Four waves in a row on 35 machines had a p99 of 218 to 237 ms, with old and new code alike, after five that had 117 to 139 ms. In the two
+whose records were joined, one coordinator was the cause, probably because its host took CPU from it, as the hosts of two others did:
+
+| seconds 40 to 60 of one run | requests | p50 | p99 | over 160 ms |
+| --- | --- | --- | --- | --- |
+| that coordinator | 6,872 | 148 | 341 | 36% |
+| the other one | 11,179 | 99 | 124 | 0.5% |
+
+Its own results raised the average, so too few counted as late for probation. Fewest outstanding requests left it 38% of the traffic.
+
+| option | verdict |
+| --- | --- |
+| A lower threshold for probation | Not built. Three good probes end probation, so the coordinator would oscillate, and a burst could demote all but one. |
+| Add the excess latency to the ranking | Not built. Under saturation that is feedback with a delay and a high gain. |
+| A second, slower average with a tighter threshold, and a bounded penalty | Chosen. The coordinator sheds load until its results are normal again, and still takes the overflow of a heavy load. |
+
+The wave, seed 1, one run each, with 40 ms added to the results of one coordinator. The hosts were still noisy, more so in the first run:
+
+| | that coordinator's first attempts | p50 | p99 | over 160 ms |
+| --- | --- | --- | --- | --- |
+| before | 18,696 | 133 | 218 | 14.7% |
+| after | 7,524 | 115 | 191 | 3.3% |
+
+After 40 s the only other coordinator was about as slow. Two further waves without the added delay had a p99 of 132 and 140 ms, and
+equal shares. In the state machine test, a coordinator at 135 ms beside one at 90 ms gets under 5% of the requests, and half again after it recovers.

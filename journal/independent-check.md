@@ -87,7 +87,7 @@ The same scenario, seed and schedule, on 4fafcb6 with these fixes.
 | exclusion delay | p50 183 ms, longest 13.7 s |
 | a stale gateway copies 0.9 to 1.3 GB and serves | after 30 to 46 s; the other two serve meanwhile |
 
-Slow, but not wrong, and left as it is:
+Slow, but not wrong, and left as it was until [recovery-times.md](recovery-times.md):
 
 - After a 12 s partition of a site, stalled groups resumed about 7 s after the heal. TCP's retransmission backoff is
   the likely cause; this was not traced.
@@ -124,7 +124,7 @@ The longest outages, from every second of the report:
 | 465 | all coordinators lose power | 4 | 11 |
 
 As in the second run, some requests from the partition at 497 s were still pending when the next fault began, 11 s after the heal.
-This was not traced.
+[recovery-times.md](recovery-times.md) traces this.
 
 The record decides P1 to P8, S1, the retention of D3, and the API's promises of one id, one result and no 404 after an
 acknowledgement. It shows D1, D2, N2, N3 and S2 only by their effects: nothing lost, no nonce reused, nothing left pending.

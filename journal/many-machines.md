@@ -35,9 +35,9 @@ Times are in milliseconds. The history checker passed in every run but the aband
   A change of the partition takes up to 14 s to reach all machines. All 2,500 signers had connected before the warm-up.
 - **p99 is 190 ms there and 125 ms on 38 machines,** so it has moved from one round trip to two, and one run misses by 1 ms.
   Three things differ: the machine count, the extra faults, and `doubt_threshold_ms`, which went from 2,000 to 4,000 between
-  the commits (attempts per signature are 1.31 on 1,000 machines). No run separates them. Most single seconds still have
+  the commits (attempts per signature are 1.31 on 1,000 machines). [coordinator-stragglers.md](coordinator-stragglers.md) later separated them. Most single seconds still have
   a p99 near 120 ms, and the others near 190 ms, also before the first machine fails.
-- **The waits of over 3 s** fall between 47 and 52 s, when one coordinator is dead, one is banned and 45 machines are gone. They were not traced.
+- **The waits of over 3 s** fall between 47 and 52 s, when one coordinator is dead, one is banned and 45 machines are gone. Some groups had only nine usable members then ([recovery-times.md](recovery-times.md)).
 - **The abandoned run.** At 58.3 s a second member of one group was excluded while four others had no power. Nine members
   cannot sign, so six requests stayed pending, as P2 allows. The script that drove the runs stopped the cluster on a timer
   before the final state was read, so the run has no verdict, and its percentiles come from the client history. In the later
