@@ -134,4 +134,4 @@ crossed 1% for those two causes alone, so the last 0.1 points on 1,000 machines 
 ## Decision
 
 The default is `doubtful` with 2,000 ms, the stop and the preference. 1,500 ms has more margin, and is better where signers have CPUs of their own.
-It is not the default because 1.43 attempts cost 5 ms of the median where all signers share a machine.
+It is not the default because, in the two noisy runs above where all signers shared a machine, 1.43 attempts cost 5 ms of the median.

@@ -10,7 +10,7 @@ the dialer's, a signer's demotion and the gateway's dispatch timeout. The first 
 
 `steady` at 900 requests/s on the full topology, on 35 machines in three sites, with faults from outside. Each figure is from one run.
 *Before* is 696bbac. Every request was signed and verified in all four runs; the history checker saw only the clients' records.
-Each fault exercises a different change, so a row shows that change's own gain, except where it names two.
+The later of the two runs *after* also had batched dispatch and the new store. Each fault exercises a different change, so a row shows that change's own gain, except where it names two.
 
 | fault | lasts, s | longest wait before, s | after, s | change |
 | --- | --- | --- | --- | --- |
