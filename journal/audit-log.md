@@ -30,6 +30,23 @@ which only the dirty blocks are written. Not changed.
 The padding is spaces, not zeros, so that `jq` and `grep` read a live segment. It grows from 64 KiB to 1 MiB at a time, and
 a full disk normally shows there, while the buffered records still fit.
 
+## On a disk that the gateways share
+
+T2 allows a p99 of 10 ms without added delay. At 900 requests/s, about 1,450 signers sync each second. On this volume each sync is a data
+write, an inode write and a flush, with `O_DSYNC` and with `O_DIRECT` too. The gateways' logs add 3,500 flushes. One run of 7 or 8 s each:
+
+| variant | p50 | p99 | disk busy |
+| --- | --- | --- | --- |
+| all nodes on one disk | 6.5 | 14.4 | 73% |
+| the signers' flush times aligned to 10 ms, so that they share disk flushes | 6.0 | 13.0 | 62% |
+| aligned to 40 ms | 5.5 | 13.8, and 42 at p99.9 | 59% |
+| audit logs written but never synced; two runs | 6.2, 5.4 | 10.4, 8.0 | 59%, 55% |
+| signers' data on tmpfs, gateways on the disk | 5.4 | 8.7 | 54% |
+| gateways' data on tmpfs, signers on the disk | 4.4 | 6.0 | 36% |
+
+Either side alone leaves T2 met, and no deployment has 2,500 signers on the gateways' disk. Alignment gains about 1 ms, within the noise, and
+only there, so it was not kept. The sync stays.
+
 ## Torn or modified
 
 Truncating at the first bad line would let a restart erase an edit and everything after it. A damaged segment is never

@@ -51,11 +51,50 @@ coordinator, member selection rotates every 4 s in place of every request, and c
 We expected 10 to 15% and got 3 to 4%: with Zipf traffic most rounds belong to groups that are too quiet to meet in any acceptable
 window. Affinity also lets one slow coordinator keep whole groups until it is demoted. Rejected.
 
+## Batches of dispatches
+
+The affinity experiment had left two things out. The gateway dealt the requests of one commit out to all four coordinators, and a coordinator sent each
+package as soon as it was prepared, so two packages for one signer rarely met in a write. Now:
+
+- new requests that are ready together go to one coordinator, 64 at a time;
+- the coordinator holds prepared packages while others are being prepared, for at most 10 ms, and then queues each signer's frames together;
+- a member that the batch wakes anyway is preferred among members of similar latency.
+
+A fourth part, an interval between dispatches that grew with the number of active groups, was built, ran on main for half an hour and was
+removed (`experiments/dispatch-interval`). The figures are from the full topology on 32 otherwise idle CPUs, switching within one cluster, 5 s
+each. The coordinator's two parts are on in all rows. The first five steps of this series were lost to other work on the machine.
+
+| gateway | requests/s | p50 | p99 | coordinators | signers | signer wake-ups per signature |
+| --- | --- | --- | --- | --- | --- | --- |
+| one request at a time | 3,800; 4,500 | 30; 52 | 62; 113 | 0.93; 0.77 ms | 3.80; 3.70 ms | 10.4; 9.2 |
+| **a commit's requests together** | 3,800; 4,500; 4,500 | 32; 45; 46 | 55; 187; not printed | 0.75; 0.70; 0.71 ms | 3.69; 3.58; 3.53 ms | 10.0; 8.6; 8.6 |
+| and an interval of 8 ms | the same | 36; 48; 51 | 103; not printed; 105 | 0.73; 0.69; 0.70 ms | 3.69; 3.56; 3.61 ms | 9.5; 9.0; 8.6 |
+| and an interval of 20 ms | the same | 50; 63; 64 | 82; 104; 117 | 0.63; 0.62; 0.62 ms | 3.47; 3.41; 3.37 ms | 8.6; 7.6; 7.9 |
+
+Before commits were spaced by 8 ms (`gateway-cpu.md`), the 20 ms interval looked twice as good: on 1,100 signers and 14 CPUs, six alternating
+pairs gave 3.51 to 3.70 against 3.11 to 3.30 ms for the signers, and 0.69 to 0.77 against 0.50 to 0.56 ms for the coordinators. Most of that
+came from keeping a batch together, which costs no time. The rest is 0.27 ms of CPU for 18 ms of latency, and latency comes first.
+
+We had estimated that 33 ms would halve the wake-ups and save 23% of a signer's time. It did cut them to 5.5, but a round with warm caches
+still costs about 300 µs on a loaded machine, not the 140 µs of the idle one.
+
+Holding packages broke a test of the background checks, which was right to fail: each package took the whole batch as its depth in the signer's
+queue, so all of a batch's timeouts expired together, and too late.
+
 ## One signature over many rounds
 
-A Merkle root over the headers or authorizations of a batch was not built. Signing them is 15 µs per signature, 0.3% of the total.
-Verifying them is 7.5% of a signer's time, but a signer saves a verification only if it holds two rounds of the same batch, and the
-table above shows how rare that is. Each envelope would also need a Merkle path to stay provable by itself.
+`experiments/header-tree` signs the Merkle root of a batch's headers, sends each header's path, and lets a signer skip a root that it has just
+verified. It covers the signing path only; blame would also need the path in every header report, transcript and bundle. With the 20 ms
+interval, which gives it the largest batches that we have, and one profile each:
+
+| share of the role's CPU time | a signature per header | one per batch |
+| --- | --- | --- |
+| signer: verification and SHA-256, at 4,200/s | 10.2% | 9.0% |
+| coordinator: signing, at 4,200/s on a busy machine | 1.8% | 0.1% |
+| signer and coordinator, at the wave's 900/s | 8.3% and 1.0% | 8.1% and 1.0% |
+
+That is 0.05 ms per signature at best, and nothing at the wave's rate, where a batch is one round. It does not pay for a second evidence
+format. A batched authorization would have the same ceiling, and was not built.
 
 ## Batch calls
 

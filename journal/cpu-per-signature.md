@@ -39,8 +39,24 @@ compares with run warm, in one loop, on an idle machine.
 The allocator was the wrong guess twice. It is 7% of a signer's profile and 15% of a gateway's, but those samples are cache misses
 on memory that any allocator would have to touch.
 
+## The machine's share
+
+- **Any code is slower on the loaded machine.** The profile's pure arithmetic takes 1.3 to 1.8 times its idle time. `crrl` took 12.1 ms with all
+  32 CPUs running it, against 8.5 to 10.9 ms alone. `run capacity` now reports both; T4 is still judged by the idle figure.
+- **The scheduler leaves 15% of the CPU time idle** with 500 runnable threads, spread over all CPUs. So about 27 CPUs are available, and
+  6,000 signatures/s would need 4.2 ms or less each, after the load generator's 0.3 ms.
+- **Priorities do not help.** Signers at nice 10 timed out (up to 1.29 attempts per signature, p99 of 1.2 s). `SCHED_BATCH` looked like a gain in
+  one series, and made no difference in six alternating pairs.
+
+With batches of 20 ms, a signer's 320 µs per round are: group commitment and hashes 23%, nonces 13.5%, two verifications 8%, share and
+self-check 6%, envelope 4%, so 55% cryptography; kernel 16%; allocator 5.5%; audit records 5%.
+
 ## What is left
 
+No item is worth more than about 0.1 ms, and the gap to T4 on a fast host is about 1 ms.
+
+- Nonce commitments would take less than half the time in s2n-bignum's constant-time code, but neither `graviola` nor `aws-lc-rs` exports
+  that function. Their X25519 call gives no sign bit, and their key generation clamps the scalar, which would bias the nonces.
 - The audit log's fsync, once a second per signer, is 5 to 8% of a signer's time, and an estimated half of the shared disk's writes. A
   longer period would lose more of a record that cannot be recomputed, so it stays.
 - tokio's timer wheel wakes a process two or three times per timer, an estimated 2% at capacity.

@@ -64,3 +64,15 @@ Every other invalid share without an exclusion still counts as infinite.
 A signer showed 18 to 21 MB resident. In a small cluster 1.5 MB of 17.8 MB was anonymous; the rest was
 the 28 MB executable and its libraries, which all signers share. Scenarios report both numbers, and
 judge T12 by the larger.
+
+A real signer pays for those pages too, since the kernel maps far more of a file than is touched. So the signer is now also an executable of its
+own, and `--signer-program` lets the lab use it. After 20 s at 900 requests/s:
+
+| executable | size of code and data | largest signer | of which from files |
+| --- | --- | --- | --- |
+| `frostproof-lab`, 1,100 signers | 25 MB | 21.5 MB | 18.9 MB |
+| `frostproof-signer`, 1,100 signers | 5.2 MB | 9.0 MB | 6.5 MB |
+| `frostproof-signer` built in one command with the lab, which adds features to shared crates; 2,500 signers | 6.0 MB | 10.1 MB | about 7.4 MB |
+
+Dropping the pages with `madvise` after start-up was rejected, because it would only change the number. The smaller program also keeps the storage
+engine, Raft and the HTTP client out of a process that holds key shares.

@@ -103,8 +103,9 @@ impl Coordinators {
     }
 
     pub(super) fn can_take_batch(&self, key: &PublicKey, now: Duration) -> bool {
-        (self.states.get(key))
-            .is_some_and(|state| state.probation.is_none() && state.has_capacity(now))
+        (self.states.get(key)).is_some_and(|state| {
+            state.probation.is_none() && !state.is_slow && state.has_capacity(now)
+        })
     }
 
     /// Prefers the coordinator that has not had the request for longest, so that retries cycle through all.

@@ -3,7 +3,6 @@
 mod coordinators;
 mod fair_queue;
 mod latency;
-mod pacer;
 mod request;
 mod results;
 mod verification;
@@ -28,7 +27,6 @@ use self::{
     coordinators::Coordinators,
     fair_queue::FairQueue,
     latency::LatencyEstimator,
-    pacer::Pacer,
     request::{PendingRequest, Stage},
 };
 use crate::{context::Context, timers::Timers};
@@ -38,8 +36,9 @@ const GROUP_WINDOW_SIZE: usize = 256;
 const BACKFILL_WINDOW_SIZE: usize = 64;
 /// Backfill gets one turn in this many while normal requests wait.
 const BACKFILL_TURN_INTERVAL: u64 = 16;
-/// A larger batch is split over coordinators, since each one sends its batch serially.
-const MAX_BATCH_SIZE: usize = 128;
+/// Requests that are ready together go to one coordinator, which then wakes each signer once for
+/// all of them (journal/batching.md). It sends them serially, so a larger batch is split.
+const MAX_BATCH_SIZE: usize = 64;
 /// Retries are limited to a base rate plus one for every few first dispatches.
 const RETRY_BURST_SIZE: f64 = 512.0;
 const RETRIES_PER_SECOND: f64 = 100.0;
@@ -64,7 +63,6 @@ pub(crate) struct Dispatcher {
     holds: Timers<RequestId>,
     coordinators: Coordinators,
     latencies: LatencyEstimator,
-    pacer: Pacer,
     retry_budget: TokenBucket,
     /// By group key, so at most one per group of the manifest. Reuse makes a check 3 times faster.
     verifiers: HashMap<[u8; 32], Option<Arc<SignatureVerifier>>>,
@@ -82,7 +80,6 @@ impl Dispatcher {
             holds: Timers::default(),
             coordinators: Coordinators::default(),
             latencies: LatencyEstimator::default(),
-            pacer: Pacer::default(),
             retry_budget: TokenBucket::new(RETRIES_PER_SECOND, RETRY_BURST_SIZE),
             verifiers: HashMap::new(),
             verifications: VecDeque::new(),
@@ -160,19 +157,14 @@ impl Dispatcher {
     }
 
     pub(crate) fn get_next_timeout(&self, now: Duration) -> Option<Duration> {
-        let is_ready = |queue: QueueKind| self.queues[queue as usize].is_ready();
-        let batch_time = self.pacer.get_next_batch_time();
-        let dispatch_time = if is_ready(QueueKind::Normal) || is_ready(QueueKind::Backfill) {
-            Some(batch_time).filter(|time| *time > now)
-        } else {
-            is_ready(QueueKind::Retry)
-                .then(|| batch_time.max(self.retry_budget.get_refill_time(1.0)))
-        };
+        let has_retry = self.queues[QueueKind::Retry as usize].is_ready()
+            && self.coordinators.has_capacity(now);
+        let retry_time = has_retry.then(|| self.retry_budget.get_refill_time(1.0));
         [
             self.timers.get_next_deadline(),
             self.holds.get_next_deadline(),
             self.coordinators.get_next_stall_time(),
-            dispatch_time.filter(|_| self.coordinators.has_capacity(now)),
+            retry_time,
         ]
         .into_iter()
         .flatten()
@@ -195,17 +187,12 @@ impl Dispatcher {
     /// Dispatches queued requests while a coordinator has room for them.
     pub(crate) fn dispatch_requests(&mut self, context: &mut Context) {
         let now = context.now.monotonic;
-        if now < self.pacer.get_next_batch_time() {
-            return;
-        }
         let mut batch = None;
         while let Some(queue) = self.select_queue(now) {
             let (group, id) = self.queues[queue as usize]
                 .pop()
                 .expect("the selected queue is ready");
-            if self.dispatch_request(context, id, queue, &mut batch) {
-                self.pacer.record_dispatch(now, &group);
-            } else {
+            if !self.dispatch_request(context, id, queue, &mut batch) {
                 self.queues[queue as usize].release(&group);
             }
         }
@@ -260,7 +247,7 @@ impl Dispatcher {
             (self.coordinators.select(now, get_last_dispatch_time))
                 .expect("a coordinator has capacity")
         };
-        let coordinator_key = if self.pacer.is_batching() && pending.dispatch_count == 0 {
+        let coordinator_key = if pending.dispatch_count == 0 {
             batch.take_if(|(key, size)| {
                 *size == MAX_BATCH_SIZE || !self.coordinators.can_take_batch(key, now)
             });

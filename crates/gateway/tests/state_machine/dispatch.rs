@@ -1,5 +1,3 @@
-use std::collections::{BTreeSet, HashMap};
-
 use std::{collections::BTreeMap, time::Duration};
 
 use frostproof_evidence::fixture::derive_member_key;
@@ -214,55 +212,21 @@ fn large_release_does_not_delay_another_group() {
     assert_eq!(harness.reader.get_totals().signed_count, 6001);
 }
 
-/// Returns each dispatch's delay in ms, and its time and coordinator.
-fn run_steady_load(
-    harness: &mut Harness,
-    group_count: u64,
-    rate_per_ms: u64,
-) -> Vec<(u64, (u64, PublicKey))> {
-    let mut submit_times = HashMap::new();
-    let mut dispatches = Vec::new();
-    for _ in 0..400 {
-        let now_ms = harness.get_now().unix_ms;
-        for index in now_ms * rate_per_ms..(now_ms + 1) * rate_per_ms {
-            let (group, label) = (
-                format!("group-{}", 1 + index % group_count),
-                format!("{now_ms}-{index}"),
-            );
-            submit_times.insert(harness.submit_request(&group, &label, NO_DEADLINE), now_ms);
-        }
-        while let Some(dispatch) = harness.dispatches.pop_front() {
-            if let Some(submitted_ms) = submit_times.remove(&dispatch.1.request_id) {
-                dispatches.push((now_ms - submitted_ms, (now_ms, dispatch.0)));
-            }
-            harness.return_signature(&dispatch);
-        }
-        harness.advance_clock(1);
-    }
-    dispatches
-}
-
 #[test]
-fn dispatches_are_batched_only_while_many_groups_are_active() {
-    let mut harness = Harness::with_groups(301);
-    for (group_count, rate_per_ms) in [(300, 1), (3, 4)] {
-        let dispatches = run_steady_load(&mut harness, group_count, rate_per_ms);
-        assert_eq!(dispatches.len() as u64, 400 * rate_per_ms);
-        assert!(dispatches.iter().all(|(delay_ms, _)| *delay_ms == 0));
+fn requests_of_one_commit_share_coordinators_in_batches() {
+    let mut harness = Harness::new();
+    // New coordinators get single requests until they have signed some.
+    for index in 0..10 {
+        harness.submit_request("group-1", &format!("probe-{index}"), NO_DEADLINE);
+        let dispatch = harness.dispatches.pop_front().unwrap();
+        harness.return_signature(&dispatch);
     }
-
-    let dispatches = &run_steady_load(&mut harness, 300, 4)[800..];
-    assert_eq!(
-        dispatches.iter().map(|(delay_ms, _)| *delay_ms).max(),
-        Some(20)
-    );
-    let batches: BTreeSet<_> = dispatches.iter().map(|(_, batch)| *batch).collect();
-    assert!(batches.len() <= 11, "{} batches", batches.len());
-    let coordinators: BTreeSet<_> = batches.iter().map(|(_, key)| key).collect();
-    assert_eq!(coordinators.len(), 2);
-
-    let dispatches = run_steady_load(&mut harness, 300, 1);
-    assert!(dispatches[250..].iter().all(|(delay_ms, _)| *delay_ms == 0));
+    for index in 0..100 {
+        harness.commit_request("group-1", &index.to_string(), NO_DEADLINE);
+    }
+    harness.process_outputs();
+    let batches = (harness.dispatches.make_contiguous()).chunk_by(|left, right| left.0 == right.0);
+    assert_eq!(batches.map(<[_]>::len).collect::<Vec<_>>(), [64, 36]);
 }
 
 #[test]

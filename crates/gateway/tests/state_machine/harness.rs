@@ -31,11 +31,7 @@ pub fn get_node_key(name: &str) -> PublicKey {
 
 impl Harness {
     pub fn new() -> Self {
-        Self::with_groups(3)
-    }
-
-    pub fn with_groups(group_count: usize) -> Self {
-        let fixture = Fixture::new(group_count, 16, 10, 15);
+        let fixture = Fixture::new(3, 16, 10, 15);
         let mut document = fixture.manifest.get_document().clone();
         for group in &mut document.groups[1..] {
             group.group_key = get_node_key(&group.id);
@@ -100,6 +96,12 @@ impl Harness {
     }
 
     pub fn submit_request(&mut self, group: &str, label: &str, deadline_unix_ms: u64) -> RequestId {
+        let id = self.commit_request(group, label, deadline_unix_ms);
+        self.process_outputs();
+        id
+    }
+
+    pub fn commit_request(&mut self, group: &str, label: &str, deadline_unix_ms: u64) -> RequestId {
         let group: Name = group.parse().unwrap();
         let statement = Statement::Raw {
             payload: label.as_bytes().to_vec().into(),
@@ -120,7 +122,6 @@ impl Harness {
             deadline_unix_ms,
         };
         self.commit_command(Command::Submit(Arc::new(Request { header, statement })));
-        self.process_outputs();
         id
     }
 
