@@ -55,3 +55,7 @@ The wave, seed 1, one run each, with 40 ms added to the results of one coordinat
 
 After 40 s the only other coordinator was about as slow. Two further waves without the added delay had a p99 of 132 and 140 ms, and
 equal shares. In the state machine test, a coordinator at 135 ms beside one at 90 ms gets under 5% of the requests, and half again after it recovers.
+
+The feared oscillation under saturation did not show. Two small clusters ran side by side on an overloaded machine, at 2,000 requests/s
+without delay, on three seeds. With the penalty, the p50 was 80, 69 and 83 ms and the p99 184, 151 and 165 ms. Without it they were
+76, 68 and 81 ms, and 163, 172 and 169 ms. CPU per signature was equal.

@@ -90,3 +90,9 @@ A request at a follower makes five round trips within the site. None was removed
 | The first commit, by dispatching before it | Members would sign statements that the log may then reject as a conflict, or lose. |
 | The second commit, by answering before it | After a leader change, a retry could return other signature bytes (P7). |
 | Follower to leader, by redirecting clients | Saves 3 ms for two thirds of the calls, which leaves 95 ms, and a load balancer hides the leader. |
+
+## Can the tests fail?
+
+Without the overdue sets, the two `overdue_requests_of_*` tests sign 205 and 1,377 of 2,000 requests. Without the monitor,
+`isolated_gateway_ends_calls_before_their_timeouts` times out. The transport's test only reads the socket option back, because losing
+packets needs privileges. The simulator passed 10,000 seeds after these changes.
