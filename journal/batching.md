@@ -57,12 +57,15 @@ The affinity experiment had left two things out. The gateway dealt the requests 
 package as soon as it was prepared, so two packages for one signer rarely met in a write. Now:
 
 - new requests that are ready together go to one coordinator, 64 at a time;
-- the coordinator holds prepared packages while others are being prepared, for at most 10 ms, and then queues each signer's frames together;
-- a member that the batch wakes anyway is preferred among members of similar latency.
+- the coordinator holds prepared packages while others are being prepared, for at most 10 ms, and then queues each signer's frames together.
 
-A fourth part, an interval between dispatches that grew with the number of active groups, was built, ran on main for half an hour and was
+The second part by itself, in three alternating steps of 5 s at 4,000/s: coordinators 0.82 to 0.85 ms against 0.77 to 0.78, and signers 3.70 to 3.95
+against 3.65 to 3.74. Also preferring the members that the batch wakes anyway gave 3.64 and 3.73 ms (its third step was disturbed), which is no
+gain with batches of about 32, so that was removed (`experiments/dispatch-interval/member-preference.patch`).
+
+A further part, an interval between dispatches that grew with the number of active groups, was built, ran on main for half an hour and was
 removed (`experiments/dispatch-interval`). The figures are from the full topology on 32 otherwise idle CPUs, switching within one cluster, 5 s
-each. The coordinator's two parts are on in all rows. The first five steps of this series were lost to other work on the machine.
+each. The coordinator holds packages and prefers members in all rows. The first five steps of this series were lost to other work on the machine.
 
 | gateway | requests/s | p50 | p99 | coordinators | signers | signer wake-ups per signature |
 | --- | --- | --- | --- | --- | --- | --- |

@@ -104,7 +104,6 @@ impl Coordinator {
                 let link = &mut self.signers[signer_index].link;
                 link.outstanding_rounds.insert(round_counter);
                 link.outstanding_bytes += size_bytes;
-                link.batch_index = Some(self.batch.index);
                 Slot {
                     member,
                     signer_index,

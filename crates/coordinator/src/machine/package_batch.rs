@@ -13,8 +13,6 @@ pub struct PackageBatch {
     /// By round counter.
     packages: BTreeMap<u64, Arc<PreparedRound>>,
     pub deadline: Option<Duration>,
-    /// The number of earlier batches.
-    pub index: u64,
 }
 
 impl PackageBatch {
@@ -31,7 +29,6 @@ impl Coordinator {
 
     pub(super) fn send_batch(&mut self, now: Duration) {
         self.batch.deadline = None;
-        self.batch.index += 1;
         for (round_counter, prepared) in mem::take(&mut self.batch.packages) {
             self.send_package(now, round_counter, prepared);
         }

@@ -238,9 +238,8 @@ impl Coordinator {
             let is_overdue = has_member(request.overdue_mask, member);
             let latency = link.latency.get_share_latency(now);
             let mut cost = latency + SERVICE_TIME * link.outstanding_rounds.len() as u32;
-            // A member that has just answered is the least likely to be paused, and one that
-            // the current batch wakes anyway signs at less cost.
-            if !has_answered && link.batch_index != Some(self.batch.index) {
+            // A member that has just answered is the least likely to be paused.
+            if !has_answered {
                 let mut fraction: f32 = self.rng.random();
                 if prefers_recent && latency / 4 > MIN_ROTATION_RANGE {
                     let doubt = link.get_doubt(now).div_duration_f32(MAX_DOUBT);

@@ -68,8 +68,6 @@ pub struct LinkState {
     /// The round counters of the attempts that selected this signer and have no reply from it.
     pub outstanding_rounds: BTreeSet<u64>,
     pub outstanding_bytes: usize,
-    /// The latest package batch with an attempt that selected this signer.
-    pub batch_index: Option<u64>,
     pub sent_count: u64,
     pub last_reply_sequence: u64,
     pub last_reply_at: Duration,

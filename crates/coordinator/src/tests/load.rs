@@ -3,7 +3,7 @@
 use frostproof_protocol::{Priority, wire::SignerToCoordinator};
 
 use super::{
-    network::{Cryptography, Network, create_single_set_config, ms},
+    network::{Cryptography, Network, PREPARE_TIME, create_single_set_config, ms},
     scripted_signer::Behavior,
 };
 use crate::{Input, SchedulingConfig};
@@ -29,21 +29,25 @@ fn burst_far_deeper_than_the_pool_takes_few_round_trips() {
 }
 
 #[test]
-fn simultaneous_requests_prefer_the_same_signers() {
-    let mut network = start_model(1, 15);
-    network.set_round_trip(0..15, ms(80));
-    network.run_for(ms(60_000));
-    let mut used_mask = 0;
-    for _ in 0..10 {
-        network.events.clear();
-        network.submit_requests(0, 4);
-        network.wait_until_signed();
-        let attempts = network.list_attempts();
-        let batch_mask = attempts.iter().fold(0, |mask, attempt| mask | attempt.1);
-        assert!(batch_mask.count_ones() <= 12, "{batch_mask:b}");
-        used_mask |= batch_mask;
+fn packages_wait_for_their_batch_for_at_most_10_ms() {
+    let config = create_single_set_config();
+    let mut network = Network::with_groups(config, 1000, 1000, Cryptography::Modelled);
+    network.start();
+    network.submit_requests(0, 1);
+    let started_at = network.now;
+    network.wait_until_signed();
+    assert_eq!(network.package_send_times, [started_at + PREPARE_TIME]);
+
+    network.package_send_times.clear();
+    let started_at = network.now;
+    for group_index in 0..1000 {
+        network.submit_requests(group_index, 1);
     }
-    assert_eq!(used_mask.count_ones(), 15);
+    network.wait_until_signed();
+    network.package_send_times.dedup();
+    let first_deadline = started_at + PREPARE_TIME + ms(10);
+    assert_eq!(network.package_send_times[0], first_deadline);
+    assert!(network.package_send_times.len() < 10);
 }
 
 #[test]

@@ -27,7 +27,7 @@ use crate::{
     job::{Outcome, ShareStatus, Work},
 };
 
-const PREPARE_TIME: Duration = Duration::from_micros(150);
+pub const PREPARE_TIME: Duration = Duration::from_micros(150);
 const OTHER_JOB_TIME: Duration = Duration::from_micros(50);
 
 pub fn ms(milliseconds: u64) -> Duration {
@@ -76,6 +76,7 @@ pub struct Network {
     pub closed_links: Vec<PublicKey>,
     /// Requests for commitments, and pings.
     pub control_message_count: usize,
+    pub package_send_times: Vec<Duration>,
     /// The mean of an exponentially distributed delay before an idle signer runs.
     pub mean_wakeup_delay: Duration,
     cryptography: Cryptography,
@@ -142,6 +143,7 @@ impl Network {
             gateway_messages: Vec::new(),
             closed_links: Vec::new(),
             control_message_count: 0,
+            package_send_times: Vec::new(),
             mean_wakeup_delay: Duration::ZERO,
             cryptography,
             signer_indices: (deployment.signer_keys.iter().map(get_public_key).zip(0..)).collect(),
@@ -402,6 +404,8 @@ impl Network {
                 Output::Signers(keys, message) => {
                     let is_control = !matches!(message, CoordinatorToSigner::Sign(_));
                     self.control_message_count += usize::from(is_control);
+                    self.package_send_times
+                        .extend((!is_control).then_some(self.now));
                     let message = Rc::new(message);
                     for key in keys {
                         let signer_index = self.signer_indices[&key];
