@@ -46,3 +46,10 @@ The rate applies only while the gateway sees requests of another group, so a lon
 `wait`, so pacing ends after half of `wait` or 1 s, whichever is longer. It is spread evenly over that time: a cut-off would release
 the rest as one burst. A batch that spans many groups is not slowed down. Neither is a release that is sent as single calls, and one
 that is sent to three gateways gets three times the rate.
+
+## A stall at the end of each release
+
+With pacing, the first run on the full topology still missed: 138 ms against 88 ms. The first three seconds of each release had a p99 of 105 to 110 ms,
+and the last one of 162 to 195 ms. The slow requests all went to the batch's gateway, and ended together. After its last commit, the batch call looked up
+6,000 finished items without yielding, for 130 ms, on the thread that by then served its whole connection. It now yields every 128 items. On 500 signers,
+one run each, p99 during releases fell from 152 to 125 ms, and the requests that ended together are gone.

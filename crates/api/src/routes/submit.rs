@@ -16,7 +16,10 @@ use frostproof_protocol::MAX_PAYLOAD_BYTES;
 use futures::{StreamExt, stream};
 use serde::Serialize;
 use serde_json::value::RawValue;
-use tokio::time::{Instant, sleep_until};
+use tokio::{
+    task::coop::consume_budget,
+    time::{Instant, sleep_until},
+};
 use utoipa::ToSchema;
 
 use crate::{
@@ -151,6 +154,8 @@ pub(super) async fn submit_batch(
     let mut results = commit_batch(&api, &caller, items, pacing_allowance).await;
     let mut is_waiting = true;
     for result in &mut results {
+        // A finished item is looked up without a wait, and this thread serves other calls too.
+        consume_budget().await;
         match result {
             Ok(request) => is_waiting = is_waiting && api.wait_for_outcome(request, deadline).await,
             Err(problem) => api.context.metrics.record_rejection(problem),
