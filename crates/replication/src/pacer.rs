@@ -1,7 +1,7 @@
 //! Spaces batches out under heavy load (`journal/gateway-cpu.md`).
 //!
 //! A commit costs about 1 ms of CPU and three fsyncs whatever its size, and a forwarded batch
-//! several wake-ups. The interval between batches grows with the rate at which commands are
+//! several wake-ups. The interval between batches follows the rate at which commands are
 //! applied, which every replica sees, and is absent while that rate is low.
 
 use std::time::Duration;
@@ -16,6 +16,9 @@ const FULLY_PACED_RATE: f64 = 7000.0;
 /// The resolution of the timer.
 const MIN_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_INTERVAL: Duration = Duration::from_millis(8);
+/// Above `FULLY_PACED_RATE` the interval shrinks again, to keep this many commands in a batch.
+/// Larger batches save little CPU time, and cross the network as bursts that add latency.
+const TARGET_COMMAND_COUNT: f64 = FULLY_PACED_RATE * MAX_INTERVAL.as_secs_f64();
 /// A follower's batch waits again at the leader, so its own interval is shorter.
 const FOLLOWER_INTERVAL_DIVISOR: u32 = 3;
 
@@ -50,6 +53,7 @@ impl Pacer {
         }
         let mut interval =
             MIN_INTERVAL + (MAX_INTERVAL - MIN_INTERVAL).mul_f64(load_fraction.min(1.0));
+        interval = interval.min(Duration::from_secs_f64(TARGET_COMMAND_COUNT / self.rate));
         if !is_leader {
             interval /= FOLLOWER_INTERVAL_DIVISOR;
         }
@@ -88,9 +92,10 @@ mod tests {
         assert_eq!(measure_delay(&mut pacer, 2, true), None);
         assert!(measure_delay(&mut pacer, 3, true).unwrap() < MAX_INTERVAL / 2);
         assert_eq!(measure_delay(&mut pacer, 3, false), None);
-        let leader_delay = measure_delay(&mut pacer, 1000, true).unwrap();
+        let leader_delay = measure_delay(&mut pacer, 7, true).unwrap();
         assert!((MAX_INTERVAL / 2..MAX_INTERVAL).contains(&leader_delay));
-        assert!(measure_delay(&mut pacer, 1000, false).unwrap() < leader_delay / 2);
+        assert!(measure_delay(&mut pacer, 7, false).unwrap() < leader_delay / 2);
+        assert!(measure_delay(&mut pacer, 20, true).unwrap() < leader_delay / 2);
         assert_eq!(measure_delay(&mut pacer, 1, true), None);
     }
 
