@@ -1,5 +1,7 @@
 //! The ordered key-value interface under the store: on disk for gateways, in memory for simulation.
 
+#[cfg(test)]
+mod crash_tests;
 mod disk;
 mod engine;
 mod locator_page;

@@ -261,3 +261,47 @@ fn version_1_is_converted_whole_after_an_interrupted_conversion() {
     assert!(DiskBackend::open(directory.path()).is_err());
     assert!(partial_path.exists());
 }
+
+#[test]
+fn empty_version_1_store_is_converted_and_keeps_later_writes() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("generation-0");
+    drop(fjall::Database::builder(path).open().unwrap());
+    fs::write(directory.path().join("CURRENT"), "frostproof-store-v1 0\n").unwrap();
+    let open_backend = || DiskBackend::open(directory.path()).unwrap();
+    assert_eq!(read_all(&open_backend()), []);
+    write_statements(&open_backend(), 0..3, Some(100));
+    assert_eq!(read_all(&open_backend()).len(), 3);
+}
+
+#[test]
+fn reads_succeed_while_segments_are_removed_and_generations_are_replaced() {
+    let directory = tempfile::tempdir().unwrap();
+    let backend = DiskBackend::open(directory.path()).unwrap();
+    let check_value = |key: &[u8], value: Bytes| {
+        assert_eq!(value.len(), LARGE_VALUE_BYTES);
+        assert_eq!(value.last(), key.last());
+    };
+    std::thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            for start in (0..320).step_by(16) {
+                write_statements(&backend, start..start + 16, Some(LARGE_VALUE_BYTES));
+                write_statements(&backend, start.saturating_sub(16)..start, None);
+                if start == 160 {
+                    let entries = read_all(&backend).into_iter();
+                    replace_entries(&backend, entries.map(|(key, value)| (key, value.into())));
+                }
+            }
+        });
+        while !writer.is_finished() {
+            for entry in backend.scan(get_state_range(), Order::Descending) {
+                let (key, value) = entry.unwrap();
+                check_value(&key, value);
+                if let Some(value) = backend.get(&key).unwrap() {
+                    check_value(&key, value);
+                }
+            }
+        }
+    });
+    assert_eq!(read_all(&backend).len(), 16);
+}

@@ -1,0 +1,89 @@
+//! The engine's files as a crash leaves them: a copy taken while the engine is open lacks the
+//! buffered end of the index's journal.
+
+use std::{collections::BTreeMap, fs, path::Path};
+
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+use super::{engine::Engine, *};
+use crate::keys::{Table, get_state_range};
+
+type State = BTreeMap<Key, Bytes>;
+
+fn copy_directory(source: &Path, target: &Path) {
+    fs::create_dir_all(target).unwrap();
+    for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
+        let target = target.join(entry.file_name());
+        if entry.file_type().unwrap().is_dir() {
+            copy_directory(&entry.path(), &target);
+        } else {
+            fs::copy(entry.path(), target).unwrap();
+        }
+    }
+}
+
+fn read_state(engine: &Engine) -> State {
+    let entries = (engine.create_view()).scan(get_state_range(), Order::Ascending);
+    entries.map(Result::unwrap).collect()
+}
+
+/// Returns `state` with `batch` applied.
+fn commit_batch(engine: &Engine, mut state: State, batch: WriteBatch) -> State {
+    engine.commit(&batch).unwrap();
+    for (key, value) in batch {
+        match value {
+            Some(value) => state.insert(key, value),
+            None => state.remove(&key),
+        };
+    }
+    state
+}
+
+#[test]
+fn crash_during_retention_leaves_a_prefix_that_accepts_writes() {
+    const BATCH_SIZE: u64 = 12;
+    const RETAINED_BATCH_COUNT: u64 = 2;
+    let mut rng = StdRng::seed_from_u64(1);
+    let mut create_batch = |batch_index: u64| -> WriteBatch {
+        let list_keys = |batch_index: u64| {
+            (batch_index * BATCH_SIZE..(batch_index + 1) * BATCH_SIZE)
+                .map(|sequence| Table::Statement.build_sequence_key(sequence))
+        };
+        let insertions = list_keys(batch_index).map(|key| {
+            let value = vec![rng.random(); rng.random_range(1 << 19..1 << 20)];
+            (key, Some(value.into()))
+        });
+        let expired_keys = (batch_index.checked_sub(RETAINED_BATCH_COUNT).into_iter())
+            .flat_map(list_keys)
+            .map(|key| (key, None));
+        insertions.chain(expired_keys).collect()
+    };
+    let directory = tempfile::tempdir().unwrap();
+    let engine = Engine::open(directory.path()).unwrap();
+    let mut states = vec![State::new()];
+    let (mut persisted_index, mut has_lost_a_batch) = (0, false);
+    for batch_index in 0..12 {
+        let state = states.last().unwrap().clone();
+        states.push(commit_batch(&engine, state, create_batch(batch_index)));
+        if batch_index == 1 {
+            engine.persist().unwrap();
+            persisted_index = states.len() - 1;
+        }
+
+        let copy = tempfile::tempdir().unwrap();
+        copy_directory(directory.path(), copy.path());
+        let recovered = Engine::open(copy.path()).unwrap();
+        let state = read_state(&recovered);
+        let index = (states.iter().position(|expected| *expected == state))
+            .expect("the recovered state follows a whole batch");
+        assert!(index >= persisted_index);
+        has_lost_a_batch |= index < states.len() - 1;
+
+        // These values differ from the ones that the crash left in the segments.
+        let expected = commit_batch(&recovered, state, create_batch(index as u64));
+        drop(recovered);
+        assert!(read_state(&Engine::open(copy.path()).unwrap()) == expected);
+    }
+    assert!(has_lost_a_batch);
+    assert!(!directory.path().join("values/0000000000").exists());
+}
