@@ -218,6 +218,8 @@ impl Generation {
 
     fn make_current(&self, directory: &Path) -> io::Result<()> {
         self.engine.persist()?;
+        // The generation's directory entry must be durable before `CURRENT` can name it.
+        File::open(directory)?.sync_all()?;
         let mut file = tempfile::NamedTempFile::new_in(directory)?;
         writeln!(file, "{FORMAT_TAG} {}", self.number)?;
         file.as_file().sync_all()?;
