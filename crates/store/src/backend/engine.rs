@@ -30,7 +30,8 @@ use crate::keys::{Key, Table, encode_value, get_prefix_range, parse_sequence};
 
 pub(super) const KEYSPACE_NAME: &str = "state";
 const BLOCK_CACHE_BYTES: u64 = 256 << 20;
-/// Small, because reads wait while a flushed memtable is freed. Each replica draws its own size, so that the replicas do not flush at the same moment.
+/// Small, because reads wait while a flushed memtable is freed. Each replica draws its own size, so
+/// that the replicas do not flush at the same moment.
 const MEMTABLE_BYTES: Range<u64> = 3 << 20..5 << 20;
 const LEVEL_0_TABLE_COUNT: u8 = 8;
 /// A compaction syncs each table, so this bounds its bursts of writes.

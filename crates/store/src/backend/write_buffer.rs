@@ -1,8 +1,8 @@
 //! Collects writes in memory and passes them to the storage engine on a background thread.
 //!
-//! The engine syncs the values of each batch, and the
-//! replicated log already holds every write. Most pending marks and checkpoints are deleted
-//! again before they leave the buffer.
+//! The engine syncs the values of each batch, which `apply` need not wait for: the replicated log
+//! already holds every write. Most pending marks and checkpoints are deleted again before they
+//! leave the buffer.
 
 use std::{
     cmp::Ordering,
