@@ -12,6 +12,9 @@ use tokio::time::Instant;
 const ACTIVITY_WINDOW: Duration = Duration::from_secs(1);
 /// Start times are rounded down to this step, so that items share commits and wake-ups.
 const START_STEP: Duration = Duration::from_millis(8);
+/// A batch of up to this many items may be as far ahead of its group's schedule. Pacing it would
+/// delay it and gain other groups nothing.
+const SMALL_BATCH_ITEM_COUNT: u32 = 512;
 
 pub(crate) struct BatchPacer {
     item_interval: Duration,
@@ -44,6 +47,14 @@ impl BatchPacer {
             && previous != *group
         {
             state.other_group_at = Some(at);
+        }
+    }
+
+    /// Returns how long before their scheduled times the items of a batch may start.
+    pub fn get_lead_time(&self, item_count: u32) -> Duration {
+        match item_count <= SMALL_BATCH_ITEM_COUNT {
+            true => self.item_interval * SMALL_BATCH_ITEM_COUNT,
+            false => Duration::ZERO,
         }
     }
 
@@ -111,6 +122,16 @@ mod tests {
         assert_eq!(schedule_items(&pacer, &batch_group, 0, 9000, 101), 200);
         assert_eq!(schedule_items(&pacer, &other_group, 0, 9000, 1), 0);
         assert_eq!(schedule_items(&pacer, &batch_group, 1001, 9000, 100), 1001);
+    }
+
+    #[test]
+    fn only_a_small_batch_may_start_all_its_items_at_once() {
+        let (pacer, batch_group, other_group) = create_pacer();
+        pacer.record_request(&other_group, pacer.created_at);
+        let lead_time_ms = pacer.get_lead_time(500).as_millis();
+        assert!(schedule_items(&pacer, &batch_group, 0, 9000, 500) <= lead_time_ms);
+        assert!(schedule_items(&pacer, &batch_group, 0, 9000, 500) > lead_time_ms);
+        assert_eq!(pacer.get_lead_time(6000), Duration::ZERO);
     }
 
     #[test]

@@ -192,6 +192,7 @@ async fn commit_batch(
     // Once the log is unavailable, the remaining items fail without a timeout each.
     let log_failure = &OnceLock::<Problem>::new();
     let (started_at, item_count) = (Instant::now(), items.len() as u32);
+    let lead_time = api.batch_pacer.get_lead_time(item_count);
     stream::iter(items)
         .chunks(CHUNK_REQUEST_COUNT)
         .map(|chunk| prepare_chunk(api, caller.clone(), chunk))
@@ -201,7 +202,7 @@ async fn commit_batch(
         .map(|(prepared, item_number)| async move {
             let prepared = prepared?;
             let latest_start = started_at + pacing_allowance * item_number / item_count;
-            pace_item(api, &prepared, latest_start).await;
+            pace_item(api, &prepared, latest_start, lead_time).await;
             if let Some(problem) = log_failure.get() {
                 return Err(problem.clone());
             }
@@ -218,13 +219,17 @@ async fn commit_batch(
         .await
 }
 
-async fn pace_item(api: &Api, prepared: &Prepared, latest_start: Instant) {
+async fn pace_item(api: &Api, prepared: &Prepared, latest_start: Instant, lead_time: Duration) {
     let now = Instant::now();
     if let Some(group) = prepared.get_proposed_group()
-        && let start = api.batch_pacer.schedule_item(group, now, latest_start)
-        && start > now
+        && let start = api
+            .batch_pacer
+            .schedule_item(group, now, latest_start + lead_time)
+        && start > now + lead_time
     {
-        api.shutdown.run_until_cancelled(sleep_until(start)).await;
+        api.shutdown
+            .run_until_cancelled(sleep_until(start - lead_time))
+            .await;
     }
 }
 

@@ -207,13 +207,13 @@ async fn paced_batch_is_acknowledged_whatever_the_configured_rate() {
         ..Default::default()
     })
     .await;
-    // Items of two groups are each other's traffic. At the configured rate they need 250 s.
+    // Items of two groups are each other's traffic. At the configured rate they need 300 s.
     let create_item = |index: usize| {
         let mut item = create_dsse_body("release");
         item["group"] = format!("group-{}", index % 2).into();
         item
     };
-    let batch = json!({"requests": (0..500).map(create_item).collect::<Vec<_>>()});
+    let batch = json!({"requests": (0..600).map(create_item).collect::<Vec<_>>()});
     let started_at = Instant::now();
     let reply = timeout(TEST_TIMEOUT, leader.client.post("/v1/batches", batch)).await;
     let body = reply.unwrap().json;
@@ -221,6 +221,6 @@ async fn paced_batch_is_acknowledged_whatever_the_configured_rate() {
     let results = body["results"].as_array().unwrap();
     assert_eq!(
         results.iter().filter(|item| item["status"] == 202).count(),
-        500
+        600
     );
 }
