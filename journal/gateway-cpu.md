@@ -44,10 +44,21 @@ threads that hand work and memory to each other.
 **The commit interval** starts at the same load as before, so 900 requests/s wait for nothing. A follower's own proposals are a sixth of
 the commands and never reached that load. All replicas now use the rate of applied commands.
 
+**All changes together,** with those of `value-log.md` and the batches of `batching.md`, in paired runs:
+
+| load | before | after |
+| --- | --- | --- |
+| 1,400/s, 10-of-15 | 1.71, 1.72 | 1.48, 1.51 |
+| 3,500/s, 2-of-3 | 1.09, 1.07 | 0.69, 0.64 |
+| 5,000/s, 2-of-3, CPUs nearly saturated | 0.73, 0.73 | 0.54, 0.52 |
+
+At 3,500 and 5,000/s, "before" already has the exact buffers and the changes to the leader's task. At 3,500/s the median rose from 16-21 ms to 27-30 ms, and p99 was unchanged.
+
 **Threads for connections.** A follower spent 285 µs per call and switched threads twice for each, a quarter of that in futex calls: the
 streams of a connection contend for its lock, and for the allocator's. Polling the streams inside the connection's task was
 considered. But tokio treats a task that wakes itself as yielding and wakes another worker, and streams and connection wake each other
 constantly. A connection on one thread is limited to that thread, so streams beyond 128 go to the shared runtime. That number was not tuned.
+The price showed later: a handler that does not yield now stalls its whole connection (`large-releases.md`).
 
 ## The leader's task
 
@@ -61,6 +72,48 @@ Verifying in each coordinator's link task was rejected: that task does not know 
 could demand any number of verifications.
 
 A follower kept 8 batches in flight. With round trips of several milliseconds it uses them all before the first returns, so the limit is now 64.
+
+These four changes were not measured apart. With all of them, the task takes 0.38 CPUs at 9,000 signatures/s on separate machines, or 42 µs
+each: header reports 10 µs, verifications that ran in the task 6 µs, outputs 6 µs. About 70% of the verifications ran in other tasks.
+
+## On separate machines (T5)
+
+The full topology without added delay, on 36 Zen 5 machines like those of `many-machines.md`: 8 CPUs for each gateway and coordinator and for the load,
+and 28 signer machines. **The machines were selected.** On the first set the hosts stole 2.1 and 1.4 CPUs from two gateways, a round trip to the
+leader took 20 to 30 ms, and the median was 111 ms at 3,000/s. Four machines were dropped for stolen time, and the gateways were moved to
+the quietest. The builds had frame pointers and 16 codegen units. The load generator verified every signature; the history checker did not run.
+
+At 9,000/s, TCP measured round trips of 5 ms between gateways and to the client, 7.5 ms to coordinators, and 13 ms from there to signers. A request makes about six,
+so the network alone is most of a median of 45 ms. Writes to the log, applies and passes of the leader's task rarely took over 10 ms and never over 45 ms. What
+remained was our own batching. Runs of 10 or 12 s at 9,000/s, each on a new cluster; the hosts' noise drifted, so compare within a series only:
+
+| series | commits | dispatches | p50 | p99 |
+| --- | --- | --- | --- | --- |
+| 1 | every 8 ms | every 20 ms, 128 per coordinator | 94 | 143 |
+| 1 | every 8 ms | every 8 ms, 128 per coordinator | 90 | 143 |
+| 1 | every 8 ms | singly | 68 | 107 |
+| 1 | every 3 ms | singly | 52 | 106 |
+| 2 | every 8 ms | singly | 68 | 135 |
+| 2 | 56 commands; 32 commands | singly | 61; 68 | 136; 139 |
+| 2 | 56 commands | every 3.5 ms, 16 per coordinator | 63 | 122 |
+| 3 | every 8 ms | a commit's requests, 64 per coordinator | 74, 66 | 116, 117 |
+| 3 | **56 commands** | **the same** | 49, 52 | 103, 105 |
+| 3 | 56 commands | a commit's requests, 8 per coordinator | 45, 42 | 97, 80 |
+
+We expected an interval to cost half its length. Going from 8 to 3 ms saved about 20 ms, probably because 72 requests leave one coordinator as 1.6 MB of
+packages at once. So above 7,000 commands/s the interval shrinks again and keeps 56 commands in a commit. Splitting a commit over the coordinators would give up the
+CPU time that `batching.md` gains on one machine, and a capacity search found the same 10,145/s with it and without, so it was not adopted. Those two searches
+were stopped before their measured load.
+
+| offered | before: p50; p99 | after: p50; p99 |
+| --- | --- | --- |
+| 9,200/s, three runs of 20 s in a row on one cluster | 53, 57, 57; 110, 152, 197 | 56, 51, 49; 94, 85, **172** |
+| 12,000/s, 8 s | 317; 2,375, and 10,996/s signed | 59; 110 |
+| 15,000/s, 8 s | | 91; 180 |
+| 18,000/s; 22,000/s | | 15,987/s; 15,172/s signed, with the load generator 88 and 293 ms late at p99 |
+
+The old code also did far better on these machines than on the earlier ones, so the hosts explain much of the distance from 3,901 to 7,381/s. The run with 172 ms
+had four seconds with a p99 of 200 to 255 ms. That is TCP's minimum retransmission timeout, but they were not traced. What limits the rate at 16,000/s was not profiled.
 
 ## Light load
 

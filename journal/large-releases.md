@@ -42,6 +42,21 @@ Times are in milliseconds. Three guesses were wrong:
 
 These are one run each, and the first had more work beside it than the others, which also spoiled its p99 between releases.
 
+Four alternating pairs on later builds, with the CPUs and the disk busy with other work, were much less clear. They still had the stall
+that is described below.
+
+| pair | unlimited: p90 and p99 between releases; during | 2,000/s: between; during |
+| --- | --- | --- |
+| 1 | 86, 88; 109, 123 | 92, 98; 120, 183 |
+| 2 | 95, 101; 119, 144 | 96, 101; 110, 150 |
+| 3 | 105, 118; 139, 170 | 94, 100; 108, 134 |
+| 4 | 112, 132; 152, 188 | 129, 147; 152, 202 |
+
+**Releases of 500** took 364 to 629 and 661 to 835 ms without pacing, and 550 to 826 and 555 to 935 ms with it, in two alternating pairs of five
+releases. The p99 of other groups was 128 and 143 ms without, and 138 and 143 ms with. So a call of up to 512 items may now start that far ahead of its group's
+schedule. It still advances the schedule, so a release that a client splits into small calls is paced after its first 512 items. This
+last change was not timed.
+
 The rate applies only while the gateway sees requests of another group, so a lone client loses nothing. Clients give up 3 s after their
 `wait`, so pacing ends after half of `wait` or 1 s, whichever is longer. It is spread evenly over that time: a cut-off would release
 the rest as one burst. A batch that spans many groups is not slowed down. Neither is a release that is sent as single calls, and one

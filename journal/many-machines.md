@@ -106,5 +106,4 @@ In those overloaded runs no machine had more than 6 of 8 CPUs busy, but one work
 | applying entries | 12.1% |
 | across these: `malloc` and `free`; the kernel's preparation of new pages | 16%; 10.6% |
 
-Beyond the limit, throughput falls by about a fifth. Nothing was changed for this. The next steps would be to verify results and
-compare headers outside that task, and another allocator.
+Beyond the limit, throughput falls by about a fifth. [gateway-cpu.md](gateway-cpu.md) has what was changed afterwards.
