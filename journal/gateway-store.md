@@ -64,3 +64,5 @@ Reads still wait for cause 2, on a memtable with a fifth of the entries.
 
 The reference wave's p99 went from 180 ms to 126 ms with these changes, one run each; `journal/baseline.md` has the
 alternating runs. With all data on tmpfs it was 113 ms.
+
+Format version 2 moved headers, statements and outcomes out of the keyspace; see `value-log.md`.

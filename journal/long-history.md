@@ -60,3 +60,5 @@ p99 of 79 to 112 ms. Compaction is the likely cause of both that and the missed 
 
 The engine stays: the median, memory and restart time hardly depend on the history. Not tried: a rate limit for compaction and
 installation, a disk for each gateway, and installing during the download, which would save up to 63 s and the temporary copy.
+
+`value-log.md` has the later profile, which confirmed the guess, and the changes that followed.

@@ -69,6 +69,35 @@ Then three stores with 1 million requests each on one disk, for 30 s, once each:
 | Pacing compaction by sleeping in a compaction filter; lower thread priority | Little is left to pace. A descheduled worker would also hold the readers' lock for longer. |
 | `lsm-tree` without fjall, so without a journal | The journal is now about 150 bytes per request. |
 
+## T11 afterwards
+
+`long-history --duration-s 120 --set 'faults=[]' --set 'targets=[]'` alternated with `steady-local --duration-s 120 --set record=false`,
+on 32 Zen 3 vCPUs. The history checker passed in each completed run. "Host wait" is how long the vCPUs waited for the host over the whole run, filling included.
+
+| commit | store | p50 | p99 | p99.9 | worst second | gateway CPU per signature | host wait |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `9132cb6` (before) | empty | 8.9 | 16.7 | 38.6 | 66 | 2.69 | 18 s |
+| | 20 million | 9.5 | 30.1 | 140.5 | 203 | 2.96 | 41 s |
+| `c25e6d5` with the sink | empty | 8.2 | 13.0 | 17.0 | 19 | 2.55 | 4 s |
+| | 20 million, the 56 s before the faults | 8.9 | 14.3 | 20.1 | | | 20 s |
+| `5b8b81f` | 20 million | no result: timeout after 450 s | | | | | 446 s |
+| | empty | 8.5 | 13.5 | 16.8 | 17 | 2.49 | 23 s |
+| | 20 million | 10.2 | 18.9 | 25.4 | 27 | 2.96 | 56 s |
+| | empty | 8.0 | 12.2 | 15.4 | 16 | 2.39 | 2 s |
+| | 20 million | 9.5 | 16.5 | 29.4 | 49 | 2.86 | 33 s |
+| | empty | 7.9 | 12.1 | 15.6 | 18 | 2.38 | 2 s |
+
+The stalls are gone, and T11's 10% is still **missed**: the p99 is 10%, 36% and 55% above that of the paired empty run.
+Background work now overlaps 1.5% of the requests at most, and the others alone have a p99 of 16 and 18 ms.
+
+The remaining gap was not isolated. The median and the gateways' CPU time rise with it, by 0.15 ms per request and replica. Look-ups in the larger
+index explain little of that: the benchmark at 900 requests/s on tmpfs spent 77 µs per request in `apply` and its load generator with 20 million, and 63
+and 77 µs in two runs on an almost empty store. Each run with a history also waited far longer for the host, and had just written 47 GB.
+The next experiment is a pause after filling, and an empty store measured beside 47 GB of unrelated new files.
+
+A wrong guess on the way: in the first run the p99 rose at 60 s, which looked like the start of log purging. It was the catch-up, because
+`--duration-s` moves the faults in proportion.
+
 ## Consequences
 
 - A batch syncs its values before it enters the index, so the index alone decides what survives a crash. That sync replaces the
