@@ -84,7 +84,7 @@ leader took 20 to 30 ms, and the median was 111 ms at 3,000/s. Four machines wer
 the quietest. The builds had frame pointers and 16 codegen units. The load generator verified every signature; the history checker did not run.
 
 At 9,000/s, TCP measured round trips of 5 ms between gateways and to the client, 7.5 ms to coordinators, and 13 ms from there to signers. A request makes about six,
-so the network alone is most of a median of 45 ms. Writes to the log, applies and passes of the leader's task rarely took over 10 ms and never over 45 ms. What
+so the network alone is most of a median of 45 ms. Writes to the log, applies and passes of the leader's task rarely took over 10 ms, and at most 45 ms in the logs that were read. What
 remained was our own batching. Runs of 10 or 12 s at 9,000/s, each on a new cluster; the hosts' noise drifted, so compare within a series only:
 
 | series | commits | dispatches | p50 | p99 |
