@@ -3,6 +3,9 @@
 Problem: requests are kept forever, but memory and restart time must not grow, and the state must be a
 prefix of the log after any crash, without an fsync for each batch.
 
+[value-log.md](value-log.md) later moved the requests out of the keyspace, which changed the memtable size, the journal's
+sync and the writer's use of the working set.
+
 ## One keyspace or one for each table
 
 fjall flushes each keyspace by itself. With an unsynced journal, a power loss can then leave one table ahead of

@@ -57,6 +57,7 @@ The p99 of single seconds, in the same run. All three gateways and 2,500 signers
 A snapshot transfer doubles or triples the tail for its duration, and no request took more than 251 ms. The download is fsynced
 every 8 MiB but the installation only for each table, which may be why it disturbs more. Five of the last 14 intervals had one second or more with a
 p99 of 79 to 112 ms. Compaction is the likely cause of both that and the missed p99, but neither was profiled.
+[value-log.md](value-log.md) has the later profile and the change that followed.
 
 The engine stays: the median, memory and restart time hardly depend on the history. Not tried: a rate limit for compaction and
 installation, a disk for each gateway, and installing during the download, which would save up to 63 s and the temporary copy.

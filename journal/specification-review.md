@@ -54,3 +54,35 @@ No way was found to exclude an honest member, reuse a nonce, sign without author
   each token of one budget.
 - Bodies of up to 64 KiB are outside both budgets.
 - `verify` does not read the predicate, so any in-toto statement of the group about that file passes.
+
+## Second reading: the value log and the last tuning
+
+The changes from `3ef5531` to `14fc5cc` were read in the same way, against P1 to P8 and D1 to D3. The coordinator's tests, the lab and
+the store's benchmark were not read.
+
+| question | source | result |
+| --- | --- | --- |
+| Locator pages are overwritten, which the old keys were not. Can a replayed journal hide a newer page in a table? | fjall 3.1.14, `worker_pool.rs` and `db.rs` | No. The journal is synced before each flush, and replay skips what tables hold. |
+| Are values, segment names and ingested tables durable before anything refers to them? | `strace` of a conversion | Yes, but for the generation's directory entry, below. |
+| Can a torn end of a segment be read? | `value_log.rs` | No. No locator refers to it, and the first write cuts it off. |
+| Can a reader meet a removed segment? | `engine.rs` | No. Epochs end in order, so a reader also holds back the segments that die later. |
+| Can a broken download be installed? | `snapshot_transfer.rs` | No. The sink needs the final digest, and a dropped sink removes its generation. |
+| Can a result be committed unverified, or by a later term? | `dispatch/verification.rs` | No. Only a verification creates a verdict, and its jobs end with the term. The next leader dispatches the request again. |
+| Can the new set of overdue requests name a finished one, and cause a panic? | `dispatch/coordinators.rs` | No. An overdue request has a dispatch record, and finishing clears the set of each record. |
+| Do several commands in one proposal exceed a frame? | `proposals.rs` | No. An entry stays under 7 MiB, and a frame holds 16. |
+
+No way was found to lose an acknowledged request, return a wrong answer or cause a panic.
+
+| finding | fix | test |
+| --- | --- | --- |
+| A new generation's directory entry and the rename of `CURRENT` shared one fsync, and POSIX does not order them. If only the rename survived, the next start would remove the old generation and open an empty one. The replica would then recover as a stale one, and a single replica could refuse to start. | The directory is also synced before the rename. | None: it needs a file system that reorders the two. The order was checked with `strace`. |
+| No test of the store failed when the index was not synced before a segment's removal, because closing the engine syncs it. | A test copies the files of an open engine. | `crash_during_retention_leaves_a_prefix_that_accepts_writes`, which fails without that sync |
+| No test read during a removal or an installation on another thread, or converted an empty store. | Added; both passed at once. | `reads_succeed_while_segments_are_removed_and_generations_are_replaced`, `empty_version_1_store_is_converted_and_keeps_later_writes` |
+
+Left unchanged:
+
+- A verdict finds its request by id. If that request were finished, pruned and submitted again during one verification, the verdict
+  would meet the new one. Retention lasts at least a day, so that takes a jump of the wall clock within those milliseconds.
+- Each read of a value opens its segment. A gateway that has run out of file descriptors stops when it applies a repeated submission or
+  prunes. It loses nothing.
+- Each HTTP thread has its own pool of blocking threads, so their limit is 512 per thread and no longer 512 in all.
