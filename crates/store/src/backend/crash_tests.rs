@@ -1,5 +1,4 @@
-//! The engine's files as a crash leaves them: a copy taken while the engine is open lacks the
-//! buffered end of the index's journal.
+//! Recovery from the files that a crash or a damaged journal leaves.
 
 use std::{collections::BTreeMap, fs, path::Path};
 
@@ -70,6 +69,7 @@ fn crash_during_retention_leaves_a_prefix_that_accepts_writes() {
             persisted_index = states.len() - 1;
         }
 
+        // The copy of an open engine lacks the buffered end of the index's journal.
         let copy = tempfile::tempdir().unwrap();
         copy_directory(directory.path(), copy.path());
         let recovered = Engine::open(copy.path()).unwrap();
@@ -86,4 +86,16 @@ fn crash_during_retention_leaves_a_prefix_that_accepts_writes() {
     }
     assert!(has_lost_a_batch);
     assert!(!directory.path().join("values/0000000000").exists());
+}
+
+/// A gap in the index's journals drops the batch that deleted the earlier checkpoint.
+#[test]
+fn store_with_two_checkpoints_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    let keys = [3, 900].map(|index| Table::Checkpoint.build_sequence_key(index));
+    let batch = keys.map(|key| (key, Some(Bytes::new()))).into();
+    (DiskBackend::open(directory.path()).unwrap().write(batch)).unwrap();
+    let error = crate::Store::open(directory.path()).err().unwrap();
+    let expected = "writes between log indexes 3 and 900 are missing";
+    assert!(error.to_string().contains(expected), "{error}");
 }

@@ -18,8 +18,9 @@ enum Damage {
     Truncate,
     /// Inverts one byte in every 64 KiB of content, and at least one.
     Corrupt,
-    /// Inverts every 64th byte. No stored header or signed outcome is shorter.
-    CorruptEachRecord,
+    /// Inverts every 64th byte of the first 8 MiB. No stored header or signed outcome is shorter.
+    /// Later records stay intact: a gateway reads its pending requests when it starts.
+    CorruptOldRecords,
 }
 
 fn list_files(directory: &Path) -> Result<Vec<PathBuf>> {
@@ -53,8 +54,8 @@ fn damage_files(directory: &Path, pattern: &str, damage: Damage) -> Result<()> {
         };
         match damage {
             Damage::Truncate => bytes.truncate(end / 2),
-            Damage::CorruptEachRecord => {
-                (bytes.iter_mut().step_by(64)).for_each(|byte| *byte ^= 0xff)
+            Damage::CorruptOldRecords => {
+                (bytes.iter_mut().take(8 << 20).step_by(64)).for_each(|byte| *byte ^= 0xff)
             }
             Damage::Corrupt => {
                 let first = (end / 2).min(32 << 10);
@@ -166,7 +167,7 @@ async fn gateway_with_a_corrupted_value_segment_stops() {
     let corrupt_segment = async {
         cluster.expect_progress().await?;
         cluster.kill_node(&name)?;
-        damage_files(data_dir, "/values/", Damage::CorruptEachRecord)?;
+        damage_files(data_dir, "/values/", Damage::CorruptOldRecords)?;
         let log_offset = cluster.read_log(&name)?.len();
         cluster.restart_node(&name)?;
         let client = cluster.connect_to_gateway(&name)?;
