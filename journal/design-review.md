@@ -67,3 +67,25 @@ Of 188 variants of a configuration file, a manifest, key files, a bundle and a s
 order, typing errors), the PEM key was the only valid file that was refused.
 
 The console still needs a token that can also sign. A read-only scope would add a variant to the stored `TokenScope`.
+
+## After the value log and the last tuning
+
+The changes from `3ef5531` to `4bf086b` were reviewed in the same way. They add two pairs of repeated runs, both test set-up of the same
+shape. No public item and no declared dependency is unused, and no source file exceeds 500 lines. The product's code was frozen
+for measurement, so these are left for later:
+
+| finding | possible change |
+| --- | --- |
+| `gateway/src/dispatch/coordinators.rs` ranks coordinators and also tracks which requests each one holds. Its late rate and slow rate are the same moving average and comparison, written twice. | Split it, and give the two rates one type. |
+| `gateway/src/driver/leadership.rs` follows terms and links, and now also runs verification jobs and groups proposals. | Move the last two into a file for `Term`. |
+| `store/src/backend/disk.rs` implements the backend and also manages generations and `CURRENT`. | Move the generations out. |
+| `transport/src/stream.rs` holds the stream traits and all TCP set-up. | Move TCP beside `retransmission.rs`. |
+| The reader of version 1 takes its keyspace name from the current engine. | Give it its own constant. The stored files of version 1 would catch a rename. |
+| `SnapshotSink for Vec<u8>` is used only by tests and an example. | None: three of them share it. |
+
+`batch_pacer.rs`, replication's `pacer.rs` and `package_batch.rs` all delay work, but share no rule.
+
+From a fresh clone, `scripts/build-release` at `63b3341` and `cargo install --locked --git` at `371667e` both gave three programs that work
+outside the checkout. Each set ran `frostproof dev`, signed and verified a file, rejected a changed one, and proved both bundles of
+`testdata/releases/0.1.0`. It also signed with six members running from `frostproof-signer`, which no set of ten can avoid. The archive has no
+`journal/`, so the manual's links into it lead nowhere there.

@@ -57,7 +57,7 @@ No way was found to exclude an honest member, reuse a nonce, sign without author
 
 ## Second reading: the value log and the last tuning
 
-The changes from `3ef5531` to `14fc5cc` were read in the same way, against P1 to P8 and D1 to D3. The coordinator's tests, the lab and
+The changes from `3ef5531` to `4bf086b` were read in the same way, against P1 to P8 and D1 to D3. The coordinator's tests, the lab and
 the store's benchmark were not read.
 
 | question | source | result |
@@ -78,6 +78,14 @@ No way was found to lose an acknowledged request, return a wrong answer or cause
 | A new generation's directory entry and the rename of `CURRENT` shared one fsync, and POSIX does not order them. If only the rename survived, the next start would remove the old generation and open an empty one. The replica would then recover as a stale one, and a single replica could refuse to start. | The directory is also synced before the rename. | None: it needs a file system that reorders the two. The order was checked with `strace`. |
 | No test of the store failed when the index was not synced before a segment's removal, because closing the engine syncs it. | A test copies the files of an open engine. | `crash_during_retention_leaves_a_prefix_that_accepts_writes`, which fails without that sync |
 | No test read during a removal or an installation on another thread, or converted an empty store. | Added; both passed at once. | `reads_succeed_while_segments_are_removed_and_generations_are_replaced`, `empty_version_1_store_is_converted_and_keeps_later_writes` |
+
+The value log (`c25e6d5`) had changed two fault tests. To see whether they were as strict as before, each was run with its defence removed.
+
+| test | with the defence removed | verdict |
+| --- | --- | --- |
+| `gateway_with_a_corrupted_value_segment_stops`, in place of `gateway_with_a_corrupted_table_stops` | With no report of damaged reads it still passed 3 of 6 runs. It corrupted every record, so the gateway could stop on a recent request at its start. The old test damaged only flushed tables; it was not run this way. | **Weaker.** It now corrupts only the oldest 8 MiB. Without the defence, none of 6 runs ended within 25 s; with it, 12 of 12 passed, and a run takes about 3 s. |
+| `corrupted_index_table_fails_its_read` and `corrupted_value_fails_its_read`, which flip one bit | Both fail. | With the test above, they cover what the old one did: tables and values share the path from the report to the exit. |
+| `damaged_sealed_journal_is_refused_or_leaves_a_prefix` | With no check for a gap it passed 3 of 3 runs, before the change and after it. | As strict as before, but neither version reached that check. `store_with_two_checkpoints_is_refused` now does, and fails without it. It writes the two checkpoints itself, so no test produces a real gap. |
 
 Left unchanged:
 
