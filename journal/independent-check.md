@@ -94,7 +94,7 @@ Slow, but not wrong, and left as it was until [recovery-times.md](recovery-times
 - A gateway that clients can reach but its peers cannot holds a call for 5 s before its 503, and a request can meet it twice.
 - After all coordinators restarted, a few requests waited 23 s although most were signed within 9 s. This was not traced.
 
-## The repeat on the final code
+## The repeat on 696bbac
 
 One run of a release build of 696bbac, with the same machine layout, scenario, seed and schedule, by another model that had not
 written the system. All 24 faults were applied. The history checker reports that P1 to P8 hold, from the records of 2,504 nodes.
@@ -136,3 +136,52 @@ It does not decide:
 - Five gateways, torn blocks, full or failing disks, and clock jumps.
 - Admission control (no 429 occurred), a key reused with another statement, tokens, client-signed authorizations, signer policies,
   `retention_days`, manifest reloads, and the SSHSIG and raw formats.
+
+## The repeat on the release candidate
+
+One run of a release build of 0c60e9a, by a third model that had not written the system. The layout, scenario, seed and 24 faults are
+unchanged. Since 696bbac the store has a new format ([value-log.md](value-log.md)), so five power losses were added.
+
+| promise since 696bbac | how the run tests it | result |
+| --- | --- | --- |
+| Values are synced before the index names them | All gateways also lose power at 356, 572 and 588 s | Every gateway started again, and nothing was lost |
+| An interrupted snapshot install leaves the old state usable | Power fails 3 s into a download: on all gateways at 434 s, on the receiver at 534 s | Both downloads began again and completed |
+| A gateway without a leader answers 503 early | The six partitions between gateways | The first 503 came 2.5 s after the cut, and 3.1 s when all three were apart |
+| Links resume within 1 s of a heal; overdue requests fail over at once | The partitions at 10, 45 and 497 s | See the waits below |
+
+The history checker reports that P1 to P8 hold, from the records of 2,504 nodes. The audit script reports 0 violations, and equal
+listings on the three gateways. No node stopped by itself.
+
+| measure | result |
+| --- | --- |
+| requests sent | 555,322 |
+| acknowledged, signed, and found stored | 553,305 each; none refused |
+| rejected with 429 and never acknowledged | 2,017; no honest signer signed any of them |
+| replies | 564,243 signed, 66,753 pending, 468,833 with 503, 2,047 with 429; 906,857 calls had no response |
+| invalid signatures, lost requests, conflicting replies | 0 |
+| envelopes; reused nonces | 7,856,176; 0 |
+| pairs of a cheater and a group; excluded; honest members accused | 64; 64; 0 |
+| bans | the one equivocator, after 138 ms |
+| exclusion delay | p50 319 ms, longest 4.4 s |
+| latency over the whole run | p50 128 ms, p99 23.0 s; a rejected request counts as infinite |
+| a stale gateway copies 0.9 to 1.3 GB and serves | after 18, 23 and 26 s; before, 31 to 46 s |
+
+| start, s | fault | lasts, s | longest wait, s | on 696bbac |
+| --- | --- | --- | --- | --- |
+| 10, 45 | a site is cut off, in both directions or one | 12 | 14 | 19 |
+| 65 | what a site sends is lost | 20 | 24 | 23 |
+| 168 to 234 | a gateway is cut off from its peers, but not from clients | 10 to 12 | 2.6 to 3.4 | 10 in the second run |
+| 340, 356, 572, 588 | all gateways lose power | 2 to 3 | 11, 7, 8, 7 | |
+| 370, 520 | all gateways lose power, and one returns stale | 10 | 17, 17 | 19, 16 |
+| 420 and 434 | the same, and all lose power again during the copy | 20 | over 30, and the 429s | |
+| 465 | all coordinators lose power | 4 | 12 | 11 |
+| 480 | each gateway is cut off from the others | 8 | 13 | 13 |
+| 497 | what coordinators send to gateways is lost | 12 | 19 | 38 |
+
+**The 429s are admission control as documented.** The outages at 420 and 434 s left only 2 s of service in 20 s, and about 19,500
+requests were waiting when the gateways returned. That exceeds the 16,000 above which only nearly idle groups are admitted. The rejections fell on 13 groups:
+12 took single requests, led by the busiest ones, and one release kept 188 of its 500 items, which is 1/64 of a group's limit. The load
+generator does not retry a 429.
+
+The earlier list of what a record does not decide still applies, except that 429s occurred. In addition, the run does not cover the
+conversion of a version 1 store or the deletion of segments. Each payload was read back from one gateway, in rotation, and not from all three.

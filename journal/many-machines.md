@@ -107,3 +107,33 @@ In those overloaded runs no machine had more than 6 of 8 CPUs busy, but one work
 | across these: `malloc` and `free`; the kernel's preparation of new pages | 16%; 10.6% |
 
 Beyond the limit, throughput falls by about a fifth. [gateway-cpu.md](gateway-cpu.md) has what was changed afterwards.
+
+## The release candidate
+
+A release build of 0c60e9a, on machines of the same kind, taken as they came. Times are in milliseconds.
+
+### 1,000 machines (T13)
+
+The layout and the extra faults are those above: 30 machines lose power and 15 are cut off, a third of each in every site.
+The history checker passed in all four runs, each with the records of 2,504 nodes, and every request was signed.
+
+| seed | p50 | p99 | p99.9 | max | exclusion p99 | ban | slowest release | attempts per signature | most CPUs stolen from a gateway, mean |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1, started too early | 101.9 | 3,806 | 4,479 | 11,025 | 2,610 | 161 | 662 | 1.33 | 0.3 |
+| 2 | 114.6 | 211.3 | 399.5 | 3,190 | 339 | 26 | 764 | 1.36 | 0.7 |
+| 3 | 104.8 | 180.4 | 245.8 | 461 | 1,312 | 79 | 791 | 1.37 | 1.8 |
+| 1 | 107.8 | 192.9 | 313.4 | 11,124 | 328 | 98 | 673 | 1.37 | 1.0 |
+
+- **T13 is not better than on 696bbac.** The p99 meets its 200 ms twice and misses by 11 ms once, with the same seed as before.
+  The p50 misses in every run, and is 7 to 10 ms higher than on 696bbac. The two commits ran on different machines, so no run
+  separates the code from the hosts. After its fifth second, the run with the least steal had medians of 95 to 111 ms.
+- **The first run is a mistake of the method.** The start command took 75 s to reach all machines, so the warm-up began while nodes were still starting, and
+  had a median of 5.9 s. The measured load's first four seconds drained that backlog. The seed was repeated for this reason, which was known before its result.
+- **T3 misses with seed 3.** One of 28 exclusions took 1.3 s, 5 s after the power loss, in a group with a member on a dead machine. The coordinator
+  found the invalid share after 1.2 s, and the exclusion then took 0.1 s. The share probably waited in the queue of background checks,
+  which the dead machines' stalled attempts fill and which drains at 150 shares/s. That was not traced. The slow exclusion of the first run
+  also had a silent member in its group.
+- **The waits of 11 s** are from the last two seconds of the load. `group-23` then had four members on failed machines and two cheaters, as in the abandoned run,
+  and waited for the machines to return. The waits of 3 s with seed 2 match the groups of [recovery-times.md](recovery-times.md) in time.
+- **The extra faults were late.** Power failed at 25 to 30 s, and the cut took effect between 44 and 60 s, against 25 and 40 s in the plan.
+  So the cut covered less of the load than intended. Its timing on 696bbac was not recorded this closely.
