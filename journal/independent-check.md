@@ -164,7 +164,7 @@ listings on the three gateways. No node stopped by itself.
 | bans | the one equivocator, after 138 ms |
 | exclusion delay | p50 319 ms, longest 4.4 s |
 | latency over the whole run | p50 128 ms, p99 23.0 s; a rejected request counts as infinite |
-| a stale gateway copies 0.9 to 1.3 GB and serves | after 18, 23 and 26 s; before, 31 to 46 s |
+| a stale gateway copies 0.9 to 1.3 GB and serves | 18, 23 and 26 s after the start of the download that completed |
 
 | start, s | fault | lasts, s | longest wait, s | on 696bbac |
 | --- | --- | --- | --- | --- |

@@ -128,7 +128,7 @@ The history checker passed in all four runs, each with the records of 2,504 node
   The p50 misses in every run, and is 7 to 10 ms higher than on 696bbac. The two commits ran on different machines, so no run
   separates the code from the hosts. After its fifth second, the run with the least steal had medians of 95 to 111 ms.
 - **The first run is a mistake of the method.** The start command took 75 s to reach all machines, so the warm-up began while nodes were still starting, and
-  had a median of 5.9 s. The measured load's first four seconds drained that backlog. The seed was repeated for this reason, which was known before its result.
+  had a median of 5.9 s. The measured load's first four seconds drained that backlog. So the seed was repeated.
 - **T3 misses with seed 3.** One of 28 exclusions took 1.3 s, 5 s after the power loss, in a group with a member on a dead machine. The coordinator
   found the invalid share after 1.2 s, and the exclusion then took 0.1 s. The share probably waited in the queue of background checks,
   which the dead machines' stalled attempts fill and which drains at 150 shares/s. That was not traced. The slow exclusion of the first run
@@ -137,3 +137,28 @@ The history checker passed in all four runs, each with the records of 2,504 node
   and waited for the machines to return. The waits of 3 s with seed 2 match the groups of [recovery-times.md](recovery-times.md) in time.
 - **The extra faults were late.** Power failed at 25 to 30 s, and the cut took effect between 44 and 60 s, against 25 and 40 s in the plan.
   So the cut covered less of the load than intended. Its timing on 696bbac was not recorded this closely.
+
+### 38 machines (T1, T5, T6)
+
+Seeds 1, 2 and 3 of each scenario, on one set of machines. Hosts stole up to 0.8 CPUs from a gateway, as a mean over a run.
+The history checker passed in all nine runs. `capacity` keeps no node records, so there it decides only P1, P2 and P7.
+
+| scenario | figure | runs | on 6158903 | target |
+| --- | --- | --- | --- | --- |
+| `wave` | p50 | 107.6, 102.2, 97.3 | 99.4, 100.7, 99.6 | 90, missed |
+| | p99 | 154.2, 124.3, 120.7 | 122.9, 123.4, 128.1 | 200 |
+| | p99.9 | 212, 208, 198 | 206, 202, 205 | 600 |
+| | exclusion p99 | 223, 303, 255 | 235, 284, 280 | 1,000 |
+| | ban | 77, 189, 87 | 89, 118, 89 | 2,000 |
+| | slowest release | 829, 552, 593 | 560, 638, 569 | 1,000 |
+| `capacity` | signatures/s with p99 <= 100 | 5,266, 6,595, 8,576 | 3,901, 7,381, 4,886 | 9,000, missed |
+| | p99 of the next 10 s, at 95% of that rate | 92.7, 105.3, 135.8 | 119, 215, 139 | 100, missed twice |
+| `failover` | coordinator killed | 120, 131, 99 | 222, 105, 218 | 300 |
+| | coordinator paused | 297, 291, 320 | 289, 274, 296 | 1,000 |
+| | leader killed | 240, 243, 246 | 280, 282, 335 | 1,500 |
+| | leader paused | 1,244, 1,239, 1,309 | 1,291, 1,264, 1,287 | 1,500 |
+
+T5 is missed. The 10,145/s of [gateway-cpu.md](gateway-cpu.md) came from one search on machines that were selected for low steal,
+and did not recur on these. No step collapsed: the worst p99 of any step was 139 ms, and 9,965/s gave 114 ms. But the median at 3,000/s
+is now 42 to 47 ms, against 24 to 28 ms on 6158903, so a small disturbance ends a search. The longer interval between commits is the likely
+cause; no run separates it from the hosts.
