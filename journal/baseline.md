@@ -36,3 +36,23 @@ Fewer extra sets (`coordinator-stragglers.md`) probably account for most of the 
 
 Capacity on Zen 5 depends more on the host than on the commit. Within one hour 2ebf552 carried 4,750 requests/s for 10 s with a p99 of 60 ms
 and 4.5 ms of CPU per signature, and the nearly identical 696bbac found a capacity of only 2,648/s at 6.8 ms. The manual reports the three scheduled runs, not the best one.
+
+## 696bbac against 0c60e9a
+
+Alternating on Zen 5, seeds 1 to 3. The host was busy during the first series. The capacity runs of 0c60e9a used `frostproof-signer`.
+
+| measure | 696bbac | 0c60e9a |
+| --- | --- | --- |
+| wave p50, ms | 88.6, 85.9, 86.0 | 95.2, 86.2, 86.5 |
+| wave p99, ms | 150, 112, 111 | 129, 103, 104 |
+| wave CPU of the signers per signature, ms | 8.1, 7.4, 7.3 | 8.8, 7.9, 7.8 |
+| wave attempts per signature | 1.31, 1.30, 1.31 | 1.35, 1.35, 1.35 |
+| capacity, per second | 2,279, 3,443, 4,000 | 3,443, 4,648, 4,476 |
+| CPU per signature near capacity, ms | 7.9, 6.4, 5.8 | 5.9, 5.2, 5.1 |
+| of which gateways | 1.89, 1.22, 1.10 | 0.79, 0.61, 0.64 |
+| T4's limit in that run | 7.2, 6.5, 3.9 | 6.6, 6.4, 5.05 |
+
+The limit moves more than our figure does: the peer libraries took 8.8 to 14.4 ms (`crrl`) within half an hour. With all 32 CPUs running it, `crrl`
+took 13.0 to 13.6 ms every time, so the slow "idle" figures are probably those of a CPU whose sibling thread another tenant was using. T4's verdict on this
+machine therefore says more about the neighbours than about the commit. Like for like, on busy CPUs, the limit would be 5.8 to 6.4 ms and all three runs would
+meet it; on a quiet host none would.

@@ -93,7 +93,8 @@ Background work now overlaps 1.5% of the requests at most, and the others alone 
 The remaining gap was not isolated. The median and the gateways' CPU time rise with it, by 0.15 ms per request and replica. Look-ups in the larger
 index explain little of that: the benchmark at 900 requests/s on tmpfs spent 77 µs per request in `apply` and its load generator with 20 million, and 63
 and 77 µs in two runs on an almost empty store. Each run with a history also waited far longer for the host, and had just written 47 GB.
-The next experiment is a pause after filling, and an empty store measured beside 47 GB of unrelated new files.
+One later run on Zen 5 at 0c60e9a paused for 45 s after filling. It had a p50 of 6.0 ms and a p99 of 9.4 ms, against 5.5 and 5.7 ms, and 8.9 and 9.1 ms, in two
+quiet runs with an empty store half an hour earlier. That meets T11, but the machine changed together with the pause.
 
 A wrong guess on the way: in the first run the p99 rose at 60 s, which looked like the start of log purging. It was the catch-up, because
 `--duration-s` moves the faults in proportion.
