@@ -14,10 +14,9 @@ mod handshake;
 mod link;
 mod listener;
 mod options;
-#[cfg(target_os = "linux")]
-mod retransmission;
 mod stream;
 mod task;
+mod tcp;
 #[cfg(test)]
 mod tests;
 mod tls;
@@ -28,9 +27,7 @@ pub use frame::split_frames;
 pub use link::{Link, LinkEvent, LinkId, SendError};
 pub use listener::{Authorizer, ListenerGuard, spawn_listener, spawn_listener_with_acceptor};
 pub use options::LinkOptions;
-pub use stream::{
-    Acceptor, BoxedStream, ByteStream, Connector, StreamFuture, TcpAcceptor, TcpConnector,
-    bind_tcp_listener,
-};
+pub use stream::{Acceptor, BoxedStream, ByteStream, Connector, StreamFuture};
 pub use task::TaskGuard;
+pub use tcp::{TcpAcceptor, TcpConnector, bind_tcp_listener};
 pub use tls::{Identity, PeerKey};

@@ -14,7 +14,7 @@ const MAX_LIMIT: Duration = Duration::from_secs(120);
 const ROUND_TRIPS_PER_LIMIT: u32 = 4;
 
 /// Uses the round trip of the TCP handshake. Before the handshake, this limits the SYN's backoff.
-pub(crate) fn limit_retransmission_timeout(socket: &impl AsRawFd) -> io::Result<()> {
+pub(super) fn limit_retransmission_timeout(socket: &impl AsRawFd) -> io::Result<()> {
     let limit = (get_round_trip(socket)? * ROUND_TRIPS_PER_LIMIT).clamp(MIN_LIMIT, MAX_LIMIT);
     let limit_ms = limit.as_millis() as libc::c_int;
     // SAFETY: the pointer and the length describe `limit_ms`, which outlives the call.
@@ -65,7 +65,7 @@ fn check_status(status: libc::c_int) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::stream::{accept_tcp_stream, bind_tcp_listener, connect_tcp_stream};
+    use crate::tcp::{accept_tcp_stream, bind_tcp_listener, connect_tcp_stream};
 
     #[tokio::test]
     async fn both_ends_limit_the_retransmission_timeout() {

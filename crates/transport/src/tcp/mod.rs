@@ -1,0 +1,119 @@
+//! TCP streams, with the socket options that detect a dead connection.
+
+#[cfg(target_os = "linux")]
+mod retransmission;
+
+use std::{io, net::SocketAddr, time::Duration};
+
+use socket2::{SockRef, TcpKeepalive};
+use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+
+use crate::stream::{Acceptor, BoxedStream, Connector, StreamFuture};
+
+/// The kernel lowers this to `net.core.somaxconn`.
+const LISTEN_BACKLOG: u32 = 8192;
+const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(5);
+const KEEPALIVE_RETRY_INTERVAL: Duration = Duration::from_secs(2);
+/// Replaces a connection before TCP's retransmission backoff makes it slow to recover.
+#[cfg(target_os = "linux")]
+const UNACKNOWLEDGED_DATA_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// The production [`Connector`].
+#[derive(Clone, Copy, Debug, Default)]
+pub struct TcpConnector;
+
+impl Connector for TcpConnector {
+    fn connect<'a>(&'a self, address: &'a str) -> StreamFuture<'a> {
+        Box::pin(async move { Ok(Box::new(connect_tcp_stream(address).await?) as BoxedStream) })
+    }
+}
+
+/// Tries each address that `address` resolves to.
+async fn connect_tcp_stream(address: &str) -> io::Result<TcpStream> {
+    let mut last_error = io::Error::other(format!("{address} resolves to no address"));
+    for socket_address in lookup_host(address).await? {
+        let connect = async {
+            let socket = create_socket(socket_address)?;
+            limit_retransmission_backoff(&socket);
+            socket.connect(socket_address).await
+        };
+        match connect.await {
+            Ok(stream) => {
+                // Only the dialer can repair a link, so only it probes. Keepalive wakes no process.
+                let keepalive = TcpKeepalive::new()
+                    .with_time(KEEPALIVE_IDLE_TIME)
+                    .with_interval(KEEPALIVE_RETRY_INTERVAL);
+                SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
+                return configure_stream(stream);
+            }
+            Err(error) => last_error = error,
+        }
+    }
+    Err(last_error)
+}
+
+/// The production [`Acceptor`].
+#[derive(Debug)]
+pub struct TcpAcceptor(TcpListener);
+
+impl TcpAcceptor {
+    pub fn bind(listen: SocketAddr) -> io::Result<Self> {
+        bind_tcp_listener(listen).map(Self)
+    }
+}
+
+impl Acceptor for TcpAcceptor {
+    async fn accept(&mut self) -> io::Result<(BoxedStream, SocketAddr)> {
+        let (stream, remote_address) = accept_tcp_stream(&self.0).await?;
+        Ok((Box::new(stream), remote_address))
+    }
+
+    fn get_local_address(&self) -> io::Result<SocketAddr> {
+        self.0.local_addr()
+    }
+}
+
+/// Binds with `SO_REUSEADDR` and a backlog that holds every peer reconnecting at once.
+/// The error names the address.
+pub fn bind_tcp_listener(listen: SocketAddr) -> io::Result<TcpListener> {
+    let bind = || {
+        let socket = create_socket(listen)?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(listen)?;
+        socket.listen(LISTEN_BACKLOG)
+    };
+    bind().map_err(|error| {
+        io::Error::new(error.kind(), format!("cannot listen on {listen}: {error}"))
+    })
+}
+
+async fn accept_tcp_stream(listener: &TcpListener) -> io::Result<(TcpStream, SocketAddr)> {
+    let (stream, remote_address) = listener.accept().await?;
+    Ok((configure_stream(stream)?, remote_address))
+}
+
+fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+    match address {
+        SocketAddr::V4(_) => TcpSocket::new_v4(),
+        SocketAddr::V6(_) => TcpSocket::new_v6(),
+    }
+}
+
+fn configure_stream(stream: TcpStream) -> io::Result<TcpStream> {
+    stream.set_nodelay(true)?;
+    #[cfg(target_os = "linux")]
+    SockRef::from(&stream).set_tcp_user_timeout(Some(UNACKNOWLEDGED_DATA_TIMEOUT))?;
+    limit_retransmission_backoff(&stream);
+    Ok(stream)
+}
+
+/// A kernel without the option costs only time after a partition.
+#[cfg(target_os = "linux")]
+fn limit_retransmission_backoff(socket: &impl std::os::fd::AsRawFd) {
+    if let Err(error) = retransmission::limit_retransmission_timeout(socket) {
+        tracing::debug!(%error, "cannot set TCP_RTO_MAX_MS");
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+fn limit_retransmission_backoff<T>(_socket: &T) {}
