@@ -28,7 +28,7 @@ use super::{
 };
 use crate::keys::{Key, Table, encode_value, get_prefix_range, parse_sequence};
 
-pub(super) const KEYSPACE_NAME: &str = "state";
+const KEYSPACE_NAME: &str = "state";
 const BLOCK_CACHE_BYTES: u64 = 256 << 20;
 /// Small, because reads wait while a flushed memtable is freed. Each replica draws its own size, so
 /// that the replicas do not flush at the same moment.

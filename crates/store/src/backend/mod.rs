@@ -4,6 +4,7 @@
 mod crash_tests;
 mod disk;
 mod engine;
+mod generation;
 mod locator_page;
 mod memory;
 #[cfg(test)]
@@ -19,7 +20,8 @@ use bytes::Bytes;
 use itertools::Either;
 
 pub use disk::DiskBackend;
-pub(crate) use disk::{DiskView, Generation};
+pub(crate) use disk::DiskView;
+pub(crate) use generation::Generation;
 pub use memory::MemoryBackend;
 
 use crate::keys::Key;

@@ -4,8 +4,10 @@ use std::{io, path::Path};
 
 use fjall::{Database, KeyspaceCreateOptions};
 
-use super::engine::{Engine, KEYSPACE_NAME, convert_read_error};
+use super::engine::{Engine, convert_read_error};
 use crate::keys::Key;
+
+const KEYSPACE_NAME: &str = "state";
 
 /// Copies all entries of the generation in `directory` into the empty `target`.
 pub(super) fn copy_entries(directory: &Path, target: &Engine) -> io::Result<()> {

@@ -1,0 +1,160 @@
+//! A generation is one directory with a complete state. A snapshot is installed into a new one, which
+//! becomes current when the `CURRENT` file is replaced. A store of an earlier format is converted
+//! that way too.
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+use super::{create_corruption_error, engine::Engine, version_1, write_buffer::WriteBuffer};
+use crate::keys::Key;
+
+const CURRENT_FILE_NAME: &str = "CURRENT";
+const FORMAT_TAG: &str = "frostproof-store-v2";
+const VERSION_1_FORMAT_TAG: &str = "frostproof-store-v1";
+const GENERATION_PREFIX: &str = "generation-";
+
+pub(crate) struct Generation {
+    pub(super) number: u64,
+    pub(super) write_buffer: WriteBuffer,
+    pub(super) engine: Arc<Engine>,
+    // Declared last, so that the engine closes before its files are removed.
+    directory: GenerationDirectory,
+}
+
+struct GenerationDirectory {
+    path: PathBuf,
+    is_current: AtomicBool,
+}
+
+/// The content of the `CURRENT` file.
+#[derive(Clone, Copy)]
+struct Current {
+    number: u64,
+    is_version_1: bool,
+}
+
+impl Generation {
+    /// Fills an empty generation with `entries`, which are in ascending key order.
+    pub(crate) fn ingest(
+        &self,
+        entries: impl Iterator<Item = io::Result<(Key, Vec<u8>)>>,
+    ) -> io::Result<()> {
+        self.engine.ingest(entries)
+    }
+
+    /// Opens the generation that `CURRENT` names, or creates the first, and removes all others.
+    pub(super) fn open_current(directory: &Path) -> io::Result<Self> {
+        fs::create_dir_all(directory)?;
+        let current = read_current(directory)?;
+        remove_other_generations(directory, current.map(|current| current.number))?;
+        let generation = match current {
+            Some(Current {
+                number,
+                is_version_1: true,
+            }) => {
+                tracing::info!("converting the store to format version 2");
+                let generation = Self::open(directory, number + 1)?;
+                let source = directory.join(get_generation_name(number));
+                version_1::copy_entries(&source, &generation.engine)?;
+                generation
+            }
+            _ => Self::open(directory, current.map_or(0, |current| current.number))?,
+        };
+        generation.make_current(directory)?;
+        remove_other_generations(directory, Some(generation.number))?;
+        Ok(generation)
+    }
+
+    pub(super) fn open(directory: &Path, number: u64) -> io::Result<Self> {
+        let path = directory.join(get_generation_name(number));
+        let engine = Arc::new(Engine::open(&path)?);
+        // A directory that failed to open is left for the operator to inspect.
+        let is_current = read_current(directory)?.is_some_and(|current| current.number == number);
+        let directory = GenerationDirectory {
+            path,
+            is_current: AtomicBool::new(is_current),
+        };
+        let write_buffer = WriteBuffer::start({
+            let engine = engine.clone();
+            move |writes| engine.commit(writes)
+        })?;
+        Ok(Self {
+            number,
+            write_buffer,
+            engine,
+            directory,
+        })
+    }
+
+    pub(super) fn make_current(&self, directory: &Path) -> io::Result<()> {
+        self.engine.persist()?;
+        // The generation's directory entry must be durable before `CURRENT` can name it.
+        File::open(directory)?.sync_all()?;
+        let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        writeln!(file, "{FORMAT_TAG} {}", self.number)?;
+        file.as_file().sync_all()?;
+        file.persist(directory.join(CURRENT_FILE_NAME))?;
+        self.directory.is_current.store(true, Ordering::Release);
+        File::open(directory)?.sync_all()
+    }
+
+    /// The files are then removed when the last reader drops the generation.
+    pub(super) fn mark_replaced(&self) {
+        self.directory.is_current.store(false, Ordering::Release);
+    }
+}
+
+impl Drop for GenerationDirectory {
+    fn drop(&mut self) {
+        if !self.is_current.load(Ordering::Acquire) {
+            // The next start removes whatever remains.
+            let _ = fs::remove_dir_all(&self.path);
+        }
+    }
+}
+
+fn get_generation_name(number: u64) -> String {
+    format!("{GENERATION_PREFIX}{number}")
+}
+
+fn remove_other_generations(directory: &Path, current_number: Option<u64>) -> io::Result<()> {
+    let current_name = current_number.map(get_generation_name);
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        let name = entry.file_name().to_string_lossy().into_owned();
+        if name.starts_with(GENERATION_PREFIX) && Some(&name) != current_name.as_ref() {
+            fs::remove_dir_all(entry.path())?;
+        }
+    }
+    Ok(())
+}
+
+fn read_current(directory: &Path) -> io::Result<Option<Current>> {
+    let path = directory.join(CURRENT_FILE_NAME);
+    let bytes = match fs::read(&path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        result => result?,
+    };
+    let text = String::from_utf8_lossy(&bytes);
+    let current = (text.split_once(' '))
+        .filter(|(tag, _)| [FORMAT_TAG, VERSION_1_FORMAT_TAG].contains(tag))
+        .and_then(|(tag, number)| {
+            Some(Current {
+                number: number.trim().parse().ok()?,
+                is_version_1: tag == VERSION_1_FORMAT_TAG,
+            })
+        });
+    current.map(Some).ok_or_else(|| {
+        create_corruption_error(format_args!(
+            "{} holds {text:?}, expected \"{FORMAT_TAG} NUMBER\"",
+            path.display()
+        ))
+    })
+}
