@@ -1,33 +1,31 @@
 //! Runs the state machine during each term in which this replica leads.
 
-use std::{future::pending, pin::pin, sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
-use bytes::Bytes;
 use frostproof_node::get_unix_ms;
 use frostproof_protocol::{
     Manifest, PublicKey, Role,
     wire::{decode_message, encode_message},
 };
-use frostproof_replication::{MAX_COMMAND_BYTES, Replica, Status};
+use frostproof_replication::{Replica, Status};
 use frostproof_store::{ClusterView, Command, StoreEvent, StoreReader};
 use frostproof_transport::LinkEvent;
 use tokio::{
     sync::{mpsc, watch},
-    task::{JoinError, JoinSet},
     time::Instant,
 };
 
-use super::{EVENT_CHANNEL_CAPACITY, links::Links};
-use crate::{Gateway, Hooks, Metrics, Now, Output, Verdict, Verification};
+use super::{
+    EVENT_CHANNEL_CAPACITY,
+    links::Links,
+    term::{Term, TermEvent, receive_term_event},
+};
+use crate::{Gateway, Hooks, Metrics, Now, Output};
 
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
 /// A leader with pending requests that hears from no coordinator for this long lets another
 /// gateway lead, which may reach one (P2). It exceeds the time that a refusal needs (S3).
 const ISOLATION_TIMEOUT: Duration = Duration::from_secs(8);
-const PROPOSAL_RETRY_DELAY: Duration = Duration::from_millis(100);
-/// Up to this many signatures are verified in the driver's own task, which saves two wake-ups.
-/// More arrive together when the driver is busy, and they go to other tasks in jobs of this size.
-const VERIFICATION_JOB_SIZE: usize = 8;
 
 pub(super) struct LeaderDriver<H> {
     pub(super) replica: Replica,
@@ -40,23 +38,6 @@ pub(super) struct LeaderDriver<H> {
     pub(super) links: Links,
     pub(super) started_at: Instant,
     pub(super) term: Option<Term>,
-}
-
-pub(super) struct Term {
-    number: u64,
-    gateway: Gateway,
-    /// The consecutive ticks with pending requests and without a responsive coordinator.
-    isolated_tick_count: u32,
-    store_events: mpsc::UnboundedReceiver<StoreEvent>,
-    /// Dropped with the term; the next leader proposes whatever is still needed.
-    proposals: JoinSet<()>,
-    verifications: JoinSet<Vec<Verdict>>,
-}
-
-enum TermEvent {
-    /// `None` if a snapshot has replaced the state.
-    Store(Option<StoreEvent>),
-    Verdicts(Vec<Verdict>),
 }
 
 impl<H: Hooks> LeaderDriver<H> {
@@ -86,7 +67,10 @@ impl<H: Hooks> LeaderDriver<H> {
                 event = receive_term_event(&mut self.term) => self.handle_term_event(event),
                 () = &mut timer, if deadline.is_some() => {}
             }
-            self.start_verifications();
+            let now = self.get_now();
+            if let Some(term) = &mut self.term {
+                term.start_verifications(now);
+            }
             while let Some(event) = self.term.as_mut().and_then(Term::try_receive_event) {
                 self.handle_term_event(event);
             }
@@ -97,22 +81,6 @@ impl<H: Hooks> LeaderDriver<H> {
                 self.update_gateway(|gateway, now| gateway.handle_timeout(now));
             }
             self.perform_outputs();
-        }
-    }
-
-    fn start_verifications(&mut self) {
-        let now = self.get_now();
-        let Some(term) = &mut self.term else { return };
-        let mut verifications: Vec<_> =
-            std::iter::from_fn(|| term.gateway.poll_verification()).collect();
-        if verifications.len() <= VERIFICATION_JOB_SIZE {
-            return (verifications.into_iter())
-                .for_each(|verification| term.gateway.handle_verdict(now, verification.run()));
-        }
-        while !verifications.is_empty() {
-            let job =
-                verifications.split_off(verifications.len().saturating_sub(VERIFICATION_JOB_SIZE));
-            (term.verifications).spawn(async { job.into_iter().map(Verification::run).collect() });
         }
     }
 
@@ -160,14 +128,12 @@ impl<H: Hooks> LeaderDriver<H> {
         peers
             .into_iter()
             .for_each(|peer| gateway.handle_connect(now, peer));
-        self.term = Some(Term {
+        self.term = Some(Term::new(
             number,
             gateway,
-            isolated_tick_count: 0,
-            store_events: subscription.events,
-            proposals: JoinSet::new(),
-            verifications: JoinSet::new(),
-        });
+            self.replica.clone(),
+            subscription.events,
+        ));
     }
 
     fn handle_manifest(&mut self) {
@@ -215,7 +181,9 @@ impl<H: Hooks> LeaderDriver<H> {
             let command = Command::Prune {
                 finished_before_unix_ms,
             };
-            self.propose_commands(vec![command.encode()]);
+            if let Some(term) = &mut self.term {
+                term.queue_command(&command);
+            }
         }
     }
 
@@ -273,19 +241,15 @@ impl<H: Hooks> LeaderDriver<H> {
                 };
                 if let Err(error) = result {
                     tracing::warn!(%peer, %error, "closing a link that sent a malformed message");
-                    self.close_link(&peer);
+                    self.links.close_link(&peer);
                 }
             }
         }
     }
 
     fn perform_outputs(&mut self) {
-        let (mut commands, mut command_bytes) = (Vec::new(), 0);
-        while let Some(output) = self
-            .term
-            .as_mut()
-            .and_then(|term| term.gateway.poll_output())
-        {
+        let Some(term) = &mut self.term else { return };
+        while let Some(output) = term.gateway.poll_output() {
             self.hooks.handle_output(&output);
             let (peers, frame) = match &output {
                 Output::SendToCoordinator(peer, message) => {
@@ -293,17 +257,11 @@ impl<H: Hooks> LeaderDriver<H> {
                 }
                 Output::SendToSigners(peers, message) => (&peers[..], encode_message(message)),
                 Output::Propose(command) => {
-                    let command = command.encode();
-                    if command_bytes + command.len() > MAX_COMMAND_BYTES {
-                        self.propose_commands(std::mem::take(&mut commands));
-                        command_bytes = 0;
-                    }
-                    command_bytes += command.len();
-                    commands.push(command);
+                    term.queue_command(command);
                     continue;
                 }
                 Output::Disconnect(peer) => {
-                    self.close_link(peer);
+                    self.links.close_link(peer);
                     continue;
                 }
             };
@@ -315,53 +273,6 @@ impl<H: Hooks> LeaderDriver<H> {
                 }
             }
         }
-        self.propose_commands(commands);
-    }
-
-    fn close_link(&self, peer: &PublicKey) {
-        if let Some(link) = self.links.get_link(peer) {
-            link.close();
-        }
-    }
-
-    fn propose_commands(&mut self, commands: Vec<Bytes>) {
-        let Some(Term { proposals, .. }) = self.term.as_mut().filter(|_| !commands.is_empty())
-        else {
-            return;
-        };
-        while proposals.try_join_next().is_some() {}
-        let replica = self.replica.clone();
-        proposals.spawn(async move {
-            while replica.propose_all(commands.clone()).await.is_err() {
-                tokio::time::sleep(PROPOSAL_RETRY_DELAY).await;
-            }
-        });
-    }
-}
-
-impl Term {
-    fn try_receive_event(&mut self) -> Option<TermEvent> {
-        match self.verifications.try_join_next() {
-            Some(result) => Some(result.into()),
-            None => Some(TermEvent::Store(Some(self.store_events.try_recv().ok()?))),
-        }
-    }
-}
-
-impl From<Result<Vec<Verdict>, JoinError>> for TermEvent {
-    fn from(result: Result<Vec<Verdict>, JoinError>) -> Self {
-        // A job is cancelled only when the runtime shuts down.
-        Self::Verdicts(result.unwrap_or_default())
-    }
-}
-
-async fn receive_term_event(term: &mut Option<Term>) -> TermEvent {
-    let Some(term) = term else {
-        return pending().await;
-    };
-    tokio::select! {
-        biased;
-        Some(result) = term.verifications.join_next() => result.into(),
-        event = term.store_events.recv() => TermEvent::Store(event),
+        term.propose_queued_commands();
     }
 }

@@ -35,6 +35,12 @@ impl Links {
         self.peers.get(&link_id).copied()
     }
 
+    pub(super) fn close_link(&self, peer: &PublicKey) {
+        if let Some(link) = self.get_link(peer) {
+            link.close();
+        }
+    }
+
     pub(super) fn get_link(&self, peer: &PublicKey) -> Option<&Link> {
         self.links.get(peer)
     }

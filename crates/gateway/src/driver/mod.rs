@@ -4,6 +4,7 @@ mod leadership;
 mod links;
 mod setup;
 mod state_metrics;
+mod term;
 
 use std::{num::NonZeroUsize, pin::pin, sync::Arc, time::Duration};
 
