@@ -117,7 +117,7 @@ impl Dispatcher {
     pub(crate) fn get_coordinator_load(&self, key: &PublicKey) -> (usize, Duration) {
         let state = self.coordinators.get_states().get(key);
         state
-            .map(|state| (state.outstanding.len(), state.latency))
+            .map(|state| (state.get_outstanding_count(), state.get_latency()))
             .unwrap_or_default()
     }
 
