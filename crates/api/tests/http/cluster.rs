@@ -2,7 +2,7 @@
 
 use std::{
     sync::{
-        Arc, Mutex,
+        Arc, Mutex, OnceLock,
         atomic::{AtomicBool, Ordering},
     },
     time::Duration,
@@ -23,7 +23,7 @@ use futures::future::BoxFuture;
 use prometheus_client::registry::Registry;
 use reqwest::{Method, RequestBuilder, header::HeaderMap};
 use serde_json::{Value, json};
-use tokio::sync::watch;
+use tokio::{runtime::Handle, sync::watch};
 
 pub const ADMIN_TOKEN: &str = "admin-token";
 pub const SIGNATURE: Signature = Signature([7; 64]);
@@ -63,6 +63,8 @@ pub struct ModelReplica {
     pub is_blocking: AtomicBool,
     /// Commits each proposal twice and returns the second response, as after a retry.
     pub is_duplicating: AtomicBool,
+    /// The runtime of the HTTP connection that made the first proposal.
+    pub first_caller_runtime: OnceLock<Handle>,
 }
 
 impl ModelReplica {
@@ -81,6 +83,7 @@ impl ModelReplica {
 impl CommandLog for ModelReplica {
     fn propose(&self, command: Bytes) -> BoxFuture<'_, Result<Bytes, LogError>> {
         Box::pin(async move {
+            self.first_caller_runtime.get_or_init(Handle::current);
             self.reach_leader().await?;
             let command: Command = borsh::from_slice(&command).unwrap();
             let mut log = self.log.lock().unwrap();
@@ -254,6 +257,7 @@ pub struct Gateway {
     pub server: ApiServer,
     pub client: Client,
     pub replica: Arc<ModelReplica>,
+    pub registry: Arc<Registry>,
 }
 
 impl Cluster {
@@ -321,6 +325,7 @@ impl Cluster {
             is_partitioned: false.into(),
             is_blocking: false.into(),
             is_duplicating: false.into(),
+            first_caller_runtime: OnceLock::new(),
         });
         let mut registry = Registry::default();
         let context = ApiContext {
@@ -336,6 +341,7 @@ impl Cluster {
             data_dir: env!("CARGO_TARGET_TMPDIR").into(),
             extra_routes: Default::default(),
         };
+        let registry = context.registry.clone();
         let server = serve(config, context).await?;
         let http = create_client_builder().build().unwrap();
         let url = format!("http://{}", server.get_local_address());
@@ -347,6 +353,7 @@ impl Cluster {
                 token: ADMIN_TOKEN.into(),
             },
             replica,
+            registry,
         })
     }
 

@@ -2,6 +2,7 @@
 
 mod access;
 mod admission;
+mod batch_yield;
 mod cluster;
 mod evidence;
 mod requests;
