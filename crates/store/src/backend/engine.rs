@@ -6,7 +6,7 @@
 
 use std::{
     collections::VecDeque,
-    fs::File,
+    fs::{self, File},
     io, mem,
     ops::{Bound, Range},
     path::Path,
@@ -29,6 +29,7 @@ use super::{
 use crate::keys::{Key, Table, encode_value, get_prefix_range, parse_sequence};
 
 const KEYSPACE_NAME: &str = "state";
+const VALUE_DIRECTORY_NAME: &str = "values";
 const BLOCK_CACHE_BYTES: u64 = 256 << 20;
 /// Small, because reads wait while a flushed memtable is freed. Each replica draws its own size, so
 /// that the replicas do not flush at the same moment.
@@ -84,7 +85,7 @@ impl Engine {
                 Ok((parse_sequence(&key) as u32, borsh::from_slice(&usage)?))
             })
             .collect::<io::Result<_>>()?;
-        let values = ValueDirectory(directory.join("values"));
+        let values = ValueDirectory(directory.join(VALUE_DIRECTORY_NAME));
         let value_writer = ValueWriter::open(values.clone(), segments)?;
         File::open(directory)?.sync_all()?;
         Ok(Self {
@@ -97,6 +98,12 @@ impl Engine {
                 values: value_writer,
             }),
         })
+    }
+
+    /// Returns whether the engine in `directory` has a value segment, without opening it.
+    pub(super) fn has_values(directory: &Path) -> io::Result<bool> {
+        let path = directory.join(VALUE_DIRECTORY_NAME);
+        Ok(fs::exists(&path)? && fs::read_dir(&path)?.next().is_some())
     }
 
     pub(super) fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>> {

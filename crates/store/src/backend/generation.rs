@@ -53,7 +53,9 @@ impl Generation {
     pub(super) fn open_current(directory: &Path) -> io::Result<Self> {
         fs::create_dir_all(directory)?;
         let current = read_current(directory)?;
-        remove_other_generations(directory, current.map(|current| current.number))?;
+        let current_number = current.map(|current| current.number);
+        check_current_exists(directory, current_number)?;
+        remove_other_generations(directory, current_number)?;
         let generation = match current {
             Some(Current {
                 number,
@@ -65,7 +67,7 @@ impl Generation {
                 version_1::copy_entries(&source, &generation.engine)?;
                 generation
             }
-            _ => Self::open(directory, current.map_or(0, |current| current.number))?,
+            _ => Self::open(directory, current_number.unwrap_or(0))?,
         };
         generation.make_current(directory)?;
         remove_other_generations(directory, Some(generation.number))?;
@@ -124,13 +126,40 @@ fn get_generation_name(number: u64) -> String {
     format!("{GENERATION_PREFIX}{number}")
 }
 
-fn remove_other_generations(directory: &Path, current_number: Option<u64>) -> io::Result<()> {
+fn list_other_generations(
+    directory: &Path,
+    current_number: Option<u64>,
+) -> io::Result<Vec<PathBuf>> {
     let current_name = current_number.map(get_generation_name);
+    let mut paths = Vec::new();
     for entry in fs::read_dir(directory)? {
         let entry = entry?;
         let name = entry.file_name().to_string_lossy().into_owned();
         if name.starts_with(GENERATION_PREFIX) && Some(&name) != current_name.as_ref() {
-            fs::remove_dir_all(entry.path())?;
+            paths.push(entry.path());
+        }
+    }
+    Ok(paths)
+}
+
+fn remove_other_generations(directory: &Path, current_number: Option<u64>) -> io::Result<()> {
+    (list_other_generations(directory, current_number)?.iter()).try_for_each(fs::remove_dir_all)
+}
+
+/// No crash leaves requests without a current generation. `CURRENT` is then lost or damaged, and
+/// the generation that start-up would remove may be the only copy.
+fn check_current_exists(directory: &Path, current_number: Option<u64>) -> io::Result<()> {
+    let cause = match current_number.map(get_generation_name) {
+        Some(name) if fs::exists(directory.join(&name))? => return Ok(()),
+        Some(name) => format!("{CURRENT_FILE_NAME} names the missing {name}"),
+        None => format!("{CURRENT_FILE_NAME} is missing"),
+    };
+    for path in list_other_generations(directory, current_number)? {
+        if Engine::has_values(&path)? || version_1::is_generation(&path)? {
+            let path = path.display();
+            return Err(create_corruption_error(format_args!(
+                "{cause}, but {path} holds data"
+            )));
         }
     }
     Ok(())

@@ -240,6 +240,7 @@ fn version_1_is_converted_whole_after_an_interrupted_conversion() {
             keyspace.insert(&**key, &**value).unwrap();
         }
     }
+    assert!(DiskBackend::open(directory.path()).is_err());
     let current_path = directory.path().join("CURRENT");
     fs::write(&current_path, "frostproof-store-v1 4\n").unwrap();
     let partial_path = directory.path().join("generation-5/index");
@@ -304,4 +305,41 @@ fn reads_succeed_while_segments_are_removed_and_generations_are_replaced() {
         }
     });
     assert_eq!(read_all(&backend).len(), 16);
+}
+
+#[test]
+fn store_with_a_missing_or_wrong_current_file_is_refused_and_kept() {
+    let directory = tempfile::tempdir().unwrap();
+    let backend = DiskBackend::open(directory.path()).unwrap();
+    write_statements(&backend, 0..3, Some(100));
+    let expected = read_all(&backend);
+    drop(backend);
+    let current_path = directory.path().join("CURRENT");
+    let read_error = || {
+        DiskBackend::open(directory.path())
+            .err()
+            .unwrap()
+            .to_string()
+    };
+
+    fs::remove_file(&current_path).unwrap();
+    assert!(read_error().contains("CURRENT is missing"));
+    fs::write(&current_path, "frostproof-store-v2 1\n").unwrap();
+    assert!(read_error().contains("CURRENT names the missing generation-1"));
+
+    fs::write(&current_path, "frostproof-store-v2 0\n").unwrap();
+    assert_eq!(
+        read_all(&DiskBackend::open(directory.path()).unwrap()),
+        expected
+    );
+}
+
+#[test]
+fn interrupted_creation_of_a_store_is_repeated() {
+    let directory = tempfile::tempdir().unwrap();
+    let index_path = directory.path().join("generation-0/index");
+    fs::create_dir_all(&index_path).unwrap();
+    fs::create_dir(directory.path().join("generation-0/values")).unwrap();
+    fs::write(index_path.join("version"), b"partial").unwrap();
+    assert_eq!(read_all(&DiskBackend::open(directory.path()).unwrap()), []);
 }

@@ -1,6 +1,6 @@
 //! Reads a store of format version 1, which is one fjall keyspace with all values inline.
 
-use std::{io, path::Path};
+use std::{fs, io, path::Path};
 
 use fjall::{Database, KeyspaceCreateOptions};
 
@@ -8,6 +8,11 @@ use super::engine::{Engine, convert_read_error};
 use crate::keys::Key;
 
 const KEYSPACE_NAME: &str = "state";
+
+/// fjall's `version` file is at the top of a generation only in this format.
+pub(super) fn is_generation(directory: &Path) -> io::Result<bool> {
+    fs::exists(directory.join("version"))
+}
 
 /// Copies all entries of the generation in `directory` into the empty `target`.
 pub(super) fn copy_entries(directory: &Path, target: &Engine) -> io::Result<()> {
