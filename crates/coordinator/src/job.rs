@@ -20,6 +20,7 @@ pub(crate) enum Work {
     Prepare(RoundInput, Arc<MessageSigner>),
     Aggregate(Arc<PreparedRound>, Vec<[u8; 32]>),
     CheckShares(Arc<PreparedRound>, Vec<MemberEnvelope>),
+    CheckShareSum(Arc<PreparedRound>, Vec<MemberEnvelope>),
 }
 
 #[derive(Debug)]
@@ -37,6 +38,9 @@ pub(crate) enum Outcome {
     Aggregated(Option<Signature>),
     /// One status for each envelope of the job.
     SharesChecked(Vec<ShareStatus>),
+    ShareSumChecked {
+        is_valid: bool,
+    },
 }
 
 #[derive(Debug)]
@@ -64,12 +68,25 @@ impl Job {
             Work::CheckShares(prepared, envelopes) => {
                 Outcome::SharesChecked(check_shares(&prepared, &envelopes))
             }
+            Work::CheckShareSum(prepared, envelopes) => Outcome::ShareSumChecked {
+                is_valid: verify_share_sum(&prepared, &envelopes),
+            },
         };
         JobResult {
             round_counter: self.round_counter,
             outcome,
         }
     }
+}
+
+fn verify_share_sum(prepared: &PreparedRound, envelopes: &[MemberEnvelope]) -> bool {
+    let input = &prepared.input;
+    let shares: Vec<_> = (envelopes.iter().map(|(_, envelope)| envelope.body.share.0)).collect();
+    let absent_participants: Vec<_> = (input.commitments.iter().enumerate())
+        .filter(|(_, (member, _))| envelopes.iter().all(|(other, _)| other != member))
+        .map(|(index, (member, _))| (index, input.get_member(*member).verifying_share.0))
+        .collect();
+    (prepared.round).verify_share_sum(&shares, &absent_participants)
 }
 
 /// The tuned code only filters out valid shares. The B1 judge alone decides guilt (B3).

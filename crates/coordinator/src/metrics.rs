@@ -34,7 +34,7 @@ impl Metrics {
     pub fn register(&self, registry: &mut Registry) {
         registry.register(
             "frostproof_share_verifications",
-            "Checks of one member's share",
+            "Checks of one member's share; a check of a sum counts one per absent member",
             self.share_verifications.clone(),
         );
         let registry = registry.sub_registry_with_prefix("frostproof_coordinator");

@@ -1,6 +1,8 @@
 //! One signing round: RFC 9591, sections 5.2 and 5.3.
 
-use curve25519_dalek::Scalar;
+use curve25519_dalek::edwards::CompressedEdwardsY;
+use curve25519_dalek::traits::VartimeMultiscalarMul;
+use curve25519_dalek::{EdwardsPoint, Scalar};
 
 use crate::commitment::decode_points;
 use crate::curve::{Arithmetic, Key, Point, ShareEquation, get_backend};
@@ -137,10 +139,7 @@ impl Round {
                 actual: shares.len(),
             });
         }
-        let response: Scalar = shares
-            .iter()
-            .map(|share| decode_scalar(share, "share"))
-            .sum::<Result<_>>()?;
+        let response = sum_shares(shares)?;
         let verifier = SignatureVerifier::new(&self.group_key)
             .map_err(|_| Error::InvalidPoint { field: "group_key" })?;
         if !verifier.verify_equation(&self.group_commitment, &response, &self.challenge) {
@@ -166,6 +165,39 @@ impl Round {
         }
     }
 
+    /// Returns whether `shares` have the sum that valid ones have. `absent_participants` lists the
+    /// index and the verifying share of each participant that has no share in `shares`.
+    ///
+    /// The share equations of all participants add up to the signature's equation, so this subtracts
+    /// those of the absent ones from it. The cost is at most that of verifying their shares. As in
+    /// `aggregate`, invalid shares that cancel are not detected.
+    pub fn verify_share_sum(
+        &self,
+        shares: &[[u8; 32]],
+        absent_participants: &[(usize, [u8; 32])],
+    ) -> bool {
+        let mut terms = vec![
+            (Scalar::ONE, self.group_commitment),
+            (self.challenge, self.group_key),
+        ];
+        for &(index, verifying_share) in absent_participants {
+            let Some(&[hiding, binding]) = self.encoded_commitments.get(index) else {
+                return false;
+            };
+            let coefficient = lagrange::compute_coefficient(&self.identifiers, index);
+            terms.extend([
+                (-Scalar::ONE, hiding),
+                (-self.binding_factors[index], binding),
+                (-self.challenge * coefficient, verifying_share),
+            ]);
+        }
+        let expected_point = EdwardsPoint::optional_multiscalar_mul(
+            terms.iter().map(|term| term.0),
+            (terms.iter()).map(|term| CompressedEdwardsY(term.1).decompress()),
+        );
+        sum_shares(shares).is_ok_and(|sum| expected_point == Some(EdwardsPoint::mul_base(&sum)))
+    }
+
     fn verify_share_equation(
         &self,
         index: usize,
@@ -183,6 +215,10 @@ impl Round {
             verifying_share,
         })
     }
+}
+
+fn sum_shares(shares: &[[u8; 32]]) -> Result<Scalar> {
+    (shares.iter().map(|share| decode_scalar(share, "share"))).sum()
 }
 
 fn decode_identifiers<T>(participants: &[([u8; 32], T)]) -> Result<Vec<Scalar>> {

@@ -129,6 +129,14 @@ fn compare_round(threshold: usize, participant_count: usize, message: &[u8], see
             round.verify_share(other_index, &member.verifying_share, &shares[other_index]);
         assert_eq!(is_valid, other_index != index);
     }
+    for absent_count in 0..shares.len() {
+        let absent_participants: Vec<_> = (set.members.iter().take(absent_count))
+            .map(|member| member.verifying_share)
+            .enumerate()
+            .collect();
+        let is_valid = round.verify_share_sum(&shares[absent_count..], &absent_participants);
+        assert_eq!(is_valid, index < absent_count);
+    }
 }
 
 proptest! {

@@ -225,6 +225,7 @@ impl Coordinator {
             Outcome::SharesChecked(statuses) => {
                 self.handle_share_statuses(now, round_counter, statuses);
             }
+            Outcome::ShareSumChecked { is_valid } => self.handle_share_sum(is_valid),
         }
         self.start_queued_work(now);
     }

@@ -1,4 +1,7 @@
-//! Checks of single shares, drawn from token buckets so that cheaters cannot exceed a fixed cost.
+//! Checks of shares, drawn from token buckets so that cheaters cannot exceed a fixed cost.
+//!
+//! Most stalled rounds have no invalid share, so a background check first verifies the sum of the
+//! shares. That takes one token per absent member (`journal/many-machines.md`).
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
@@ -31,7 +34,7 @@ pub struct ShareChecks {
     background_queue: VecDeque<Check>,
     /// One job runs at a time, so that each check knows the suspects that the last one found.
     running: Option<RunningCheck>,
-    /// One token per share, for all checks.
+    /// One token per share equation, for all checks.
     total_budget: TokenBucket,
     background_budget: TokenBucket,
 }
@@ -43,9 +46,15 @@ struct Check {
     sent_at: Duration,
     prepared: Arc<PreparedRound>,
     envelopes: Vec<MemberEnvelope>,
+    /// The sum of the shares did not verify, and no culprit has been found since.
+    has_invalid_sum: bool,
 }
 
 impl Check {
+    fn get_absent_count(&self) -> usize {
+        self.prepared.input.commitments.len() - self.envelopes.len()
+    }
+
     fn get_size_bytes(&self) -> usize {
         BYTES_PER_CHECK + self.prepared.package.message.len()
     }
@@ -82,6 +91,7 @@ impl Coordinator {
             sent_at: attempt.sent_at,
             prepared: attempt.prepared.clone()?,
             envelopes: attempt.take_unchecked_envelopes(),
+            has_invalid_sum: false,
         })
     }
 
@@ -133,7 +143,7 @@ impl Coordinator {
         if group_checks.count() >= MAX_BACKGROUND_CHECKS_PER_GROUP {
             return self.drop_check(&check);
         }
-        if has_suspect {
+        if has_suspect || check.has_invalid_sum {
             queue.push_front(check);
         } else {
             queue.push_back(check);
@@ -218,7 +228,12 @@ impl Coordinator {
 
             let suspect_count =
                 (members.filter(|member| self.is_suspect(group_index, *member))).count();
+            let is_sum_check = !is_urgent
+                && suspect_count == 0
+                && !check.has_invalid_sum
+                && check.get_absent_count() < check.envelopes.len();
             let token_count = match suspect_count {
+                0 if is_sum_check => check.get_absent_count().max(1),
                 0 => check.envelopes.len(),
                 _ => suspect_count,
             } as f64;
@@ -244,9 +259,15 @@ impl Coordinator {
                     suspect_count == 0 || self.is_suspect(group_index, *member)
                 })
                 .collect();
+            let work = if is_sum_check {
+                self.metrics.share_verifications.inc_by(token_count as u64);
+                Work::CheckShareSum(check.prepared.clone(), envelopes.clone())
+            } else {
+                Work::CheckShares(check.prepared.clone(), envelopes.clone())
+            };
             self.jobs.push_back(Job {
                 round_counter: check.round_counter,
-                work: Work::CheckShares(check.prepared.clone(), envelopes.clone()),
+                work,
             });
             self.share_checks.running = Some(RunningCheck {
                 check,
@@ -255,6 +276,17 @@ impl Coordinator {
             });
         }
         None
+    }
+
+    /// An invalid sum implies an invalid share, so the shares are checked singly before other rounds.
+    pub(super) fn handle_share_sum(&mut self, is_valid: bool) {
+        if let Some(running) = self.share_checks.running.take().filter(|_| !is_valid) {
+            self.share_checks.background_queue.push_front(Check {
+                envelopes: running.envelopes,
+                has_invalid_sum: true,
+                ..running.check
+            });
+        }
     }
 
     pub(super) fn handle_share_statuses(
@@ -266,7 +298,7 @@ impl Coordinator {
         let Some(running) = self.share_checks.running.take() else {
             return;
         };
-        let check = running.check;
+        let mut check = running.check;
         let mut has_culprit = false;
         let mut proven_envelopes = Vec::new();
         for ((member, envelope), status) in running.envelopes.into_iter().zip(statuses) {
@@ -302,6 +334,7 @@ impl Coordinator {
         if !proven_envelopes.is_empty() {
             self.report_invalid_shares(now, check.group_index, &check.prepared, proven_envelopes);
         }
+        check.has_invalid_sum &= !has_culprit;
         match (running.is_urgent, has_culprit) {
             (true, true) => self.finish_urgent_check(now, check),
             (true, false) => self.share_checks.urgent_queue.push_front(check),

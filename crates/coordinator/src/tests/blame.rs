@@ -234,12 +234,15 @@ fn share_checks_stay_within_the_token_bucket() {
 #[test]
 fn reports_a_cheater_whose_background_check_was_dropped() {
     let mut network = start_network();
-    network.submit_requests(0, 30);
+    network.submit_requests(0, 50);
     network.run_for(ms(1000));
-    network.signers[0].busy_until = network.now + ms(2000);
-    // These attempts stall, use up the background budget and fill the group's part of the queue.
-    network.submit_requests(0, 25);
-    network.run_for(ms(12));
+    for signer in &mut network.signers[5..10] {
+        signer.busy_until = network.now + ms(2000);
+    }
+    // These attempts stall, use up the background budget at 5 tokens each, and fill the group's
+    // part of the queue.
+    network.submit_requests(0, 45);
+    network.run_for(ms(15));
     network.set_behavior(1..2, Behavior::InvalidShare);
     network.submit_requests(0, 1);
     network.run_for(ms(8));
@@ -264,4 +267,37 @@ fn requests_do_not_wait_for_checks_of_known_suspects() {
     let latency = network.get_max_latency(0..3200);
     // The budget finds 50 culprits within this time, but does not cover all failed rounds.
     assert!(latency < ms(1000), "{latency:?}");
+}
+
+#[test]
+fn reports_a_cheater_without_delay_while_many_attempts_stall() {
+    const GROUP_COUNT: usize = 60;
+    let config = create_single_set_config();
+    let mut network = Network::with_groups(config, GROUP_COUNT, 15, Cryptography::Real);
+    // Signers 0 to 9 are the first choice, at a round trip of 80 ms.
+    network.set_round_trip(10..15, ms(160));
+    network.start();
+    // Grows the commitment pools.
+    network.submit_requests(0, GROUP_COUNT);
+    network.wait_until_signed();
+
+    // As after a power loss, attempts of many groups start before the signer's first timeout.
+    network.set_behavior(0..1, Behavior::Silent);
+    for group_index in 1..GROUP_COUNT {
+        network.submit_requests(group_index, 1);
+    }
+    network.run_for(ms(30));
+    network.submit_requests(0, 1);
+    // Only this last attempt gets an invalid share, 40 ms after its start.
+    network.run_for(ms(35));
+    network.set_behavior(1..2, Behavior::InvalidShare);
+    network.run_for(ms(10));
+    network.set_behavior(1..2, Behavior::Honest);
+    network.run_for(ms(5000));
+
+    assert_eq!(list_convicted_members(&network).len(), 1);
+    let delays = &network.share_check_delays;
+    assert!(delays.len() >= GROUP_COUNT, "{} checks", delays.len());
+    let max_delay = delays.iter().max().unwrap();
+    assert!(*max_delay < ms(200), "{max_delay:?}");
 }

@@ -77,6 +77,8 @@ pub struct Network {
     /// Requests for commitments, and pings.
     pub control_message_count: usize,
     pub package_send_times: Vec<Duration>,
+    /// For each job that checks shares, the time since the last reply to its attempt.
+    pub share_check_delays: Vec<Duration>,
     /// The mean of an exponentially distributed delay before an idle signer runs.
     pub mean_wakeup_delay: Duration,
     cryptography: Cryptography,
@@ -84,6 +86,8 @@ pub struct Network {
     /// By coordinator index and round counter. Modelled rounds all use the first real one.
     rounds: HashMap<(usize, u64), Arc<PreparedRound>>,
     model_round: Option<Arc<PreparedRound>>,
+    /// By coordinator index and round counter.
+    last_reply_times: HashMap<(usize, u64), Duration>,
     deliveries: BTreeMap<(Duration, u64), (usize, Delivery)>,
     delivery_count: u64,
 }
@@ -144,11 +148,13 @@ impl Network {
             closed_links: Vec::new(),
             control_message_count: 0,
             package_send_times: Vec::new(),
+            share_check_delays: Vec::new(),
             mean_wakeup_delay: Duration::ZERO,
             cryptography,
             signer_indices: (deployment.signer_keys.iter().map(get_public_key).zip(0..)).collect(),
             rounds: HashMap::new(),
             model_round: None,
+            last_reply_times: HashMap::new(),
             deliveries: BTreeMap::new(),
             delivery_count: 0,
         }
@@ -334,6 +340,9 @@ impl Network {
     }
 
     pub fn deliver_input(&mut self, coordinator_index: usize, input: Input) {
+        if let Input::Signer(_, SignerToCoordinator::Reply { round_counter, .. }) = input {
+            (self.last_reply_times).insert((coordinator_index, round_counter), self.now);
+        }
         self.coordinators[coordinator_index].handle_input(self.now, input);
         self.flush_outputs(coordinator_index);
     }
@@ -382,7 +391,12 @@ impl Network {
         while let Some(job) = self.coordinators[coordinator_index].poll_job() {
             let duration = match job.work {
                 Work::Prepare(..) => PREPARE_TIME,
-                _ => OTHER_JOB_TIME,
+                Work::Aggregate(..) => OTHER_JOB_TIME,
+                Work::CheckShares(..) | Work::CheckShareSum(..) => {
+                    let replied_at = self.last_reply_times[&(coordinator_index, job.round_counter)];
+                    self.share_check_delays.push(self.now - replied_at);
+                    OTHER_JOB_TIME
+                }
             };
             let result = match self.cryptography {
                 Cryptography::Real => job.run(),
@@ -472,6 +486,10 @@ impl Network {
                 let is_valid = shares.iter().all(|share| *share == MODEL_VALID_SHARE);
                 Outcome::Aggregated(is_valid.then_some(Signature([0; 64])))
             }
+            Work::CheckShareSum(_, envelopes) => Outcome::ShareSumChecked {
+                is_valid: (envelopes.iter())
+                    .all(|(_, envelope)| envelope.body.share.0 == MODEL_VALID_SHARE),
+            },
             Work::CheckShares(_, envelopes) => Outcome::SharesChecked(
                 (envelopes.iter())
                     .map(|(_, envelope)| match envelope.body.share.0 {

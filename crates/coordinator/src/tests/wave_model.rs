@@ -13,7 +13,7 @@ use super::{
     network::{Cryptography, Network, create_single_set_config, ms},
     scripted_signer::Behavior,
 };
-use crate::{ExtraSets, Input, SchedulingConfig};
+use crate::{Coordinator, ExtraSets, Input, SchedulingConfig};
 
 const GROUP_COUNT: usize = 4000;
 const SIGNER_COUNT: usize = 2500;
@@ -233,8 +233,19 @@ fn run_wave(
     let slow_count = (wave_requests.iter())
         .filter(|index| network.requests[**index].latency > Some(ms(140)))
         .count();
+    let mut check_delays = network.share_check_delays.clone();
+    check_delays.sort_unstable();
+    let [check_p50, check_p90, check_p99] = [50, 90, 99].map(|percent| {
+        (check_delays.get(check_delays.len() * percent / 100)).map_or(0, Duration::as_millis)
+    });
+    let (mut verification_count, mut dropped_count) = (0, 0);
+    for metrics in network.coordinators.iter().map(Coordinator::get_metrics) {
+        verification_count += metrics.share_verifications.get();
+        dropped_count += metrics.dropped_share_checks.get();
+    }
     format!(
-        "{p50} | {p99} | {p999} | {:.2} | {cold_p50} | {cold_p99} | {} | {:.2} | {:.1}",
+        "{p50} | {p99} | {p999} | {:.2} | {cold_p50} | {cold_p99} | {} | {:.2} | {:.1} | \
+         {check_p50} | {check_p90} | {check_p99} | {verification_count} | {dropped_count}",
         100.0 * slow_count as f64 / wave_requests.len() as f64,
         release_time.unwrap().as_millis(),
         network.list_attempts().len() as f64 / network.requests.len() as f64,
@@ -253,7 +264,8 @@ fn generate_deployment() -> Deployment {
 }
 
 const HEADER: &str = "run | seed | p50 | p99 | p99.9 | % over 140 ms | cold p50 | cold p99 | \
-                      slowest release | attempts | control messages";
+                      slowest release | attempts | control messages | share check p50 | \
+                      share check p90 | share check p99 | share verifications | dropped checks";
 
 fn print_runs(
     name: &str,
