@@ -12,8 +12,18 @@ import sys
 from collections.abc import Iterator
 from pathlib import Path
 
-# The manual links to the journal for its measurements.
-PATHSPECS = ["LICENSE-*", "README.md", "CHANGELOG.md", "deploy", "docs", "journal"]
+PATHSPECS = [
+    "LICENSE-*",
+    "README.md",
+    "CHANGELOG.md",
+    "deploy",
+    "docs",
+    # The manual links to the journal for its measurements.
+    "journal",
+    # The README's sample for frostproof-check.
+    "testdata/evidence/bundles/invalid-share.json",
+    "testdata/evidence/manifest-3-of-5.json",
+]
 CODE = re.compile(r"```.*?```|`[^`\n]*`", re.DOTALL)
 RELATIVE_LINK = re.compile(r"\]\((?![a-z]+:)([^)#\s]*)(?:#([^)\s]*))?\)")
 HEADING = re.compile(r"^#+ (.+)$", re.MULTILINE)
