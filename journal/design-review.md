@@ -72,7 +72,7 @@ The console still needs a token that can also sign. A read-only scope would add 
 
 The changes from `3ef5531` to `4bf086b` were reviewed in the same way. They add two pairs of repeated runs, both test set-up of the same
 shape. No public item and no declared dependency is unused, and no source file exceeds 500 lines. The product's code was frozen
-for measurement, so these are left for later:
+for measurement, so these were left until the next section:
 
 | finding | possible change |
 | --- | --- |
@@ -89,3 +89,25 @@ From a fresh clone, `scripts/build-release` at `63b3341` and `cargo install --lo
 outside the checkout. Each set ran `frostproof dev`, signed and verified a file, rejected a changed one, and proved both bundles of
 `testdata/releases/0.1.0`. It also signed with six members running from `frostproof-signer`, which no set of ten can avoid. The archive has no
 `journal/`, so the manual's links into it lead nowhere there.
+
+## The four splits, and a last trial of the installation
+
+| file | result |
+| --- | --- |
+| `dispatch/coordinators.rs` | `coordinators/mod.rs` selects, `assignments.rs` holds the requests of one coordinator, and `rating.rs` its rates and probation. Both rates are one type, `MovingRate`. |
+| `driver/leadership.rs` | `term.rs` runs the verification jobs and groups the proposals. A `Prune` now shares the proposal of its pass; nothing else changes. |
+| `backend/disk.rs` | `generation.rs` has the generations and `CURRENT`. The reader of version 1 has its own keyspace name. |
+| `transport/src/stream.rs` | It keeps the traits. `tcp/` has the set-up and `retransmission.rs`. |
+
+The search for repeated runs finds 131 pairs, of which the 25 largest were examined by file and line: set-up, derive lists, settings
+and signatures, as before. The changes from `696bbac` to `5151077` add four, all alike only in shape. No declared dependency and no public item is
+unused; `from_secret_share` of a nonce serves only tests. The duplicated crates are those of the table above, and `cargo audit` was not run again.
+
+From a fresh clone at `5151077`, the release archive and `cargo install --locked --git` each ran `frostproof dev`, signed and verified a file, and proved
+a bundle. The Python package, installed from its wheel, ran the example of `docs/python.md` against both clusters, and its checker proved the same bundle.
+
+| what went wrong | fix |
+| --- | --- |
+| 18 links of the manual led into `journal/`, which the archive lacked. | The archive has the journal, 300 KB. Removing the links would have cut the figures off from their measurements, and there is no public URL to point to. `scripts/copy_documents.py` checks each relative link and anchor in the copy, in the release build and in `.ci/run`. Without `journal` in its list it reports those 18. |
+| The README had no command to verify a file or to check a bundle. A development cluster has no cheater, and the archive had no bundle. | The README has both commands, and the archive has the sample that they use. |
+| The README's commands read as one shell, but `frostproof dev` does not return. | Its comment names the second shell. |

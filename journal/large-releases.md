@@ -68,3 +68,7 @@ With pacing, the first run on the full topology still missed: 138 ms against 88 
 and the last one of 162 to 195 ms. The slow requests all went to the batch's gateway, and ended together. After its last commit, the batch call looked up
 6,000 finished items without yielding, for 130 ms, on the thread that by then served its whole connection. It now yields every 128 items. On 500 signers,
 one run each, p99 during releases fell from 152 to 125 ms, and the requests that ended together are gone.
+
+`batch_call_yields_while_it_looks_up_finished_items` guards the yield without a clock. The loop counts rejected items as it passes them, so the test puts
+500 finished items between two rejected ones, and a second task on the connection's thread reads the counter. It sees 1 with the yield, in 100 of 100 runs,
+and the test fails without it.

@@ -94,3 +94,26 @@ Left unchanged:
 - Each read of a value opens its segment. A gateway that has run out of file descriptors stops when it applies a repeated submission or
   prunes. It loses nothing.
 - Each HTTP thread has its own pool of blocking threads, so their limit is 512 per thread and no longer 512 in all.
+
+## Third reading
+
+The changes from `696bbac` to `be0434a` were read again, apart from the lab and the tests. `crates/formats` did not change, the evidence crate gained only
+the check for a nightly compiler, and the signer only its `main`. So the earlier comparisons with DSSE, SSHSIG and RFC 8032 stand, and were not repeated.
+
+| question | result |
+| --- | --- |
+| Does `verify_share_sum` follow from RFC 9591's share equation? | Yes. The equations of all participants add up to `zB = R + cY`, and it subtracts those of the absent ones. It only filters: the judge still decides guilt. Two invalid shares that cancel now go unnoticed in a stalled round too. |
+| Is a snapshot exact, although it joins the write buffer and the engine at two moments? | Yes. It is taken under the lock of `apply`, and a batch that is flushed in between is in both parts. |
+| Can a segment number be used twice? | Only one above the recovered head, to which no locator refers. The first write truncates it. |
+| Can a verdict meet a request without its dispatch record? | No. A disconnect keeps the record, and another dispatch replaces it. |
+| Can the pacer divide by zero, or its count go back? | No. It divides only at 2,500 commands/s or more, and a snapshot does not change the count. |
+
+| finding | fix | test |
+| --- | --- | --- |
+| Start-up removed every generation that `CURRENT` did not name. With that file deleted, or with a wrong number in it, it removed the whole state and opened an empty one. No crash does that, but a partial restore can. Peers would refill it; a single gateway with a purged log lost its only copy, and refused to start only afterwards. | If `CURRENT` names no existing generation and another one holds data, the store refuses to open and removes nothing. An interrupted first creation holds no data, and is still repeated. | `store_with_a_missing_or_wrong_current_file_is_refused_and_kept`; with the file deleted, the old code returned an empty store. `interrupted_creation_of_a_store_is_repeated` |
+
+Left unchanged:
+
+- A generation of version 2 counts as holding data once it has a value segment. One with tokens and no request is still removed.
+- The last holder of a replaced generation, or of a rejected download, removes its files on its own thread, which can be a runtime's worker.
+  That can stall calls once per snapshot. It was not measured.
