@@ -1,11 +1,17 @@
-//! Read barriers, shared between concurrent calls.
+//! Read barriers, and the lease that spares most calls one.
+//!
+//! The log serves concurrent barriers with one round. Calls must not queue for a lock here: each
+//! would then wait for its predecessor's thread to be scheduled (`journal/overload.md`).
 
 use std::{
     sync::{Arc, Mutex, MutexGuard},
     time::Duration,
 };
 
-use tokio::time::{Instant, timeout};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, timeout},
+};
 
 use crate::{
     CommandLog, LogError,
@@ -25,8 +31,8 @@ pub(crate) struct ReadBarrier {
     isolation: Arc<IsolationMonitor>,
     /// The local state contains everything that was committed before this instant.
     synchronized_at: Mutex<Option<Instant>>,
-    /// Held during a barrier. The next barrier serves all calls that queued meanwhile.
-    barrier_lock: Arc<tokio::sync::Mutex<()>>,
+    /// Held during a renewal of the lease.
+    renewal_permit: Arc<Semaphore>,
 }
 
 impl ReadBarrier {
@@ -35,26 +41,18 @@ impl ReadBarrier {
             log,
             isolation,
             synchronized_at: Mutex::default(),
-            barrier_lock: Arc::default(),
+            renewal_permit: Arc::new(Semaphore::new(1)),
         })
     }
 
     /// Returns once the local state contains everything that was committed before `instant`.
     pub async fn synchronize(&self, instant: Instant) -> Result<(), Problem> {
-        let is_synchronized = || *self.lock_synchronized_at() > Some(instant);
-        if is_synchronized() {
+        if *self.lock_synchronized_at() > Some(instant) {
             return Ok(());
         }
-        let barrier = async {
-            let _guard = self.barrier_lock.lock().await;
-            if is_synchronized() {
-                Ok(())
-            } else {
-                self.run_barrier().await
-            }
-        };
         let isolation = self.isolation.get_token();
-        let cause = match timeout(LOG_TIMEOUT, isolation.run_until_cancelled(barrier)).await {
+        let barrier = isolation.run_until_cancelled(self.run_barrier());
+        let cause = match timeout(LOG_TIMEOUT, barrier).await {
             Ok(Some(Ok(()))) => return Ok(()),
             Ok(Some(Err(error))) => error.to_string(),
             Ok(None) => ISOLATED_CAUSE.to_owned(),
@@ -73,13 +71,13 @@ impl ReadBarrier {
             return self.synchronize(Instant::now()).await;
         }
         if age >= LEASE_RENEWAL_AGE
-            && let Ok(guard) = self.barrier_lock.clone().try_lock_owned()
+            && let Ok(permit) = self.renewal_permit.clone().try_acquire_owned()
         {
             let barrier = self.clone();
             tokio::spawn(async move {
                 // After a failure the lease expires, and calls report the cause themselves.
                 let _ = timeout(LOG_TIMEOUT, barrier.run_barrier()).await;
-                drop(guard);
+                drop(permit);
             });
         }
         Ok(())
@@ -88,7 +86,8 @@ impl ReadBarrier {
     async fn run_barrier(&self) -> Result<(), LogError> {
         let started_at = Instant::now();
         self.log.read_barrier().await?;
-        *self.lock_synchronized_at() = Some(started_at);
+        let mut synchronized_at = self.lock_synchronized_at();
+        *synchronized_at = synchronized_at.max(Some(started_at));
         Ok(())
     }
 
