@@ -6,6 +6,7 @@ use frostproof_protocol::{Name, RequestId};
 
 pub(super) struct FairQueue {
     window_size: usize,
+    in_flight_count: usize,
     lanes: HashMap<Name, Lane>,
     /// The groups that have a queued request and room in their window.
     ready_groups: VecDeque<Name>,
@@ -21,6 +22,7 @@ impl FairQueue {
     pub(super) fn new(window_size: usize) -> Self {
         Self {
             window_size,
+            in_flight_count: 0,
             lanes: HashMap::new(),
             ready_groups: VecDeque::new(),
         }
@@ -28,6 +30,10 @@ impl FairQueue {
 
     pub(super) fn is_ready(&self) -> bool {
         !self.ready_groups.is_empty()
+    }
+
+    pub(super) fn get_in_flight_count(&self) -> usize {
+        self.in_flight_count
     }
 
     pub(super) fn push_back(&mut self, group: &Name, id: RequestId) {
@@ -38,22 +44,35 @@ impl FairQueue {
         self.update_lane(group, |lane| lane.queued.push_front(id));
     }
 
-    /// The request is in flight until `release` is called for its group.
-    pub(super) fn pop(&mut self) -> Option<(Name, RequestId)> {
-        let group = self.ready_groups.pop_front()?;
-        let lane = self
-            .lanes
-            .get_mut(&group)
-            .expect("a ready group has a lane");
-        let id = lane.queued.pop_front().expect("a ready lane is not empty");
-        lane.in_flight_count += 1;
-        if lane.is_ready(self.window_size) {
-            self.ready_groups.push_back(group.clone());
+    /// Returns the next group with fewer than `limit` requests in flight, and moves it to the end of
+    /// the rotation.
+    pub(super) fn start_turn(&mut self, limit: usize) -> Option<Name> {
+        if limit == 0 {
+            return None;
         }
-        Some((group, id))
+        let mut groups = self.ready_groups.iter();
+        let index = groups.position(|group| self.lanes[group].in_flight_count < limit)?;
+        let group = self.ready_groups.remove(index)?;
+        self.ready_groups.push_back(group.clone());
+        Some(group)
+    }
+
+    /// The request is in flight until `release` is called for `group`.
+    pub(super) fn pop(&mut self, group: &Name) -> Option<RequestId> {
+        let lane = (self.lanes.get_mut(group)).filter(|lane| lane.is_ready(self.window_size))?;
+        let id = lane.queued.pop_front()?;
+        lane.in_flight_count += 1;
+        self.in_flight_count += 1;
+        if !lane.is_ready(self.window_size) {
+            let index = self.ready_groups.iter().rposition(|ready| ready == group);
+            self.ready_groups
+                .remove(index.expect("the group was ready"));
+        }
+        Some(id)
     }
 
     pub(super) fn release(&mut self, group: &Name) {
+        self.in_flight_count -= 1;
         self.update_lane(group, |lane| lane.in_flight_count -= 1);
     }
 

@@ -5,6 +5,7 @@ mod fair_queue;
 mod latency;
 mod request;
 mod results;
+mod scheduler;
 mod verification;
 
 use std::{
@@ -14,7 +15,6 @@ use std::{
 };
 
 use frostproof_frost::SignatureVerifier;
-use frostproof_node::TokenBucket;
 use frostproof_protocol::{
     Name, Priority, PublicKey, RequestId,
     wire::{Dispatch, GatewayToCoordinator},
@@ -25,65 +25,43 @@ pub(crate) use self::verification::Answer;
 pub use self::verification::{Verdict, Verification};
 use self::{
     coordinators::Coordinators,
-    fair_queue::FairQueue,
     latency::LatencyEstimator,
     request::{PendingRequest, Stage},
+    scheduler::{QueueKind, Scheduler},
 };
 use crate::{context::Context, timers::Timers};
 
-/// Keeps a large release from filling its members' queues, which they share with other groups.
-const GROUP_WINDOW_SIZE: usize = 256;
-const BACKFILL_WINDOW_SIZE: usize = 64;
-/// Backfill gets one turn in this many while normal requests wait.
-const BACKFILL_TURN_INTERVAL: u64 = 16;
 /// Requests that are ready together go to one coordinator, which then wakes each signer once for
 /// all of them (journal/batching.md). It sends them serially, so a larger batch is split.
 const MAX_BATCH_SIZE: usize = 64;
-/// Retries are limited to a base rate plus one for every few first dispatches.
-const RETRY_BURST_SIZE: f64 = 512.0;
-const RETRIES_PER_SECOND: f64 = 100.0;
-const DISPATCHES_PER_RETRY: u64 = 10;
 /// How long a case about a request delays its next dispatch (P4).
 const CASE_HOLD_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long each coordinator is given after the deadline, before the request is refused.
 const FINAL_TIMEOUT: Duration = Duration::from_secs(5);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum QueueKind {
-    Retry,
-    Normal,
-    Backfill,
-}
-
 pub(crate) struct Dispatcher {
     requests: HashMap<RequestId, PendingRequest>,
-    /// Indexed by `QueueKind`. A finished request's entry stays until it is popped.
-    queues: [FairQueue; 3],
+    scheduler: Scheduler,
     timers: Timers<RequestId>,
     holds: Timers<RequestId>,
     coordinators: Coordinators,
     latencies: LatencyEstimator,
-    retry_budget: TokenBucket,
     /// By group key, so at most one per group of the manifest. Reuse makes a check 3 times faster.
     verifiers: HashMap<[u8; 32], Option<Arc<SignatureVerifier>>>,
     verifications: VecDeque<Verification>,
-    turn_count: u64,
 }
 
 impl Dispatcher {
     pub(crate) fn new() -> Self {
         Self {
             requests: HashMap::new(),
-            queues: [GROUP_WINDOW_SIZE, GROUP_WINDOW_SIZE, BACKFILL_WINDOW_SIZE]
-                .map(FairQueue::new),
+            scheduler: Scheduler::new(),
             timers: Timers::default(),
             holds: Timers::default(),
             coordinators: Coordinators::default(),
             latencies: LatencyEstimator::default(),
-            retry_budget: TokenBucket::new(RETRIES_PER_SECOND, RETRY_BURST_SIZE),
             verifiers: HashMap::new(),
             verifications: VecDeque::new(),
-            turn_count: 0,
         }
     }
 
@@ -157,9 +135,8 @@ impl Dispatcher {
     }
 
     pub(crate) fn get_next_timeout(&self, now: Duration) -> Option<Duration> {
-        let has_retry = self.queues[QueueKind::Retry as usize].is_ready()
-            && self.coordinators.has_capacity(now);
-        let retry_time = has_retry.then(|| self.retry_budget.get_refill_time(1.0));
+        let retry_time =
+            (self.scheduler.get_retry_time()).filter(|_| self.coordinators.has_capacity(now));
         [
             self.timers.get_next_deadline(),
             self.holds.get_next_deadline(),
@@ -188,28 +165,17 @@ impl Dispatcher {
     pub(crate) fn dispatch_requests(&mut self, context: &mut Context) {
         let now = context.now.monotonic;
         let mut batch = None;
-        while let Some(queue) = self.select_queue(now) {
-            let (group, id) = self.queues[queue as usize]
-                .pop()
-                .expect("the selected queue is ready");
-            if !self.dispatch_request(context, id, queue, &mut batch) {
-                self.queues[queue as usize].release(&group);
+        while self.coordinators.has_capacity(now)
+            && let Some(mut turn) = self.scheduler.start_turn(now)
+        {
+            while self.coordinators.has_capacity(now)
+                && let Some(id) = self.scheduler.pop_request(&mut turn, now)
+            {
+                if !self.dispatch_request(context, id, turn.queue, &mut batch) {
+                    self.scheduler.get_queue(turn.queue).release(&turn.group);
+                }
             }
         }
-    }
-
-    fn select_queue(&self, now: Duration) -> Option<QueueKind> {
-        let order = match self.turn_count % BACKFILL_TURN_INTERVAL {
-            0 => [QueueKind::Retry, QueueKind::Backfill, QueueKind::Normal],
-            _ => [QueueKind::Retry, QueueKind::Normal, QueueKind::Backfill],
-        };
-        order
-            .into_iter()
-            .find(|&queue| {
-                self.queues[queue as usize].is_ready()
-                    && (queue != QueueKind::Retry || self.retry_budget.has_tokens(now, 1.0))
-            })
-            .filter(|_| self.coordinators.has_capacity(now))
     }
 
     /// Returns whether the request was assigned to a coordinator. `batch` is the coordinator that
@@ -265,14 +231,7 @@ impl Dispatcher {
             queue,
         };
         self.coordinators.assign(&coordinator_key, id, size_bytes);
-        if queue == QueueKind::Retry {
-            self.retry_budget.add_tokens(now, -1.0);
-        } else {
-            self.turn_count += 1;
-            if self.turn_count.is_multiple_of(DISPATCHES_PER_RETRY) {
-                self.retry_budget.add_tokens(now, 1.0);
-            }
-        }
+        self.scheduler.record_dispatch(queue, now);
         true
     }
 
@@ -346,7 +305,8 @@ impl Dispatcher {
             .get_mut(&id)
             .expect("an outstanding request is pending");
         pending.stage = Stage::Queued;
-        self.queues[get_priority_queue(&pending.request) as usize]
+        self.scheduler
+            .get_queue(get_priority_queue(&pending.request))
             .push_front(&pending.request.header.group, id);
     }
 
@@ -356,7 +316,9 @@ impl Dispatcher {
             .get_mut(&id)
             .expect("only a pending request is queued");
         pending.stage = Stage::Queued;
-        self.queues[queue as usize].push_back(&pending.request.header.group, id);
+        self.scheduler
+            .get_queue(queue)
+            .push_back(&pending.request.header.group, id);
     }
 
     /// Ends the assignment, but remembers that the coordinator still holds the request.
@@ -380,7 +342,9 @@ impl Dispatcher {
             pending.stage = Stage::Waiting;
             self.coordinators
                 .unassign(&coordinator_key, &id, pending.get_size_bytes());
-            self.queues[queue as usize].release(&pending.request.header.group);
+            self.scheduler
+                .get_queue(queue)
+                .release(&pending.request.header.group);
         }
     }
 }
