@@ -97,3 +97,38 @@ impl ReadBarrier {
             .expect("barrier lock is poisoned")
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use frostproof_replication::Status;
+    use futures::{FutureExt, future::BoxFuture};
+    use tokio::sync::Barrier;
+
+    use super::*;
+
+    /// Completes read barriers only in pairs.
+    struct PairingLog(Barrier);
+
+    impl CommandLog for PairingLog {
+        fn propose(&self, _: Bytes) -> BoxFuture<'_, Result<Bytes, LogError>> {
+            std::future::pending().boxed()
+        }
+
+        fn read_barrier(&self) -> BoxFuture<'_, Result<(), LogError>> {
+            self.0.wait().map(|_| Ok(())).boxed()
+        }
+
+        fn get_status(&self) -> Status {
+            Status::default()
+        }
+    }
+
+    #[tokio::test]
+    async fn concurrent_calls_do_not_wait_for_each_other() {
+        let barrier = ReadBarrier::new(Arc::new(PairingLog(Barrier::new(2))), Arc::default());
+        let now = Instant::now();
+        let (first, second) = tokio::join!(barrier.synchronize(now), barrier.synchronize(now));
+        assert!(first.is_ok() && second.is_ok());
+    }
+}
