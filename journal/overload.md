@@ -23,9 +23,10 @@ The price is that under sustained overload an admitted request waits behind up t
 the busiest groups, which get one turn per rotation like any other. `max_pending_requests` trades that wait against the size of a burst.
 
 Smaller dispatch windows would shorten the queues inside the coordinators and avoid most of the repeated dispatches. They were left at
-2,048, because deep queues are the only time that signers get several rounds per wake-up. This was not measured.
+2,048 per coordinator, because deep queues seemed to be the only time that signers get several rounds per wake-up. That was a wrong guess: see
+"The dispatch window" below.
 
-## T10 is missed on 0c60e9a
+## T10 was missed on 0c60e9a
 
 `run overload`, on the full topology. The first row is from an earlier hour with a faster host; the next three alternated.
 
@@ -40,9 +41,77 @@ Smaller dispatch windows would shorten the queues inside the coordinators and av
 The history checker passed in all of them, so no acknowledged request was lost. Part of the drop is the yardstick: capacity rose, and the offered load with it. But
 0c60e9a answers only a fifth of the calls with 429, where 696bbac answered 40 to 46%, and that may be a regression.
 
-32,000 pending requests explain a wait of about 10 s, not of 35 s, so most of the excess queues *before* admission. This was not profiled. The leads:
+32,000 pending requests explain a wait of about 10 s, not of 35 s, so most of the excess queues *before* admission. The leads, of which the first two together were the cause:
 
 - A 429 first needs a read barrier, to rule out a stored request with the same key. In the first run of 0c60e9a the gateways answered 14,874 calls with 503, against 4,834 on
   696bbac, and the load generator retries those.
 - Each HTTP connection now runs on one thread (`gateway-cpu.md`), which a saturated machine may starve.
 - The load generator itself fell 3 s behind, and its pool holds at most 131,072 calls per gateway.
+
+The rest of this entry is from Zen 5 and the full topology, with 12,000 requests/s offered for 20 or 24 s, one run per row, and the gateways' metrics
+read every 3 s. The builds had frame pointers and 16 code generation units.
+
+## A lock convoy before every 429
+
+The metrics showed it at once: a 429 took 5.0 s, the same as a 503, so calls were timing out in the read barrier while the log was healthy.
+
+The API shared barriers through a fair asynchronous mutex: a call took the lock, saw that its predecessor's barrier also covered it, and released the
+lock. Each release wakes exactly one task, so the lock served one call per thread wake-up. On one runtime that is a hand-over within the same thread. Since
+connections have their own threads, it waited for the kernel's scheduler, about 1 ms on the saturated machine.
+
+The replica already serves all queued barriers with one round, so the lock was a second copy of that logic. It was removed.
+
+| | 429/s | time for a 429 | 503/s | signed/s during the load | no answer within 60 s |
+| --- | --- | --- | --- | --- | --- |
+| with the lock | 1,200 to 3,100 | 5.0 s | 7,000 to 13,800 | 2,072 | 255 |
+| without | 7,500 to 10,800 | 0.1 to 0.3 s | 0 | 2,159 | 0 |
+
+## The dispatch window
+
+Throughput had not improved, and the samples showed why: for about 6 s after the overload began, only 800 to 2,300 requests a second finished. The leader had put 8,192
+requests in flight, the latency rose from 30 ms to seconds, and it dispatched up to 4,700 a second again. With half of the CPU taken by a
+compiler, and the lock still there, that state lasted: 461 signatures/s, with repeated elections.
+
+| requests in flight | signed/s | repeated dispatches/s, after the first 3 s | signers' CPU per signature |
+| --- | --- | --- | --- |
+| 8,192 | 2,159 | 118 to 4,692 | 5.49 ms |
+| 2,048 | 3,170 | 7 to 128 | 4.40 ms |
+| 1,024 | 3,112 | 0 to 9 | 4.44 ms |
+| 512 | 2,990 | 0 to 2 | 4.47 ms |
+
+| option | verdict |
+| --- | --- |
+| 512 per coordinator, as in the table | Rejected. The retries of stuck groups could fill the last coordinator, and eight slow groups would block all others. |
+| A window that follows the measured rate or delay | Not built. Throughput is flat from 512 to 2,048, and a controller would have to tell queueing from slow policy hooks and distant members. |
+| 2,048 in all, without retries, of which a group may hold no more than remains free | Chosen. Slow groups cannot fill it until there are 128 of them; before, 32 could. |
+
+The price is a ceiling of 2,048 requests per signing latency: about 20,000/s at 100 ms, which is above the leader's limit, and 1,000/s if every request takes 2 s.
+
+## Turns
+
+The backlog is now at the leader, sorted by group, so it can be dispatched in a cheaper order. A turn takes several requests of one group, and starts
+only when the window has room for a whole turn.
+
+| requests per turn | window | signed/s | signers' CPU per signature | coordinators' | signers' context switches per signature |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 2,048 | 3,017 | 4.48 ms | 0.79 ms | 10.5 |
+| **16** | **2,048** | 3,695 | 3.88 ms | 0.66 ms | 6.8 |
+| 32 | 2,048 | 3,602 | 3.86 ms | 0.64 ms | 6.4 |
+| 16 | 1,024 | 3,761 | 3.50 ms | 0.57 ms | 5.8 |
+
+The smaller window is no faster within the noise, and would halve the ceiling. Below capacity nothing queues at the leader, so turns change neither T4 nor T5.
+
+## Beyond the scenario
+
+- 9,000/s offered to the nodes on 12 CPUs, about six times their capacity: 1,192 signatures/s, every other call got 429, and none got 503.
+- `failover` at 12,000/s for 60 s, with a coordinator and the leader each killed and paused: 2,170 signatures/s with the 80 ms delay, 830 MB in the
+  largest gateway, and no acknowledged request lost. 4,779 of 718,692 requests had no result after 60 s.
+
+We did not trace those 4,779, but the rotation explains such waits. It takes 3 to 4 s under this overload, so a group is served 16 requests in that time,
+however many it got admitted while there was still room. Giving old backlogs more turns would help them at the expense of every other group. We kept equal turns.
+
+## What is left
+
+Rejecting is not free. At 12,000/s the gateways used 4.3 cores and the load generator 2.6, and about 5,000 of the 17,000 calls a second were repeated
+long polls. A profile of the gateways is flat: the allocator has 19%, HTTP/2 13% and store look-ups 11%. A shorter admission queue would remove the polls, but
+also refuse bursts that the service can absorb.
