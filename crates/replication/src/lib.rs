@@ -9,6 +9,7 @@ mod blocking;
 mod catch_up;
 mod compaction;
 mod config;
+mod cpu_contention;
 mod error;
 mod failover;
 mod gate;

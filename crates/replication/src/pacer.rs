@@ -2,7 +2,8 @@
 //!
 //! A commit costs about 1 ms of CPU and three fsyncs whatever its size, and a forwarded batch
 //! several wake-ups. The interval between batches follows the rate at which commands are
-//! applied, which every replica sees, and is absent while that rate is low.
+//! applied, which every replica sees, and is absent while that rate is low. It adds about twice
+//! its length to a request, so it is also absent while this thread gets a CPU without delay.
 
 use std::time::Duration;
 
@@ -13,6 +14,11 @@ const RATE_WINDOW: Duration = Duration::from_millis(100);
 const UNPACED_RATE: f64 = 2500.0;
 /// In commands/s. The leader's interval reaches `MAX_INTERVAL` here.
 const FULLY_PACED_RATE: f64 = 7000.0;
+/// The time that this thread waits for a CPU, per time that it runs. Up to this ratio, batches wait
+/// for nothing at any rate. A leader with 8 CPUs of its own has 0.1 to 0.4 under heavy load.
+const UNPACED_WAIT_RATIO: f64 = 0.2;
+/// From this ratio on, the interval depends on the rate alone.
+const FULLY_PACED_WAIT_RATIO: f64 = 0.5;
 /// The resolution of the timer.
 const MIN_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_INTERVAL: Duration = Duration::from_millis(8);
@@ -40,11 +46,14 @@ impl Pacer {
 
     /// Returns the earliest start of the next batch, or `None` if it may start at once.
     /// `applied_count` is the number of commands that this replica has applied since its start.
+    /// `measure_wait_ratio` is called only under heavy load. If it returns `None`, the rate
+    /// alone decides.
     pub fn record_batch(
         &mut self,
         now: Instant,
         applied_count: u64,
         is_leader: bool,
+        measure_wait_ratio: impl FnOnce() -> Option<f64>,
     ) -> Option<Instant> {
         self.update_rate(now, applied_count);
         let load_fraction = (self.rate - UNPACED_RATE) / (FULLY_PACED_RATE - UNPACED_RATE);
@@ -54,6 +63,11 @@ impl Pacer {
         let mut interval =
             MIN_INTERVAL + (MAX_INTERVAL - MIN_INTERVAL).mul_f64(load_fraction.min(1.0));
         interval = interval.min(Duration::from_secs_f64(TARGET_COMMAND_COUNT / self.rate));
+        if let Some(wait_ratio) = measure_wait_ratio() {
+            let contention =
+                (wait_ratio - UNPACED_WAIT_RATIO) / (FULLY_PACED_WAIT_RATIO - UNPACED_WAIT_RATIO);
+            interval = interval.mul_f64(contention.clamp(0.0, 1.0));
+        }
         if !is_leader {
             interval /= FOLLOWER_INTERVAL_DIVISOR;
         }
@@ -77,11 +91,21 @@ impl Pacer {
 mod tests {
     use super::*;
 
-    /// Returns the delay after the last batch of one second at `command_count` per millisecond.
     fn measure_delay(pacer: &mut Pacer, command_count: u64, is_leader: bool) -> Option<Duration> {
+        measure_delay_at_wait_ratio(pacer, command_count, is_leader, Some(1.0))
+    }
+
+    /// Returns the delay after the last batch of one second at `command_count` per millisecond.
+    fn measure_delay_at_wait_ratio(
+        pacer: &mut Pacer,
+        command_count: u64,
+        is_leader: bool,
+        wait_ratio: Option<f64>,
+    ) -> Option<Duration> {
         let mut record_batch = || {
             let now = pacer.updated_at + Duration::from_millis(1);
-            Some(pacer.record_batch(now, pacer.applied_count + command_count, is_leader)? - now)
+            let applied_count = pacer.applied_count + command_count;
+            Some(pacer.record_batch(now, applied_count, is_leader, || wait_ratio)? - now)
         };
         (0..1000).fold(None, |_, _| record_batch())
     }
@@ -100,9 +124,21 @@ mod tests {
     }
 
     #[test]
+    fn delays_batches_only_under_cpu_contention() {
+        let mut pacer = Pacer::new(Instant::now());
+        // The first call settles the rate.
+        let [_, idle, moderate, busy, unknown] = [None, Some(0.1), Some(0.35), Some(2.0), None]
+            .map(|wait_ratio| measure_delay_at_wait_ratio(&mut pacer, 6, true, wait_ratio));
+        assert_eq!(idle, None);
+        assert!(moderate.unwrap() < MAX_INTERVAL / 2);
+        assert!(busy.unwrap() > MAX_INTERVAL / 2);
+        assert!(unknown.unwrap() > MAX_INTERVAL / 2);
+    }
+
+    #[test]
     fn commands_since_an_old_batch_are_not_taken_for_a_burst() {
         let mut pacer = Pacer::new(Instant::now());
         let now = pacer.updated_at + Duration::from_secs(100);
-        assert_eq!(pacer.record_batch(now, 100_000, true), None);
+        assert_eq!(pacer.record_batch(now, 100_000, true, || Some(1.0)), None);
     }
 }

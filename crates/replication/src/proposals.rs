@@ -11,6 +11,7 @@ use openraft::errors::{ClientWriteError, RaftError};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
+use crate::cpu_contention::ContentionMonitor;
 use crate::log::ENTRY_BATCH_BYTES;
 use crate::node::{Node, Raft};
 use crate::pacer::Pacer;
@@ -71,6 +72,7 @@ fn is_leader(node: &Node) -> bool {
 pub(crate) async fn commit_proposals(node: &Node, mut queue: mpsc::Receiver<Proposal>) {
     let mut batches = FuturesUnordered::new();
     let mut pacer = Pacer::new(Instant::now());
+    let mut contention = ContentionMonitor::new(Instant::now());
     let mut timer = pin!(sleep_until(Instant::now()));
     let mut is_paused = false;
     loop {
@@ -81,7 +83,10 @@ pub(crate) async fn commit_proposals(node: &Node, mut queue: mpsc::Receiver<Prop
             Some(first) = queue.recv(), if !is_paused && batches.len() < MAX_BATCHES_IN_FLIGHT => {
                 let (batch, is_full) = collect_batch(first, &mut queue);
                 let applied_count = node.storage.applier.get_applied_command_count();
-                let next_start = pacer.record_batch(Instant::now(), applied_count, is_leader(node));
+                let now = Instant::now();
+                let next_start = pacer.record_batch(now, applied_count, is_leader(node), || {
+                    contention.measure_wait_ratio(now)
+                });
                 if let Some(next_start) = next_start.filter(|_| !is_full) {
                     timer.as_mut().reset(next_start);
                     is_paused = true;
