@@ -117,3 +117,26 @@ Left unchanged:
 - A generation of version 2 counts as holding data once it has a value segment. One with tokens and no request is still removed.
 - The last holder of a replaced generation, or of a rejected download, removes its files on its own thread, which can be a runtime's worker.
   That can stall calls once per snapshot. It was not measured.
+
+### The dispatch window, concurrent barriers and the pacer's CPU signal
+
+The changes up to `c329e97` were read as they landed, and no fault was found.
+
+| question | result |
+| --- | --- |
+| Can a call be served by a barrier that began before it, now that calls take no lock? | No. The replica starts a round only after it has taken its callers from the queue. `synchronized_at` keeps the latest start of a finished barrier. |
+| Can groups that cannot sign hold the window of 2,048 for ever? | No. 128 groups with 16 requests each can fill it, but a timeout moves a request to the retry queue, which is outside the window. Other groups wait for that timeout. |
+| Can the dispatch loop spin? | No. Each turn pops an entry, and a retry's turn starts only with a token. |
+| Are the scheduler statistics always those of one thread? | Yes. Replication runs on a single-threaded runtime. Without statistics, the rate alone decides. |
+
+`be0434a` gave `reports_a_cheater_whose_background_check_was_dropped` more stalled attempts, since a check now costs fewer tokens. Two defences
+can find that cheater: a late completion checks all shares again, and a dropped check is queued again when its attempt expires. Each row is one run; the test is deterministic.
+
+| removed | the test before `be0434a` | the test after it |
+| --- | --- | --- |
+| nothing | passes | passes |
+| the second defence | passes | passes |
+| both | fails | fails |
+
+So the test is as strict as before. But no test of the coordinator reached the second defence. `repeats_a_dropped_background_check_when_its_attempt_expires`
+now does, and fails without it.

@@ -1,5 +1,7 @@
 //! Invalid shares, failure reports and the limits of P4.
 
+use std::time::Duration;
+
 use frostproof_evidence::{PackageJudge, Verdict, verify_header};
 use frostproof_protocol::{
     Hash, MemberIndex, Transcript,
@@ -231,13 +233,13 @@ fn share_checks_stay_within_the_token_bucket() {
     assert!((300..=900).contains(&check_count), "{check_count} checks");
 }
 
-#[test]
-fn reports_a_cheater_whose_background_check_was_dropped() {
+/// Pauses five members for `pause`, and drops the check of an attempt with an invalid share of member 1.
+fn drop_check_of_invalid_share(pause: Duration) -> Network {
     let mut network = start_network();
     network.submit_requests(0, 50);
     network.run_for(ms(1000));
     for signer in &mut network.signers[5..10] {
-        signer.busy_until = network.now + ms(2000);
+        signer.busy_until = network.now + pause;
     }
     // These attempts stall, use up the background budget at 5 tokens each, and fill the group's
     // part of the queue.
@@ -250,7 +252,21 @@ fn reports_a_cheater_whose_background_check_was_dropped() {
     network.run_for(ms(1000));
     assert!(network.get_metrics().dropped_share_checks.get() > 0);
     assert!(list_transcripts(&network).is_empty());
+    network
+}
+
+#[test]
+fn reports_a_cheater_whose_background_check_was_dropped() {
+    let mut network = drop_check_of_invalid_share(ms(2000));
     network.run_for(ms(2000));
+    assert_eq!(list_convicted_members(&network), [1]);
+}
+
+/// The attempt never completes, so no joint signature shows the invalid share.
+#[test]
+fn repeats_a_dropped_background_check_when_its_attempt_expires() {
+    let mut network = drop_check_of_invalid_share(ms(60_000));
+    network.run_for(ms(15_000));
     assert_eq!(list_convicted_members(&network), [1]);
 }
 
