@@ -115,6 +115,56 @@ were stopped before their measured load.
 The old code also did far better on these machines than on the earlier ones, so the hosts explain much of the distance from 3,901 to 7,381/s. The run with 172 ms
 had four seconds with a p99 of 200 to 255 ms. That is TCP's minimum retransmission timeout, but they were not traced. What limits the rate at 16,000/s was not profiled.
 
+## Pacing only under CPU contention
+
+On 38 machines the median at 3,000/s had risen by about 18 ms (`many-machines.md`). Restarting a cluster for each variant leaves the hosts' noise between the runs. So one build
+switched variants every 3 s by the wall clock, on all nodes at once, and the first second of each slice was discarded. Medians in milliseconds, three slices each:
+
+| variant | 3,000/s | 6,000/s | 9,000/s |
+| --- | --- | --- | --- |
+| as built | 40.5, 40.3, 38.3 | 44.4, 42.2, 43.8 | 57.7, 48.8, 55.4 |
+| no interval on followers | 37.2, 38.8, 37.9 | | |
+| dispatches in batches of 8 | 33.2, 36.8, 35.9 | | |
+| interval at most 3 ms | 28.0, 30.2, 27.0 | | |
+| at most 1.5 ms | | 30.6, 34.1, 30.9 | 47.6, 50.2, 50.9 |
+| at most 1.5 ms, batches of 8 | | 30.1, 32.2, 32.4 | 46.8, 44.9, 47.9 |
+| **no interval** | 22.3, 24.3, 23.8 | 28.7, 30.5, 29.6 | 47.4, 49.2, 53.4 |
+| no interval, batches of 8 | | | 43.5, 51.7, 55.3 |
+
+The interval is the whole cause, and on separate machines it helps at none of these rates. The rate cannot tell the two cases apart, so two other signals were measured:
+
+| machine | CPU utilization | the Raft thread's time in the run queue, per running time |
+| --- | --- | --- |
+| a follower by itself, 8 CPUs, 3,000 to 9,000/s | 22 to 42% | 0.03 to 0.14 |
+| the leader by itself | 43 to 54% | 0.14 to 0.38 |
+| 625 signers and all roles on 8 CPUs | 61 to 87% | 0.8 to 14 |
+| a whole cluster on 32 CPUs | 52 to 55%; 78 to 94% | 0.15 to 0.25; 1.1 to 12 |
+
+`experiments/utilization-pacing` scales the interval from 45 to 60% utilization. Its margin is thin, and `/proc/stat` says nothing about a container's or an affinity mask's share.
+The thread's own delay separates the cases better, so **the interval is now scaled from a ratio of 0.2 to 0.5,** sampled every 250 ms from `schedstat`.
+
+Alternating binaries on one set of 38 machines, a new cluster and 8 s for each figure. This set was noisier, and its noise drifted:
+
+| binary | 3,000/s: p50 | p99 | 9,000/s: p50 | p99 |
+| --- | --- | --- | --- | --- |
+| fe3fdb5 | 53.3, about 49, 44.2, 46.1 | 80, 84, 67, 69 | 94.6, lost, 69.4, 72.0 | 311, lost, 195, 131 |
+| **with the new rule** | 40.3, 37.9, 21.9, 33.8 | 66, 64, 35, 60 | 73.1, 74.2, 50.8, 56.4 | 196, 216, 97, 117 |
+| 696bbac | 41.0, 33.4, 28.8 | 73, 66, 54 | | |
+
+The lost run began late, and its cluster was stopped on schedule. An earlier series was lost altogether: its script started a cluster before the last one had ended, and went on while
+696bbac collapsed at 9,000/s.
+
+On a saturated machine the rule should change nothing. With 15 signers and all roles on 8 CPUs, 78 to 89% busy, three alternating runs on each of four machines:
+
+| load | gateway CPU per signature before, ms | after |
+| --- | --- | --- |
+| 1,500/s | 1.02, 1.00, 1.03 | 1.00, 1.01, 1.02 |
+| 1,500/s | 1.06, 1.13, 1.13 | 1.10, 1.14, 1.13 |
+| 1,750/s | 0.73, 0.73, 0.74 | 0.70, 0.71, 0.71 |
+| 1,750/s | 0.83, 0.92, 0.93 | 0.93, 0.89, 0.90 |
+
+Those rates give intervals of only 2 to 3 ms. The full topology on one machine was not compared. There the rule gives up the interval's saving while about half of the CPU time is idle.
+
 ## Light load
 
 At 900/s nearly every command is a commit of its own, and the gateways take 3.4 ms per signature: 39% in the Raft threads, 15% in the log's

@@ -131,7 +131,7 @@ The history checker passed in all four runs, each with the records of 2,504 node
   had a median of 5.9 s. The measured load's first four seconds drained that backlog. So the seed was repeated.
 - **T3 misses with seed 3.** One of 28 exclusions took 1.3 s, 5 s after the power loss, in a group with a member on a dead machine. The coordinator
   found the invalid share after 1.2 s, and the exclusion then took 0.1 s. The share probably waited in the queue of background checks,
-  which the dead machines' stalled attempts fill and which drains at 150 shares/s. That was not traced. The slow exclusion of the first run
+  which the dead machines' stalled attempts fill and which drains at 150 shares/s (see [below](#the-slow-exclusion-t3)). The slow exclusion of the first run
   also had a silent member in its group.
 - **The waits of 11 s** are from the last two seconds of the load. `group-23` then had four members on failed machines and two cheaters, as in the abandoned run,
   and waited for the machines to return. The waits of 3 s with seed 2 match the groups of [recovery-times.md](recovery-times.md) in time.
@@ -160,5 +160,82 @@ The history checker passed in all nine runs. `capacity` keeps no node records, s
 
 T5 is missed. The 10,145/s of [gateway-cpu.md](gateway-cpu.md) came from one search on machines that were selected for low steal,
 and did not recur on these. No step collapsed: the worst p99 of any step was 139 ms, and 9,965/s gave 114 ms. But the median at 3,000/s
-is now 42 to 47 ms, against 24 to 28 ms on 6158903, so a small disturbance ends a search. The longer interval between commits is the likely
-cause; no run separates it from the hosts.
+is now 42 to 47 ms, against 24 to 28 ms on 6158903, so a small disturbance ends a search. The cause is the longer interval between commits
+([gateway-cpu.md](gateway-cpu.md#pacing-only-under-cpu-contention)).
+
+## The slow exclusion (T3)
+
+The coordinator's log and the cheater's record show the share sent at 30.26 s and found at 31.48 s. The same coordinator found a later share of
+that cheater, in another group, in 84 ms, so it was not stalled itself. The queue's length was not recorded. So the cause was sought in the
+virtual-time model of the wave (`coordinator-stragglers.md`), which now reports the time from a round's last reply to each check of its shares.
+
+The guess was right about the queue, but the budget was not the root cause. A complete round costs one verification, while a stalled one cost nine, so
+150 shares/s were 17 rounds/s. Paused and withholding signers already used most of that: the run on 1,000 machines made 19,842 verifications, the model about 23,000.
+
+| option | verdict |
+| --- | --- |
+| A larger budget | Not built. Four coordinators at 250/s reach T7's limit, and the burst after a power loss is several times that. |
+| Verifying the nine shares as a batch with random weights | Not built. It needs 28 points, so it saves little, and still is nine checks. |
+| **Verifying their sum** | Kept. The share equations add up to the signature's equation, so subtracting the absent members' takes 5 points for one of them. It is charged and counted as one verification per absent member. Only an invalid sum leads to single checks. |
+
+| model, seeds 1 to 3 | delay of a check: p90, ms | p99, ms | verifications | dropped checks |
+| --- | --- | --- | --- | --- |
+| wave, before | 144, 64, 329 | 640, 65, 968 | 22,803, 24,136, 22,549 | 250, 0, 768 |
+| wave, after | 64, 64, 64 | 65, 65, **10,000** | 3,420, 3,348, 3,596 | 31, 0, 36 |
+| with failing machines, before | 1,941, 1,738, 1,459 | 2,749, 3,032, 3,313 | 23,829, 25,651, 23,816 | 331, 2, 345 |
+| with failing machines, after | 64, 64, 64 | 65, 65, 77 | 3,810, 3,741, 3,804 | 6, 0, 0 |
+
+`reports_a_cheater_without_delay_while_many_attempts_stall` keeps the case. Its slowest check waited 2.6 s before, and must now start within 200 ms.
+The wave on 1,000 machines was not repeated.
+
+- **The 10 s** are probably dropped checks, which are repeated when their attempt expires. A group has at most four checks in the queue, and a release that meets a silent
+  member stalls hundreds of rounds. A member that cheats only in those rounds is found late. Before, a dropped check was mostly dropped again.
+- **The price:** two invalid shares that cancel now go unnoticed in a stalled round too, as they do in a complete one.
+- **T7 and T8.** The token buckets are unchanged. On 38 machines, one run of `hub-cheater` made 2,036 verifications in all, so no 10 s averaged over 204/s.
+  One of `mixed-cheaters` peaked at 1,658/s. But a scrape over 80 ms took seconds, so that is not the maximum of single seconds. Neither run was given to the history checker.
+
+## Round trips within the site
+
+A request that reaches a follower crosses the site's network twelve times:
+
+| step | one-way trips | can it go? |
+| --- | --- | --- |
+| client to gateway, and back | 2 | No. |
+| follower to leader; the commit index back | 2 | Only if clients choose the leader, which then serves all HTTP calls. Not built. |
+| commit of the request | 2 | Yes, by dispatching during the commit. Built and rejected. |
+| leader to coordinator, and back | 2 | Only if the leader were a coordinator. |
+| coordinator to signers, and back | 2 | No. In the wave this is the 80 ms. |
+| commit of the result | 2 | Not under P7. With three replicas, a follower could infer the commit from its own fsync and the leader's, and answer a round trip sooner. Not built: it fails with five, and the leader's read index would lag behind an answer. |
+
+`experiments/early-dispatch` (on ffbefc4) dispatches a request when the leader appends it, and holds its result until the store has accepted that very request.
+A prototype of it was switched on and off every 3 or 4 s within one cluster on 38 machines. Medians in milliseconds, without an interval between commits:
+
+| load | at the commit | at the append |
+| --- | --- | --- |
+| 900/s, signers 80 ms away | 92.7, 92.6, 93.3, 93.6 | 90.3, 91.1, 90.0, 89.8 |
+| 3,000/s | 22.3, 24.3, 23.8 | 18.0, 20.9, 16.9 |
+| 6,000/s | 28.7, 30.5, 29.6 | 24.9, 27.1, 27.4 |
+| 9,000/s | 47.4, 49.2, 53.4 | 43.3, 38.4, 45.0 |
+
+**Rejected,** for the reason in `batching.md`. If the leader loses the entry and the client does not retry, ten organizations have signed a request of which the
+gateways have no record. The patch skips reused keys that the leader knows of, but cannot close that gap. It also opens a way to break P1, which it has to guard: a lost entry's id can be
+committed with another statement while the first signature is being verified. That is too much for 3 ms at the wave's rate. It passed the gateway's tests, and no fault test was run on it.
+
+## With both changes
+
+The code of c329e97 on 38 machines, built with 16 codegen units. Hosts stole up to 1.3 CPUs from a gateway.
+
+| scenario | figure | runs | target |
+| --- | --- | --- | --- |
+| `wave`, seeds 1 to 3 | p50 | 108.3, 97.7, 101.5 | 90, missed |
+| | p99; p99.9 | 135.6, 119.3, 127.9; 214, 199, 209 | 200; 600 |
+| | exclusion p99; ban | 295, 299, 274; 118, 73, 140 | 1,000; 2,000 |
+| | slowest release | 656, 584, 577 | 1,000 |
+| `capacity`, seed 1 three times on one cluster | signatures/s with p99 <= 100 | 10,345, 6,595, 7,109 | 9,000, missed |
+| | p99 of the next 10 s, at 95% of that rate | 275.9, 55.8, 85.6 | 100, missed once |
+
+The history checker passed in the waves, and was not run on the searches.
+
+**The wave's median is unchanged, and the commit interval never was its cause:** 900 requests/s are below the rate at which it starts. Switching the interval off
+at that load gave 93.0 to 93.4 ms against 92.6 to 93.6. That was on a quieter set of machines, which still missed 90 ms without any fault. On that set, 9,000/s had a p99 of 74 to 85 ms in slices of 2 s,
+with or without the interval. So the hosts decide whether T5 is met there.
