@@ -185,3 +185,108 @@ generator does not retry a 429.
 
 The earlier list of what a record does not decide still applies, except that 429s occurred. In addition, the run does not cover the
 conversion of a version 1 store or the deletion of segments. Each payload was read back from one gateway, in rotation, and not from all three.
+
+## The repeat on ced9ab8
+
+One run of a release build of ced9ab8, by a fourth model that had not written the system, with the layout, scenario, seed and 29 faults of
+the previous section. Two runs under overload followed on the same machines.
+
+| change since 0c60e9a | what must still hold | how the runs test it |
+| --- | --- | --- |
+| Read barriers without a lock | An acknowledged key gets neither 404 nor 429, on any gateway and at any load | Resubmissions under overload, and every other reply |
+| 2,048 requests in flight, in turns of 16 | Every acknowledged request finishes, and memory is bounded | 32,000 requests pending across leader changes |
+| The sum check of stalled rounds | P3 and P4 | Cheaters and silent members in all three runs. No run pairs them deliberately |
+| Commit pacing by CPU contention | D1 | Power losses of a busy leader. The interval was not observed |
+| A lost `CURRENT` file is refused | A power loss does not cause that refusal | Every gateway started after every power loss. The refusal was not provoked |
+| Four file splits | No change in behavior | All runs |
+
+The history checker reports that P1 to P8 hold, from the records of 2,504 nodes. The audit script reports 0 violations, and equal
+listings on the three gateways. No node stopped by itself, except the banned coordinator at its restart.
+
+| measure | result |
+| --- | --- |
+| requests sent | 555,322 |
+| acknowledged, signed, and found stored | 553,859 each; none refused |
+| rejected with 429 and never acknowledged | 1,463, after the outages at 420 and 434 s; none is stored |
+| replies | 564,813 signed, 57,900 pending, 445,977 with 503, 1,477 with 429; 1,073,577 calls had no response |
+| invalid signatures, lost requests, conflicting replies | 0 |
+| envelopes; reused nonces | 8,018,170; 0 |
+| pairs of a cheater and a group; excluded; honest members accused | 66; 66; 0 |
+| bans | the one equivocator, after 78 ms |
+| exclusion delay | p50 321 ms, longest 16.2 s |
+| latency over the whole run | p50 124 ms, p99 19.7 s |
+| a stale gateway copies 0.9 to 1.3 GB and serves | 14, 22 and 26 s after the start of the download that completed |
+
+| start, s | fault | longest wait, s | on 0c60e9a |
+| --- | --- | --- | --- |
+| 10, 45 | a site is cut off, in both directions or one | 15, 14 | 14 |
+| 65 | what a site sends is lost | 23 | 24 |
+| 168 to 234 | a gateway is cut off from its peers, but not from clients | 2.4 to 3.1 | 2.6 to 3.4 |
+| 340 and 356, 572, 588 | all gateways lose power | 12, 10, 9 | 7 to 11 |
+| 370, 520 | all gateways lose power, and one returns stale | 20, 19 | 17, 17 |
+| 465 | all coordinators lose power | 11 | 12 |
+| 480 | each gateway is cut off from the others | 12 | 13 |
+| 497 | what coordinators send to gateways is lost | 16 | 19 |
+
+### Overload with gateway faults
+
+A capacity search without records or adversaries found 5,072 requests/s at a p99 of 500 ms. Each run offered 15,200/s for 120 s, with a release of 500
+every 30 s, 0.8% cheaters and 0.4% silent signers. The gateways have 4 CPUs each, and the network's tunnels take most of one.
+
+The load generator submitted 10% of its keys twice, but never again while it knew one to be pending. So 32 more clients, in Python, sent
+each of their acknowledged keys at once to both other gateways, as a POST and as a look-up, and later repeated older keys. Their calls are in the
+history of both checkers. A third script compared every key with the full listing of each gateway.
+
+- Run A: the leader lost power at 27 s for 5 s. A follower was cut off from all nodes, but not from clients, from 49 to 61 s. The other follower was
+  cut off from 86 to 98 s, and the leader lost power at 90 s for 4 s, which left no majority. The load began 5 s late, behind its warm-up.
+- Run B was added to explain A's throughput. It had no warm-up and no partition, and the leader lost power at 41 s and at 84 s, for 5 s each.
+
+In both, the history checker passes, with P6 not exercised, and both scripts report 0 violations. No node stopped by itself.
+
+| measure | run A | run B |
+| --- | --- | --- |
+| keys sent | 1,914,684 | 1,843,576 |
+| acknowledged, and signed on all three gateways | 340,373 each | 279,526 each |
+| replies after an acknowledgement; 404 among them | 708,944; 0 | 702,442; 0 |
+| of these, for keys without overlapping calls; 429 among them | 620,262; 0 | 622,726; 0 |
+| POSTs of the Python clients after an acknowledgement; 429 among them | 23,351; 0 | 29,087; 0 |
+| keys that got only 429; stored | 1,462,306; 0 | 1,553,916; 0 |
+| keys with a failed call or a 503, and never acknowledged; stored | 112,005; 0 | 10,134; 0 |
+| cheaters; excluded; exclusion delay, p50 and longest | 39; 39; 1.0 and 15.6 s | 47; 47; 2.1 and 12.5 s |
+| most pending requests, against a limit of 32,000 | 32,435 | 32,371 |
+| largest gateway, peak resident | 1,100 MB | 866 MB |
+| from acceptance to result: p50, p99, longest | 2.9, 126, 127 s | 5.0, 116, 125 s |
+| signatures that reached the load generator during the load | 1,604/s | 1,969/s |
+
+In run A, 128 keys that were submitted to two gateways at once got a 429 on one after the acknowledgement on the other. For 110, the rejected call
+was sent before that acknowledgement, which is allowed. The history does not record when a repeated call begins, so the other 18 are undecided.
+
+The slowest requests waited for the whole overload, as equal turns per group predict ([overload.md](overload.md)).
+
+### Throughput collapses after a leader change under overload
+
+No promise sets a rate, but T10's 90% of the capacity is missed on these machines, and by far after a leader change.
+
+| run | span, s | leader | finished/s | of the capacity |
+| --- | --- | --- | --- | --- |
+| A | 6 to 27 | the first | 3,682 | 73% |
+| A | 28 to 89 | the second | 783; fewer than 10 in 20 of these seconds, 10 of them consecutive | 15% |
+| A | 99 to 120 | the third | 4,465 | 88% |
+| B | 0 to 40 | the first | 3,121 | 62% |
+| B | 41 to 84 | the second | 1,052; fewer than 10 in the first 10 seconds | 21% |
+| B | 85 to 120 | the third | 2,168 | 43% |
+
+Each election took under 1 s. The first guess was a slow machine, but B's collapse was on the machine that had led best in A. What was measured:
+
+- The coordinators went on starting attempts while the leader finished nothing (A), and their links to it stayed up.
+- In B's stall, 518 kB stayed unread in the leader's four coordinator sockets, and up to 1,839 signer sockets had unread data.
+- The leader dispatched 1,700 to 6,000 requests a second again, far above the retry budget. A's second leader did so 57,000 times in 60 s.
+- The leader's machine had about 3.2 of its 4 CPUs busy.
+
+The likely cause comes from reading the code, and no experiment has confirmed it. All 2,504 links of a gateway share one channel of 256 events, whose waiting
+senders are served in order, one frame each. Once it is full, a coordinator delivers one result per rotation of the signers' header reports. After 400 ms without a frame it
+counts as stalled, and its requests fail over outside the retry budget. Signing them again produces more header reports. The channel is as old as the gateway
+process; 0c60e9a was not run under this load. A channel for the coordinators alone, polled first, would test the explanation.
+
+The earlier list of what a record does not decide still applies, except for admission control and memory under overload. The overload runs had no stale disk,
+no coordinator or signer fault, no `backfill` priority, and no payload above 4 KiB, so they did not reach the limits on pending bytes.
