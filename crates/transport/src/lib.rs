@@ -25,7 +25,9 @@ pub use dialer::spawn_dialer;
 #[cfg(feature = "fuzzing")]
 pub use frame::split_frames;
 pub use link::{Link, LinkEvent, LinkId, SendError};
-pub use listener::{Authorizer, ListenerGuard, spawn_listener, spawn_listener_with_acceptor};
+pub use listener::{
+    Authorizer, EventRouter, ListenerGuard, spawn_listener, spawn_listener_with_acceptor,
+};
 pub use options::LinkOptions;
 pub use stream::{Acceptor, BoxedStream, ByteStream, Connector, StreamFuture};
 pub use task::TaskGuard;

@@ -28,6 +28,19 @@ const HANDSHAKE_WARNING_INTERVAL: Duration = Duration::from_secs(5);
 /// Decides whether a key may connect. It is called during each handshake and must not block.
 pub type Authorizer = Arc<dyn Fn(&PeerKey) -> bool + Send + Sync>;
 
+/// Selects the channel for a link's events. The links of one channel get equal turns while it is
+/// full, so a few busy peers need a channel apart from thousands of others.
+pub trait EventRouter: Send + Sync + 'static {
+    /// Called once for each link.
+    fn select_channel(&self, key: &PeerKey) -> &mpsc::Sender<LinkEvent>;
+}
+
+impl EventRouter for mpsc::Sender<LinkEvent> {
+    fn select_channel(&self, _: &PeerKey) -> &Self {
+        self
+    }
+}
+
 /// Dropping the guard stops the listener and closes its links.
 #[must_use = "dropping the guard stops the listener"]
 pub struct ListenerGuard {
@@ -73,7 +86,7 @@ pub async fn spawn_listener(
     listen: SocketAddr,
     is_authorized: Authorizer,
     options: LinkOptions,
-    events: mpsc::Sender<LinkEvent>,
+    events: impl EventRouter,
 ) -> io::Result<ListenerGuard> {
     let acceptor = TcpAcceptor::bind(listen)?;
     spawn_listener_with_acceptor(identity, acceptor, is_authorized, options, events)
@@ -85,14 +98,14 @@ pub fn spawn_listener_with_acceptor(
     acceptor: impl Acceptor,
     is_authorized: Authorizer,
     options: LinkOptions,
-    events: mpsc::Sender<LinkEvent>,
+    events: impl EventRouter,
 ) -> io::Result<ListenerGuard> {
     let local_address = acceptor.get_local_address()?;
     let listener = Arc::new(Listener {
         config: identity.build_server_config(is_authorized.clone()),
         is_authorized,
         options,
-        events,
+        events: Box::new(events),
         links: Mutex::default(),
         next_warning_at: Mutex::new(Instant::now()),
     });
@@ -112,7 +125,7 @@ struct Listener {
     config: Arc<ServerConfig>,
     is_authorized: Authorizer,
     options: LinkOptions,
-    events: mpsc::Sender<LinkEvent>,
+    events: Box<dyn EventRouter>,
     /// Each key's links, oldest first.
     links: Mutex<HashMap<PeerKey, Vec<Link>>>,
     next_warning_at: Mutex<Instant>,
@@ -163,7 +176,8 @@ impl Listener {
         self.insert_link(&link);
         // The key may have been revoked between the handshake and the insertion.
         self.close_if_unauthorized(&link);
-        let reason = connection.run(&self.events, &cancellation).await;
+        let events = self.events.select_channel(&link.get_peer_key());
+        let reason = connection.run(events, &cancellation).await;
         tracing::debug!(%address, ?link, %reason, "link ended");
         self.remove_link(&link);
     }

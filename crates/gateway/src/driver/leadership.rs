@@ -10,13 +10,10 @@ use frostproof_protocol::{
 use frostproof_replication::{Replica, Status};
 use frostproof_store::{ClusterView, Command, StoreEvent, StoreReader};
 use frostproof_transport::LinkEvent;
-use tokio::{
-    sync::{mpsc, watch},
-    time::Instant,
-};
+use tokio::{sync::watch, time::Instant};
 
 use super::{
-    EVENT_CHANNEL_CAPACITY,
+    link_events::LinkEvents,
     links::Links,
     term::{Term, TermEvent, receive_term_event},
 };
@@ -41,13 +38,13 @@ pub(super) struct LeaderDriver<H> {
 }
 
 impl<H: Hooks> LeaderDriver<H> {
-    pub(super) async fn run(mut self, mut link_events: mpsc::Receiver<LinkEvent>) {
+    pub(super) async fn run(mut self, mut link_events: LinkEvents) {
         let mut status = self.replica.watch_status();
         status.mark_changed();
         let mut ticker = tokio::time::interval(TICK_INTERVAL);
         ticker.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         let mut timer = pin!(tokio::time::sleep_until(self.started_at));
-        let mut events = Vec::with_capacity(EVENT_CHANNEL_CAPACITY);
+        let mut events = Vec::new();
         loop {
             let deadline = self.get_deadline();
             // A timer that fires early costs one empty pass, which is cheaper than a reset per event.
@@ -61,7 +58,7 @@ impl<H: Hooks> LeaderDriver<H> {
                 Ok(()) = status.changed() => self.handle_status(&status.borrow_and_update()),
                 Ok(()) = self.manifest.changed() => self.handle_manifest(),
                 _ = ticker.tick() => self.handle_tick(),
-                1.. = link_events.recv_many(&mut events, EVENT_CHANNEL_CAPACITY) => {
+                () = link_events.receive_events(&mut events) => {
                     events.drain(..).for_each(|event| self.handle_link_event(event));
                 }
                 event = receive_term_event(&mut self.term) => self.handle_term_event(event),

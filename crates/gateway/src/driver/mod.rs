@@ -1,6 +1,7 @@
 //! The gateway process: starts the store, the replica, the links and the HTTP API.
 
 mod leadership;
+mod link_events;
 mod links;
 mod setup;
 mod state_metrics;
@@ -20,18 +21,17 @@ use frostproof_replication::Replica;
 use frostproof_store::Store;
 use frostproof_transport::{Authorizer, Identity, LinkOptions, spawn_listener};
 use prometheus_client::registry::Registry;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::watch;
 
 pub use self::setup::{import_commands, initialize, initialize_with_token};
 use self::{
     leadership::LeaderDriver,
+    link_events::create_link_channels,
     links::Links,
     setup::{STATE_DIRECTORY_NAME, load_gateway_manifest},
 };
 use crate::{Config, Hooks, Metrics};
 
-/// Also the most link events that are handled between two checks of the timers.
-const EVENT_CHANNEL_CAPACITY: usize = 256;
 const MAX_DEFAULT_WORKER_THREADS: NonZeroUsize = NonZeroUsize::new(8).unwrap();
 
 /// Runs a gateway until SIGTERM or SIGINT. SIGHUP reloads the manifest and the HTTPS certificate.
@@ -105,7 +105,7 @@ async fn serve(config: Config, hooks: impl Hooks) -> anyhow::Result<()> {
         None => None,
     };
 
-    let (event_sender, link_events) = mpsc::channel(EVENT_CHANNEL_CAPACITY);
+    let (event_router, link_events) = create_link_channels(manifest.subscribe());
     let link_options = LinkOptions {
         max_frame_bytes: MAX_FRAME_BYTES,
         ..LinkOptions::default()
@@ -115,7 +115,7 @@ async fn serve(config: Config, hooks: impl Hooks) -> anyhow::Result<()> {
         config.listen,
         create_authorizer(manifest.subscribe()),
         link_options,
-        event_sender,
+        event_router,
     )
     .await
     .with_context(|| format!("cannot bind listen {}", config.listen))?;
