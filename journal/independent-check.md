@@ -290,3 +290,66 @@ process; 0c60e9a was not run under this load. A channel for the coordinators alo
 
 The earlier list of what a record does not decide still applies, except for admission control and memory under overload. The overload runs had no stale disk,
 no coordinator or signer fault, no `backfill` priority, and no payload above 4 KiB, so they did not reach the limits on pending bytes.
+
+## The repeat on ac1d608
+
+ac1d608 gives the coordinators their own event channel. A fifth model that had not written the system repeated the full check and run B on a
+release build, on 35 other machines with the same layout. No promise was broken. The change shortens the stall after a leader change, but does not remove the slowdown.
+
+In both runs the history checker passes on the records of 2,504 nodes, with P6 not exercised in run B. The audit script reports 0 violations, and so does the
+comparison of run B's keys with the gateways' listings. No node stopped by itself, except the banned coordinator at its restart.
+
+| measure | full check | run B |
+| --- | --- | --- |
+| keys sent | 555,322 | 1,836,124 |
+| acknowledged, signed, and found stored | 555,227 each | 294,755 each |
+| never acknowledged | 95, rejected with 429 | 1,541,369; none is stored |
+| replies after an acknowledgement; 404 among them | 62,908; 0 | 605,456; 0 |
+| of these, for keys without overlapping calls; 429 among them | not counted | 530,637; 0 |
+| envelopes; reused nonces | 7,600,034; 0 | 3,326,877; 0 |
+| pairs of a cheater and a group; excluded; honest members accused | 74; 72; 0 | 45; 45; 0 |
+| exclusion delay, p50 | 318 ms | 5.0 s, and 17.1 s at most |
+| bans | the one equivocator, after 92 ms | none |
+| p50 and p99 | 133 ms and 17.9 s, at the client | 4.9 and 126 s, from acceptance to result |
+
+The two pairs without an exclusion are one signer's two invalid shares at 68 s, while everything that its site sent was lost. The history checker
+counts them as neither observed nor excluded, which P4 allows. In run B, 41 keys that were submitted to two gateways at once got a 429 after the other
+acknowledgement. For 40 the call was sent before it, and one is undecided. Run B's load generator fell behind its schedule by 1.9 s at p99.
+
+The longest waits in the full check are within 2 s of those on ced9ab8, or shorter, wherever the report gives one. It gives none for the outages at 370 and
+420 s, in which requests got a 429. The stale gateways served 22, 24 and 43 s after the start of the download that completed. A power loss of all gateways fell into the last of these spans.
+
+### What the separate channel gains
+
+Run B was then repeated six times on the same machines, alternating the builds, without checkers. The figures come from the gateways' metrics, sampled
+about once a second. The leader lost power at 41 s, and again between 84 and 91 s. The first row is the checked run above, which is not part of a pair.
+
+| build | finished/s under each leader, in order | finished/s after 41 s | redispatches after 41 s | longest span below 100/s, s | all such spans, s |
+| --- | --- | --- | --- | --- | --- |
+| ac1d608, checked | 2,421; 1,329\*; 2,615 | 1,853 | 16,231 | 2.8 | 5 |
+| ced9ab8 | 3,803; 112\*; 4,370; 978\* | 1,256 | 28,001 | 17.3 | 34 |
+| ac1d608 | 3,357; 580\*; 4,722 | 2,284 | 7,633 | 3.4 | 18 |
+| ced9ab8 | 4,593; 2,293\*; 4,228 | 3,042 | 15,573 | 4.7 | 7 |
+| ac1d608 | 4,056; 1,620\*; 4,038 | 2,569 | 8,693 | 2.3 | 3 |
+| ced9ab8 | 2,609; 1,739; 10; 3,263 | 1,877 | 41,621 | 12.7 | 25 |
+| ac1d608 | 2,442; 2,288; 2,129 | 2,166 | 27,896 | 1.9 | 4 |
+
+\* The leader was the slowest machine, which lost about 0.5 of its 4 CPUs to its host. The other two lost up to 0.2.
+
+- **The long stalls are gone.** The longest span below 100/s is 1.9 to 3.4 s, against 4.7 to 17.3 s, and redispatches fell by half.
+- In two of the three runs of ced9ab8, a leader heard from no coordinator for 8 s and transferred the leadership, hence the fourth figure. That did not happen on ac1d608.
+- **No gain in throughput is shown.** The means after 41 s are 2,340 and 2,058/s, but the ranges overlap, and ac1d608 lost the second pair. Over all 120 s they are 2,628 and 2,581/s.
+- **A new leader can still be slow.** In six of eight leader changes on ac1d608 it started at about 1,000/s or less, for 3 s to over 30 s. The worst term averaged 580/s for 44 s.
+  Meanwhile 490 to 660 kB stayed unread in its coordinator sockets, as before, and over 2,100 signer sockets had unread data.
+- Before the first fault, ac1d608 was 6 to 12% slower in each pair. The builds' own runs differ by up to 76%, and the leader was the same machine in only one pair, so this neither shows nor excludes a cost.
+
+So the shared channel explains the complete stalls, but not the whole slowdown. An untested guess for the rest: the coordinators' link tasks and the driver still wait in one runtime
+behind the tasks of 2,500 signer links, while those deliver their header reports to the new leader.
+
+**The gateways' CPUs limit the throughput here.** Before any fault the leader's machine had 3.2 to 3.4 of its 4 CPUs busy, and 2.6 in the fastest run. In the checked run that was
+0.9 in the runtime that runs the driver, 0.65 in the HTTP threads, and 0.5 in the network's tunnel. The followers had 2.0 to 3.4 busy. The sampled coordinator and
+signer machines used about 0.7 of their 2 CPUs, and the load generator's 5.7 of 8. When that run's load ended, its last leader finished about 4,900/s, against 2,615/s while
+the gateways were also rejecting requests.
+
+The capacity was not measured on these machines, so the rate of 15,200/s is only nominally three times the capacity, and these runs do not decide T10. Run A was
+not repeated. The earlier lists of what a record does not decide still apply.
