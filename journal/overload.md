@@ -110,6 +110,33 @@ The smaller window is no faster within the noise, and would halve the ceiling. B
 We did not trace those 4,779, but the rotation explains such waits. It takes 3 to 4 s under this overload, so a group is served 16 requests in that time,
 however many it got admitted while there was still room. Giving old backlogs more turns would help them at the expense of every other group. We kept equal turns.
 
+## T10 after these changes
+
+| commit | machine | capacity/s | signed/s during the load | of the capacity |
+| --- | --- | --- | --- | --- |
+| 0c60e9a | Zen 3, alternating with the next row | 2,400; 2,492; 2,686 | 1,782; 2,151; 2,374 | 74%, 86%, 88% |
+| ced9ab8 | Zen 3 | 2,587; 2,686; 2,400 | 2,921; 3,002; 1,322 | 113%, 112%, 55% |
+| ced9ab8 | Zen 5 | 3,853; 4,312; 4,648 | 3,851; 4,477; 4,908 | 100%, 104%, 106% |
+| ac1d608 | Zen 5 | 4,153; 4,648; 4,648 | 4,664; 4,769; 3,605 | 112%, 103%, 78% |
+
+In the run with 55%, the host took 16% of the CPU, from the second step of the capacity search on. In the run with 78% steal was not recorded; the signers took 3.88 ms per
+signature, against 3.34 and 3.43 ms in the other two. No call was left without an answer in any of these runs.
+
+## One channel for all links
+
+The independent check then combined overload with a leader change on separate machines, and the new leader finished nothing for 10 s. Every signer sends its recent headers to
+a new leader, and all links had equal turns in one full channel, so the four coordinators got 4 turns in 2,504. They counted as stalled, and their requests were signed again.
+
+Coordinators now have their own channel. Each pass of the driver takes up to 32 signer frames and up to 256 coordinator frames. Strict priority was rejected, because a
+coordinator could then keep the reports of its own equivocation out.
+
+We expected that to end the slowdown. It shortened the longest stall from 4.7-17.3 s to 1.9-3.4 s, and showed no gain in throughput: a new leader on a saturated machine
+can still stay near 600/s (`independent-check.md`). Not tried:
+
+- a runtime of their own for the driver and the coordinators' links;
+- spreading the resent headers over time;
+- no failover while all coordinators seem stalled at once, which points at the leader.
+
 ## What is left
 
 Rejecting is not free. At 12,000/s the gateways used 4.3 cores and the load generator 2.6, and about 5,000 of the 17,000 calls a second were repeated
