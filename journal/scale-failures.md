@@ -51,3 +51,8 @@ deadline. It costs about four fallback attempts a second meanwhile, and the scen
 
 `many-groups` ran once, on the code of 696bbac with `doubt_threshold_ms` still 2000. It signed all 53,876 requests with a p50 of 89.4 ms and a p99
 of 97.7 ms, which misses T13 by 2.7 ms. Start-up took 41 s in place of 8 s. A coordinator used 583 MB in place of about 125 MB, and a gateway 467 MB.
+
+## The soak with the dispatch window
+
+One run at 4729519, seed 7: 551,491 requests signed, none missing, and P1 to P8 hold. The p99 was 1.4 s and the longest wait 5.9 s. Every second with a
+p99 above 1.5 s was at a gateway fault in the first 265 s. Compilers used 4.4 cores on average during the run, so it does not tell whether a quiet machine has such waits.

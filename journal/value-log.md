@@ -123,3 +123,17 @@ meanwhile, against 13 to 15 ms before and 11 to 14 ms after, with one interval o
 would trade that tail for a longer time without redundancy, and was not built.
 
 In that run a restart took 2.2 s in place of 1.05 s, and the median page of 1,000 requests 27 ms in place of 22 ms, since each value is a read of its own.
+
+## The remaining tail is not explained
+
+On ac1d608 and Zen 5, `long-history` without faults had a p99 of 19.6 and 12.0 ms in two runs of 60 s, where an empty store had 7.3 to 8.8 ms.
+We guessed that the shared disk was still busy after the prefill, and sampled the machine once a second during the second run.
+
+| seconds, by their p99 | mean p99 | disk reads/s | MB written/s | time per write | time per flush | steal |
+| --- | --- | --- | --- | --- | --- | --- |
+| best 15 | 9.7 ms | 34 | 62 | 0.16 ms | 0.11 ms | 1.3% |
+| middle | 11.3 ms | 58 | 64 | 0.17 ms | 0.11 ms | 1.8% |
+| worst 10 | 17.4 ms | 38 | 69 | 0.19 ms | 0.12 ms | 2.3% |
+
+No column correlates with the p99 by more than 0.23, so the guess is not supported, although means over a second can hide a stall of 10 ms. The next
+measurement should time the store's look-ups and its apply step inside the gateway, alternating with an empty store.
