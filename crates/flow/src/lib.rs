@@ -1,0 +1,9 @@
+//! Flow control that the gateway, the coordinator and the signer share.
+//!
+//! Nothing here performs I/O or reads a clock, and the crate depends on no other.
+
+mod cost;
+mod fair_queue;
+
+pub use cost::{Cost, ROUND_COST, compute_cost};
+pub use fair_queue::FairQueue;
