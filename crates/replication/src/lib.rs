@@ -38,6 +38,7 @@ pub use error::{Error, ProposeError, ReadBarrierError};
 pub use import::import_commands;
 pub use proposals::MAX_COMMAND_BYTES;
 pub use replica::Replica;
+pub use rpc::messages::FEATURE_VERSION;
 pub use state_machine::{AppliedPosition, SnapshotSink, SnapshotSource, StateMachine};
 pub use status::{GateState, Status};
 pub use storage::initialize;

@@ -8,7 +8,7 @@ use openraft::{Instant, RaftMetrics};
 use crate::node::{Node, Raft};
 use crate::storage::Storage;
 use crate::types::TypeConfig;
-use crate::{Error, ReplicaConfig};
+use crate::{Error, FEATURE_VERSION, ReplicaConfig};
 
 /// The progress of the boot gate. `peer` is a peer's name.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -74,6 +74,8 @@ pub struct Status {
     pub gate: GateState,
     /// A write to the log or to the state machine has been outstanding for seconds.
     pub is_disk_blocked: bool,
+    /// The lowest [`FEATURE_VERSION`] of all replicas. One that is not connected counts as 1.
+    pub common_feature_version: u32,
 }
 
 impl Status {
@@ -119,6 +121,9 @@ pub(crate) async fn publish_status(node: &Node, raft: &Raft) -> Error {
             node.update_status(|status| {
                 copy_metrics(&metrics, &node.config, status);
                 status.is_disk_blocked = is_disk_blocked;
+                status.common_feature_version = (node.network.0.values())
+                    .map(|peer| peer.get_feature_version())
+                    .fold(FEATURE_VERSION, u32::min);
             });
             // Its heartbeats would otherwise prevent the replacement of a leader that applies nothing.
             if is_disk_blocked {

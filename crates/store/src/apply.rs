@@ -9,6 +9,7 @@ use frostproof_protocol::{
 use crate::{
     BanRecord, CaseKey, CaseRecord, Command, ExclusionRecord, Outcome, Request, RequestHeader,
     RequestResult, Response, StoreEvent, StoreReader, TokenRecord, Totals,
+    checkpoint::check_command_version,
     keys::{Key, Table, append_sequence},
     transaction::Transaction,
 };
@@ -19,6 +20,7 @@ pub(crate) struct Applier<'a> {
     pub(crate) transaction: Transaction<'a>,
     pub(crate) reader: &'a StoreReader,
     pub(crate) totals: Totals,
+    pub(crate) command_version: u32,
     pub(crate) events: Vec<StoreEvent>,
 }
 
@@ -48,12 +50,19 @@ impl Applier<'_> {
             Command::Prune {
                 finished_before_unix_ms,
             } => self.prune_requests(finished_before_unix_ms)?,
+            Command::RaiseCommandVersion(version) => self.raise_command_version(version)?,
         };
         Ok(if is_changed {
             Response::Applied
         } else {
             Response::Unchanged
         })
+    }
+
+    fn raise_command_version(&mut self, version: u32) -> io::Result<bool> {
+        let is_higher = check_command_version(version)? > self.command_version;
+        self.command_version = self.command_version.max(version);
+        Ok(is_higher)
     }
 
     fn submit_request(&mut self, request: Arc<Request>) -> io::Result<Response> {

@@ -8,6 +8,10 @@ use frostproof_protocol::{EquivocationProof, ExclusionBundle, Hash, Name, Reques
 
 use crate::{CaseKey, CaseRecord, Outcome, Request, TokenRecord, keys::encode_value};
 
+/// The newest command version. Version 1 ends with [`Command::Prune`]. Propose a later variant only
+/// once [`StoreReader::get_command_version`](crate::StoreReader::get_command_version) is at least 2.
+pub const COMMAND_VERSION: u32 = frostproof_replication::FEATURE_VERSION;
+
 /// The variant index is the format version of a log entry: add variants, never change one.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Command {
@@ -42,6 +46,8 @@ pub enum Command {
     Prune {
         finished_before_unix_ms: u64,
     },
+    /// Records that every gateway knows this command version. The version never decreases.
+    RaiseCommandVersion(u32),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -44,7 +44,8 @@ pub(crate) enum Table {
     Evidence = 13,
     /// Token hash to `Option<TokenRecord>`, which is `None` once revoked.
     Token = 14,
-    /// Number of a value segment to its `SegmentUsage`. Local to a replica, and the last table.
+    /// Number of a value segment to its `SegmentUsage`. Local to a replica, so scans omit it.
+    /// The tables after it need command version 2.
     Segment = 15,
 }
 
@@ -97,9 +98,9 @@ pub(crate) fn get_prefix_range(prefix: Key) -> Range<Key> {
     prefix..end
 }
 
-/// Returns the range of the keys that are equal on all replicas.
+/// Returns the range of all tables.
 pub(crate) fn get_state_range() -> Range<Key> {
-    Table::Checkpoint.get_prefix()..Table::Segment.get_prefix()
+    Table::Checkpoint.get_prefix()..Key::from_slice(&[u8::MAX])
 }
 
 pub(crate) fn encode_value(value: &impl BorshSerialize) -> Bytes {

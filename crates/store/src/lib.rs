@@ -8,6 +8,7 @@ mod apply;
 mod backend;
 #[cfg(feature = "bulk-load")]
 mod bulk_load;
+mod checkpoint;
 mod cluster_view;
 mod command;
 mod keys;
@@ -21,7 +22,7 @@ mod working_set;
 
 pub use backend::{DiskBackend, MemoryBackend};
 pub use cluster_view::{ClusterView, CoordinatorView, SlowSignerView};
-pub use command::{Command, Response};
+pub use command::{COMMAND_VERSION, Command, Response};
 pub use listing::{Page, RequestFilter, RequestState};
 pub use reader::StoreReader;
 pub use records::*;

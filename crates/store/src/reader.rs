@@ -119,6 +119,11 @@ impl StoreReader {
         Some(working_set.pending[id].request.header.accepted_at_unix_ms)
     }
 
+    /// Returns the highest command version that all gateways are known to apply.
+    pub fn get_command_version(&self) -> u32 {
+        self.lock().command_version
+    }
+
     pub fn get_totals(&self) -> Totals {
         self.lock().totals
     }

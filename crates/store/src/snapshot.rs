@@ -8,15 +8,21 @@ use frostproof_replication::{SnapshotSink, SnapshotSource};
 use sha2::{Digest, Sha256};
 
 use crate::{
+    COMMAND_VERSION,
     backend::{DiskView, Generation, Order},
     keys::{Key, MAX_KEY_BYTES, get_state_range},
 };
 
-const FORMAT_TAG: [u8; 23] = *b"frostproof-snapshot-v1\n";
+/// The tag of each command version, since that decides which tables and records can occur.
+const FORMAT_TAGS: [[u8; 23]; COMMAND_VERSION as usize] =
+    [*b"frostproof-snapshot-v1\n", *b"frostproof-snapshot-v2\n"];
 const BUFFER_BYTES: usize = 256 << 10;
 
 /// A point-in-time view of the store.
-pub struct Snapshot(pub(crate) DiskView);
+pub struct Snapshot {
+    pub(crate) view: DiskView,
+    pub(crate) command_version: u32,
+}
 
 /// A state that is written beside the current one, and removed unless it is installed.
 pub struct IncomingSnapshot(pub(crate) Generation);
@@ -29,14 +35,14 @@ impl SnapshotSink for IncomingSnapshot {
 
 impl SnapshotSource for Snapshot {
     fn persist(&self) -> io::Result<()> {
-        self.0.persist()
+        self.view.persist()
     }
 
     fn write_to(&self, writer: &mut dyn Write) -> io::Result<()> {
         let mut writer = BufWriter::with_capacity(BUFFER_BYTES, writer);
         let mut hasher = Sha256::new();
-        writer.write_all(&FORMAT_TAG)?;
-        for entry in self.0.clone().into_entries(Order::Ascending) {
+        writer.write_all(&FORMAT_TAGS[self.command_version as usize - 1])?;
+        for entry in self.view.clone().into_entries(Order::Ascending) {
             let (key, value) = entry?;
             hash_entry(&mut hasher, &key, &value);
             (&key[..], &value[..]).serialize(&mut writer)?;
@@ -51,9 +57,9 @@ fn read_entries(
     reader: &mut dyn Read,
 ) -> io::Result<impl Iterator<Item = io::Result<(Key, Vec<u8>)>>> {
     let mut reader = BufReader::with_capacity(BUFFER_BYTES, reader);
-    if <[u8; FORMAT_TAG.len()]>::deserialize_reader(&mut reader)? != FORMAT_TAG {
+    if !FORMAT_TAGS.contains(&BorshDeserialize::deserialize_reader(&mut reader)?) {
         return Err(create_format_error(
-            "it does not start with the version 1 tag",
+            "it does not start with the tag of a known version",
         ));
     }
     let mut hasher = Sha256::new();

@@ -2,29 +2,19 @@
 
 use std::{io, path::Path, sync::Arc};
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use frostproof_replication::{AppliedPosition, StateMachine};
 
 use crate::{
-    Command, DiskBackend, IncomingSnapshot, MemoryBackend, Response, Snapshot, StoreReader, Totals,
+    COMMAND_VERSION, Command, DiskBackend, IncomingSnapshot, MemoryBackend, Response, Snapshot,
+    StoreReader,
     apply::Applier,
-    backend::{Backend, Order, create_corruption_error},
-    keys::{Table, encode_value, parse_sequence},
+    backend::Backend,
+    checkpoint::{Checkpoint, read_checkpoint},
+    keys::{Table, encode_value},
     transaction::Transaction,
     working_set::WorkingSet,
 };
-
-/// More log entries than the unflushed journals of the storage engine can hold.
-const GAP_SEARCH_ENTRY_COUNT: u64 = 1 << 20;
-
-#[derive(Default, BorshSerialize, BorshDeserialize)]
-struct Checkpoint {
-    metadata: Vec<u8>,
-    totals: Totals,
-    /// No request with a lower sequence is pending.
-    first_pending_sequence: u64,
-}
 
 /// The single writer of the applied state.
 pub struct Store<B = DiskBackend> {
@@ -56,8 +46,15 @@ impl Store<DiskBackend> {
 }
 
 impl Store<MemoryBackend> {
+    /// Returns the store of a new cluster.
     pub fn create_in_memory() -> Self {
-        Self::load(MemoryBackend::default()).expect("an empty backend loads")
+        Self::create_in_memory_at_version(COMMAND_VERSION)
+    }
+
+    pub fn create_in_memory_at_version(command_version: u32) -> Self {
+        let store = Self::load(MemoryBackend::default()).expect("an empty backend loads");
+        store.reader.lock().command_version = command_version;
+        store
     }
 }
 
@@ -82,6 +79,7 @@ impl<B: Backend> Store<B> {
             transaction,
             reader: &self.reader,
             totals,
+            command_version: self.reader.get_command_version(),
             events: Vec::new(),
         };
         let responses = commands
@@ -91,6 +89,7 @@ impl<B: Backend> Store<B> {
         let Applier {
             mut transaction,
             totals,
+            command_version,
             events,
             ..
         } = applier;
@@ -102,6 +101,7 @@ impl<B: Backend> Store<B> {
             metadata: position.metadata.clone(),
             totals,
             first_pending_sequence,
+            command_version,
         };
         transaction.put(
             Table::Checkpoint.build_sequence_key(position.index),
@@ -113,6 +113,7 @@ impl<B: Backend> Store<B> {
         // After the commit: a request that has left the working set must be readable from the backend.
         let mut working_set = self.reader.lock();
         working_set.totals = totals;
+        working_set.command_version = command_version;
         events
             .into_iter()
             .for_each(|event| working_set.handle_event(event));
@@ -137,38 +138,14 @@ impl<B: Backend> Store<B> {
             metadata,
             totals,
             first_pending_sequence,
+            command_version,
         } = checkpoint.unwrap_or_default();
         self.position = index.map(|index| AppliedPosition { index, metadata });
-        let working_set = WorkingSet::load(&*self.backend, totals, first_pending_sequence)?;
+        let mut working_set = WorkingSet::load(&*self.backend, totals, first_pending_sequence)?;
+        working_set.command_version = command_version;
         *self.reader.lock() = working_set;
         Ok(())
     }
-}
-
-/// The storage engine silently drops the rest of a damaged journal and then replays the next one.
-/// Each batch deletes the checkpoint of the batch before it, so such a gap leaves two checkpoints.
-fn read_checkpoint(backend: &dyn Backend) -> io::Result<Option<(u64, Checkpoint)>> {
-    let build_key = |index| Table::Checkpoint.build_sequence_key(index);
-    let Some((key, value)) = backend
-        .scan(build_key(0)..build_key(u64::MAX), Order::Descending)
-        .next()
-        .transpose()?
-    else {
-        return Ok(None);
-    };
-    let index = parse_sequence(&key);
-    let earlier_range = build_key(index.saturating_sub(GAP_SEARCH_ENTRY_COUNT))..key;
-    if let Some((earlier_key, _)) = backend
-        .scan(earlier_range, Order::Ascending)
-        .next()
-        .transpose()?
-    {
-        return Err(create_corruption_error(format_args!(
-            "writes between log indexes {} and {index} are missing",
-            parse_sequence(&earlier_key)
-        )));
-    }
-    Ok(Some((index, borsh::from_slice(&value)?)))
 }
 
 impl StateMachine for Store<DiskBackend> {
@@ -192,7 +169,10 @@ impl StateMachine for Store<DiskBackend> {
     }
 
     fn create_snapshot(&mut self) -> io::Result<Snapshot> {
-        Ok(Snapshot(self.backend.create_view()))
+        Ok(Snapshot {
+            view: self.backend.create_view(),
+            command_version: self.reader.get_command_version(),
+        })
     }
 
     fn create_snapshot_sink(&mut self) -> io::Result<IncomingSnapshot> {

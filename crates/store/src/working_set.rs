@@ -61,6 +61,7 @@ pub(crate) struct PendingRequest {
 #[derive(Default)]
 pub(crate) struct WorkingSet {
     pub(crate) totals: Totals,
+    pub(crate) command_version: u32,
     pub(crate) pending: HashMap<RequestId, PendingRequest>,
     pub(crate) pending_order: BTreeMap<u64, RequestId>,
     pub(crate) total_load: PendingLoad,

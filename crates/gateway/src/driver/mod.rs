@@ -1,5 +1,6 @@
 //! The gateway process: starts the store, the replica, the links and the HTTP API.
 
+mod command_version;
 mod leadership;
 mod link_events;
 mod links;
@@ -78,6 +79,11 @@ async fn serve(config: Config, hooks: impl Hooks) -> anyhow::Result<()> {
         }
         result => result.with_context(describe_failure)?,
     };
+
+    tokio::spawn(command_version::raise_command_version(
+        replica.clone(),
+        reader.clone(),
+    ));
 
     let mut registry = Registry::default();
     let metrics = Metrics::register(&mut registry);

@@ -9,7 +9,7 @@ use frostproof_node::lock_data_directory;
 use frostproof_protocol::{Hash, Manifest, Role, SigningKey, get_public_key};
 use frostproof_provision::{check_enrollments, load_node_manifest, load_signing_key};
 use frostproof_replication::{Peer, ReplicaConfig, ReplicaSettings};
-use frostproof_store::Store;
+use frostproof_store::{COMMAND_VERSION, Command, Store};
 
 use crate::Config;
 
@@ -29,7 +29,10 @@ pub fn initialize_with_token(config: Config, admin_token: &str) -> anyhow::Resul
     let (_, replica_config) = load_gateway_manifest(&config, &node_key, None)?;
     frostproof_replication::initialize(
         &replica_config,
-        vec![create_admin_token_command(admin_token).encode()],
+        vec![
+            Command::RaiseCommandVersion(COMMAND_VERSION).encode(),
+            create_admin_token_command(admin_token).encode(),
+        ],
     )
     .with_context(|| format!("cannot create the cluster in {}", config.data_dir.display()))
 }

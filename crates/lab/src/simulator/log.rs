@@ -101,7 +101,7 @@ fn get_command_name(command: &Command) -> &'static str {
         Command::OpenCase(_) => "open case",
         Command::Exclude { .. } => "exclude",
         Command::Ban { .. } => "ban",
-        Command::AddToken(_) | Command::RevokeToken { .. } | Command::Prune { .. } => "other",
+        _ => "other",
     }
 }
 

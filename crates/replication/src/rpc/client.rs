@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -44,6 +44,7 @@ pub(crate) struct PeerClient {
     name: String,
     link: watch::Receiver<Option<Link>>,
     pending_calls: Arc<PendingCalls>,
+    feature_version: Arc<AtomicU32>,
     next_request_id: AtomicU64,
     _task: AbortOnDropHandle<()>,
 }
@@ -74,6 +75,8 @@ impl PeerClient {
         let identity = Identity::new(&config.signing_key);
         let options = config.settings.build_link_options();
         let (peer_key, calls) = (peer.public_key, pending_calls.clone());
+        let feature_version = Arc::new(AtomicU32::new(1));
+        let version = feature_version.clone();
         let task = tokio::spawn(async move {
             loop {
                 // A channel per dialer, so that no event of the old link follows the new link's.
@@ -89,9 +92,10 @@ impl PeerClient {
                 tokio::select! {
                     biased;
                     Ok(()) = address.changed() => {}
-                    () = dispatch_responses(events, &link_sender, &calls) => return,
+                    () = dispatch_responses(events, &link_sender, &calls, &version) => return,
                 }
                 link_sender.send_replace(None);
+                version.store(1, Ordering::Relaxed);
                 calls.lock().clear();
             }
         });
@@ -99,9 +103,15 @@ impl PeerClient {
             name: peer.name.clone(),
             link,
             pending_calls,
+            feature_version,
             next_request_id: AtomicU64::new(NOTIFICATION_ID + 1),
             _task: AbortOnDropHandle::new(task),
         }
+    }
+
+    /// Returns the version that the peer announced on the current link, or 1.
+    pub fn get_feature_version(&self) -> u32 {
+        self.feature_version.load(Ordering::Relaxed)
     }
 
     pub fn is_connected(&self) -> bool {
@@ -183,11 +193,15 @@ async fn dispatch_responses(
     mut events: mpsc::Receiver<LinkEvent>,
     link: &watch::Sender<Option<Link>>,
     pending_calls: &PendingCalls,
+    feature_version: &AtomicU32,
 ) {
     while let Some(event) = events.recv().await {
         match event {
             LinkEvent::Connected(connected) => drop(link.send_replace(Some(connected))),
             LinkEvent::Frame(_, frame) => match decode_frame(&frame) {
+                Ok((NOTIFICATION_ID, Response::ReadIndex(version))) => {
+                    feature_version.store(version as u32, Ordering::Relaxed);
+                }
                 Ok((request_id, response)) => {
                     if let Some(sender) = pending_calls.lock().remove(&request_id) {
                         let _ = sender.send(response);
@@ -200,6 +214,7 @@ async fn dispatch_responses(
             },
             LinkEvent::Disconnected(_) => {
                 link.send_replace(None);
+                feature_version.store(1, Ordering::Relaxed);
                 pending_calls.lock().clear();
             }
         }

@@ -10,6 +10,10 @@ use crate::types::{CommandBatch, Entry, LogId, Vote};
 
 const PROTOCOL_VERSION: u8 = 1;
 
+/// The requests, log entries and commands that this program knows. Those of version 1 are known to
+/// every replica. A later one is sent only to a replica that has announced its version.
+pub const FEATURE_VERSION: u32 = 2;
+
 /// A request with this id gets no response.
 pub(super) const NOTIFICATION_ID: u64 = 0;
 
@@ -120,6 +124,15 @@ pub(crate) enum FetchResponse {
 pub(crate) struct AppliedBatch {
     pub index: u64,
     pub responses: Vec<Bytes>,
+}
+
+/// The first frame that a listener sends. A replica of version 1 decodes it as the response to no
+/// call, and drops it.
+pub(super) fn encode_version_announcement() -> Bytes {
+    encode_frame(
+        NOTIFICATION_ID,
+        &Response::ReadIndex(FEATURE_VERSION.into()),
+    )
 }
 
 pub(crate) fn encode_frame(request_id: u64, message: &impl BorshSerialize) -> Bytes {

@@ -12,7 +12,7 @@ use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 use super::client::RESPONSE_TIMEOUT;
-use super::messages::{NOTIFICATION_ID, decode_frame, encode_frame};
+use super::messages::{NOTIFICATION_ID, decode_frame, encode_frame, encode_version_announcement};
 use super::{CallError, Request, Response};
 use crate::node::{Node, Raft};
 use crate::snapshot_transfer::{SnapshotExport, install_leader_snapshot};
@@ -49,6 +49,7 @@ pub(crate) async fn serve_requests(node: &Node, mut events: mpsc::Receiver<LinkE
                     .iter()
                     .position(|peer| peer.public_key == link.get_peer_key());
                 let peer_index = peer_index.expect("the listener admits only the keys of peers");
+                let _ = link.send(encode_version_announcement());
                 sessions.insert(
                     link.get_id(),
                     Arc::new(Session {

@@ -176,23 +176,36 @@ impl Engine {
         let mut ingestion = self.keyspace.start_ingestion().map_err(io::Error::other)?;
         let mut write_entry =
             |key: &[u8], value: &[u8]| ingestion.write(key, value).map_err(io::Error::other);
-        entries.process_results(|entries| {
-            for (page_key, mut entries) in &entries.chunk_by(|(key, _)| find_page_key(key)) {
-                let Some(page_key) = page_key else {
-                    entries.try_for_each(|(key, value)| write_entry(&key, &value))?;
-                    continue;
-                };
-                let mut page = LocatorPage::EMPTY;
-                for (key, value) in entries {
-                    page.set_locator(&key, Some(values.append_value(&key, &value)?));
+        let mut entries = entries.peekable();
+        let is_before_segments = |entry: &io::Result<(Key, _)>| {
+            !entry
+                .as_ref()
+                .is_ok_and(|(key, _)| key[0] > Table::Segment as u8)
+        };
+        entries
+            .peeking_take_while(is_before_segments)
+            .process_results(|entries| {
+                for (page_key, mut entries) in &entries.chunk_by(|(key, _)| find_page_key(key)) {
+                    let Some(page_key) = page_key else {
+                        entries.try_for_each(|(key, value)| write_entry(&key, &value))?;
+                        continue;
+                    };
+                    let mut page = LocatorPage::EMPTY;
+                    for (key, value) in entries {
+                        page.set_locator(&key, Some(values.append_value(&key, &value)?));
+                    }
+                    write_entry(&page_key, page.as_bytes())?;
                 }
-                write_entry(&page_key, page.as_bytes())?;
-            }
-            io::Result::Ok(())
-        })??;
+                io::Result::Ok(())
+            })??;
         for (segment, usage) in values.finish_batch()? {
             let usage = usage.expect("ingestion releases no record");
             write_entry(&build_segment_key(segment), &encode_value(&usage))?;
+        }
+        for entry in entries {
+            let (key, value) = entry?;
+            assert!(!is_paged(&key), "paged tables precede the segment table");
+            write_entry(&key, &value)?;
         }
         ingestion.finish().map_err(io::Error::other)
     }
@@ -236,8 +249,9 @@ impl EngineView {
             let view = &self;
             let (key, value) = guard.into_inner().map_err(convert_read_error)?;
             if !is_paged(&key) {
-                let entry = (Key::from_slice(&key), Bytes::from_owner(value));
-                return Ok(Either::Left(std::iter::once(entry)));
+                let entry = (key[0] != Table::Segment as u8)
+                    .then(|| (Key::from_slice(&key), Bytes::from_owner(value)));
+                return Ok(Either::Left(entry.into_iter()));
             }
             let page = LocatorPage::decode(&value)?;
             let records: Vec<_> = (page.list_records(&key))

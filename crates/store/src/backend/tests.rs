@@ -343,3 +343,17 @@ fn interrupted_creation_of_a_store_is_repeated() {
     fs::write(index_path.join("version"), b"partial").unwrap();
     assert_eq!(read_all(&DiskBackend::open(directory.path()).unwrap()), []);
 }
+
+#[test]
+fn tables_on_both_sides_of_the_segment_table_are_ingested_and_scanned() {
+    let directory = tempfile::tempdir().unwrap();
+    let keys = [
+        build_statement_key(1),
+        Key::from_slice(&[Table::Segment as u8 + 1, 7]),
+    ];
+    let backend = DiskBackend::open(directory.path()).unwrap();
+    replace_entries(&backend, keys.iter().map(|key| (key.clone(), vec![9])));
+    drop(backend);
+    let entries = read_all(&DiskBackend::open(directory.path()).unwrap());
+    assert_eq!(entries, keys.map(|key| (key, Bytes::from_static(&[9]))));
+}
