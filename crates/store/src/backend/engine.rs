@@ -176,7 +176,7 @@ impl Engine {
         let mut ingestion = self.keyspace.start_ingestion().map_err(io::Error::other)?;
         let mut write_entry =
             |key: &[u8], value: &[u8]| ingestion.write(key, value).map_err(io::Error::other);
-        let mut entries = entries.peekable();
+        let mut entries = entries.fuse().peekable();
         let is_before_segments = |entry: &io::Result<(Key, _)>| {
             !entry
                 .as_ref()
