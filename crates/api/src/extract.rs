@@ -80,11 +80,18 @@ impl WaitQuery {
 #[into_params(parameter_in = Query)]
 pub(crate) struct PageQuery {
     /// The `next_cursor` of the previous page.
-    #[param(value_type = Option<String>, pattern = "^[0-9]{0,18}$")]
-    pub cursor: Option<usize>,
+    #[param(pattern = "^[0-9]{0,38}$")]
+    cursor: Option<String>,
     /// The most items in the page.
     #[param(minimum = 1, maximum = 1000, default = 100)]
     pub limit: Option<usize>,
+}
+
+impl PageQuery {
+    pub fn parse_cursor(&self) -> Result<Option<u128>, Problem> {
+        (self.cursor.as_deref().map(str::parse).transpose())
+            .map_err(|error| Problem::from_malformed(format!("query parameter cursor: {error}")))
+    }
 }
 
 pub(crate) fn validate_page_size(limit: Option<usize>) -> Result<usize, Problem> {

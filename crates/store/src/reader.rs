@@ -163,7 +163,7 @@ impl StoreReader {
     /// Returns the tokens that are not revoked, oldest first.
     pub fn list_tokens(&self) -> Vec<Arc<TokenRecord>> {
         let mut tokens: Vec<_> = self.lock().tokens.values().cloned().collect();
-        tokens.sort_by_key(|token| (token.created_at_unix_ms, token.token_hash));
+        tokens.sort_by_key(|token| token.get_sort_key());
         tokens
     }
 

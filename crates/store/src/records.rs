@@ -135,6 +135,15 @@ pub struct TokenRecord {
     pub created_at_unix_ms: u64,
 }
 
+impl TokenRecord {
+    /// Orders tokens by age, and those of one millisecond by a hash of their id.
+    pub fn get_sort_key(&self) -> u128 {
+        let id_hash = Hash::digest(self.id.as_bytes()).0;
+        let suffix = u64::from_be_bytes(*id_hash.first_chunk().expect("a hash has 32 bytes"));
+        u128::from(self.created_at_unix_ms) << 64 | u128::from(suffix)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum TokenScope {
     Admin,

@@ -54,9 +54,12 @@ pub(super) async fn list_exclusions(
 ) -> Result<Json<Page<ExclusionView>>, Problem> {
     api.barrier.synchronize(caller.received_at).await?;
     api.context.reader.read_exclusions(|records| {
-        Page::from_entries(records.iter(), &query, |record| {
-            caller.can_access(&record.group).then(|| record.into())
-        })
+        Page::from_entries(
+            (0..).zip(records),
+            query.parse_cursor()?,
+            query.limit,
+            |record| caller.can_access(&record.group).then(|| record.into()),
+        )
         .map(Json)
     })
 }
@@ -79,7 +82,8 @@ pub(super) async fn list_equivocations(
     Query(query): Query<PageQuery>,
 ) -> Result<Json<Page<Equivocation>>, Problem> {
     api.barrier.synchronize(caller.received_at).await?;
-    Page::from_entries(api.context.reader.list_bans().iter(), &query, |ban| {
+    let bans = (0..).zip(api.context.reader.list_bans());
+    Page::from_entries(bans, query.parse_cursor()?, query.limit, |ban| {
         Some(Equivocation {
             coordinator: ban.coordinator.to_string(),
             evidence_id: ban.evidence_id.to_string(),

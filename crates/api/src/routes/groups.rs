@@ -12,7 +12,7 @@ use super::{Page, evidence::ExclusionView};
 use crate::{
     authentication::Caller,
     context::Api,
-    extract::{PageQuery, Path, Query},
+    extract::{Path, Query},
     problem::Problem,
 };
 
@@ -78,24 +78,33 @@ impl GroupView {
     }
 }
 
-/// List groups, in manifest order
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct ListQuery {
+    /// The `next_cursor` of the previous page.
+    cursor: Option<String>,
+    /// The most items in the page.
+    #[param(minimum = 1, maximum = 1000, default = 100)]
+    limit: Option<usize>,
+}
+
+/// List groups, ordered by id
 #[utoipa::path(
-    get, path = "/v1/groups", tag = "groups", params(PageQuery),
+    get, path = "/v1/groups", tag = "groups", params(ListQuery),
     responses((status = 200, description = "Groups in the token's scope", body = Page<GroupView>)),
 )]
 pub(super) async fn list_groups(
     State(api): State<Arc<Api>>,
     caller: Caller,
-    Query(query): Query<PageQuery>,
+    Query(query): Query<ListQuery>,
 ) -> Result<Json<Page<GroupView>>, Problem> {
     api.barrier.synchronize(caller.received_at).await?;
     api.run_blocking(move |api| {
         let manifest = api.get_manifest();
-        Page::from_entries(manifest.get_document().groups.iter(), &query, |entry| {
-            let group = manifest
-                .get_group(&entry.id)
-                .filter(|_| caller.can_access(&entry.id))?;
-            Some(GroupView::new(api, group))
+        let groups = (manifest.get_groups().iter()).map(|(id, group)| (&**id, group));
+        Page::from_entries(groups, query.cursor.as_deref(), query.limit, |group| {
+            (caller.can_access(group.get_id())).then(|| GroupView::new(api, group))
         })
     })
     .await

@@ -23,7 +23,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 use crate::{
     body::meter_response,
     context::Api,
-    extract::{PageQuery, validate_page_size},
+    extract::validate_page_size,
     metrics, openapi,
     problem::{ErrorCode, Problem},
 };
@@ -90,24 +90,26 @@ struct Page<T> {
 }
 
 impl<T> Page<T> {
-    /// Pages through a list whose cursor is an index. `view` returns `None` for a hidden entry.
-    fn from_entries<E>(
-        entries: impl Iterator<Item = E>,
-        query: &PageQuery,
+    /// Pages through `entries`, whose keys ascend. A cursor is the key of the next visible entry,
+    /// so a key must not change when other entries are added or removed. `view` returns `None`
+    /// for a hidden entry.
+    fn from_entries<K: Ord + ToString, E>(
+        entries: impl Iterator<Item = (K, E)>,
+        cursor: Option<K>,
+        limit: Option<usize>,
         mut view: impl FnMut(E) -> Option<T>,
     ) -> Result<Self, Problem> {
-        let page_size = validate_page_size(query.limit)?;
+        let page_size = validate_page_size(limit)?;
         let mut visible = entries
-            .enumerate()
-            .skip(query.cursor.unwrap_or(0))
-            .filter_map(|(index, entry)| Some((index, view(entry)?)));
+            .skip_while(|(key, _)| Some(key) < cursor.as_ref())
+            .filter_map(|(key, entry)| Some((key, view(entry)?)));
         Ok(Self {
             items: visible
                 .by_ref()
                 .take(page_size)
                 .map(|(_, item)| item)
                 .collect(),
-            next_cursor: visible.next().map(|(index, _)| index.to_string()),
+            next_cursor: visible.next().map(|(key, _)| key.to_string()),
         })
     }
 }

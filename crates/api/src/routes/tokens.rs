@@ -133,7 +133,9 @@ pub(super) async fn list_tokens(
     Query(query): Query<PageQuery>,
 ) -> Result<Json<Page<TokenView>>, Problem> {
     api.barrier.synchronize(caller.received_at).await?;
-    Page::from_entries(api.context.reader.list_tokens().iter(), &query, |record| {
+    let tokens = api.context.reader.list_tokens().into_iter();
+    let entries = tokens.map(|record| (record.get_sort_key(), record));
+    Page::from_entries(entries, query.parse_cursor()?, query.limit, |record| {
         Some(record.as_ref().into())
     })
     .map(Json)

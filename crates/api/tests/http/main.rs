@@ -5,5 +5,6 @@ mod admission;
 mod batch_yield;
 mod cluster;
 mod evidence;
+mod paging;
 mod requests;
 mod server;

@@ -1,0 +1,43 @@
+use std::{collections::BTreeSet, sync::Arc};
+
+use frostproof_protocol::{Hash, Manifest};
+use frostproof_store::Command;
+use serde_json::Value;
+
+use crate::cluster::*;
+
+#[tokio::test]
+async fn revoking_page_by_page_visits_every_token() {
+    let (cluster, leader, follower) = Cluster::start(Default::default()).await;
+    let mut issued_tokens = Vec::new();
+    for _ in 0..10 {
+        issued_tokens.push(leader.client.issue_token(Value::Null).await);
+    }
+    let mut cursor = Some(String::new());
+    while let Some(current) = cursor {
+        let path = format!("/v1/tokens?limit=3&cursor={current}");
+        let page = follower.client.get(&path).await.expect_status(200);
+        let ids = BTreeSet::from_iter(page["items"].as_array().unwrap().iter().map(get_id));
+        for issued in issued_tokens.extract_if(.., |issued| ids.contains(get_id(issued))) {
+            let token_hash = Hash::digest(issued["token"].as_str().unwrap().as_bytes());
+            cluster.commit_command(Command::RevokeToken { token_hash });
+        }
+        cursor = page["next_cursor"].as_str().map(str::to_owned);
+    }
+    assert!(issued_tokens.is_empty(), "skipped {issued_tokens:?}");
+}
+
+#[tokio::test]
+async fn manifest_edition_between_pages_neither_skips_nor_repeats_a_group() {
+    let (cluster, leader, _) = Cluster::start(Default::default()).await;
+    let first_page = leader.client.get("/v1/groups?limit=1").await.json;
+    let mut document = cluster.manifest.borrow().get_document().clone();
+    document.groups.reverse();
+    (cluster.manifest).send_replace(Arc::new(Manifest::new(document).unwrap()));
+    let cursor = first_page["next_cursor"].as_str().unwrap();
+    let path = format!("/v1/groups?cursor={cursor}");
+    let last_page = leader.client.get(&path).await.json;
+    let pages = [&first_page, &last_page].map(|page| page["items"].as_array().unwrap());
+    let ids = Vec::from_iter(pages.into_iter().flatten().map(get_id));
+    assert_eq!(ids, ["group-0", "group-1", "group-2"]);
+}
