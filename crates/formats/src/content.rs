@@ -7,8 +7,9 @@ use std::{
 };
 
 use bytes::Bytes;
-use frostproof_protocol::{DigestAlgorithm, MAX_PAYLOAD_BYTES};
-use sha2::{Digest, Sha256, Sha512};
+use frostproof_protocol::MAX_PAYLOAD_BYTES;
+
+use crate::HashAlgorithm;
 
 const CHUNK_BYTES: usize = 1 << 20;
 /// An empty buffer would grow from 32 bytes, with one system call for each size.
@@ -16,19 +17,26 @@ const INITIAL_BUFFER_BYTES: usize = 64 << 10;
 const READ_AHEAD_CHUNK_COUNT: usize = 4;
 
 /// Any reader is a `FileContent`. Another implementation can remember a digest.
-pub trait FileContent {
-    fn compute_digest(self, algorithm: DigestAlgorithm) -> io::Result<Bytes>;
+pub trait FileContent: Sized {
+    /// Returns one digest for each of `algorithms`, from one pass over the content.
+    fn compute_digests(self, algorithms: &[HashAlgorithm]) -> io::Result<Vec<Bytes>>;
+
+    fn compute_digest(self, algorithm: HashAlgorithm) -> io::Result<Bytes> {
+        Ok(self.compute_digests(&[algorithm])?.remove(0))
+    }
 
     /// Stops one byte beyond [`MAX_PAYLOAD_BYTES`].
     fn read_payload(self) -> io::Result<Bytes>;
 }
 
 impl<R: Read + Send> FileContent for R {
-    fn compute_digest(self, algorithm: DigestAlgorithm) -> io::Result<Bytes> {
-        match algorithm {
-            DigestAlgorithm::Sha256 => hash_stream::<Sha256>(self),
-            DigestAlgorithm::Sha512 => hash_stream::<Sha512>(self),
-        }
+    fn compute_digests(self, algorithms: &[HashAlgorithm]) -> io::Result<Vec<Bytes>> {
+        let mut hashers = Vec::from_iter(algorithms.iter().map(|entry| (entry.create_hasher)()));
+        stream_chunks(self, |chunk| {
+            hashers.iter_mut().for_each(|hasher| hasher.update(chunk));
+        })?;
+        let digests = hashers.into_iter().map(|hasher| hasher.finalize().into());
+        Ok(digests.collect())
     }
 
     fn read_payload(self) -> io::Result<Bytes> {
@@ -46,10 +54,10 @@ fn read_chunk(reader: &mut impl Read, mut chunk: Vec<u8>) -> io::Result<Vec<u8>>
     Ok(chunk)
 }
 
-/// After the first chunk, a second thread reads while this one hashes.
-fn hash_stream<D: Digest>(mut reader: impl Read + Send) -> io::Result<Bytes> {
+/// After the first chunk, a second thread reads while this one calls `consume`.
+fn stream_chunks(mut reader: impl Read + Send, mut consume: impl FnMut(&[u8])) -> io::Result<()> {
     let first_chunk = read_chunk(&mut reader, Vec::with_capacity(INITIAL_BUFFER_BYTES))?;
-    let mut hasher = D::new_with_prefix(&first_chunk);
+    consume(&first_chunk);
     if first_chunk.len() == CHUNK_BYTES {
         thread::scope(|scope| {
             let (empty_sender, empty_chunks) = mpsc::channel();
@@ -62,7 +70,7 @@ fn hash_stream<D: Digest>(mut reader: impl Read + Send) -> io::Result<Bytes> {
             });
             for chunk in full_chunks {
                 let chunk = chunk?;
-                hasher.update(&chunk);
+                consume(&chunk);
                 if chunk.len() < CHUNK_BYTES || empty_sender.send(chunk).is_err() {
                     break;
                 }
@@ -70,11 +78,13 @@ fn hash_stream<D: Digest>(mut reader: impl Read + Send) -> io::Result<Bytes> {
             io::Result::Ok(())
         })?;
     }
-    Ok(Bytes::copy_from_slice(&hasher.finalize()))
+    Ok(())
 }
 
 #[cfg(test)]
 mod tests {
+    use sha2::{Digest, Sha256};
+
     use super::*;
 
     #[test]
@@ -89,7 +99,7 @@ mod tests {
             bytes.len(),
         ] {
             let content = &bytes[..length];
-            let digest = content.compute_digest(DigestAlgorithm::Sha256).unwrap();
+            let digest = content.compute_digest(HashAlgorithm::SHA256).unwrap();
             assert_eq!(digest[..], Sha256::digest(content)[..], "{length}");
         }
     }
@@ -105,7 +115,7 @@ mod tests {
         let content = io::repeat(1)
             .take(3 * CHUNK_BYTES as u64)
             .chain(FailingReader);
-        let error = content.compute_digest(DigestAlgorithm::Sha512).unwrap_err();
+        let error = content.compute_digest(HashAlgorithm::SHA512).unwrap_err();
         assert_eq!(error.kind(), io::ErrorKind::StaleNetworkFileHandle);
     }
 }

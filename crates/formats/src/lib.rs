@@ -4,14 +4,17 @@
 
 mod content;
 mod dsse;
+mod hash_algorithm;
 mod in_toto;
 mod public_key;
 mod signature_file;
 mod sshsig;
 mod statement;
+mod subject;
 
 pub use content::FileContent;
 pub use dsse::{DsseEnvelope, DsseSignature, build_dsse_envelope};
+pub use hash_algorithm::HashAlgorithm;
 pub use in_toto::{IN_TOTO_PAYLOAD_TYPE, RELEASE_PREDICATE_TYPE};
 pub use public_key::{
     KeyFormat, PublicKeyError, compute_key_id, encode_public_key, parse_public_key,
@@ -25,3 +28,4 @@ pub use statement::{
     MAX_LABEL_BYTES, StatementError, build_message, create_statement, get_subject_names,
     validate_statement,
 };
+pub use subject::NameCheck;

@@ -3,15 +3,16 @@
 use std::io;
 
 use frostproof_protocol::{
-    DigestAlgorithm, Format, MAX_PAYLOAD_BYTES, PublicKey, Signature, SignatureError, Statement,
+    Format, MAX_PAYLOAD_BYTES, PublicKey, Signature, SignatureError, Statement,
     json::{JsonError, parse_json},
     verify_signature,
 };
 
 use crate::{
-    DsseEnvelope, FileContent, build_dsse_envelope, build_message, compute_key_id,
-    create_statement, dsse, in_toto,
+    DsseEnvelope, FileContent, HashAlgorithm, NameCheck, build_dsse_envelope, build_message,
+    compute_key_id, create_statement, dsse, in_toto,
     sshsig::{self, ARMOR_HEADER, ArmoredSignature},
+    subject::match_subjects,
 };
 
 /// Room for the largest payload in base64.
@@ -41,8 +42,29 @@ pub enum SignatureFileError {
     NotInToto(String),
     #[error("no signed subject has the name {0:?}")]
     SubjectName(String),
-    #[error("the file's SHA-256 digest is {digest}, which is not the signed digest of {name:?}")]
-    SubjectDigest { name: String, digest: String },
+    #[error("the file's {} digest is {digest}, which is not the signed digest of {name:?}", algorithm.name)]
+    SubjectDigest {
+        name: String,
+        algorithm: HashAlgorithm,
+        digest: String,
+    },
+    #[error(
+        "the file cannot be checked: the signed {} digest of {name:?} is not {} bytes in hex",
+        algorithm.name,
+        algorithm.get_digest_bytes()
+    )]
+    MalformedDigest {
+        name: String,
+        algorithm: HashAlgorithm,
+    },
+    #[error(
+        "the file cannot be checked: the subject {name:?} has the digests {algorithms:?}, expected one of {}",
+        HashAlgorithm::ALL.map(|algorithm| algorithm.name).join(", ")
+    )]
+    UnsupportedDigests {
+        name: String,
+        algorithms: Vec<String>,
+    },
     #[error("cannot read the signed file")]
     Read(#[from] io::Error),
 }
@@ -142,16 +164,16 @@ impl SignatureFile {
         file_name: &str,
         namespace: &str,
         content: impl FileContent,
-    ) -> Result<(), SignatureFileError> {
+    ) -> Result<NameCheck, SignatureFileError> {
         match &self.0 {
-            Content::Dsse(envelope) => verify_dsse(envelope, group_key, file_name, content),
-            Content::Sshsig(signature) => verify_sshsig(signature, group_key, namespace, content),
+            Content::Dsse(envelope) => return verify_dsse(envelope, group_key, file_name, content),
+            Content::Sshsig(signature) => verify_sshsig(signature, group_key, namespace, content)?,
             Content::Raw(signature) => {
                 let statement = create_statement(Format::Raw, file_name, namespace, content)?;
-                let message = build_message(&statement);
-                Ok(verify_signature(group_key, &message, signature)?)
+                verify_signature(group_key, &build_message(&statement), signature)?;
             }
         }
+        Ok(NameCheck::NotApplicable)
     }
 }
 
@@ -160,7 +182,7 @@ fn verify_dsse(
     group_key: &PublicKey,
     file_name: &str,
     content: impl FileContent,
-) -> Result<(), SignatureFileError> {
+) -> Result<NameCheck, SignatureFileError> {
     let message = dsse::encode_message(&envelope.payload_type, &envelope.payload);
     let is_signed = envelope
         .signatures
@@ -171,22 +193,9 @@ fn verify_dsse(
         return Err(SignatureError(*group_key).into());
     }
 
-    let mut subjects = in_toto::parse_subjects(&envelope.payload_type, &envelope.payload)
+    let subjects = in_toto::parse_subjects(&envelope.payload_type, &envelope.payload)
         .ok_or_else(|| SignatureFileError::NotInToto(envelope.payload_type.clone()))?;
-    subjects.retain(|subject| subject.name == file_name);
-    if subjects.is_empty() {
-        return Err(SignatureFileError::SubjectName(file_name.to_owned()));
-    }
-    let digest = hex::encode(content.compute_digest(DigestAlgorithm::Sha256)?);
-    let has_digest = subjects
-        .iter()
-        .filter_map(|subject| subject.digest.get("sha256")?.as_str())
-        .any(|signed_digest| signed_digest.eq_ignore_ascii_case(&digest));
-    if !has_digest {
-        let name = file_name.to_owned();
-        return Err(SignatureFileError::SubjectDigest { name, digest });
-    }
-    Ok(())
+    match_subjects(subjects, file_name, content)
 }
 
 fn verify_sshsig(
@@ -207,7 +216,7 @@ fn verify_sshsig(
             expected: namespace.to_owned(),
         });
     }
-    let digest = content.compute_digest(signature.hash_algorithm)?;
+    let digest = content.compute_digest(signature.hash_algorithm.into())?;
     let message = sshsig::encode_message(namespace, signature.hash_algorithm, &digest);
     Ok(verify_signature(group_key, &message, &signature.signature)?)
 }

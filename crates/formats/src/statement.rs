@@ -5,7 +5,7 @@ use std::io;
 use bytes::Bytes;
 use frostproof_protocol::{DigestAlgorithm, Format, MAX_PAYLOAD_BYTES, Statement};
 
-use crate::{FileContent, dsse, in_toto, sshsig};
+use crate::{FileContent, HashAlgorithm, dsse, in_toto, sshsig};
 
 /// The limit for `payload_type` and `namespace`.
 pub const MAX_LABEL_BYTES: usize = 256;
@@ -116,7 +116,7 @@ pub fn create_statement(
 ) -> io::Result<Statement> {
     let statement = match format {
         Format::Dsse => {
-            let digest = content.compute_digest(DigestAlgorithm::Sha256)?;
+            let digest = content.compute_digest(HashAlgorithm::SHA256)?;
             Statement::Dsse {
                 payload_type: in_toto::IN_TOTO_PAYLOAD_TYPE.to_owned(),
                 payload: in_toto::encode_payload(file_name, &digest).into(),
@@ -125,7 +125,7 @@ pub fn create_statement(
         Format::Sshsig => Statement::Sshsig {
             namespace: namespace.to_owned(),
             hash_algorithm: DigestAlgorithm::Sha512,
-            digest: content.compute_digest(DigestAlgorithm::Sha512)?,
+            digest: content.compute_digest(HashAlgorithm::SHA512)?,
         },
         Format::Raw => Statement::Raw {
             payload: content.read_payload()?,

@@ -4,18 +4,22 @@ use std::{fs::File, io, path::Path};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use frostproof_formats::FileContent;
-use frostproof_protocol::DigestAlgorithm;
+use frostproof_formats::{FileContent, HashAlgorithm};
 
-/// Remembers its digest, so that replacing an outdated signature reads the file once.
+/// Remembers its last digests, so that replacing an outdated signature reads the file once.
 pub struct InputFile<'a> {
     path: &'a Path,
-    digest: Option<(DigestAlgorithm, Bytes)>,
+    algorithms: Vec<HashAlgorithm>,
+    digests: Vec<Bytes>,
 }
 
 impl<'a> InputFile<'a> {
     pub fn new(path: &'a Path) -> Self {
-        Self { path, digest: None }
+        Self {
+            path,
+            algorithms: Vec::new(),
+            digests: Vec::new(),
+        }
     }
 
     /// Returns the name that a DSSE statement records.
@@ -26,13 +30,12 @@ impl<'a> InputFile<'a> {
 }
 
 impl FileContent for &mut InputFile<'_> {
-    fn compute_digest(self, algorithm: DigestAlgorithm) -> io::Result<Bytes> {
-        let digest = match self.digest.take() {
-            Some((known_algorithm, digest)) if known_algorithm == algorithm => digest,
-            _ => File::open(self.path)?.compute_digest(algorithm)?,
-        };
-        self.digest = Some((algorithm, digest.clone()));
-        Ok(digest)
+    fn compute_digests(self, algorithms: &[HashAlgorithm]) -> io::Result<Vec<Bytes>> {
+        if self.algorithms != algorithms {
+            self.digests = File::open(self.path)?.compute_digests(algorithms)?;
+            self.algorithms = algorithms.to_vec();
+        }
+        Ok(self.digests.clone())
     }
 
     fn read_payload(self) -> io::Result<Bytes> {

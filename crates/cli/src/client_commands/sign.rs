@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::Result;
 use frostproof_client::{Client, Error, SignRequest, SignedRequest};
-use frostproof_formats::{FILE_NAMESPACE, create_statement, encode_signature_file};
+use frostproof_formats::{FILE_NAMESPACE, NameCheck, create_statement, encode_signature_file};
 use frostproof_protocol::{Canonical, Format, Hash, Name, Priority, PublicKey, SigningKey};
 use frostproof_provision::{load_signing_key, map_in_parallel};
 use indicatif::{ProgressBar, ProgressStyle};
@@ -216,7 +216,7 @@ impl Arguments {
             namespace,
             &group.key,
         )
-        .is_ok()
+        .is_ok_and(|name_check| name_check != NameCheck::Skipped)
         {
             return Ok(None);
         }

@@ -9,7 +9,9 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use frostproof_formats::{MAX_SIGNATURE_FILE_BYTES, SignatureFile, get_signature_extension};
+use frostproof_formats::{
+    MAX_SIGNATURE_FILE_BYTES, NameCheck, SignatureFile, get_signature_extension,
+};
 use frostproof_protocol::{Format, PublicKey};
 use frostproof_provision::files::{Access, read_file};
 use serde::{Deserialize, de::value::StrDeserializer};
@@ -45,7 +47,7 @@ pub fn verify_file(
     formats: &[Format],
     namespace: &str,
     group_key: &PublicKey,
-) -> Result<()> {
+) -> Result<NameCheck> {
     let bytes = read_file(
         signature_path,
         Access::Public,

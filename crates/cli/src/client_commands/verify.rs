@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use frostproof_check::escape_control_characters;
-use frostproof_formats::{FILE_NAMESPACE, compute_key_id};
+use frostproof_formats::{FILE_NAMESPACE, NameCheck, compute_key_id};
 use frostproof_protocol::{Format, Name, PublicKey};
 use frostproof_provision::map_in_parallel;
 use serde::Serialize;
@@ -20,6 +20,9 @@ use super::{
 /// Never `raw`: the signature in any envelope is also a raw signature, of a file that holds the
 /// envelope's message.
 const DEFAULT_FORMATS: [Format; 2] = [Format::Dsse, Format::Sshsig];
+
+const SKIPPED_NAME_DETAIL: &str =
+    "the name was not checked, because the signed subject has no file name";
 
 #[derive(clap::Args)]
 #[command(after_help = "Exit status: 0 all verified, 1 not verified, 2 bad usage.")]
@@ -51,6 +54,8 @@ pub struct Arguments {
 struct FileReport {
     file: String,
     verified: bool,
+    /// Whether the signature also covers the name of the file.
+    name_checked: bool,
     detail: Option<String>,
 }
 
@@ -77,12 +82,20 @@ impl Arguments {
             FileReport {
                 file: path.display().to_string(),
                 verified: result.is_ok(),
-                detail: result.err().map(|error| format!("{error:#}")),
+                name_checked: matches!(result, Ok(NameCheck::Matched)),
+                detail: match result {
+                    Ok(NameCheck::Matched | NameCheck::NotApplicable) => None,
+                    Ok(NameCheck::Skipped) => Some(SKIPPED_NAME_DETAIL.to_owned()),
+                    Err(error) => Some(format!("{error:#}")),
+                },
             }
         });
         let format_line = |report: &FileReport| {
             let line = match &report.detail {
                 None => format!("{}: verified under {key_id}", report.file),
+                Some(detail) if report.verified => {
+                    format!("{}: verified under {key_id}; {detail}", report.file)
+                }
                 Some(detail) => format!("{}: FAILED: {detail}", report.file),
             };
             escape_control_characters(&line) + "\n"
@@ -95,7 +108,7 @@ impl Arguments {
         )))
     }
 
-    fn verify_path(&self, path: &Path, group_key: &PublicKey) -> Result<()> {
+    fn verify_path(&self, path: &Path, group_key: &PublicKey) -> Result<NameCheck> {
         let formats = self
             .format
             .as_ref()

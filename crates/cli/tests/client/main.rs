@@ -6,5 +6,6 @@ mod harness;
 mod library;
 mod lookups;
 mod signing;
+mod subjects;
 #[path = "../support/mod.rs"]
 mod support;
