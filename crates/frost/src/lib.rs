@@ -21,7 +21,7 @@ pub use commitment::{WireCommitment, validate_commitment};
 pub use error::{Error, Result};
 pub use key_share::KeyShare;
 pub use nonce::{Nonce, NonceGenerator};
-pub use round::{MAX_PARTICIPANT_COUNT, Round};
+pub use round::{MAX_PARTICIPANT_COUNT, Round, WrappedShare};
 pub use signature::{MessageSigner, SignatureVerifier};
 
 /// Returns the name of the backend for public data: `avx512-ifma` or `portable`.

@@ -46,7 +46,7 @@ pub(crate) struct Principal {
 pub struct Keyring {
     pub(crate) manifest: Arc<Manifest>,
     pub(crate) operator_key: SigningKey,
-    message_signer: MessageSigner,
+    pub(crate) message_signer: MessageSigner,
     /// By descriptor hash.
     pub(crate) memberships: BTreeMap<Hash, Membership>,
     pub(crate) requesters: HashMap<PublicKey, Principal>,

@@ -1,4 +1,4 @@
-//! Compares the IFMA backend with the portable one. Without IFMA there is nothing to compare.
+//! Compares the IFMA backend with the portable one.
 
 use curve25519_dalek::constants::EIGHT_TORSION;
 use curve25519_dalek::{EdwardsPoint, Scalar};
@@ -51,7 +51,7 @@ fn generate_encoding(rng: &mut StdRng) -> [u8; 32] {
 /// Calls `compute` with both backends and equal seeds, and compares the results.
 macro_rules! compare_backends {
     ($compute:ident, $case_count:expr) => {
-        let Some(cpu) = Cpu::detect() else { return };
+        let cpu = Cpu::detect().expect("the processor lacks AVX-512 IFMA");
         for seed in 0..$case_count {
             let expected = $compute(Portable, &mut StdRng::seed_from_u64(seed));
             assert_eq!(
@@ -64,6 +64,7 @@ macro_rules! compare_backends {
 }
 
 #[test]
+#[cfg_attr(not(host_has_ifma), ignore = "needs AVX-512 IFMA")]
 fn wire_points_match() {
     fn compute<A: Arithmetic>(
         backend: A,
@@ -84,6 +85,7 @@ fn wire_points_match() {
 }
 
 #[test]
+#[cfg_attr(not(host_has_ifma), ignore = "needs AVX-512 IFMA")]
 fn recovered_commitments_match() {
     fn compute<A: Arithmetic>(backend: A, rng: &mut StdRng) -> Option<(bool, bool, [u8; 32])> {
         let key = backend.decode_key(&generate_encoding(rng))?;
@@ -98,6 +100,7 @@ fn recovered_commitments_match() {
 }
 
 #[test]
+#[cfg_attr(not(host_has_ifma), ignore = "needs AVX-512 IFMA")]
 fn group_commitments_match() {
     fn compute<A: Arithmetic<Point: Copy>>(backend: A, rng: &mut StdRng) -> Option<[u8; 32]> {
         // Few distinct points, so that additions meet equal and opposite operands.
@@ -124,6 +127,7 @@ fn group_commitments_match() {
 }
 
 #[test]
+#[cfg_attr(not(host_has_ifma), ignore = "needs AVX-512 IFMA")]
 fn share_verdicts_match() {
     fn compute<A: Arithmetic<Point: Copy>>(backend: A, rng: &mut StdRng) -> Option<bool> {
         let [hiding, binding, secret, factor, challenge] =

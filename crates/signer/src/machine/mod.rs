@@ -6,6 +6,7 @@
 //! `handle_timeout`, so a timeout is due at once while work remains.
 
 mod audit_buffer;
+mod envelope;
 mod evidence_sync;
 mod headers;
 mod link;

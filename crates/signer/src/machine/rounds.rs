@@ -5,16 +5,17 @@
 
 use frostproof_frost::Nonce;
 use frostproof_protocol::{
-    MAX_MEMBER_COUNT, PolicyDecline, PolicyReason, PublicKey, ScalarBytes, ShareEnvelope, Signed,
+    MAX_MEMBER_COUNT, PolicyDecline, PolicyReason, PublicKey,
     wire::{DeclineReason, RoundOutcome, SignRequest, SignerToCoordinator, WireCommitment},
 };
 use rayon::prelude::*;
 
 use super::{
     Output, Signer, Time,
+    envelope::create_envelope,
     verification::{VerifiedRound, verify_request},
 };
-use crate::{Keyring, Outgoing, PolicyQuery, PolicyVerdict, SignedRound, audit::StatementSummary};
+use crate::{Outgoing, PolicyQuery, PolicyVerdict, SignedRound, audit::StatementSummary};
 
 enum Rejection {
     Transient(DeclineReason),
@@ -270,20 +271,4 @@ impl Signer {
             _ => items.into_iter().map(map).collect(),
         }
     }
-}
-
-/// The only function that signs an envelope. `Round::sign` includes the self-check.
-fn create_envelope(
-    keyring: &Keyring,
-    round: &VerifiedRound,
-    nonce: Nonce,
-) -> Result<Signed<ShareEnvelope>, frostproof_frost::Error> {
-    let membership = &keyring.memberships[&round.package.descriptor_hash];
-    let key_share = (membership.key_share.as_ref()).expect("verify_request requires a key share");
-    let envelope = ShareEnvelope {
-        package_hash: round.header.body.package_hash,
-        identifier: membership.identifier,
-        share: ScalarBytes(round.round.sign(nonce, key_share)?),
-    };
-    Ok(keyring.sign_object(envelope))
 }

@@ -1,11 +1,14 @@
 //! One signing round: RFC 9591, sections 5.2 and 5.3.
 
+use std::hint::black_box;
+
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::traits::VartimeMultiscalarMul;
 use curve25519_dalek::{EdwardsPoint, Scalar};
 
 use crate::commitment::decode_points;
 use crate::curve::{Arithmetic, Key, Point, ShareEquation, get_backend};
+use crate::hash::BindingFactorHasher;
 use crate::scalar::{decode_identifier, decode_scalar};
 use crate::{Error, KeyShare, Nonce, Result, SignatureVerifier, WireCommitment, hash, lagrange};
 
@@ -28,6 +31,22 @@ pub struct Round {
     binding_term: Option<(usize, Point)>,
     group_commitment: [u8; 32],
     challenge: Scalar,
+    /// The self-check derives the binding factor from this digest. No share reads it.
+    message_digest: [u8; 64],
+    /// The self-check derives the challenge from this digest. No share reads it.
+    challenge_digest: [u8; 64],
+}
+
+/// A share in the form in which it leaves the signer.
+pub trait WrappedShare {
+    /// Returns the identifier of the member that the share is attributed to, and the share.
+    fn get_identifier_and_share(&self) -> ([u8; 32], [u8; 32]);
+}
+
+impl WrappedShare for ([u8; 32], [u8; 32]) {
+    fn get_identifier_and_share(&self) -> Self {
+        *self
+    }
 }
 
 impl Round {
@@ -67,13 +86,23 @@ impl Round {
             .as_chunks()
             .0
             .to_vec();
-        let binding_factors =
-            hash::compute_binding_factors(group_key, message, &identifiers, &encoded_commitments);
+        let message_digest = hash::hash_message(message);
+        let hasher = BindingFactorHasher::new(
+            group_key,
+            &message_digest,
+            &identifiers,
+            &encoded_commitments,
+        );
+        let binding_factors: Vec<_> = (identifiers.iter())
+            .map(|identifier| hasher.compute_factor(identifier))
+            .collect();
         let sum = backend.compute_group_commitment(&commitments, &binding_factors, own_index);
         let group_commitment = backend.encode_point(&sum.point);
         if group_commitment == ENCODED_IDENTITY {
             return Err(Error::IdentityGroupCommitment);
         }
+        let challenge_digest =
+            hash::compute_challenge_digest(&group_commitment, group_key, message);
         Ok(Self {
             group_key: *group_key,
             identifiers,
@@ -83,7 +112,9 @@ impl Round {
             binding_factors,
             binding_term: sum.own_binding_term.map(|point| (own_index, point)),
             group_commitment,
-            challenge: hash::compute_challenge(&group_commitment, group_key, message),
+            challenge: Scalar::from_bytes_mod_order_wide(&challenge_digest),
+            message_digest,
+            challenge_digest,
         })
     }
 
@@ -101,21 +132,28 @@ impl Round {
     ///
     /// N2: `nonce` is consumed even if the call fails.
     pub fn sign(&self, nonce: Nonce, key_share: &KeyShare) -> Result<[u8; 32]> {
+        self.sign_and_wrap(nonce, key_share, |share| {
+            Ok((key_share.get_identifier(), share))
+        })
+        .map(|(_, share)| share)
+    }
+
+    /// Like `sign`, but the self-check reads the result of `wrap`. If `wrap` signs the share, a
+    /// fault before that signature fails the check, and a later one invalidates the signature.
+    pub fn sign_and_wrap<T: WrappedShare>(
+        &self,
+        nonce: Nonce,
+        key_share: &KeyShare,
+        wrap: impl FnOnce([u8; 32]) -> Result<T>,
+    ) -> Result<T> {
         if key_share.group_key != self.group_key {
             return Err(Error::GroupKeyMismatch);
         }
-        let index = (self.identifiers.iter())
-            .position(|identifier| identifier.to_bytes() == key_share.get_identifier())
-            .ok_or(Error::MissingIdentifier)?;
+        let index = self.find_participant(&key_share.get_identifier())?;
         if self.wire_commitments[index] != nonce.get_commitment() {
             return Err(Error::CommitmentMismatch { index });
         }
         let coefficient = lagrange::compute_coefficient(&self.identifiers, index);
-        if !lagrange::verify_coefficient(&self.identifiers, index, &coefficient) {
-            return Err(Error::SelfCheckFailed {
-                subject: "Lagrange coefficient",
-            });
-        }
         let [hiding_nonce, binding_nonce] = &**nonce.scalars;
         let share = hiding_nonce
             + binding_nonce * self.binding_factors[index]
@@ -123,12 +161,55 @@ impl Round {
         drop(nonce);
 
         // The share is public from here on: its nonce is gone, and the caller has decided to sign.
-        if !self.verify_share_equation(index, &key_share.verifying_share, &coefficient, &share) {
-            return Err(Error::SelfCheckFailed {
-                subject: "signature share",
-            });
-        }
-        Ok(share.to_bytes())
+        let wrapped = wrap(share.to_bytes())?;
+        // `black_box` makes the check load its inputs again and reuse no result from above.
+        let (identifier, share) = black_box(&wrapped).get_identifier_and_share();
+        black_box(self).check_own_share(&identifier, &key_share.verifying_share, &share)?;
+        Ok(wrapped)
+    }
+
+    /// Derives again each public scalar that the share was computed from, so that a corrupt one
+    /// cannot satisfy both sides of the share equation (journal/self-check.md).
+    fn check_own_share(
+        &self,
+        identifier: &[u8; 32],
+        verifying_share: &Key,
+        share: &[u8; 32],
+    ) -> Result<()> {
+        let require = |holds: bool, subject| {
+            holds
+                .then_some(())
+                .ok_or(Error::SelfCheckFailed { subject })
+        };
+        let index = self.find_participant(identifier)?;
+        let coefficient = lagrange::compute_coefficient(&self.identifiers, index);
+        let is_valid = lagrange::verify_coefficient(&self.identifiers, index, &coefficient);
+        require(is_valid, "Lagrange coefficient")?;
+
+        // The binding factor hashes all identifiers, so this also checks the coefficient's inputs.
+        let hasher = BindingFactorHasher::new(
+            &self.group_key,
+            &self.message_digest,
+            &self.identifiers,
+            &self.encoded_commitments,
+        );
+        let binding_factor = hasher.compute_factor(&self.identifiers[index]);
+        require(
+            binding_factor == self.binding_factors[index],
+            "binding factor",
+        )?;
+
+        let challenge = Scalar::from_bytes_mod_order_wide(&self.challenge_digest);
+        let is_valid = decode_scalar(share, "share").is_ok_and(|share| {
+            self.verify_share_equation(index, verifying_share, &(challenge * coefficient), &share)
+        });
+        require(is_valid, "signature share")
+    }
+
+    fn find_participant(&self, identifier: &[u8; 32]) -> Result<usize> {
+        (self.identifiers.iter())
+            .position(|entry| entry.as_bytes() == identifier)
+            .ok_or(Error::MissingIdentifier)
     }
 
     /// Sums `shares`, one per participant, and verifies the signature under the group key.
@@ -161,7 +242,7 @@ impl Round {
         };
         index < self.identifiers.len() && {
             let coefficient = lagrange::compute_coefficient(&self.identifiers, index);
-            self.verify_share_equation(index, &key, &coefficient, &share)
+            self.verify_share_equation(index, &key, &(self.challenge * coefficient), &share)
         }
     }
 
@@ -202,7 +283,7 @@ impl Round {
         &self,
         index: usize,
         verifying_share: &Key,
-        coefficient: &Scalar,
+        weighted_challenge: &Scalar,
         share: &Scalar,
     ) -> bool {
         let binding_term = self.binding_term.as_ref().filter(|entry| entry.0 == index);
@@ -211,7 +292,7 @@ impl Round {
             commitment: &self.commitments[index],
             binding_factor: &self.binding_factors[index],
             binding_term: binding_term.map(|entry| &entry.1),
-            weighted_challenge: &(self.challenge * coefficient),
+            weighted_challenge,
             verifying_share,
         })
     }
@@ -240,6 +321,9 @@ fn decode_identifiers<T>(participants: &[([u8; 32], T)]) -> Result<Vec<Scalar>> 
     }
     Ok(identifiers)
 }
+
+#[cfg(test)]
+mod fault_tests;
 
 #[cfg(test)]
 mod tests {

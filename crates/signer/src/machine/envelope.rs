@@ -1,0 +1,101 @@
+//! The only code that signs a share envelope.
+
+use std::hint::black_box;
+
+use frostproof_frost::{Error, Nonce, WrappedShare};
+use frostproof_protocol::{Canonical, ScalarBytes, ShareEnvelope, Signature, Signed};
+
+use super::verification::VerifiedRound;
+use crate::Keyring;
+
+struct SignedEnvelope(Signed<ShareEnvelope>);
+
+impl WrappedShare for SignedEnvelope {
+    fn get_identifier_and_share(&self) -> ([u8; 32], [u8; 32]) {
+        (self.0.body.identifier.0, self.0.body.share.0)
+    }
+}
+
+/// The self-check runs last, on the bytes that the operator key signed, because those are what a
+/// judge sees. A corrupt package hash needs no check: no package matches it, so it proves nothing.
+pub(super) fn create_envelope(
+    keyring: &Keyring,
+    round: &VerifiedRound,
+    nonce: Nonce,
+) -> Result<Signed<ShareEnvelope>, Error> {
+    let membership = &keyring.memberships[&round.package.descriptor_hash];
+    let key_share = (membership.key_share.as_ref()).expect("verify_request requires a key share");
+    let sign_envelope = |share| {
+        let bytes = ShareEnvelope {
+            package_hash: round.header.body.package_hash,
+            identifier: membership.identifier,
+            share: ScalarBytes(share),
+        }
+        .to_canonical_bytes();
+        let signature = Signature(keyring.message_signer.sign(&bytes));
+        let body = ShareEnvelope::from_canonical_bytes(black_box(&bytes)).map_err(|_| {
+            Error::SelfCheckFailed {
+                subject: "envelope",
+            }
+        })?;
+        Ok(SignedEnvelope(Signed { body, signature }))
+    };
+    Ok(round
+        .round
+        .sign_and_wrap(nonce, key_share, sign_envelope)?
+        .0)
+}
+
+#[cfg(test)]
+mod tests {
+    use frostproof_evidence::{Verdict, judge_share};
+    use frostproof_frost::NonceGenerator;
+    use frostproof_protocol::InvalidShareProof;
+    use frostproof_provision::dealer::DealerOptions;
+
+    use super::*;
+    use crate::{
+        fixture::{Peers, create_statement},
+        keyring::Membership,
+        machine::verification::verify_request,
+    };
+
+    /// The fields of `frostproof_frost::Round` are covered in its own crate.
+    #[test]
+    fn corrupt_waiting_round_is_never_convicted() {
+        let faults: [fn(&mut VerifiedRound, &mut Membership); 11] = [
+            |_, _| {},
+            |_, membership| membership.identifier.0[0] ^= 2,
+            |_, membership| membership.member_index ^= 1,
+            |round, _| round.commitment_index ^= 1,
+            |round, _| round.header.body.package_hash.0[0] ^= 1,
+            |round, _| round.package.challenge.0[0] ^= 1,
+            |round, _| round.package.round_id.counter ^= 1,
+            |round, _| round.package.message.truncate(1),
+            |round, _| round.package.commitments[0].hiding.0[0] ^= 1,
+            |round, _| round.package.commitments[0].binding.0[0] ^= 1,
+            |round, _| round.package.commitments[1].identifier.0[0] ^= 1,
+        ];
+        let peers = Peers::new(&DealerOptions::default());
+        for (index, inject_fault) in faults.into_iter().enumerate() {
+            let mut keyring = peers.create_keyring(0);
+            let nonce = (NonceGenerator::new(&[1; 32]).generate(1, &mut rand::rng())).remove(0);
+            let request = peers.create_request(0, 0, nonce.get_commitment(), create_statement("a"));
+            let mut round = verify_request(&keyring, peers.get_coordinator(0), &request).unwrap();
+            let sent_package = round.package.clone();
+            let membership = keyring.memberships.get_mut(&request.descriptor_hash);
+            inject_fault(&mut round, membership.unwrap());
+            let verdicts = create_envelope(&keyring, &round, nonce).map(|envelope| {
+                [sent_package, round.package].map(|package| {
+                    judge_share(peers.get_group(0), &InvalidShareProof { package, envelope })
+                })
+            });
+            assert!(index > 0 || matches!(verdicts, Ok([Verdict::Valid, _])));
+            let mut verdicts = verdicts.iter().flatten();
+            assert!(
+                !verdicts.any(|verdict| matches!(verdict, Verdict::Invalid(_))),
+                "fault {index}"
+            );
+        }
+    }
+}
