@@ -45,8 +45,11 @@ the boot gate fetches the rest either way.
   1.2, 1.5 and 1.3 ms before, and 1.4, 0.95 and 1.2 ms after.
 - **Flush callbacks run newest first.** openraft sleeps for 1 µs between completions that arrive together, which tokio rounds
   up to 1 ms. This came from reading its source, and was not measured.
-- **No CheckQuorum option.** openraft's would stop heartbeats after one missed lease, turning a 375 ms stall into an election.
-  It is not needed: a heartbeat is sent only after the previous one is answered, so a leader that cannot receive goes silent.
+- **CheckQuorum was left out, which was wrong.** We reasoned that a heartbeat is sent only after the previous one is answered, so
+  a leader that cannot receive goes silent. That holds per follower, not per majority. With five replicas, one dead and the leader
+  cut from two more, the leader kept renewing the lease of the last follower, which refused every pre-vote, and three connected
+  replicas elected nobody. `majority_replaces_a_leader_that_reaches_one_of_its_members` shows it. openraft's
+  `quorum_loss_probe_interval` fixes it, at the price of an election after any stall of 375 ms.
 
 A lone commit missed the aim of well under 1 ms on the loaded machine. The best run, before the change to replies, had a p50 of
 0.73 ms, a p99 of 1.27 ms, and 116,000 commands/s with 256 clients; the worst had a p50 of 1.67 ms and 25,800 commands/s. In a

@@ -94,6 +94,8 @@ impl ReplicaSettings {
             election_timeout_max: lease_ms,
             heartbeat_interval: lease_ms / 8,
             enable_pre_vote: Some(true),
+            // A leader without a majority falls silent, so that the followers it still reaches can vote.
+            quorum_loss_probe_interval: Some(lease_ms * 2),
             // The boot gate makes a reverted log safe. A restarted leader has no claim to lead.
             allow_log_reversion: Some(true),
             enable_leader_restore: Some(false),

@@ -204,6 +204,21 @@ impl Cluster {
         (0..self.configs.len()).for_each(|index| self.run_rounds(index, 2));
     }
 
+    /// `limit` is simulated time.
+    pub fn assert_replicas_serve_within(&mut self, indexes: &[usize], limit: Duration) {
+        let deadline = self.sim.elapsed() + limit;
+        for &index in indexes {
+            let expected_count = self.get_round_count(index) + 2;
+            self.run_until("client rounds", |cluster| {
+                assert!(
+                    cluster.sim.elapsed() < deadline,
+                    "replica {index} did not serve within {limit:?}"
+                );
+                cluster.get_round_count(index) >= expected_count
+            });
+        }
+    }
+
     /// Returns the default status for a stopped replica.
     pub fn get_status(&self, index: usize) -> Status {
         let history = self.history.borrow();
