@@ -4,6 +4,8 @@
 
 mod cost;
 mod fair_queue;
+mod latency;
 
 pub use cost::{Cost, ROUND_COST, compute_cost};
 pub use fair_queue::FairQueue;
+pub use latency::{LatencyEstimator, compute_outlier_threshold};

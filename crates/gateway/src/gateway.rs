@@ -188,15 +188,18 @@ impl Gateway {
             } => self
                 .dispatcher
                 .handle_declines(context, sender, request_id, &declines),
-            CoordinatorToGateway::Unable { request_id } => {
+            CoordinatorToGateway::Unable { request_id }
+            | CoordinatorToGateway::Blocked { request_id, .. } => {
                 self.dispatcher.handle_failure(context, sender, request_id)
             }
             CoordinatorToGateway::Transcript(transcript) => {
                 self.blame.submit_transcript(context, sender, *transcript)
             }
-            CoordinatorToGateway::Heartbeat { ready_signer_count } => {
-                self.reports.entry(sender).or_default().ready_signer_count = ready_signer_count
-            }
+            CoordinatorToGateway::Retained { .. } => {}
+            CoordinatorToGateway::Heartbeat { ready_signer_count }
+            | CoordinatorToGateway::Status {
+                ready_signer_count, ..
+            } => self.reports.entry(sender).or_default().ready_signer_count = ready_signer_count,
             CoordinatorToGateway::SlowSigners(mut slow_signers) => {
                 slow_signers.truncate(MAX_SLOW_SIGNER_COUNT);
                 self.reports.entry(sender).or_default().slow_signers = slow_signers;

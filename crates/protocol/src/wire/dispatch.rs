@@ -4,6 +4,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use super::DeclineReason;
 use crate::{
     Hash, Identifier, MemberIndex, PolicyDecline, Priority, PublicKey, RequestId,
     RequesterSignature, Signature, Signed, Statement, Transcript,
@@ -11,6 +12,9 @@ use crate::{
 
 /// How often a coordinator sends [`CoordinatorToGateway::Heartbeat`] to the leader.
 pub const COORDINATOR_HEARTBEAT_INTERVAL_MS: u64 = 100;
+
+/// How often a coordinator sends [`CoordinatorToGateway::Status`] to each gateway.
+pub const COORDINATOR_STATUS_INTERVAL_MS: u64 = 20;
 
 /// The most attempts that one [`CoordinatorToGateway::Signed`] describes.
 pub const MAX_ATTEMPT_SUMMARY_COUNT: usize = 16;
@@ -92,6 +96,39 @@ pub enum CoordinatorToGateway {
     },
     /// The currently demoted signers, for display only.
     SlowSigners(Vec<SlowSigner>),
+    /// The heartbeat, which goes to every gateway, and at once on a new link. A coordinator is
+    /// working if `ready_signer_count` is not zero.
+    Status {
+        /// The signers that have offered commitments and are not silent. It is zero if requests
+        /// time out while nothing arrives from any signer.
+        ready_signer_count: u32,
+        credit: Credit,
+    },
+    /// Ends the answer to [`GatewayToCoordinator::Leader`], after the recent results. Lists the
+    /// requests that are still running, which the leader adopts or cancels.
+    Retained {
+        request_ids: Vec<RequestId>,
+    },
+    /// Every set needs a member that is offline or has failed this request. Sent once per dispatch.
+    /// The coordinator keeps the request, and retries it with backoff.
+    Blocked {
+        request_id: RequestId,
+        offline_mask: u64,
+        declined_mask: u64,
+        /// The members that are overdue, or whose replies were unusable.
+        silent_mask: u64,
+        declines: Vec<(MemberIndex, Signed<PolicyDecline>)>,
+        /// The transient declines, for display only.
+        decline_reasons: Vec<(MemberIndex, DeclineReason)>,
+    },
+}
+
+/// How much a leader may have dispatched to a coordinator, and neither had answered nor cancelled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Credit {
+    pub request_count: u32,
+    /// The sum of the statements' sizes.
+    pub size_bytes: u64,
 }
 
 /// A coordinator's unverified account of one attempt, for display only. Bit i of each mask is
