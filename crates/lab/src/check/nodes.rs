@@ -48,8 +48,8 @@ fn check_nonces(digest: &mut Digest, node: &str, records: &NodeRecords) {
     for envelope in &records.envelopes {
         for point in [&envelope.hiding_commitment, &envelope.binding_commitment] {
             let first = *first_uses.entry(point).or_insert(envelope);
-            let is_repetition = first.round_id == envelope.round_id
-                && (first.package_hash == envelope.package_hash || !records.injections.is_empty());
+            let is_repetition =
+                first.round_id == envelope.round_id && first.package_hash == envelope.package_hash;
             if !is_repetition || envelope.hiding_commitment == envelope.binding_commitment {
                 let (first, second) = (&first.round_id, &envelope.round_id);
                 digest.report.add_violation(

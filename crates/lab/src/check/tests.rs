@@ -387,6 +387,31 @@ fn reused_nonce_breaks_p5() {
 }
 
 #[test]
+fn nonce_reused_for_two_packages_of_one_round_breaks_p5_whatever_was_injected() {
+    for behavior in ["slow", "invalid_share", "invented_package_hash"] {
+        let mut test = TestHistory::new();
+        let behaviors = &mut test.history.conditions.behaviors;
+        (behaviors.entry("signer-1".to_owned()).or_default()).insert(behavior.to_owned());
+        let round_id = test.add_envelope("signer-1", 2).round_id.clone();
+        test.add_envelope("signer-1", 2).package_hash = Hash([3; 32]);
+        test.get_records("signer-1")
+            .injections
+            .push(InjectionRecord {
+                unix_ms: 0,
+                group: parse_name("group-0"),
+                request_id: REQUEST_ID,
+                round_id,
+                behavior: behavior.to_owned(),
+            });
+        let report = check_history(&test.history);
+        assert!(
+            report.to_string().contains("signer-1 used commitment"),
+            "{report}"
+        );
+    }
+}
+
+#[test]
 fn equivocation_without_a_ban_breaks_p6() {
     assert_broken(&[P6], TestHistory::add_equivocation);
 }
