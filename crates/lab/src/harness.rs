@@ -23,8 +23,10 @@ use crate::{
         BEHAVIORS_FILE_NAME, HISTORY_FILE_NAME, copy_directory, create_client, create_load_target,
         write_time_zero,
     },
+    faults::{Fault, FaultAction, preload::PreloadLibrary},
     http::create_client_builder,
-    load::{LoadOptions, LoadReport, Workload, run_load},
+    load::{LoadOptions, LoadReport, LoadTarget, Workload, run_load},
+    network::ClientProxies,
     node::build_node_command,
     usage::{Usage, UsageMeter},
 };
@@ -47,6 +49,14 @@ pub struct StartOptions {
     pub record: bool,
     /// Starts only the nodes of this machine.
     pub host: Option<String>,
+    /// The faults that will be injected. Those of links and disks need hooks in the nodes.
+    pub faults: Vec<Fault>,
+}
+
+impl StartOptions {
+    pub(crate) fn has_link_faults(&self) -> bool {
+        (self.faults.iter()).any(|fault| fault.get_link_conditions().is_some())
+    }
 }
 
 /// Dropping it kills the nodes.
@@ -59,6 +69,7 @@ pub struct Harness {
     meter: Mutex<UsageMeter>,
     conditions: Mutex<Conditions>,
     probe_client: reqwest::Client,
+    client_proxies: Option<ClientProxies>,
 }
 
 impl Harness {
@@ -97,18 +108,32 @@ impl Harness {
             .program
             .clone()
             .map_or_else(std::env::current_exe, Ok)?;
+        let mut slow_disk_nodes = Vec::new();
+        for fault in &options.faults {
+            if fault.action == FaultAction::SlowDisk {
+                slow_disk_nodes.extend(fault.list_possible_nodes(&cluster)?);
+            }
+        }
+        let needs_library = |node: &Node| is_local(node) && slow_disk_nodes.contains(&node.name);
+        let nodes = cluster.nodes.iter().filter(|node| needs_library(node));
+        let library = (!slow_disk_nodes.is_empty())
+            .then(|| PreloadLibrary::create(&directory, nodes))
+            .transpose()?;
         let mut supervisor = Supervisor::new(cluster)?;
         supervisor.start_nodes(|node| {
-            is_local(node).then(|| {
-                edit_command(
-                    node,
-                    build_node_command(&program, &directory, node, options),
-                )
-            })
+            let mut command =
+                is_local(node).then(|| build_node_command(&program, &directory, node, options))?;
+            if let Some(library) = library.as_ref().filter(|_| needs_library(node)) {
+                command = library.wrap_command(node, command);
+            }
+            Some(edit_command(node, command))
         })?;
         let cluster = supervisor.get_cluster().clone();
         Ok(Self {
             client: create_client(&cluster)?,
+            client_proxies: (options.has_link_faults())
+                .then(|| ClientProxies::start(&cluster))
+                .transpose()?,
             cluster,
             host: options.host.clone(),
             supervisor: Mutex::new(supervisor),
@@ -172,7 +197,16 @@ impl Harness {
             start_unix_ms: None,
             history_path: Some(&self.cluster.directory.join(HISTORY_FILE_NAME)),
         };
-        run_load(&create_load_target(&self.cluster)?, workload, options).await
+        run_load(&self.create_load_target()?, workload, options).await
+    }
+
+    /// Its connections are subject to link faults, unlike those of [`Harness::client`].
+    pub fn create_load_target(&self) -> Result<LoadTarget> {
+        let mut target = create_load_target(&self.cluster)?;
+        if let Some(proxies) = &self.client_proxies {
+            target.gateway_urls.clone_from(&proxies.urls);
+        }
+        Ok(target)
     }
 
     pub async fn is_node_ready(&self, node: &Node) -> bool {

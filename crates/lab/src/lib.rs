@@ -17,6 +17,7 @@ pub mod hooks;
 pub mod http;
 pub mod json_lines;
 pub mod load;
+pub mod network;
 mod node;
 pub mod records;
 pub mod scenario;

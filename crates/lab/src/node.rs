@@ -20,6 +20,7 @@ use crate::{
     directory::{RECORDS_DIRECTORY_NAME, read_time_zero},
     harness::StartOptions,
     hooks::{Chain, HookContext},
+    network::FaultyConnector,
     records::create_file_sink,
 };
 
@@ -41,9 +42,15 @@ pub fn build_node_command(
     let entries = options.behaviors.iter();
     let entries: Vec<_> = entries.filter(|entry| *entry.node == *node.name).collect();
     let is_recording = options.record && node.role != NodeRole::Gateway;
-    if is_recording || !entries.is_empty() {
-        command.push(format!("--dir={}", directory.display()));
+    let has_chain = is_recording || !entries.is_empty();
+    if options.has_link_faults() {
+        command.push(format!("--link-rules={}", directory.display()));
+    }
+    if has_chain || options.has_link_faults() {
         command.push(format!("--name={}", node.name));
+    }
+    if has_chain {
+        command.push(format!("--dir={}", directory.display()));
         command.push(format!("--behaviors={}", serde_json::json!(entries)));
         command.extend(is_recording.then(|| "--record".to_owned()));
     }
@@ -73,12 +80,27 @@ pub struct NodeArguments {
     /// A directory whose files name protocol steps at which to crash
     #[arg(long)]
     crash_points: Option<PathBuf>,
+    /// The directory that holds the rules for link faults
+    #[arg(long, requires = "name", conflicts_with = "crash_points")]
+    link_rules: Option<PathBuf>,
 }
 
-/// An honest signer on delayed links.
+/// An honest node on delayed or faulty links.
 struct ConnectorHooks(Arc<dyn Connector>);
 
 impl frostproof_signer::Hooks for ConnectorHooks {
+    fn get_connector(&self) -> Arc<dyn Connector> {
+        self.0.clone()
+    }
+}
+
+impl frostproof_coordinator::Hooks for ConnectorHooks {
+    fn get_connector(&self) -> Arc<dyn Connector> {
+        self.0.clone()
+    }
+}
+
+impl frostproof_gateway::Hooks for ConnectorHooks {
     fn get_connector(&self) -> Arc<dyn Connector> {
         self.0.clone()
     }
@@ -90,22 +112,34 @@ impl NodeArguments {
             .crash_points
             .clone()
             .map(|directory| CrashPoints { directory });
-        match (self.role.as_str(), &self.dir, self.round_trip_ms) {
-            ("gateway", None, None) if let Some(crash_points) = crash_points => {
+        let has_connector = self.round_trip_ms.is_some() || self.link_rules.is_some();
+        match (self.role.as_str(), &self.dir, has_connector) {
+            ("gateway", None, false) if let Some(crash_points) = crash_points => {
                 frostproof_gateway::run(
                     frostproof_gateway::Config::load(&self.config)?,
                     crash_points,
                 )?;
             }
-            (role, None, None) => {
+            (role, None, false) => {
                 let prefix = ["frostproof", role, "--config"].map(Path::new);
                 return Ok(frostproof::run_from(
                     prefix.into_iter().chain([&*self.config]),
                 ));
             }
-            ("signer", None, Some(_)) => {
+            ("gateway", None, true) => {
+                let config = frostproof_gateway::Config::load(&self.config)?;
+                let hooks = ConnectorHooks(self.create_connector(&config.manifest)?);
+                frostproof_gateway::run(config, hooks)?;
+            }
+            ("coordinator", None, true) => {
+                let config = frostproof_coordinator::Config::load(&self.config)?;
+                let hooks = ConnectorHooks(self.create_connector(&config.manifest)?);
+                frostproof_coordinator::run(config, hooks)?;
+            }
+            ("signer", None, true) => {
                 let config = frostproof_signer::Config::load(&self.config)?;
-                frostproof_signer::run(config, ConnectorHooks(self.create_connector()?))?;
+                let hooks = ConnectorHooks(self.create_connector(&config.manifest)?);
+                frostproof_signer::run(config, hooks)?;
             }
             ("signer", Some(directory), _) => {
                 let config = frostproof_signer::Config::load(&self.config)?;
@@ -130,13 +164,20 @@ impl NodeArguments {
         Ok(ExitCode::SUCCESS)
     }
 
-    fn create_connector(&self) -> Result<Arc<dyn Connector>> {
-        Ok(match self.round_trip_ms {
+    fn create_connector(&self, manifest: &Path) -> Result<Arc<dyn Connector>> {
+        let connector: Arc<dyn Connector> = match self.round_trip_ms {
             None => Arc::new(TcpConnector),
             Some(round_trip_ms) => Arc::new(DelayingConnector {
                 round_trip: Duration::try_from_secs_f64(round_trip_ms / 1000.0)?,
             }),
-        })
+        };
+        let Some(directory) = &self.link_rules else {
+            return Ok(connector);
+        };
+        let manifest = read_manifest(manifest)?;
+        Ok(Arc::new(FaultyConnector::new(
+            connector, directory, &self.name, &manifest,
+        )))
     }
 
     fn create_context(
@@ -155,7 +196,7 @@ impl NodeArguments {
             get_time_zero: Box::new(move || read_time_zero(&directory)),
             get_unix_ms: create_time_converter(),
             is_recording: self.record,
-            connector: self.create_connector()?,
+            connector: self.create_connector(manifest)?,
         })
     }
 }

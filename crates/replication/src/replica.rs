@@ -46,6 +46,15 @@ impl Replica {
         config: ReplicaConfig,
         state_machine: impl StateMachine,
     ) -> Result<Self, Error> {
+        Self::start_with_connector(config, state_machine, Arc::new(TcpConnector)).await
+    }
+
+    /// Like [`Replica::start`], but dials the peers through `connector`.
+    pub async fn start_with_connector(
+        config: ReplicaConfig,
+        state_machine: impl StateMachine,
+        connector: Arc<dyn Connector>,
+    ) -> Result<Self, Error> {
         let (result_sender, result) = oneshot::channel();
         let (running_sender, running) = watch::channel(());
         std::thread::Builder::new()
@@ -53,9 +62,12 @@ impl Replica {
             .spawn(move || {
                 let mut builder = tokio::runtime::Builder::new_current_thread();
                 match builder.enable_all().thread_name("replication-io").build() {
-                    Ok(runtime) => {
-                        runtime.block_on(Self::run_over_tcp(config, state_machine, result_sender))
-                    }
+                    Ok(runtime) => runtime.block_on(Self::run_over_tcp(
+                        config,
+                        state_machine,
+                        connector,
+                        result_sender,
+                    )),
                     Err(error) => drop(result_sender.send(Err(error.into()))),
                 }
                 // The runtime is dropped, and with it the state machine, the files and the sockets.
@@ -70,12 +82,13 @@ impl Replica {
     async fn run_over_tcp(
         config: ReplicaConfig,
         state_machine: impl StateMachine,
+        connector: Arc<dyn Connector>,
         result_sender: oneshot::Sender<Result<Self, Error>>,
     ) {
         let start = async {
             let acceptor = TcpAcceptor::bind(config.listen)
                 .map_err(|error| Error::Listen(error.to_string()))?;
-            Self::start_with_network(config, state_machine, Arc::new(TcpConnector), acceptor).await
+            Self::start_with_network(config, state_machine, connector, acceptor).await
         };
         let result = start.await;
         let running = result.as_ref().ok().map(|replica| replica.running.clone());

@@ -72,13 +72,14 @@ async fn serve(config: Config, hooks: impl Hooks) -> anyhow::Result<()> {
         Store::open(&config.data_dir.join(STATE_DIRECTORY_NAME)).with_context(describe_failure)?;
     let reader = store.get_reader();
     let mut damage = pin!(store.wait_for_damage());
-    let replica = match Replica::start(replica_config, store).await {
-        // The advice to empty the directory must not accompany an error that is not the data's.
-        Err(error @ frostproof_replication::Error::Listen(_)) => {
-            return Err(error).context("replication_listen");
-        }
-        result => result.with_context(describe_failure)?,
-    };
+    let replica =
+        match Replica::start_with_connector(replica_config, store, hooks.get_connector()).await {
+            // The advice to empty the directory must not accompany an error that is not the data's.
+            Err(error @ frostproof_replication::Error::Listen(_)) => {
+                return Err(error).context("replication_listen");
+            }
+            result => result.with_context(describe_failure)?,
+        };
 
     tokio::spawn(command_version::raise_command_version(
         replica.clone(),

@@ -58,14 +58,15 @@ impl Conditions {
     }
 
     /// Gateways need no entry: the final state is read from a cluster that has a majority.
-    pub fn add_faults(&mut self, faults: &[Fault]) {
-        for fault in faults {
-            if fault.action.is_crash() {
-                self.crashed_nodes.insert(fault.node.clone());
-            }
-            if fault.duration_s.is_none() {
-                self.stopped_nodes.insert(fault.node.clone());
-            }
+    pub fn add_fault(&mut self, fault: &Fault, nodes: &[String]) {
+        use crate::faults::FaultAction::{Cut, Pause};
+
+        if fault.action.is_crash() {
+            self.crashed_nodes.extend(nodes.iter().cloned());
+        }
+        let is_stopping = fault.action.is_crash() || matches!(fault.action, Pause | Cut);
+        if is_stopping && fault.duration_s.is_none() {
+            self.stopped_nodes.extend(nodes.iter().cloned());
         }
     }
 

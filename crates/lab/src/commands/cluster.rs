@@ -72,7 +72,7 @@ pub struct UpArguments {
     /// A JSON array of behaviors, which are inactive until `arm`
     #[arg(long, value_name = "FILE")]
     behaviors: Option<PathBuf>,
-    /// A JSON array of timed process faults, which are inactive until `arm`
+    /// A JSON array of timed faults, which are inactive until `arm`
     #[arg(long, value_name = "FILE")]
     faults: Option<PathBuf>,
     /// Delay the links of the signers whose index is not a multiple of 3
@@ -108,6 +108,7 @@ impl UpArguments {
             round_trip_ms: self.round_trip_ms,
             record: self.record,
             host: self.host,
+            faults: faults.clone(),
         };
         let harness = Harness::spawn(cluster, &options)?;
         let result = tokio::select! {

@@ -130,6 +130,8 @@ pub struct LoadReport {
     pub send_delay: Percentiles,
     /// The latency of the single requests scheduled in each second.
     pub latency_by_second: Vec<Percentiles>,
+    /// The signatures that arrived in each second.
+    pub signed_count_by_second: Vec<usize>,
     #[serde(skip)]
     pub samples: Vec<Sample>,
 }
@@ -138,6 +140,7 @@ impl LoadReport {
     pub(super) fn new(start_unix_ms: u64, duration: Duration, samples: Vec<Sample>) -> Self {
         let mut outcome_counts = BTreeMap::new();
         let mut seconds = vec![Vec::new(); duration.as_secs_f64().ceil() as usize];
+        let mut signed_count_by_second = vec![0; seconds.len()];
         let (mut timely_count, mut attempt_count) = (0, 0);
         for sample in &samples {
             for outcome in &sample.outcomes {
@@ -146,6 +149,10 @@ impl LoadReport {
             attempt_count += sample.attempt_count;
             if sample.offset + sample.elapsed <= duration {
                 timely_count += sample.count_signed();
+            }
+            let arrival_s = (sample.offset + sample.elapsed).as_secs() as usize;
+            if let Some(count) = signed_count_by_second.get_mut(arrival_s) {
+                *count += sample.count_signed();
             }
             if let Some(second) = seconds.get_mut(sample.offset.as_secs() as usize)
                 && !sample.is_release
@@ -165,6 +172,7 @@ impl LoadReport {
             release_latency: samples.iter().filter(|sample| sample.is_release).collect(),
             send_delay: send_delays.map(convert_to_ms).collect(),
             latency_by_second: seconds.into_iter().map(Percentiles::from_iter).collect(),
+            signed_count_by_second,
             samples,
         }
     }

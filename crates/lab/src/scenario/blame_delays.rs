@@ -12,7 +12,6 @@ use frostproof_provision::read_manifest;
 use super::Report;
 use crate::{
     directory::RECORDS_DIRECTORY_NAME,
-    faults::FaultAction,
     load::Percentiles,
     records::{InjectionRecord, read_records},
 };
@@ -83,7 +82,7 @@ fn list_coordinator_removals(report: &Report, directory: &Path) -> Result<Vec<(S
     let manifest = read_manifest(&Cluster::load(directory)?.manifest)?;
     let coordinators = &manifest.get_document().coordinators;
     let kills = (report.faults.iter())
-        .filter(|record| record.fault.action != FaultAction::Pause)
+        .filter(|record| record.fault.action.is_crash())
         .map(|record| (record.fault.node.as_str(), record.unix_ms));
     let bans = (report.equivocations.iter()).map(|ban| (&*ban.coordinator, ban.banned_at_unix_ms));
     let find_key = |(name, unix_ms): (&str, u64)| {

@@ -13,6 +13,9 @@ use crate::{
 /// A fault can delay the requests in flight, and those sent soon after it has ended.
 const FAULT_WINDOW_LEAD_S: f64 = 1.0;
 const FAULT_WINDOW_TAIL_S: f64 = 3.0;
+/// The time that the cluster gets to route around a lasting fault.
+const FAULT_SETTLING_S: f64 = 1.0;
+const RATE_WINDOW_S: usize = 5;
 
 /// `None`, or `null` in JSON, is infinite. A figure that was not measured is absent.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -48,6 +51,12 @@ impl Figures {
         self.insert_percentiles("release_latency", load.release_latency);
         self.insert("send_delay.p99_ms", load.send_delay.p99_ms);
         self.insert("signed_per_s", load.signed_per_s);
+        let window_rates = (load.signed_count_by_second.chunks_exact(RATE_WINDOW_S))
+            .map(|counts| counts.iter().sum::<usize>() as f64 / RATE_WINDOW_S as f64);
+        self.insert(
+            "signed_per_s.min_5s_mean",
+            window_rates.fold(f64::NAN, f64::min),
+        );
         self.insert("attempts_per_signature", load.attempts_per_signature);
         let [signed_count, throttled_count] =
             [Outcome::Signed, Outcome::Throttled].map(|outcome| load.get_count(outcome) as f64);
@@ -76,42 +85,55 @@ impl Figures {
         self.insert_percentiles("latency_between_releases", between.into_iter().collect());
     }
 
-    /// The added wait of a fault is the longest latency around it, less the median of the run.
+    /// The control consists of the requests that no named fault can have delayed. The added wait of
+    /// a fault is the longest latency around it, less the control's median.
     pub(super) fn add_faults(
         &mut self,
         load: &LoadReport,
         faults: &[Fault],
         records: &[FaultRecord],
     ) {
-        let compute_latency = |from_s: f64, to_s: f64| -> Percentiles {
-            let samples = load.samples.iter().filter(|sample| !sample.is_release);
-            samples
-                .filter(|sample| (from_s..to_s).contains(&sample.offset.as_secs_f64()))
+        let compute_latency = |is_included: &dyn Fn(&f64) -> bool| -> Percentiles {
+            (load.samples.iter())
+                .filter(|sample| !sample.is_release && is_included(&sample.offset.as_secs_f64()))
                 .collect()
         };
-        let named_faults = faults
-            .iter()
-            .filter_map(|fault| Some((fault.name.as_ref()?, fault)));
-        let first_s = named_faults
-            .clone()
-            .map(|(_, fault)| fault.at_s)
-            .reduce(f64::min);
-        if let Some(first_s) = first_s {
-            let latency = compute_latency(0.0, first_s - FAULT_WINDOW_LEAD_S);
-            self.insert_percentiles("latency_before_faults", latency);
-        }
-        for (name, fault) in named_faults {
-            let end_s = fault.at_s + fault.duration_s.unwrap_or(0.0) + FAULT_WINDOW_TAIL_S;
-            let latency = compute_latency(fault.at_s - FAULT_WINDOW_LEAD_S, end_s);
+        let windows = Vec::from_iter(faults.iter().filter_map(|fault| {
+            let end_s = fault.at_s + fault.duration_s.unwrap_or(0.0);
+            let affected_s = fault.at_s - FAULT_WINDOW_LEAD_S..end_s + FAULT_WINDOW_TAIL_S;
+            let settled_s = fault.at_s + FAULT_SETTLING_S..end_s;
+            Some((fault.name.as_ref()?, affected_s, settled_s))
+        }));
+        let starts_s = windows.iter().map(|(_, affected_s, _)| affected_s.start);
+        let Some(first_s) = starts_s.reduce(f64::min) else {
+            return;
+        };
+        self.insert_percentiles(
+            "latency_before_faults",
+            compute_latency(&|offset_s| *offset_s < first_s),
+        );
+        let control = compute_latency(&|offset_s| {
+            !(windows.iter()).any(|(_, affected_s, _)| affected_s.contains(offset_s))
+        });
+        self.insert_percentiles("control", control);
+        for (name, affected_s, settled_s) in &windows {
+            let affected = compute_latency(&|offset_s| affected_s.contains(offset_s));
+            let settled = compute_latency(&|offset_s| settled_s.contains(offset_s));
             self.insert(
                 format!("{name}.added_wait_ms"),
-                latency.max_ms - load.latency.p50_ms,
+                affected.max_ms - control.p50_ms,
             );
-        }
-        for record in records {
-            if let (Some(name), Some(recovery_s)) = (&record.fault.name, record.recovery_s) {
-                self.insert(format!("{name}.recovery_s"), recovery_s);
-            }
+            self.insert(format!("{name}.settled_p99_ms"), settled.p99_ms);
+            self.insert(format!("{name}.settled_p999_ms"), settled.p999_ms);
+            let records = records
+                .iter()
+                .filter(|record| record.fault.name.as_ref() == Some(name));
+            self.insert(format!("{name}.node_count"), records.clone().count() as f64);
+            let recoveries_s = records.filter_map(|record| record.recovery_s);
+            self.insert(
+                format!("{name}.recovery_s"),
+                recoveries_s.fold(f64::NAN, f64::max),
+            );
         }
     }
 

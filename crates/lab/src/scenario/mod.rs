@@ -32,7 +32,11 @@ pub const NAMED_SCENARIOS: &[(&str, &str)] = include_scenarios![
     "steady-local",
     "capacity",
     "single-group",
+    "zone-loss-wave",
     "failover",
+    "zone-failover",
+    "slow-machine",
+    "intermittent-members",
     "hub-cheater",
     "hub-forger",
     "mixed-cheaters",
@@ -74,7 +78,7 @@ mod tests {
                 .unwrap();
             target_ids.extend(scenario.targets.into_iter().map(|target| target.id));
         }
-        for number in 1..=13 {
+        for number in 1..=17 {
             assert!(target_ids.contains(&format!("T{number}")), "T{number}");
         }
     }

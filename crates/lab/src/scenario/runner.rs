@@ -84,16 +84,20 @@ impl Plan {
     /// Tells the history checker what is injected. The nodes of `failing_hosts` count as crashed.
     pub fn write_conditions(&self, failing_hosts: &[String]) -> Result<()> {
         let mut conditions = Conditions::from_behaviors(&self.behaviors);
-        conditions.add_faults(&self.faults);
-        let mut faulty_nodes: Vec<_> = self.faults.iter().map(|fault| &fault.node).collect();
+        let mut faulty_nodes = Vec::new();
+        for fault in &self.faults {
+            let names = fault.list_possible_nodes(&self.cluster)?;
+            conditions.add_fault(fault, &names);
+            faulty_nodes.extend(names);
+        }
         for host in failing_hosts {
             let nodes = self.cluster.nodes.iter().filter(|node| node.host == *host);
-            let names: Vec<_> = nodes.map(|node| &node.name).collect();
+            let names: Vec<_> = nodes.map(|node| node.name.clone()).collect();
             ensure!(
                 !names.is_empty(),
                 "--failing-host is {host:?}: no node runs there"
             );
-            (conditions.crashed_nodes).extend(names.iter().copied().cloned());
+            (conditions.crashed_nodes).extend(names.iter().cloned());
             faulty_nodes.extend(names);
         }
         let is_delivery_reliable = faulty_nodes.iter().all(|name| name.starts_with("signer-"));
@@ -135,6 +139,7 @@ impl Plan {
             round_trip_ms: self.scenario.round_trip_ms,
             record: self.scenario.record,
             host: None,
+            faults: self.faults.clone(),
         };
         eprintln!("starting {} nodes", self.cluster.nodes.len());
         let started_at = Instant::now();
@@ -164,7 +169,10 @@ impl Plan {
         let mut run = Run {
             plan: self,
             harness,
-            target: create_load_target(&self.cluster)?,
+            target: match harness {
+                Some(harness) => harness.create_load_target()?,
+                None => create_load_target(&self.cluster)?,
+            },
             figures: Figures::default(),
             violations: Vec::new(),
         };

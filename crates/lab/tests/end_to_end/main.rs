@@ -6,5 +6,6 @@ mod commands;
 mod faults;
 mod operations;
 mod releases;
+mod scheduled_faults;
 mod signing;
 mod support;

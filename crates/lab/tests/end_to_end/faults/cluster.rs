@@ -1,13 +1,6 @@
 //! A recording cluster with crash points, proxied links, and controllable disks and clocks.
 
-use std::{
-    cell::Cell,
-    fs::{self, File},
-    ops::Deref,
-    os::unix::fs::FileExt,
-    path::{Path, PathBuf},
-    process::{Command, ExitStatus},
-};
+use std::{cell::Cell, fs, ops::Deref, process::ExitStatus};
 
 use anyhow::{Result, ensure};
 use frostproof::cluster::{Node, NodeRole, Supervisor};
@@ -15,27 +8,16 @@ use frostproof_client::{Client, ClientOptions};
 use frostproof_lab::{
     check::{CheckReport, Promise},
     directory::{NodeSettings, Placement, RECORDS_DIRECTORY_NAME, Topology, create_cluster},
+    faults::preload::{self, PreloadLibrary},
     harness::{Harness, StartOptions, WAIT_TIMEOUT, wait_until},
     load::Workload,
     records::{EnvelopeRecord, read_records},
 };
 
+pub use preload::DiskState;
+
 use super::network::Network;
 use crate::support::{PROGRAM, TestDirectory};
-
-/// As the enumeration in preload.c.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum DiskState {
-    Healthy,
-    /// Each write and sync fails with `ENOSPC`.
-    Full,
-    /// Each write and sync waits until the state changes.
-    Blocked,
-    /// Each sync fails with `EIO`.
-    SyncFails,
-    /// The process gets SIGKILL between its next write and the sync.
-    CrashAtSync,
-}
 
 #[derive(Default)]
 pub struct FaultOptions {
@@ -60,25 +42,6 @@ impl Deref for FaultCluster {
     }
 }
 
-fn get_control_path(node: &Node) -> PathBuf {
-    node.config.with_file_name("fault-control")
-}
-
-/// Uses the C compiler that the build needs anyway.
-fn compile_preload_library(directory: &Path) -> PathBuf {
-    let library = directory.join("preload.so");
-    let source = concat!(
-        env!("CARGO_MANIFEST_DIR"),
-        "/tests/end_to_end/faults/preload.c"
-    );
-    let mut compiler = Command::new("cc");
-    compiler
-        .args(["-shared", "-fPIC", "-O1", source, "-ldl", "-o"])
-        .arg(&library);
-    assert!(compiler.status().unwrap().success());
-    library
-}
-
 impl FaultCluster {
     pub async fn start() -> Self {
         Self::start_with(FaultOptions::default()).await
@@ -97,17 +60,9 @@ impl FaultCluster {
         )
         .unwrap();
         let network = Network::create(&cluster).await.unwrap();
-        let library = compile_preload_library(&path);
+        let library = PreloadLibrary::create(&path, cluster.nodes.iter()).unwrap();
         let edit_command = |node: &Node, command: Vec<String>| {
-            let control_path = get_control_path(node);
-            fs::write(&control_path, [0; 16]).unwrap();
-            let mut edited = vec![
-                "env".to_owned(),
-                format!("LD_PRELOAD={}", library.display()),
-                format!("FAULT_CONTROL_FILE={}", control_path.display()),
-                format!("FAULT_DATA_DIRECTORY={}", node.data_dir.display()),
-            ];
-            edited.extend(command);
+            let mut edited = library.wrap_command(node, command);
             edited.push(format!("--crash-points={}", path.display()));
             let index = node.name.strip_prefix("signer-");
             let round_trip =
@@ -133,19 +88,11 @@ impl FaultCluster {
     }
 
     pub fn set_disk_state(&self, name: &str, state: DiskState) -> Result<()> {
-        self.write_control_field(name, 0, state as i64)
+        preload::set_disk_state(self.cluster.get_node(name)?, state)
     }
 
     pub fn set_clock_offset(&self, name: &str, offset_s: i64) -> Result<()> {
-        self.write_control_field(name, 8, offset_s)
-    }
-
-    fn write_control_field(&self, name: &str, offset: u64, value: i64) -> Result<()> {
-        let path = get_control_path(self.cluster.get_node(name)?);
-        Ok(File::options()
-            .write(true)
-            .open(path)?
-            .write_all_at(&value.to_ne_bytes(), offset)?)
+        preload::set_clock_offset(self.cluster.get_node(name)?, offset_s)
     }
 
     /// Returns the leader, and then the other gateways.

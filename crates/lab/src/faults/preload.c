@@ -1,6 +1,6 @@
 /* Preloaded into a node to inject disk and clock faults without privileges.
  *
- * FAULT_CONTROL_FILE holds a `struct control` that the test changes while the node runs.
+ * FAULT_CONTROL_FILE holds a `struct control` that the lab changes while the node runs.
  * Disk faults apply to the files under FAULT_DATA_DIRECTORY. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -16,12 +16,13 @@
 #include <time.h>
 #include <unistd.h>
 
-/* As `DiskState` in cluster.rs. */
+/* As `DiskState` in preload.rs. */
 enum { HEALTHY, FULL, BLOCKED, SYNC_FAILS, CRASH_AT_SYNC };
 
 struct control {
     int64_t disk_state;
     int64_t clock_offset_s;
+    int64_t sync_delay_us;
 };
 
 static const struct control no_faults;
@@ -46,6 +47,7 @@ static int is_data_file(int descriptor) {
 
 /* Returns the error number of the call, or 0 to let it proceed. */
 static int inject_disk_fault(int descriptor, int is_sync) {
+    if (is_sync && control->sync_delay_us > 0 && is_data_file(descriptor)) usleep(control->sync_delay_us);
     if (control->disk_state == HEALTHY || !is_data_file(descriptor)) return 0;
     while (control->disk_state == BLOCKED) usleep(10000);
     if (control->disk_state == CRASH_AT_SYNC && is_sync) kill(getpid(), SIGKILL);

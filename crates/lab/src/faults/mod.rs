@@ -1,25 +1,26 @@
-//! Timed process faults: their schedule, and its execution on this machine's nodes.
+//! Timed faults of processes, disks and links: their schedule.
 
-use std::time::{Duration, Instant};
+mod injection;
+pub mod preload;
+mod selection;
+
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use frostproof::cluster::{Cluster, NodeRole};
 use rand::{Rng, RngExt, seq::IndexedRandom};
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
 
-use crate::{
-    clock::{get_unix_ms, sleep_until_unix_ms},
-    harness::Harness,
-};
+pub use injection::inject_faults;
+pub use selection::CLIENTS;
+use selection::{depends_on_leader, select_nodes, select_peers};
 
-/// The leader is looked up this long before a fault, so that every machine picks the same node.
-const LEADER_LOOKUP_LEAD_MS: u64 = 500;
-const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(50);
+use crate::network::{Direction, LinkConditions};
+
 const MAX_FAULT_COUNT: usize = 1_000_000;
 const MAX_TIME_S: f64 = 1e6;
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Fault {
     /// A scenario reports figures for each fault that has a name.
@@ -27,15 +28,32 @@ pub struct Fault {
     pub name: Option<String>,
     /// From time zero.
     pub at_s: f64,
-    /// A node name, `leader`, or `follower` for the first other gateway.
+    /// A node name, `leader`, `follower` for the first other gateway, `zone-I`, `leader-zone`, or a
+    /// role in the plural.
     pub node: String,
     pub action: FaultAction,
     /// The node is resumed or restarted after this time. The default is never.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub duration_s: Option<f64>,
+    /// The far ends of the faulty links, named like `node` or as `clients`. The default is all others.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub peers: Vec<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub direction: Option<Direction>,
+    /// Added to each direction of a link, or to each sync of a disk.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub delay_ms: Option<f64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub loss_fraction: Option<f64>,
+    /// Of each direction of each connection.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mbit_per_s: Option<f64>,
+    /// The share of the time in which the node runs.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cpu_fraction: Option<f64>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum FaultAction {
     /// SIGKILL.
@@ -47,6 +65,17 @@ pub enum FaultAction {
     /// SIGKILL, a copy of the data directory, and a restart. At the end of the fault, the node
     /// is killed again and returns with that copy.
     Rollback,
+    /// Links hold all bytes, without a reset.
+    Cut,
+    /// Links get `delay_ms`, `loss_fraction` and `mbit_per_s`.
+    SlowLinks,
+    /// Each sync takes `delay_ms` longer.
+    SlowDisk,
+    /// The node runs for `cpu_fraction` of the time.
+    StarveCpu,
+    /// Marks the time of a fault that is injected from outside the lab, for the figures.
+    #[default]
+    External,
 }
 
 /// Keeps up to `fraction` of a role's nodes, and at least one, faulty at the same time.
@@ -88,13 +117,95 @@ pub struct FaultRecord {
 impl FaultAction {
     /// Returns whether the node loses its memory.
     pub fn is_crash(self) -> bool {
-        self != Self::Pause
+        matches!(self, Self::Kill | Self::Wipe | Self::Rollback)
     }
 }
 
 impl Fault {
     pub fn get_start_unix_ms(&self, zero_unix_ms: u64) -> u64 {
         zero_unix_ms.saturating_add((self.at_s * 1000.0) as u64)
+    }
+
+    fn get_delay(&self) -> Duration {
+        Duration::from_secs_f64(self.delay_ms.unwrap_or_default() / 1000.0)
+    }
+
+    pub fn get_link_conditions(&self) -> Option<LinkConditions> {
+        matches!(self.action, FaultAction::Cut | FaultAction::SlowLinks).then(|| LinkConditions {
+            is_cut: self.action == FaultAction::Cut,
+            delay: self.get_delay(),
+            loss_fraction: self.loss_fraction.unwrap_or_default(),
+            seconds_per_byte: self.mbit_per_s.map_or(0.0, |mbit_per_s| 8e-6 / mbit_per_s),
+        })
+    }
+
+    /// Returns each node that the fault can hit, whichever gateway leads.
+    pub fn list_possible_nodes(&self, cluster: &Cluster) -> Result<Vec<String>> {
+        let leader_count = match depends_on_leader(&self.node) {
+            true => cluster.gateway_urls.len(),
+            false => 1,
+        };
+        let leaders = cluster.nodes[..leader_count].iter();
+        let names = leaders.map(|leader| select_nodes(cluster, &self.node, &leader.name));
+        Ok(names.collect::<Result<Vec<_>>>()?.concat())
+    }
+
+    fn validate_fields(&self, cluster: &Cluster) -> Result<()> {
+        use FaultAction::{Cut, SlowDisk, SlowLinks, StarveCpu};
+
+        let action = self.action;
+        for (field, value, range, is_allowed) in [
+            ("at_s", Some(self.at_s), 0.0..=MAX_TIME_S, true),
+            ("duration_s", self.duration_s, 0.0..=MAX_TIME_S, true),
+            (
+                "delay_ms",
+                self.delay_ms,
+                0.0..=60_000.0,
+                matches!(action, SlowLinks | SlowDisk),
+            ),
+            (
+                "loss_fraction",
+                self.loss_fraction,
+                0.0..=1.0,
+                action == SlowLinks,
+            ),
+            (
+                "mbit_per_s",
+                self.mbit_per_s,
+                0.001..=1e6,
+                action == SlowLinks,
+            ),
+            (
+                "cpu_fraction",
+                self.cpu_fraction,
+                0.0..=1.0,
+                action == StarveCpu,
+            ),
+        ] {
+            let Some(value) = value else { continue };
+            ensure!(
+                is_allowed,
+                "{field} does not apply to the action {action:?}"
+            );
+            let (min, max) = (range.start(), range.end());
+            ensure!(
+                range.contains(&value),
+                "{field} is {value}: expected {min} to {max}"
+            );
+        }
+        let parameter =
+            (self.delay_ms.or(self.loss_fraction)).or(self.mbit_per_s.or(self.cpu_fraction));
+        ensure!(
+            parameter.is_some() || !matches!(action, SlowLinks | SlowDisk | StarveCpu),
+            "the action {action:?} needs one of delay_ms, loss_fraction, mbit_per_s and cpu_fraction"
+        );
+        ensure!(
+            matches!(action, Cut | SlowLinks)
+                || (self.peers.is_empty() && self.direction.is_none()),
+            "peers and direction do not apply to the action {action:?}"
+        );
+        self.list_possible_nodes(cluster)?;
+        select_peers(cluster, &self.peers, &cluster.nodes[0].name).map(drop)
     }
 }
 
@@ -153,11 +264,11 @@ impl RandomFaults {
                 };
                 if let Some(node) = candidates.into_iter().find(is_free) {
                     schedule.push(Fault {
-                        name: None,
                         at_s,
                         node: (*node).clone(),
                         action: *actions.next().context("random_faults: action is empty")?,
                         duration_s: Some(duration_s),
+                        ..Fault::default()
                     });
                 }
                 at_s += duration_s + gap_s;
@@ -169,100 +280,7 @@ impl RandomFaults {
 
 pub fn validate_faults(schedule: &[Fault], cluster: &Cluster) -> Result<()> {
     for (index, fault) in schedule.iter().enumerate() {
-        for (field, value) in [
-            ("at_s", fault.at_s),
-            ("duration_s", fault.duration_s.unwrap_or(0.0)),
-        ] {
-            ensure!(
-                (0.0..=MAX_TIME_S).contains(&value),
-                "faults[{index}].{field} is {value}: expected 0 to {MAX_TIME_S}"
-            );
-        }
-        if !["leader", "follower"].contains(&fault.node.as_str()) {
-            cluster
-                .get_node(&fault.node)
-                .with_context(|| format!("faults[{index}]"))?;
-        }
+        (fault.validate_fields(cluster)).with_context(|| format!("faults[{index}]"))?;
     }
     Ok(())
-}
-
-/// Injects the faults of the harness's own nodes, and returns when the last one is undone. It
-/// waits for restarted nodes until `end_unix_ms`.
-pub async fn inject_faults(
-    harness: &Harness,
-    schedule: &[Fault],
-    zero_unix_ms: u64,
-    end_unix_ms: u64,
-) -> Result<Vec<FaultRecord>> {
-    let inject = |fault| inject_fault(harness, fault, zero_unix_ms, end_unix_ms);
-    let records = futures::future::try_join_all(schedule.iter().map(inject)).await?;
-    let mut records: Vec<FaultRecord> = records.into_iter().flatten().collect();
-    records.sort_by_key(|record| record.unix_ms);
-    Ok(records)
-}
-
-async fn inject_fault(
-    harness: &Harness,
-    fault: &Fault,
-    zero_unix_ms: u64,
-    end_unix_ms: u64,
-) -> Result<Option<FaultRecord>> {
-    let start_unix_ms = fault.get_start_unix_ms(zero_unix_ms);
-    sleep_until_unix_ms(start_unix_ms.saturating_sub(LEADER_LOOKUP_LEAD_MS)).await;
-    let name = resolve_node(harness, &fault.node).await?;
-    let node = harness.cluster.get_node(&name)?;
-    if !harness.is_local(node) {
-        return Ok(None);
-    }
-    sleep_until_unix_ms(start_unix_ms).await;
-    let unix_ms = get_unix_ms();
-    match fault.action {
-        FaultAction::Kill => harness.kill_node(&name)?,
-        FaultAction::Pause => harness.pause_node(&name)?,
-        FaultAction::Wipe => harness.wipe_node(&name)?,
-        FaultAction::Rollback => {
-            harness.back_up_disk(&name).await?;
-            harness.restart_node(&name)?;
-        }
-    }
-    let mut recovery_s = None;
-    if let Some(duration_s) = fault.duration_s {
-        sleep_until_unix_ms(start_unix_ms + (duration_s * 1000.0) as u64).await;
-        if fault.action == FaultAction::Pause {
-            harness.resume_node(&name)?;
-        } else {
-            if fault.action == FaultAction::Rollback {
-                harness.restore_disk(&name)?;
-            }
-            let restarted_at = Instant::now();
-            harness.restart_node(&name)?;
-            while recovery_s.is_none() && get_unix_ms() < end_unix_ms {
-                sleep(READINESS_POLL_INTERVAL).await;
-                let is_ready = harness.is_node_ready(node).await;
-                recovery_s = is_ready.then(|| restarted_at.elapsed().as_secs_f64());
-            }
-        }
-    }
-    Ok(Some(FaultRecord {
-        fault: Fault {
-            node: name,
-            ..fault.clone()
-        },
-        unix_ms,
-        recovery_s,
-    }))
-}
-
-async fn resolve_node(harness: &Harness, node: &str) -> Result<String> {
-    match node {
-        "leader" => harness.wait_for_leader().await,
-        "follower" => {
-            let leader = harness.wait_for_leader().await?;
-            let mut gateways = harness.list_node_names(NodeRole::Gateway).into_iter();
-            let follower = gateways.find(|name| *name != leader);
-            Ok(follower.context("the cluster has no follower")?.to_owned())
-        }
-        name => Ok(name.to_owned()),
-    }
 }

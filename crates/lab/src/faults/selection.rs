@@ -1,0 +1,52 @@
+//! The nodes that a fault names.
+
+use anyhow::{Context, Result, ensure};
+use frostproof::cluster::{Cluster, Node, NodeRole};
+
+/// Gateways and coordinators are dealt to the zones in index order.
+const ZONE_COUNT: usize = 3;
+/// The name of the far end of every HTTP connection.
+pub const CLIENTS: &str = "clients";
+
+pub fn depends_on_leader(selector: &str) -> bool {
+    ["leader", "follower", "leader-zone"].contains(&selector)
+}
+
+/// Returns the names of the nodes that `selector` stands for while `leader` leads.
+pub fn select_nodes(cluster: &Cluster, selector: &str, leader: &str) -> Result<Vec<String>> {
+    let leader_zone = get_zone(cluster.get_node(leader)?);
+    let follower = (cluster.nodes.iter())
+        .find(|node| node.role == NodeRole::Gateway && node.name != leader)
+        .map(|node| &node.name);
+    let is_selected = |node: &&Node| match selector {
+        "leader" => node.name == leader,
+        "follower" => Some(&node.name) == follower,
+        "leader-zone" => get_zone(node) == leader_zone,
+        _ => {
+            node.name == selector
+                || get_zone(node).as_deref() == Some(selector)
+                || selector.strip_suffix('s') == Some(node.role.as_str())
+        }
+    };
+    let nodes = cluster.nodes.iter().filter(is_selected);
+    let names = Vec::from_iter(nodes.map(|node| node.name.clone()));
+    ensure!(!names.is_empty(), "the cluster has no node {selector}");
+    Ok(names)
+}
+
+/// As [`select_nodes`] for several selectors, among which [`CLIENTS`] may be.
+pub fn select_peers(cluster: &Cluster, selectors: &[String], leader: &str) -> Result<Vec<String>> {
+    let mut names = Vec::new();
+    for selector in selectors {
+        match selector.as_str() {
+            CLIENTS => names.push(selector.clone()),
+            _ => names.extend(select_nodes(cluster, selector, leader).context("peers")?),
+        }
+    }
+    Ok(names)
+}
+
+fn get_zone(node: &Node) -> Option<String> {
+    let index: usize = node.name.rsplit_once('-')?.1.parse().ok()?;
+    (node.role != NodeRole::Signer).then(|| format!("zone-{}", index % ZONE_COUNT))
+}

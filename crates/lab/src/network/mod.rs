@@ -1,0 +1,109 @@
+//! Silent cuts, delay, loss and bandwidth limits on any link of a cluster, without privileges.
+//!
+//! The dialing end of each link relays its bytes under the rules of a file in the cluster's
+//! directory. A node does so in its own process, and clients connect through a proxy.
+
+mod relay;
+mod rules;
+
+use std::{collections::HashMap, net::Ipv4Addr, path::Path, sync::Arc};
+
+use anyhow::Result;
+use frostproof::cluster::Cluster;
+use frostproof_protocol::Manifest;
+use frostproof_transport::{BoxedStream, Connector, StreamFuture, TcpConnector, bind_tcp_listener};
+use tokio::{net::TcpStream, task::JoinSet};
+
+use relay::{CHUNK_BYTES, Link};
+use rules::RuleFile;
+pub use rules::{Direction, LinkConditions, LinkRule, append_link_rule};
+
+use crate::faults::CLIENTS;
+
+/// Holds the proxies' URLs, in the format of `FROSTPROOF_URL`.
+const CLIENT_URLS_FILE_NAME: &str = "client-urls";
+
+/// Applies the rules to the links that one node dials.
+pub struct FaultyConnector {
+    inner: Arc<dyn Connector>,
+    links_by_address: HashMap<String, Link>,
+}
+
+impl FaultyConnector {
+    pub fn new(
+        inner: Arc<dyn Connector>,
+        directory: &Path,
+        name: &str,
+        manifest: &Manifest,
+    ) -> Self {
+        let rules = Arc::new(RuleFile::new(directory));
+        let document = manifest.get_document();
+        let gateways = document.gateways.iter().flat_map(|entry| {
+            [&entry.address, &entry.replication_address].map(|address| (address, &entry.name))
+        });
+        let coordinators =
+            (document.coordinators.iter()).map(|entry| (&entry.address, &entry.name));
+        let links_by_address = (gateways.chain(coordinators))
+            .map(|(address, peer)| (address.clone(), Link::new(rules.clone(), name, peer)))
+            .collect();
+        Self {
+            inner,
+            links_by_address,
+        }
+    }
+}
+
+impl Connector for FaultyConnector {
+    fn connect<'a>(&'a self, address: &'a str) -> StreamFuture<'a> {
+        let Some(link) = self.links_by_address.get(address) else {
+            return self.inner.connect(address);
+        };
+        Box::pin(async move {
+            link.wait_for_handshake().await;
+            let outbound = self.inner.connect(address).await?;
+            let (stream, inbound) = tokio::io::duplex(CHUNK_BYTES);
+            tokio::spawn(link.clone().relay_streams(Box::new(inbound), outbound));
+            Ok(Box::new(stream) as BoxedStream)
+        })
+    }
+}
+
+/// One proxy in front of each gateway's HTTP port. Dropping it stops accepting connections.
+pub struct ClientProxies {
+    pub urls: Vec<String>,
+    _listeners: JoinSet<()>,
+}
+
+impl ClientProxies {
+    pub fn start(cluster: &Cluster) -> Result<Self> {
+        let rules = Arc::new(RuleFile::new(&cluster.directory));
+        let (mut urls, mut listeners) = (Vec::new(), JoinSet::new());
+        for (url, gateway) in cluster.gateway_urls.iter().zip(&cluster.nodes) {
+            let listener = bind_tcp_listener((Ipv4Addr::LOCALHOST, 0).into())?;
+            urls.push(format!("http://{}", listener.local_addr()?));
+            let link = Link::new(rules.clone(), CLIENTS, &gateway.name);
+            let address = url.trim_start_matches("http://").to_owned();
+            listeners.spawn(async move {
+                while let Ok((inbound, _)) = listener.accept().await {
+                    tokio::spawn(relay_client(link.clone(), inbound, address.clone()));
+                }
+            });
+        }
+        std::fs::write(
+            cluster.directory.join(CLIENT_URLS_FILE_NAME),
+            urls.join(","),
+        )?;
+        Ok(Self {
+            urls,
+            _listeners: listeners,
+        })
+    }
+}
+
+async fn relay_client(link: Link, inbound: TcpStream, address: String) -> Result<()> {
+    inbound.set_nodelay(true)?;
+    link.wait_for_handshake().await;
+    let outbound = TcpConnector.connect(&address).await?;
+    link.relay_streams(Box::new(inbound), outbound).await;
+    Ok(())
+}
