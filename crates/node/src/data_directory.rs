@@ -7,6 +7,8 @@ use std::{
     path::Path,
 };
 
+use rustix::fs::{Advice, fadvise};
+
 /// The kernel releases the lock when this is dropped or the process ends, so nothing needs to be
 /// cleaned up after SIGKILL.
 #[derive(Debug)]
@@ -28,6 +30,9 @@ impl Drop for DataDirectoryLock {
 ///
 /// It then fsyncs the contents. A node fsyncs only what it writes, so files that were just restored
 /// from a backup would otherwise be lost in a power loss, after the node has come to rely on them.
+///
+/// It also evicts them from the page cache. After a failed fsync, Linux keeps the unwritten pages
+/// readable and marks them clean, so a restarted node would build on data that the disk lacks.
 pub fn lock_data_directory(path: &Path) -> io::Result<DataDirectoryLock> {
     let lock = || {
         DirBuilder::new().recursive(true).mode(0o700).create(path)?;
@@ -54,7 +59,9 @@ fn sync_tree(path: &Path) -> io::Result<()> {
                 children.push(entry?.path());
             }
         }
-        match File::open(path)?.sync_all() {
+        let file = File::open(path)?;
+        let evict_pages = || Ok(fadvise(&file, 0, None, Advice::DontNeed)?);
+        match file.sync_all().and(evict_pages()) {
             // A signer or coordinator must start on a full disk, and a gateway stops at its first write.
             Err(error) if error.kind() != io::ErrorKind::StorageFull => Err(error),
             _ => Ok(children),
@@ -84,6 +91,25 @@ pub fn get_free_disk_bytes(directory: &Path) -> std::io::Result<u64> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    #[ignore = "needs a temporary directory on ext4 or XFS"]
+    fn lock_evicts_the_files_from_the_page_cache() {
+        let get_disk_read_bytes = || -> usize {
+            let text = fs::read_to_string("/proc/thread-self/io").unwrap();
+            let value = text
+                .lines()
+                .find_map(|line| line.strip_prefix("read_bytes: "));
+            value.unwrap().parse().unwrap()
+        };
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("journal");
+        fs::write(&path, [1; 1 << 16]).unwrap();
+        let _lock = lock_data_directory(directory.path()).unwrap();
+        let initial_bytes = get_disk_read_bytes();
+        let content = fs::read(&path).unwrap();
+        assert!(get_disk_read_bytes() >= initial_bytes + content.len());
+    }
 
     #[test]
     fn drop_releases_the_lock_while_a_copy_of_the_descriptor_is_open() {

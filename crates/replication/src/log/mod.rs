@@ -69,7 +69,7 @@ impl LogStore {
         for ancestor in directory.canonicalize()?.ancestors().skip(1).take(2) {
             segment::sync_directory(ancestor)?;
         }
-        let log = recovery::recover_log(directory)?;
+        let log = recovery::recover_log(directory, |path| std::fs::read(path))?;
         Ok(Self(Arc::new(SharedLog {
             writer: Mutex::new(Ok(Writer::new(log.current, log.index.metadata))),
             index: Mutex::new(log.index),

@@ -1,4 +1,8 @@
 //! Rebuilds the log from its segments, and distinguishes a torn last write from damage.
+//!
+//! After a failed fsync, Linux marks the pages clean and keeps them readable, and the next fsync
+//! succeeds without writing them. So recovery writes again whatever such an fsync can have covered:
+//! the last write of a segment, and the marks that erase a torn write.
 
 use std::collections::VecDeque;
 use std::fs;
@@ -23,7 +27,11 @@ pub(super) struct RecoveredLog {
 }
 
 /// Replays and fsyncs all segments. An error of kind `InvalidData` means that the log is damaged.
-pub(super) fn recover_log(directory: &Path) -> io::Result<RecoveredLog> {
+/// `read_file` returns a segment as the page cache has it.
+pub(super) fn recover_log(
+    directory: &Path,
+    read_file: impl Fn(&Path) -> io::Result<Vec<u8>>,
+) -> io::Result<RecoveredLog> {
     let mut log = RecoveredLog {
         index: LogIndex::default(),
         full_segments: VecDeque::new(),
@@ -42,7 +50,7 @@ pub(super) fn recover_log(directory: &Path) -> io::Result<RecoveredLog> {
             return Err(build_corruption_error(&segment.path, cause));
         }
         log.spares.next_sequence = segment.sequence + 1;
-        let contents = fs::read(&segment.path)?;
+        let contents = read_file(&segment.path)?;
         if segment
             .parse_frame(&contents[FIRST_FRAME_OFFSET as usize..])
             .is_some()
@@ -103,7 +111,9 @@ fn replay_segment(log: &mut RecoveredLog, segment: Segment, contents: &[u8]) -> 
     }
     let segment = Arc::new(segment);
     let mut current = OpenSegment::new(segment.clone());
+    let mut last_write_offset = current.end_offset;
     while let Some(frame) = segment.parse_frame(&contents[current.end_offset as usize..]) {
+        last_write_offset = frame.write_offset;
         let record = frame.decode_record()?;
         log.index
             .apply_record(&record)
@@ -135,6 +145,8 @@ fn replay_segment(log: &mut RecoveredLog, segment: Segment, contents: &[u8]) -> 
         }
         current.end_offset += frame.length as u64;
     }
+    let last_write = &contents[last_write_offset as usize..current.end_offset as usize];
+    segment.file.write_all_at(last_write, last_write_offset)?;
     erase_torn_write(&segment, contents, current.end_offset)?;
     log.full_segments.extend(
         log.current
@@ -152,7 +164,10 @@ fn replay_segment(log: &mut RecoveredLog, segment: Segment, contents: &[u8]) -> 
 fn erase_torn_write(segment: &Segment, contents: &[u8], end_offset: u64) -> io::Result<()> {
     let tail = &contents[end_offset as usize..];
     let salt = segment.salt.to_le_bytes();
-    let mut torn_offsets = Vec::new();
+    let erasure_mark = (!segment.salt).to_le_bytes();
+    let mut torn_offsets: Vec<_> = memchr::memmem::find_iter(tail, &erasure_mark)
+        .map(|position| end_offset + position as u64)
+        .collect();
     for position in memchr::memmem::find_iter(tail, &salt) {
         match segment.parse_frame(&tail[position..]) {
             Some(frame) if frame.write_offset > end_offset => {
@@ -166,9 +181,7 @@ fn erase_torn_write(segment: &Segment, contents: &[u8], end_offset: u64) -> io::
         }
     }
     for offset in torn_offsets {
-        segment
-            .file
-            .write_all_at(&(!segment.salt).to_le_bytes(), offset)?;
+        segment.file.write_all_at(&erasure_mark, offset)?;
     }
     segment.file.sync_data()
 }

@@ -220,6 +220,49 @@ fn frames_after_a_torn_write_never_reappear() {
     assert_eq!(read_all_entries(&open_log(&directory)), entries);
 }
 
+/// Recovers the log while the page cache holds `cached` for its first segment, and the disk `durable`.
+fn recover_after_failed_fsync(directory: &TempDir, cached: &[u8], durable: &[u8]) {
+    let first_path = &list_segments(directory)[0];
+    fs::write(first_path, durable).unwrap();
+    let read_file = |path: &Path| {
+        if path == first_path {
+            Ok(cached.to_vec())
+        } else {
+            fs::read(path)
+        }
+    };
+    super::recovery::recover_log(directory.path(), read_file).unwrap();
+}
+
+#[test]
+fn write_that_only_the_page_cache_holds_is_durable_after_recovery() {
+    let (directory, mut entries) = create_log(2);
+    let path = &list_segments(&directory)[0];
+    let durable = fs::read(path).unwrap();
+    entries.extend([build_entry(1, 2, 1000), build_entry(1, 3, 1000)]);
+    write_entries(&open_log(&directory), &entries[2..]);
+    recover_after_failed_fsync(&directory, &fs::read(path).unwrap(), &durable);
+    assert_eq!(read_all_entries(&open_log(&directory)), entries);
+}
+
+#[test]
+fn erasure_that_only_the_page_cache_holds_is_durable_after_recovery() {
+    let directory = TempDir::new().unwrap();
+    write_entries(
+        &open_log(&directory),
+        &[build_entry(1, 0, 1000), build_entry(1, 1, 1000)],
+    );
+    let path = &list_segments(&directory)[0];
+    overwrite_bytes(path, FIRST_FRAME_OFFSET + 512, &[0; 512]);
+    let torn = fs::read(path).unwrap();
+    drop(open_log(&directory));
+    recover_after_failed_fsync(&directory, &fs::read(path).unwrap(), &torn);
+
+    let entries = [build_entry(2, 0, 1000)];
+    write_entries(&open_log(&directory), &entries);
+    assert_eq!(read_all_entries(&open_log(&directory)), entries);
+}
+
 #[test]
 fn evicted_entry_is_read_from_disk_and_verified() {
     let directory = TempDir::new().unwrap();
