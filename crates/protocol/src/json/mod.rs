@@ -1,7 +1,9 @@
 //! JSON helpers for the files and bodies that users supply.
 
+mod abbreviation;
 mod strict;
 
+pub use abbreviation::abbreviate_message;
 use serde::de::DeserializeOwned;
 use strict::Strict;
 
@@ -24,8 +26,9 @@ pub fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, JsonError> {
     // Tracking the path allocates for each field, so only a failed parse pays for it.
     result.map_err(|source| {
         let mut deserializer = serde_json::Deserializer::from_slice(bytes);
-        let path = serde_path_to_error::deserialize::<_, T>(Strict(&mut deserializer))
-            .err()
+        let find_path = || serde_path_to_error::deserialize::<_, T>(Strict(&mut deserializer)).err();
+        // The path would hold copies of an unknown field's name, which can be the whole input.
+        let path = (!abbreviation::is_abbreviated(&source)).then(find_path).flatten()
             .map(|error| error.path().to_string())
             .filter(|path| path != "." && path != "?")
             .unwrap_or_else(|| ROOT_PATH.to_owned());

@@ -2,6 +2,9 @@
 //!
 //! Derived code also reads a struct from the array of its field values, and a unit variant from
 //! `{"variant": null}`. Values that serde buffers (`flatten`, `tag`, `untagged`) bypass the adapter.
+//!
+//! It also bounds errors. `serde_json` quotes the whole of a string where it expects another type,
+//! so every string goes to a visitor, whose error is abbreviated.
 
 use std::fmt;
 
@@ -9,6 +12,8 @@ use serde::de::{
     DeserializeSeed, Deserializer, EnumAccess, Error, IgnoredAny, IntoDeserializer, MapAccess,
     SeqAccess, Unexpected, VariantAccess, Visitor,
 };
+
+use super::abbreviation::AbbreviatedError;
 
 /// Wraps a deserializer, and in turn each visitor, accessor and seed that leads to a nested value.
 pub(super) struct Strict<T>(pub T);
@@ -34,7 +39,7 @@ impl<'de, D: Deserializer<'de>> Deserializer<'de> for Strict<D> {
         _fields: &'static [&'static str],
         visitor: V,
     ) -> Result<V::Value, D::Error> {
-        self.deserialize_map(visitor)
+        self.deserialize_any(StructVisitor(visitor))
     }
 
     fn deserialize_enum<V: Visitor<'de>>(
@@ -43,25 +48,25 @@ impl<'de, D: Deserializer<'de>> Deserializer<'de> for Strict<D> {
         _variants: &'static [&'static str],
         visitor: V,
     ) -> Result<V::Value, D::Error> {
-        self.0.deserialize_any(EnumVisitor(visitor))
+        self.deserialize_any(EnumVisitor(visitor))
     }
 
     forward_deserializer_methods! {
-        deserialize_any() deserialize_ignored_any() deserialize_identifier() deserialize_bool()
-        deserialize_i8() deserialize_i16() deserialize_i32() deserialize_i64() deserialize_i128()
-        deserialize_u8() deserialize_u16() deserialize_u32() deserialize_u64() deserialize_u128()
-        deserialize_f32() deserialize_f64() deserialize_char() deserialize_str()
-        deserialize_string() deserialize_bytes() deserialize_byte_buf() deserialize_option()
-        deserialize_unit() deserialize_seq() deserialize_map() deserialize_tuple(length: usize)
-        deserialize_unit_struct(name: &'static str) deserialize_newtype_struct(name: &'static str)
-        deserialize_tuple_struct(name: &'static str, length: usize)
+        deserialize_any() deserialize_ignored_any() deserialize_identifier() deserialize_i128()
+        deserialize_u128() deserialize_char() deserialize_str() deserialize_string()
+        deserialize_bytes() deserialize_byte_buf() deserialize_option()
+        deserialize_newtype_struct(name: &'static str)
+    }
+
+    serde::forward_to_deserialize_any! {
+        bool i8 i16 i32 i64 u8 u16 u32 u64 f32 f64 unit unit_struct seq tuple tuple_struct map
     }
 }
 
 macro_rules! forward_visitor_methods {
     ($($method:ident($($value:ident: $type:ty)?))*) => {$(
         fn $method<E: Error>(self, $($value: $type)?) -> Result<V::Value, E> {
-            self.0.$method($($value)?)
+            self.0.$method::<AbbreviatedError>($($value)?).map_err(E::custom)
         }
     )*};
 }
@@ -132,6 +137,39 @@ impl<'de, A: MapAccess<'de>> MapAccess<'de> for Strict<A> {
     }
 }
 
+/// Reads a struct from an object only.
+struct StructVisitor<V>(V);
+
+impl<'de, V: Visitor<'de>> Visitor<'de> for StructVisitor<V> {
+    type Value = V::Value;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.expecting(formatter)
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, entries: A) -> Result<V::Value, A::Error> {
+        self.0.visit_map(FieldAccess(entries))
+    }
+}
+
+/// Wraps the keys too. Those of a map are not wrapped, since they can be numbers in quotes.
+struct FieldAccess<A>(A);
+
+impl<'de, A: MapAccess<'de>> MapAccess<'de> for FieldAccess<A> {
+    type Error = A::Error;
+
+    fn next_key_seed<S: DeserializeSeed<'de>>(
+        &mut self,
+        seed: S,
+    ) -> Result<Option<S::Value>, A::Error> {
+        self.0.next_key_seed(Strict(seed))
+    }
+
+    fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value, A::Error> {
+        self.0.next_value_seed(seed)
+    }
+}
+
 /// Reads a unit variant from a string, and a newtype variant from an object with one key.
 struct EnumVisitor<V>(V);
 
@@ -147,7 +185,7 @@ impl<'de, V: Visitor<'de>> Visitor<'de> for EnumVisitor<V> {
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> Result<V::Value, A::Error> {
-        let value = self.0.visit_enum(VariantObject(Strict(&mut entries)))?;
+        let value = self.0.visit_enum(VariantObject(&mut entries))?;
         match entries.next_key::<IgnoredAny>()? {
             None => Ok(value),
             Some(_) => Err(Error::custom("the object has several keys, expected one")),
@@ -205,6 +243,6 @@ impl<'de, V: Visitor<'de>> DeserializeSeed<'de> for StructSeed<V> {
     type Value = V::Value;
 
     fn deserialize<D: Deserializer<'de>>(self, value: D) -> Result<V::Value, D::Error> {
-        value.deserialize_map(self.0)
+        value.deserialize_any(StructVisitor(self.0))
     }
 }
