@@ -16,6 +16,7 @@ use crate::{
     barrier::ReadBarrier,
     batch_pacer::BatchPacer,
     body::{BodyBudget, ResponseBudget},
+    group_binding::resolve_group,
     isolation::{ISOLATED_CAUSE, IsolationMonitor},
     problem::{ErrorCode, Problem},
 };
@@ -78,12 +79,7 @@ impl Api {
     }
 
     pub fn get_group(&self, id: &str) -> Result<Arc<Group>, Problem> {
-        self.get_manifest().get_group(id).cloned().ok_or_else(|| {
-            Problem::new(
-                ErrorCode::GroupNotFound,
-                format!("group {id:?} is not in the manifest"),
-            )
-        })
+        resolve_group(&self.get_manifest(), &self.context.reader, id)
     }
 
     pub async fn propose_command(&self, command: &Command) -> Result<Response, Problem> {

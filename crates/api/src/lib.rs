@@ -13,6 +13,7 @@ mod config;
 mod context;
 mod executor;
 mod extract;
+mod group_binding;
 mod isolation;
 mod lingering_stream;
 mod metrics;

@@ -1,19 +1,18 @@
 //! Errors as RFC 9457 problem documents.
 
-use std::io;
+use std::{fmt::Display, io};
 
 use axum::{
     Json,
     http::{HeaderName, StatusCode, header},
     response::{IntoResponse, Response},
 };
+use frostproof_protocol::json::abbreviate_message;
 use serde::Serialize;
 use utoipa::ToSchema;
 
 pub(crate) const PROBLEM_CONTENT_TYPE: &str = "application/problem+json";
 const RETRY_AFTER_SECONDS: u32 = 1;
-/// A detail can quote input of any length.
-const MAX_DETAIL_BYTES: usize = 1024;
 
 /// The stable identifier of an error.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
@@ -38,6 +37,7 @@ pub(crate) enum ErrorCode {
     GroupOverloaded,
     Unavailable,
     DiskFull,
+    ManifestMismatch,
 }
 
 impl ErrorCode {
@@ -59,7 +59,9 @@ impl ErrorCode {
             Self::PayloadTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Self::IdempotencyKeyReused => StatusCode::UNPROCESSABLE_ENTITY,
             Self::Overloaded | Self::GroupOverloaded => StatusCode::TOO_MANY_REQUESTS,
-            Self::Unavailable | Self::DiskFull => StatusCode::SERVICE_UNAVAILABLE,
+            Self::Unavailable | Self::DiskFull | Self::ManifestMismatch => {
+                StatusCode::SERVICE_UNAVAILABLE
+            }
         }
     }
 }
@@ -83,25 +85,18 @@ pub(crate) struct Problem {
 }
 
 impl Problem {
-    pub fn new(code: ErrorCode, detail: impl Into<String>) -> Self {
+    pub fn new(code: ErrorCode, detail: impl Display) -> Self {
         let status = code.get_status();
         let retryable = matches!(
             status,
             StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE
         );
-        let mut detail = detail.into();
-        if detail.len() > MAX_DETAIL_BYTES {
-            detail = format!(
-                "{}...",
-                &detail[..detail.floor_char_boundary(MAX_DETAIL_BYTES)]
-            );
-        }
         Self {
             problem_type: "about:blank",
             title: status.canonical_reason().unwrap_or_default(),
             status: status.as_u16(),
             code,
-            detail,
+            detail: abbreviate_message(detail),
             retryable,
             retry_after_seconds: retryable.then_some(RETRY_AFTER_SECONDS),
         }
@@ -120,7 +115,7 @@ impl Problem {
         self.code == ErrorCode::Unavailable
     }
 
-    pub fn from_malformed(detail: impl Into<String>) -> Self {
+    pub fn from_malformed(detail: impl Display) -> Self {
         Self::new(ErrorCode::MalformedRequest, detail)
     }
 }

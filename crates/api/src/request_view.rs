@@ -44,6 +44,9 @@ pub(crate) struct RequestView {
     refusal: RefusalFields,
     idempotency_key: Option<String>,
     release: Option<String>,
+    /// The id of the token that submitted the request. Absent if release 0.1.0 accepted it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    token_id: Option<String>,
     #[schema(value_type = String)]
     priority: Priority,
     accepted_at_unix_ms: u64,
@@ -78,7 +81,7 @@ struct RefusalFields {
     problem_type: Option<&'static str>,
     #[serde(skip_serializing_if = "Option::is_none")]
     title: Option<&'static str>,
-    /// `group_below_threshold`, `policy_declined` or `deadline_exceeded`.
+    /// `group_below_threshold`, `policy_declined`, `deadline_exceeded`, `cancelled` or `group_retired`.
     #[serde(skip_serializing_if = "Option::is_none")]
     code: Option<&'static str>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -102,6 +105,7 @@ impl From<Acknowledged> for RequestView {
     fn from(request: Acknowledged) -> Self {
         let Acknowledged {
             header,
+            origin,
             outcome,
             group,
             statement,
@@ -158,6 +162,7 @@ impl From<Acknowledged> for RequestView {
             refusal,
             idempotency_key: header.idempotency_key,
             release: header.release,
+            token_id: origin.map(|origin| origin.token_id),
             priority: header.priority,
             accepted_at_unix_ms: header.accepted_at_unix_ms,
             deadline_unix_ms: header.deadline_unix_ms,

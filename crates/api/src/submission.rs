@@ -8,7 +8,8 @@ use frostproof_protocol::{
     Statement, get_public_key, verify_signature,
 };
 use frostproof_store::{
-    Command, Outcome, Request, RequestHeader, RequestStatus, Response, derive_request_id,
+    Command, Outcome, Request, RequestHeader, RequestOrigin, RequestStatus, Response,
+    derive_request_id,
 };
 use tokio::time::{Instant, timeout_at};
 
@@ -16,6 +17,7 @@ use crate::{
     admission::Reservation,
     authentication::Caller,
     context::Api,
+    group_binding::{create_mismatch_problem, resolve_request_group},
     problem::{ErrorCode, Problem},
     request_body::NewRequest,
 };
@@ -23,7 +25,6 @@ use crate::{
 /// A request that the caller may submit, and what remains to be done for it.
 pub(crate) struct Prepared {
     id: RequestId,
-    group: Arc<Group>,
     statement: Statement,
     statement_hash: Hash,
     step: Step,
@@ -32,12 +33,15 @@ pub(crate) struct Prepared {
 impl Prepared {
     /// Returns `None` unless the request has to be proposed.
     pub fn get_proposed_group(&self) -> Option<&Name> {
-        matches!(self.step, Step::Propose(..)).then(|| self.group.get_id())
+        match &self.step {
+            Step::Propose(request, ..) => Some(&request.header.group),
+            Step::Reattach(_) | Step::RejectUnlessStored(_) => None,
+        }
     }
 }
 
 enum Step {
-    Propose(Arc<Request>, Reservation),
+    Propose(Arc<Request>, Arc<Group>, RequestOrigin, Reservation),
     /// The request is stored under this idempotency key.
     Reattach(Box<RequestStatus>),
     /// Applies unless another gateway has stored the request and the local state lags.
@@ -47,6 +51,7 @@ enum Step {
 /// A request that is durable (D1).
 pub(crate) struct Acknowledged {
     pub header: RequestHeader,
+    pub origin: Option<RequestOrigin>,
     pub outcome: Option<Outcome>,
     pub group: Arc<Group>,
     /// If absent, the response omits the fields that repeat the payload.
@@ -61,13 +66,19 @@ impl Api {
         caller: &Caller,
         request: NewRequest,
     ) -> Result<Prepared, Problem> {
-        let group = caller.get_accessible_group(self, &request.group)?;
+        let group = caller.get_accessible_group(self, &request.group);
+        // Another gateway, with a newer manifest, may have stored the request.
+        let group_id = match (&group, request.group.parse()) {
+            (Ok(group), _) => group.get_id().clone(),
+            (Err(_), Ok(group_id)) if caller.can_access(&group_id) => group_id,
+            (Err(problem), _) => return Err(problem.clone()),
+        };
         let statement = request.statement.clone();
         let statement_hash = statement.compute_hash();
         let derived_id = request
             .idempotency_key
             .as_deref()
-            .map(|key| derive_request_id(group.get_id(), key));
+            .map(|key| derive_request_id(&group_id, key));
         let id = derived_id.unwrap_or_else(|| RequestId(rand::random()));
         // The look-up comes first, so that neither load nor a manifest change fails a retry (P7).
         let step = if derived_id.is_some()
@@ -75,7 +86,9 @@ impl Api {
         {
             Step::Reattach(Box::new(stored))
         } else {
-            match self.admit_request(id, &group, statement_hash, request) {
+            match group
+                .and_then(|group| self.admit_request(caller, id, &group, statement_hash, request))
+            {
                 Ok(step) => step,
                 Err(problem) if derived_id.is_some() => Step::RejectUnlessStored(problem),
                 Err(problem) => return Err(problem),
@@ -83,7 +96,6 @@ impl Api {
         };
         Ok(Prepared {
             id,
-            group,
             statement,
             statement_hash,
             step,
@@ -92,8 +104,9 @@ impl Api {
 
     fn admit_request(
         &self,
+        caller: &Caller,
         id: RequestId,
-        group: &Group,
+        group: &Arc<Group>,
         statement_hash: Hash,
         request: NewRequest,
     ) -> Result<Step, Problem> {
@@ -139,6 +152,12 @@ impl Api {
                 header,
                 statement: request.statement,
             }),
+            group.clone(),
+            RequestOrigin {
+                descriptor_hash: group.descriptor_hash,
+                call_id: rand::random(),
+                token_id: caller.token.id.clone(),
+            },
             reservation,
         ))
     }
@@ -191,52 +210,78 @@ impl Api {
     ) -> Result<Acknowledged, Problem> {
         let Prepared {
             id,
-            group,
             statement,
             statement_hash,
             step,
         } = prepared;
         let load_stored = async |synchronized_at, problem: Problem| {
             self.barrier.synchronize(synchronized_at).await?;
-            let stored = self.context.reader.get_request(&id)?.ok_or(problem)?;
-            Ok::<_, Problem>((stored.header, stored.outcome))
+            self.context.reader.get_request(&id)?.ok_or(problem)
         };
-        let proposed = match &step {
-            Step::Propose(request, _) => Some(request.clone()),
-            Step::Reattach(..) | Step::RejectUnlessStored(_) => None,
+        let create_deleted_problem = || {
+            let detail = "retention deleted the request with this idempotency key during the call";
+            Problem::new(ErrorCode::Unavailable, detail)
         };
-        let (header, outcome) = match step {
-            Step::Reattach(stored) => (stored.header, stored.outcome),
-            Step::RejectUnlessStored(problem) => load_stored(caller.received_at, problem).await?,
-            Step::Propose(request, _reservation) => match self
-                .propose_command(&Command::Submit(request.clone()))
-                .await?
-            {
-                Response::Applied => (request.header.clone(), None),
-                Response::Unchanged | Response::Conflict => {
-                    let problem = Problem::new(
-                        ErrorCode::Unavailable,
-                        "retention deleted the request with this idempotency key during the call",
-                    );
-                    load_stored(Instant::now(), problem).await?
-                }
-            },
+        let (status, is_replayed) = match step {
+            // A finished request is immutable.
+            Step::Reattach(stored) if stored.outcome.is_some() => (*stored, true),
+            Step::Reattach(_) => (
+                load_stored(caller.received_at, create_deleted_problem()).await?,
+                true,
+            ),
+            Step::RejectUnlessStored(problem) => {
+                (load_stored(caller.received_at, problem).await?, true)
+            }
+            Step::Propose(request, group, origin, _reservation) => {
+                let header = request.header.clone();
+                let origin = (self.context.reader.get_command_version() >= 2).then_some(origin);
+                let command = match origin.clone() {
+                    Some(origin) => Command::Accept { request, origin },
+                    None => Command::Submit(request),
+                };
+                let problem = match self.propose_command(&command).await? {
+                    Response::Applied => {
+                        return Ok(Acknowledged {
+                            header,
+                            origin,
+                            outcome: None,
+                            group,
+                            statement: Some(statement),
+                            is_replayed: false,
+                        });
+                    }
+                    Response::Conflict => create_mismatch_problem(&header.group),
+                    _ => create_deleted_problem(),
+                };
+                let stored = load_stored(Instant::now(), problem).await?;
+                // The log may commit a proposal twice, so `Unchanged` does not imply an earlier call.
+                let is_replayed = stored.header != header || stored.origin != origin;
+                (stored, is_replayed)
+            }
         };
-        if header.statement_hash != statement_hash {
-            let key = header.idempotency_key.unwrap_or_default();
+        if status.header.statement_hash != statement_hash {
+            let key = status.header.idempotency_key.unwrap_or_default();
             let detail = format!(
                 "idempotency key {key:?} was used in group {} with different content",
-                header.group
+                status.header.group
             );
             return Err(Problem::new(ErrorCode::IdempotencyKeyReused, detail));
         }
         Ok(Acknowledged {
-            // The log may commit a proposal twice, so `Unchanged` does not imply an earlier call.
-            is_replayed: proposed.is_none_or(|request| request.header != header),
-            header,
-            outcome,
-            group,
+            is_replayed,
             statement: Some(statement),
+            ..self.acknowledge_stored(status)?
+        })
+    }
+
+    pub fn acknowledge_stored(&self, status: RequestStatus) -> Result<Acknowledged, Problem> {
+        Ok(Acknowledged {
+            group: resolve_request_group(&self.get_manifest(), &status)?,
+            header: status.header,
+            origin: status.origin,
+            outcome: status.outcome,
+            statement: None,
+            is_replayed: false,
         })
     }
 

@@ -22,7 +22,8 @@ use frostproof_protocol::{
 };
 use frostproof_replication::{AppliedPosition, SnapshotSource, StateMachine};
 use frostproof_store::{
-    Command, Outcome, Request, RequestHeader, RequestResult, Response, Store, derive_request_id,
+    Command, Outcome, Request, RequestHeader, RequestOrigin, RequestResult, Response, Store,
+    derive_request_id,
 };
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 
@@ -173,13 +174,21 @@ fn apply_batch(store: &mut Store, commands: &[Bytes]) -> io::Result<()> {
 }
 
 /// Without `payload_bytes`, the payload has 200 to 4,096 bytes. Groups are about Zipf-distributed.
-fn create_request(sequence: u64, payload_bytes: Option<usize>) -> (Request, Outcome) {
+fn create_request(
+    sequence: u64,
+    payload_bytes: Option<usize>,
+) -> (Request, RequestOrigin, Outcome) {
     let mut rng = SmallRng::seed_from_u64(sequence);
     let parse_name = |text: &str| text.parse::<Name>().expect("the name is valid");
     let group = parse_name(&format!("group-{}", GROUP_COUNT.powf(rng.random()) as u32));
     let mut payload = vec![0; payload_bytes.unwrap_or_else(|| rng.random_range(200..=4096))];
     rng.fill(&mut payload[..]);
     let key = format!("key-{sequence}");
+    let origin = RequestOrigin {
+        descriptor_hash: Hash::digest(group.as_bytes()),
+        call_id: rng.random(),
+        token_id: "0".repeat(16),
+    };
     let header = RequestHeader {
         id: derive_request_id(&group, &key),
         group,
@@ -206,15 +215,19 @@ fn create_request(sequence: u64, payload_bytes: Option<usize>) -> (Request, Outc
             attempts: Vec::new(),
         },
     };
-    (Request { header, statement }, outcome)
+    (Request { header, statement }, origin, outcome)
 }
 
-fn encode_commands((request, outcome): (Request, Outcome)) -> [Bytes; 2] {
+fn encode_commands((request, origin, outcome): (Request, RequestOrigin, Outcome)) -> [Bytes; 2] {
     let finish = Command::Finish {
         request_id: request.header.id,
         outcome,
     };
-    [Command::Submit(request.into()).encode(), finish.encode()]
+    let request = request.into();
+    [
+        Command::Accept { request, origin }.encode(),
+        finish.encode(),
+    ]
 }
 
 /// Returns the CPU time and the written bytes of the live threads, summed by thread name.

@@ -7,10 +7,12 @@ use frostproof_protocol::{
 };
 
 use crate::{
-    BanRecord, CaseKey, CaseRecord, Command, ExclusionRecord, Outcome, Request, RequestHeader,
-    RequestResult, Response, StoreEvent, StoreReader, TokenRecord, Totals,
+    BanRecord, CaseKey, CaseRecord, Command, ExclusionRecord, GroupBinding, Outcome, Request,
+    RequestHeader, RequestOrigin, RequestResult, Response, StoreEvent, StoreReader, TokenRecord,
+    Totals,
     checkpoint::check_command_version,
     keys::{Key, Table, append_sequence},
+    records::StoredHeader,
     transaction::Transaction,
 };
 
@@ -27,7 +29,10 @@ pub(crate) struct Applier<'a> {
 impl Applier<'_> {
     pub(crate) fn apply(&mut self, command: Command) -> io::Result<Response> {
         let is_changed = match command {
-            Command::Submit(request) => return self.submit_request(request),
+            Command::Submit(request) => return self.submit_request(request, None),
+            Command::Accept { request, origin } => {
+                return self.submit_request(request, Some(origin));
+            }
             Command::Finish {
                 request_id,
                 outcome,
@@ -65,11 +70,15 @@ impl Applier<'_> {
         Ok(is_higher)
     }
 
-    fn submit_request(&mut self, request: Arc<Request>) -> io::Result<Response> {
+    fn submit_request(
+        &mut self,
+        request: Arc<Request>,
+        origin: Option<RequestOrigin>,
+    ) -> io::Result<Response> {
         let header = &request.header;
         let id_key = Table::RequestId.build_key(&header.id);
         if let Some(sequence) = self.transaction.read(&id_key)? {
-            let stored: RequestHeader = self
+            let StoredHeader { header: stored, .. } = self
                 .transaction
                 .read_required(&Table::Header.build_sequence_key(sequence))?;
             let is_same =
@@ -80,11 +89,19 @@ impl Applier<'_> {
                 Response::Conflict
             });
         }
+        if let Some(origin) = &origin
+            && self.bind_group(&header.group, origin.descriptor_hash)? != origin.descriptor_hash
+        {
+            return Ok(Response::Conflict);
+        }
         let sequence = self.totals.accepted_count;
         self.totals.accepted_count += 1;
         self.transaction.put(id_key, &sequence);
-        self.transaction
-            .put(Table::Header.build_sequence_key(sequence), header);
+        let header_key = Table::Header.build_sequence_key(sequence);
+        match &origin {
+            Some(origin) => self.transaction.put(header_key, &(header, origin)),
+            None => self.transaction.put(header_key, header),
+        };
         self.transaction.put(
             Table::Statement.build_sequence_key(sequence),
             &request.statement,
@@ -94,8 +111,25 @@ impl Applier<'_> {
         for key in build_label_keys(header, sequence) {
             self.transaction.put(key, &());
         }
-        self.events.push(StoreEvent::Accepted { sequence, request });
+        self.events.push(StoreEvent::Accepted {
+            sequence,
+            request,
+            origin,
+        });
         Ok(Response::Applied)
+    }
+
+    /// Binds `group` to `descriptor_hash` unless it is bound, and returns the hash that it is bound to.
+    fn bind_group(&mut self, group: &Name, descriptor_hash: Hash) -> io::Result<Hash> {
+        if let Some(GroupBinding::Descriptor(bound_hash)) = self.reader.get_group_binding(group) {
+            return Ok(bound_hash);
+        }
+        let key = build_binding_key(group);
+        if let Some((_, bound_hash)) = self.transaction.read::<(Name, Hash)>(&key)? {
+            return Ok(bound_hash);
+        }
+        self.transaction.put(key, &(group, descriptor_hash));
+        Ok(descriptor_hash)
     }
 
     fn finish_request(&mut self, request_id: RequestId, outcome: Outcome) -> io::Result<bool> {
@@ -150,7 +184,7 @@ impl Applier<'_> {
             {
                 break;
             }
-            let header: RequestHeader = self
+            let StoredHeader { header, .. } = self
                 .transaction
                 .read_required(&Table::Header.build_sequence_key(sequence))?;
             self.transaction
@@ -301,4 +335,8 @@ pub(crate) fn build_label_keys(header: &RequestHeader, sequence: u64) -> impl It
         .into_iter()
         .chain(release)
         .map(move |(table, label)| append_sequence(&table.build_label_prefix(label), sequence))
+}
+
+pub(crate) fn build_binding_key(group: &Name) -> Key {
+    Table::GroupBinding.build_key(&Hash::digest(group.as_bytes()))
 }

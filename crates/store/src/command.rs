@@ -6,7 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use frostproof_protocol::{EquivocationProof, ExclusionBundle, Hash, Name, RequestId};
 
-use crate::{CaseKey, CaseRecord, Outcome, Request, TokenRecord, keys::encode_value};
+use crate::{
+    CaseKey, CaseRecord, Outcome, Request, RequestOrigin, TokenRecord, keys::encode_value,
+};
 
 /// The newest command version. Version 1 ends with [`Command::Prune`]. Propose a later variant only
 /// once [`StoreReader::get_command_version`](crate::StoreReader::get_command_version) is at least 2.
@@ -48,6 +50,11 @@ pub enum Command {
     },
     /// Records that every gateway knows this command version. The version never decreases.
     RaiseCommandVersion(u32),
+    /// Replaces `Submit`. The first one of a group binds its id to `origin.descriptor_hash` forever.
+    Accept {
+        request: Arc<Request>,
+        origin: RequestOrigin,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -55,7 +62,8 @@ pub enum Response {
     Applied,
     /// The command changed nothing. For `Submit`, the same request is already stored.
     Unchanged,
-    /// The request id of a `Submit` is stored with another statement.
+    /// The request id of a `Submit` is stored with another statement, or its group is bound to
+    /// another descriptor.
     Conflict,
 }
 

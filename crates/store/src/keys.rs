@@ -47,6 +47,8 @@ pub(crate) enum Table {
     /// Number of a value segment to its `SegmentUsage`. Local to a replica, so scans omit it.
     /// The tables after it need command version 2.
     Segment = 15,
+    /// Hash of a group id to that id and its descriptor hash.
+    GroupBinding = 16,
 }
 
 /// Whether `key` is written at most once before it is deleted, and never afterwards.

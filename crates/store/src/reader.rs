@@ -9,8 +9,9 @@ use frostproof_protocol::{Evidence, Hash, Name, RequestId, Statement};
 use tokio::sync::watch;
 
 use crate::{
-    BanRecord, ExclusionRecord, PendingLoad, RequestStatus, Subscription, TokenRecord, Totals,
-    backend::Backend, keys::Table, working_set::WorkingSet,
+    BanRecord, ExclusionRecord, GroupBinding, PendingLoad, RequestStatus, Subscription,
+    TokenRecord, Totals, backend::Backend, keys::Table, records::StoredHeader,
+    working_set::WorkingSet,
 };
 
 /// Methods that return `io::Result` may read the disk; the others use memory only.
@@ -51,9 +52,10 @@ impl StoreReader {
         let header = self
             .backend
             .read(&Table::Header.build_sequence_key(sequence))?;
-        Ok(header.map(|header| RequestStatus {
+        Ok(header.map(|StoredHeader { header, origin }| RequestStatus {
             sequence,
             header,
+            origin,
             outcome,
         }))
     }
@@ -73,10 +75,11 @@ impl StoreReader {
                 (
                     pending.sequence,
                     pending.request.clone(),
+                    pending.origin.clone(),
                     sender.subscribe(),
                 )
             });
-            let Some((sequence, request, mut receiver)) = subscription else {
+            let Some((sequence, request, origin, mut receiver)) = subscription else {
                 match self.get_request(id)? {
                     // The write is committed and its event is about to reach the working set.
                     Some(RequestStatus { outcome: None, .. }) => tokio::task::yield_now().await,
@@ -90,10 +93,16 @@ impl StoreReader {
                 return Ok(Some(RequestStatus {
                     sequence,
                     header: request.header.clone(),
+                    origin,
                     outcome,
                 }));
             }
         }
+    }
+
+    /// Returns `None` until the group's first request.
+    pub fn get_group_binding(&self, group: &str) -> Option<GroupBinding> {
+        self.lock().group_bindings.get(group).copied()
     }
 
     /// Returns the load of all groups together, and that of `group`.

@@ -1,5 +1,7 @@
 //! The stored records. A change to any of them needs a new format version and a migration.
 
+use std::io::{self, Read};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use frostproof_protocol::{
     Case, Hash, MemberIndex, Name, Priority, PublicKey, RequestId, RequesterSignature, Signature,
@@ -35,6 +37,35 @@ pub struct Request {
     pub statement: Statement,
 }
 
+/// What command version 2 adds to the header.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RequestOrigin {
+    /// The descriptor that the authorization covers.
+    pub descriptor_hash: Hash,
+    /// Random. It tells a command that was committed twice from two calls with equal content.
+    pub call_id: u64,
+    pub token_id: String,
+}
+
+/// A value of the header table: the header, and then the origin if the request has one.
+pub(crate) struct StoredHeader {
+    pub(crate) header: RequestHeader,
+    pub(crate) origin: Option<RequestOrigin>,
+}
+
+impl BorshDeserialize for StoredHeader {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let header = RequestHeader::deserialize_reader(reader)?;
+        let mut rest = Vec::new();
+        reader.read_to_end(&mut rest)?;
+        let origin = (!rest.is_empty()).then(|| borsh::from_slice(&rest));
+        Ok(Self {
+            header,
+            origin: origin.transpose()?,
+        })
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Outcome {
     pub finished_at_unix_ms: u64,
@@ -62,6 +93,9 @@ pub enum RefusalCode {
     GroupBelowThreshold,
     PolicyDeclined,
     DeadlineExceeded,
+    /// This and the later variants need command version 2.
+    Cancelled,
+    GroupRetired,
 }
 
 impl RefusalCode {
@@ -70,6 +104,8 @@ impl RefusalCode {
             Self::GroupBelowThreshold => "group_below_threshold",
             Self::PolicyDeclined => "policy_declined",
             Self::DeadlineExceeded => "deadline_exceeded",
+            Self::Cancelled => "cancelled",
+            Self::GroupRetired => "group_retired",
         }
     }
 }
@@ -80,6 +116,7 @@ pub struct RequestStatus {
     /// The position in the order of acceptance.
     pub sequence: u64,
     pub header: RequestHeader,
+    pub origin: Option<RequestOrigin>,
     pub outcome: Option<Outcome>,
 }
 

@@ -11,9 +11,12 @@ use frostproof_protocol::{Hash, Name, RequestId};
 use tokio::sync::{mpsc, watch};
 
 use crate::{
-    BanRecord, CaseKey, CaseRecord, ExclusionRecord, Outcome, Request, TokenRecord, Totals,
+    BanRecord, CaseKey, CaseRecord, ExclusionRecord, GroupBinding, Outcome, Request, RequestOrigin,
+    TokenRecord, Totals,
     backend::{Backend, Order},
+    group_binding::load_group_bindings,
     keys::{Table, parse_sequence},
+    records::StoredHeader,
     transaction::Transaction,
 };
 
@@ -23,6 +26,7 @@ pub enum StoreEvent {
     Accepted {
         sequence: u64,
         request: Arc<Request>,
+        origin: Option<RequestOrigin>,
     },
     Finished {
         request_id: RequestId,
@@ -54,6 +58,7 @@ pub struct PendingLoad {
 pub(crate) struct PendingRequest {
     pub(crate) sequence: u64,
     pub(crate) request: Arc<Request>,
+    pub(crate) origin: Option<RequestOrigin>,
     /// Created for the first waiter, so that requests of other gateways' clients cost nothing.
     pub(crate) outcome_sender: Option<watch::Sender<Option<Arc<Outcome>>>>,
 }
@@ -66,6 +71,7 @@ pub(crate) struct WorkingSet {
     pub(crate) pending_order: BTreeMap<u64, RequestId>,
     pub(crate) total_load: PendingLoad,
     pub(crate) group_loads: HashMap<Name, PendingLoad>,
+    pub(crate) group_bindings: HashMap<Name, GroupBinding>,
     pub(crate) cases: BTreeMap<CaseKey, Arc<CaseRecord>>,
     pub(crate) exclusions: Vec<ExclusionRecord>,
     pub(crate) excluded_masks: HashMap<Hash, u64>,
@@ -84,6 +90,7 @@ impl WorkingSet {
         let reader = Transaction::new(backend);
         let mut working_set = Self {
             totals,
+            group_bindings: load_group_bindings(backend, &totals)?,
             ..Self::default()
         };
 
@@ -91,11 +98,17 @@ impl WorkingSet {
             ..Table::Pending.build_sequence_key(u64::MAX);
         for entry in backend.scan(range, Order::Ascending) {
             let sequence = parse_sequence(&entry?.0);
+            let StoredHeader { header, origin } =
+                reader.read_required(&Table::Header.build_sequence_key(sequence))?;
             let request = Arc::new(Request {
-                header: reader.read_required(&Table::Header.build_sequence_key(sequence))?,
+                header,
                 statement: reader.read_required(&Table::Statement.build_sequence_key(sequence))?,
             });
-            working_set.handle_event(StoreEvent::Accepted { sequence, request });
+            working_set.handle_event(StoreEvent::Accepted {
+                sequence,
+                request,
+                origin,
+            });
         }
 
         let mut exclusions: Vec<(u64, ExclusionRecord)> =
@@ -129,6 +142,7 @@ impl WorkingSet {
             .map(|(&sequence, id)| StoreEvent::Accepted {
                 sequence,
                 request: self.pending[id].request.clone(),
+                origin: self.pending[id].origin.clone(),
             });
         let initial_events = (self.bans.iter().cloned().map(StoreEvent::Banned))
             .chain(self.exclusions.iter().cloned().map(StoreEvent::Excluded))
@@ -145,7 +159,17 @@ impl WorkingSet {
         self.subscriber
             .take_if(|subscriber| subscriber.send(event.clone()).is_err());
         match event {
-            StoreEvent::Accepted { sequence, request } => {
+            StoreEvent::Accepted {
+                sequence,
+                request,
+                origin,
+            } => {
+                let binding = GroupBinding::from_request(&request.header, origin.as_ref());
+                let group = request.header.group.clone();
+                let bound = self.group_bindings.entry(group).or_insert(binding);
+                if origin.is_some() {
+                    *bound = binding;
+                }
                 self.update_loads(&request, |total, amount| total + amount);
                 self.pending_order.insert(sequence, request.header.id);
                 self.pending.insert(
@@ -153,6 +177,7 @@ impl WorkingSet {
                     PendingRequest {
                         sequence,
                         request,
+                        origin,
                         outcome_sender: None,
                     },
                 );

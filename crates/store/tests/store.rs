@@ -29,6 +29,14 @@ fn create_request(group: &str, key: &str, payload: &[u8]) -> Arc<Request> {
     Arc::new(Request { header, statement })
 }
 
+fn create_origin(descriptor_marker: u8) -> RequestOrigin {
+    RequestOrigin {
+        descriptor_hash: Hash([descriptor_marker; 32]),
+        call_id: 1,
+        token_id: "token".to_owned(),
+    }
+}
+
 fn create_finish(request: &Request, marker: u8) -> Command {
     let result = RequestResult::Signed {
         signature: Signature([marker; 64]),
@@ -446,16 +454,23 @@ fn bulk_load_equals_applied_commands() {
                 detail: String::new(),
             };
         }
-        (Request::clone(&request), outcome)
-    };
-    let commands = (0..50).map(create_entry).flat_map(|(request, outcome)| {
-        let request_id = request.header.id;
-        let finish = Command::Finish {
-            request_id,
+        (
+            Request::clone(&request),
+            create_origin(sequence as u8 % 3),
             outcome,
-        };
-        [Command::Submit(request.into()), finish]
-    });
+        )
+    };
+    let commands = (0..50)
+        .map(create_entry)
+        .flat_map(|(request, origin, outcome)| {
+            let request_id = request.header.id;
+            let finish = Command::Finish {
+                request_id,
+                outcome,
+            };
+            let request = request.into();
+            [Command::Accept { request, origin }, finish]
+        });
     let ((_first, mut applied), (_second, mut loaded)) = (open_store(), open_store());
     apply(&mut applied, &Vec::from_iter(commands));
     loaded.load_finished_requests(50, create_entry).unwrap();
@@ -469,4 +484,56 @@ fn bulk_load_equals_applied_commands() {
     });
     assert!(expected == actual, "the snapshots differ");
     assert!(loaded.load_finished_requests(1, create_entry).is_err());
+}
+
+#[test]
+fn group_stays_bound_to_its_first_descriptor_across_restarts_and_retention() {
+    let (directory, mut store) = open_store();
+    let [first, second] = ["1", "2"].map(|key| create_request("g", key, b""));
+    let create_accept = |request: &Arc<Request>, descriptor_marker| Command::Accept {
+        request: request.clone(),
+        origin: create_origin(descriptor_marker),
+    };
+    let responses = apply(
+        &mut store,
+        &[create_accept(&first, 1), create_accept(&second, 2)],
+    );
+    assert_eq!(responses, [Response::Applied, Response::Conflict]);
+    let prune = Command::Prune {
+        finished_before_unix_ms: 9,
+    };
+    assert_eq!(
+        apply(&mut store, &[create_finish(&first, 1), prune]),
+        [Response::Applied; 2]
+    );
+
+    let mut store = reopen_store(store, directory.path());
+    let expected = GroupBinding::Descriptor(Hash([1; 32]));
+    assert_eq!(store.get_reader().get_group_binding("g"), Some(expected));
+    let responses = apply(
+        &mut store,
+        &[create_accept(&second, 2), create_accept(&second, 1)],
+    );
+    assert_eq!(responses, [Response::Conflict, Response::Applied]);
+}
+
+#[test]
+fn requests_of_command_version_1_bind_each_group_when_the_store_opens() {
+    let (directory, mut store) = open_store();
+    let groups = ["a", "b", "c"];
+    for key in ["old", "new"] {
+        for request in groups.map(|group| create_request(group, key, key.as_bytes())) {
+            apply(
+                &mut store,
+                &[Command::Submit(request.clone()), create_finish(&request, 1)],
+            );
+        }
+    }
+    let reader = reopen_store(store, directory.path()).get_reader();
+    for group in groups {
+        let expected =
+            GroupBinding::from_request(&create_request(group, "new", b"new").header, None);
+        assert_eq!(reader.get_group_binding(group), Some(expected));
+    }
+    assert_eq!(reader.get_group_binding("d"), None);
 }

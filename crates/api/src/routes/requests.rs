@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::{Json, extract::State};
-use frostproof_protocol::{Group, Name, RequestId};
+use frostproof_protocol::{Group, RequestId};
 use frostproof_store::{RequestFilter, RequestResult, RequestStatus};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -13,6 +13,7 @@ use crate::{
     authentication::Caller,
     context::Api,
     extract::{Path, Query, WaitQuery, validate_page_size},
+    group_binding::resolve_request_group,
     problem::{ErrorCode, Problem},
     request_view::{RequestState, RequestView},
     submission::Acknowledged,
@@ -23,17 +24,6 @@ fn create_not_found(id: &str) -> Problem {
         ErrorCode::RequestNotFound,
         format!("no request has the id {id:?}"),
     )
-}
-
-/// The group of a stored request can be missing only while this gateway's manifest is older than
-/// another's. That must not read as 404.
-fn get_stored_group(api: &Api, id: &Name) -> Result<Arc<Group>, Problem> {
-    api.get_group(id).map_err(|_| {
-        Problem::new(
-            ErrorCode::Unavailable,
-            format!("this gateway's manifest does not list group {id} yet"),
-        )
-    })
 }
 
 async fn load_request(
@@ -54,7 +44,7 @@ async fn load_request(
         }
     };
     caller.check_access(&stored.header.group)?;
-    let group = get_stored_group(api, &stored.header.group)?;
+    let group = resolve_request_group(&api.get_manifest(), &stored)?;
     Ok((stored, group))
 }
 
@@ -79,12 +69,14 @@ pub(super) async fn get_request(
         RequestStatus {
             sequence,
             header,
+            origin,
             outcome,
         },
         group,
     ) = load_request(&api, &caller, &id).await?;
     let mut request = Acknowledged {
         header,
+        origin,
         outcome,
         group,
         statement: None,
@@ -186,6 +178,7 @@ pub(super) async fn list_requests(
     Query(query): Query<ListQuery>,
 ) -> Result<Json<Page<RequestView>>, Problem> {
     let page_size = validate_page_size(query.limit)?;
+    api.barrier.synchronize(caller.received_at).await?;
     let group = query
         .group
         .map(|id| caller.get_accessible_group(&api, &id))
@@ -199,7 +192,6 @@ pub(super) async fn list_requests(
             RequestState::Refused => frostproof_store::RequestState::Refused,
         }),
     };
-    api.barrier.synchronize(caller.received_at).await?;
     api.run_blocking(move |api| {
         let page = api
             .context
@@ -207,21 +199,8 @@ pub(super) async fn list_requests(
             .list_requests(&filter, query.cursor, page_size, |group| {
                 caller.can_access(group)
             })?;
-        let items = page.items.into_iter().map(
-            |RequestStatus {
-                 header, outcome, ..
-             }| {
-                let group = get_stored_group(api, &header.group)?;
-                Ok(Acknowledged {
-                    header,
-                    outcome,
-                    group,
-                    statement: None,
-                    is_replayed: false,
-                }
-                .into())
-            },
-        );
+        let items =
+            (page.items.into_iter()).map(|status| Ok(api.acknowledge_stored(status)?.into()));
         Ok(Json(Page {
             items: items.collect::<Result<_, Problem>>()?,
             next_cursor: page.next_cursor.map(|cursor| cursor.to_string()),

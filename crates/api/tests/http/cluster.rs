@@ -63,6 +63,8 @@ pub struct ModelReplica {
     pub is_blocking: AtomicBool,
     /// Commits each proposal twice and returns the second response, as after a retry.
     pub is_duplicating: AtomicBool,
+    /// Commits each request first as the equal request of another call.
+    pub is_racing: AtomicBool,
     /// The runtime of the HTTP connection that made the first proposal.
     pub first_caller_runtime: OnceLock<Handle>,
 }
@@ -87,6 +89,15 @@ impl CommandLog for ModelReplica {
             self.reach_leader().await?;
             let command: Command = borsh::from_slice(&command).unwrap();
             let mut log = self.log.lock().unwrap();
+            if self.is_racing.load(Ordering::Relaxed)
+                && let Command::Accept {
+                    request,
+                    mut origin,
+                } = command.clone()
+            {
+                origin.call_id ^= 1;
+                log.commit_command(Command::Accept { request, origin });
+            }
             if self.is_duplicating.load(Ordering::Relaxed) {
                 log.commit_command(command.clone());
             }
@@ -262,6 +273,10 @@ pub struct Gateway {
 
 impl Cluster {
     pub fn new() -> Self {
+        Self::with_command_version(frostproof_store::COMMAND_VERSION)
+    }
+
+    pub fn with_command_version(version: u32) -> Self {
         let fixture = Fixture::new(3, 15, 10, 15);
         let mut document = fixture.manifest.get_document().clone();
         for name in ["client", "gateway-0", "gateway-1"] {
@@ -290,7 +305,7 @@ impl Cluster {
         }
         let mut log = Log {
             commands: Vec::new(),
-            stores: [(); 2].map(|()| (Store::create_in_memory(), 0)),
+            stores: [(); 2].map(|()| (Store::create_in_memory_at_version(version), 0)),
         };
         log.commit_command(create_admin_token_command(ADMIN_TOKEN));
         Self {
@@ -302,16 +317,19 @@ impl Cluster {
     }
 
     pub async fn start(options: HttpOptions) -> (Self, Gateway, Gateway) {
-        let cluster = Self::new();
+        Self::new().start_gateways(options).await
+    }
+
+    pub async fn start_gateways(self, options: HttpOptions) -> (Self, Gateway, Gateway) {
         let config = HttpConfig {
             listen: ([127, 0, 0, 1], 0).into(),
             options,
         };
-        let leader = cluster.start_gateway(0, config.clone()).await.unwrap();
-        let follower = cluster.start_gateway(1, config).await.unwrap();
+        let leader = self.start_gateway(0, config.clone()).await.unwrap();
+        let follower = self.start_gateway(1, config).await.unwrap();
         // The follower now holds a lease, so it serves the next call from its lagging state.
         follower.client.get("/v1/groups").await.expect_status(200);
-        (cluster, leader, follower)
+        (self, leader, follower)
     }
 
     pub async fn start_gateway(
@@ -325,6 +343,7 @@ impl Cluster {
             is_partitioned: false.into(),
             is_blocking: false.into(),
             is_duplicating: false.into(),
+            is_racing: false.into(),
             first_caller_runtime: OnceLock::new(),
         });
         let mut registry = Registry::default();

@@ -6,5 +6,6 @@ mod batch_yield;
 mod cluster;
 mod evidence;
 mod paging;
+mod replays;
 mod requests;
 mod server;

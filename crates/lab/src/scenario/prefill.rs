@@ -9,11 +9,12 @@ use anyhow::{Context, Result, ensure};
 use frostproof::cluster::{Cluster, NodeRole};
 use frostproof_client::{Client, ClientOptions, RequestFilter, RequestState};
 use frostproof_protocol::{
-    Canonical, Name, Priority, PublicKey, RequesterSignature, Signature, Statement,
+    Canonical, Hash, Name, Priority, PublicKey, RequesterSignature, Signature, Statement,
     wire::AttemptSummary,
 };
 use frostproof_store::{
-    Command, Outcome, Request, RequestHeader, RequestResult, Store, derive_request_id,
+    Command, Outcome, Request, RequestHeader, RequestOrigin, RequestResult, Store,
+    derive_request_id,
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use rand_distr::Zipf;
@@ -35,18 +36,24 @@ const FIRST_UNIX_MS: u64 = 1_767_225_600_000;
 pub(super) struct History<'a> {
     prefill: &'a Prefill,
     cluster: &'a Cluster,
-    groups: Vec<Name>,
+    /// Each id with its descriptor hash.
+    groups: Vec<(Name, Hash)>,
     coordinator: Name,
     group_distribution: Zipf<f64>,
 }
 
 impl<'a> History<'a> {
     pub(super) fn new(prefill: &'a Prefill, cluster: &'a Cluster) -> Result<Self> {
-        let groups = cluster.groups.iter().map(|group| group.id.parse());
+        let manifest = frostproof_provision::read_manifest(&cluster.manifest)?;
+        let groups = cluster.groups.iter().map(|entry| {
+            let group = (manifest.get_group(&entry.id))
+                .with_context(|| format!("group {} is not in the manifest", entry.id))?;
+            Ok((group.get_id().clone(), group.descriptor_hash))
+        });
         Ok(Self {
             prefill,
             cluster,
-            groups: groups.collect::<Result<_, _>>()?,
+            groups: groups.collect::<Result<_>>()?,
             coordinator: "coordinator-0".parse()?,
             group_distribution: Zipf::new(cluster.groups.len() as f64, 1.0)?,
         })
@@ -67,13 +74,17 @@ impl<'a> History<'a> {
         let create_batch = |first_sequence| {
             (first_sequence..request_count.min(first_sequence + BATCH_REQUEST_COUNT))
                 .flat_map(|sequence| {
-                    let (request, outcome) = self.create_request(sequence);
+                    let (request, origin, outcome) = self.create_request(sequence);
                     let request_id = request.header.id;
                     let finish = Command::Finish {
                         request_id,
                         outcome,
                     };
-                    [Command::Submit(Arc::new(request)).encode(), finish.encode()]
+                    let request = Arc::new(request);
+                    [
+                        Command::Accept { request, origin }.encode(),
+                        finish.encode(),
+                    ]
                 })
                 .collect()
         };
@@ -106,7 +117,7 @@ impl<'a> History<'a> {
                 (sequence, self.create_request(sequence))
             };
             for _ in 0..READ_COUNT_PER_GATEWAY {
-                let (_, (Request { header, .. }, outcome)) = draw_request();
+                let (_, (Request { header, .. }, _, outcome)) = draw_request();
                 let started_at = Instant::now();
                 let status = client.get_request(&header.id).await;
                 lookup_ms.push(get_elapsed_ms(started_at));
@@ -122,7 +133,7 @@ impl<'a> History<'a> {
                 );
                 for (is_by_group, samples_ms) in [(false, &mut page_ms), (true, &mut group_page_ms)]
                 {
-                    let (sequence, (Request { header, .. }, _)) = draw_request();
+                    let (sequence, (Request { header, .. }, ..)) = draw_request();
                     let filter = RequestFilter {
                         group: is_by_group.then_some(header.group),
                         ..RequestFilter::default()
@@ -149,9 +160,10 @@ impl<'a> History<'a> {
         Ok(())
     }
 
-    fn create_request(&self, sequence: u64) -> (Request, Outcome) {
+    fn create_request(&self, sequence: u64) -> (Request, RequestOrigin, Outcome) {
         let mut rng = StdRng::seed_from_u64(sequence);
-        let group = &self.groups[rng.sample(self.group_distribution) as usize - 1];
+        let (group, descriptor_hash) =
+            &self.groups[rng.sample(self.group_distribution) as usize - 1];
         let key = format!("prefill-{sequence}");
         let statement = Statement::Dsse {
             payload_type: PAYLOAD_TYPE.to_owned(),
@@ -187,6 +199,11 @@ impl<'a> History<'a> {
                 }],
             },
         };
-        (Request { header, statement }, outcome)
+        let origin = RequestOrigin {
+            descriptor_hash: *descriptor_hash,
+            call_id: rng.random(),
+            token_id: "0".repeat(16),
+        };
+        (Request { header, statement }, origin, outcome)
     }
 }

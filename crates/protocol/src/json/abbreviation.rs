@@ -45,7 +45,9 @@ impl de::Error for AbbreviatedError {
             de::Unexpected::Unit => de::Unexpected::Other("null"),
             other => other,
         };
-        Self::custom(format_args!("invalid type: {unexpected}, expected {expected}"))
+        Self::custom(format_args!(
+            "invalid type: {unexpected}, expected {expected}"
+        ))
     }
 }
 
@@ -75,11 +77,18 @@ mod tests {
         let string = format!("\"{}\"", "\u{7f}é".repeat(100_000));
         let fields = ["number", "flag", "list", "map", "format", "name", "hash"];
         let documents = fields.map(|field| format!(r#"{{"{field}": {string}}}"#));
-        let others = [format!("{{{string}: 1}}"), format!(r#"{{"list": [{string}]}}"#), string];
+        let others = [
+            format!("{{{string}: 1}}"),
+            format!(r#"{{"list": [{string}]}}"#),
+            string,
+        ];
         for document in documents.iter().chain(&others) {
             let error = parse_json::<Document>(document.as_bytes()).unwrap_err();
             let length_bytes = error.to_string().len();
-            assert!(length_bytes < 2 * MAX_MESSAGE_BYTES, "{document:.20}: {length_bytes}");
+            assert!(
+                length_bytes < 2 * MAX_MESSAGE_BYTES,
+                "{document:.20}: {length_bytes}"
+            );
         }
         let document: Document = parse_json(br#"{"map": {"1": 2}, "list": [3]}"#).unwrap();
         assert_eq!((document.map[&1], document.list[0]), (2, 3.0));

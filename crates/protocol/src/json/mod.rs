@@ -26,9 +26,12 @@ pub fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, JsonError> {
     // Tracking the path allocates for each field, so only a failed parse pays for it.
     result.map_err(|source| {
         let mut deserializer = serde_json::Deserializer::from_slice(bytes);
-        let find_path = || serde_path_to_error::deserialize::<_, T>(Strict(&mut deserializer)).err();
+        let find_path =
+            || serde_path_to_error::deserialize::<_, T>(Strict(&mut deserializer)).err();
         // The path would hold copies of an unknown field's name, which can be the whole input.
-        let path = (!abbreviation::is_abbreviated(&source)).then(find_path).flatten()
+        let path = (!abbreviation::is_abbreviated(&source))
+            .then(find_path)
+            .flatten()
             .map(|error| error.path().to_string())
             .filter(|path| path != "." && path != "?")
             .unwrap_or_else(|| ROOT_PATH.to_owned());

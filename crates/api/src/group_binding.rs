@@ -1,0 +1,56 @@
+//! Compares this gateway's manifest with what the cluster has stored. A difference is this
+//! gateway's fault, so it yields 503 and the client tries another.
+
+use std::sync::Arc;
+
+use frostproof_protocol::{Group, Manifest};
+use frostproof_store::{GroupBinding, RequestStatus, StoreReader};
+
+use crate::problem::{ErrorCode, Problem};
+
+pub(crate) fn resolve_group(
+    manifest: &Manifest,
+    reader: &StoreReader,
+    id: &str,
+) -> Result<Arc<Group>, Problem> {
+    if let Some(binding) = reader.get_group_binding(id) {
+        return find_bound_group(manifest, id, binding);
+    }
+    manifest.get_group(id).cloned().ok_or_else(|| {
+        Problem::new(
+            ErrorCode::GroupNotFound,
+            format_args!("group {id:?} is not in the manifest"),
+        )
+    })
+}
+
+/// Returns the group whose key signs `request`.
+pub(crate) fn resolve_request_group(
+    manifest: &Manifest,
+    request: &RequestStatus,
+) -> Result<Arc<Group>, Problem> {
+    let binding = GroupBinding::from_request(&request.header, request.origin.as_ref());
+    find_bound_group(manifest, &request.header.group, binding)
+}
+
+pub(crate) fn create_mismatch_problem(id: &str) -> Problem {
+    let detail = format!(
+        "this gateway's manifest gives group {id} another key or other members than the cluster has stored; a changed group needs a new id"
+    );
+    Problem::new(ErrorCode::ManifestMismatch, detail)
+}
+
+fn find_bound_group(
+    manifest: &Manifest,
+    id: &str,
+    binding: GroupBinding,
+) -> Result<Arc<Group>, Problem> {
+    match manifest.get_group(id) {
+        Some(group) if binding.matches_descriptor(group.descriptor_hash) => Ok(group.clone()),
+        Some(_) => Err(create_mismatch_problem(id)),
+        None => {
+            let detail = format!("this gateway's manifest does not list group {id} yet");
+            Err(Problem::new(ErrorCode::ManifestMismatch, detail))
+        }
+    }
+}

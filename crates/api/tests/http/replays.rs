@@ -1,0 +1,160 @@
+//! Repeated calls on gateways whose state or manifest differs from the others'.
+
+use std::sync::atomic::Ordering;
+
+use frostproof_protocol::{Manifest, ManifestDocument};
+use frostproof_store::Command;
+use serde_json::json;
+use tokio::sync::watch;
+
+use crate::cluster::*;
+
+/// Starts the follower again, with a manifest that the leader does not have.
+async fn restart_follower(
+    cluster: &mut Cluster,
+    edit: impl FnOnce(&mut ManifestDocument),
+) -> Gateway {
+    let mut document = cluster.manifest.borrow().get_document().clone();
+    edit(&mut document);
+    cluster.manifest = watch::Sender::new(Manifest::new(document).unwrap().into());
+    let config = frostproof_api::HttpConfig {
+        listen: ([127, 0, 0, 1], 0).into(),
+        options: Default::default(),
+    };
+    let follower = cluster.start_gateway(1, config).await.unwrap();
+    // It now holds a lease, so it serves the next call from its lagging state.
+    follower.client.get("/v1/groups").await.expect_status(200);
+    follower
+}
+
+#[tokio::test]
+async fn lagging_gateway_never_answers_pending_after_another_answered_signed() {
+    let (cluster, leader, follower) = Cluster::start(Default::default()).await;
+    let body = create_dsse_body("release");
+    let sign_on_leader_only = async |key| {
+        let submit = || leader.client.submit_request("group-0", key, &body, 0);
+        let request = submit().await.expect_status(202);
+        cluster.replicate_log();
+        cluster.sign_request(get_id(&request));
+        submit().await.expect_status(200)
+    };
+    let expected = sign_on_leader_only("single").await;
+    let reply = follower
+        .client
+        .submit_request("group-0", "single", &body, 0)
+        .await;
+    assert_eq!(reply.expect_status(200), expected);
+
+    let expected = sign_on_leader_only("item").await;
+    let item = merge_fields(
+        body.clone(),
+        json!({"group": "group-0", "idempotency_key": "item"}),
+    );
+    let reply = follower
+        .client
+        .post("/v1/batches", json!({"requests": [item]}))
+        .await;
+    assert_eq!(reply.json["results"][0], expected);
+
+    sign_on_leader_only("partition").await;
+    follower
+        .replica
+        .is_partitioned
+        .store(true, Ordering::Relaxed);
+    let reply = follower
+        .client
+        .submit_request("group-0", "partition", &body, 0)
+        .await;
+    reply.expect_problem(503, "unavailable");
+}
+
+#[tokio::test]
+async fn second_of_two_calls_with_equal_content_and_time_is_replayed() {
+    let (_cluster, leader, _) = Cluster::start(Default::default()).await;
+    leader.replica.is_racing.store(true, Ordering::Relaxed);
+    let token = leader.client.issue_token(json!(["group-0"])).await;
+    let client = leader.client.with_token(token["token"].as_str().unwrap());
+    let reply = client
+        .submit_request("group-0", "key", &create_dsse_body("release"), 0)
+        .await;
+    let request = reply.expect_status(202);
+    assert_eq!(
+        (&request["replayed"], &request["token_id"]),
+        (&json!(true), &token["id"])
+    );
+}
+
+#[tokio::test]
+async fn gateway_with_older_manifest_gives_no_final_answer_for_a_stored_key() {
+    let (mut cluster, leader, _) = Cluster::start(Default::default()).await;
+    let follower = restart_follower(&mut cluster, |document| drop(document.groups.remove(0))).await;
+    let body = create_dsse_body("release");
+    let reply = follower
+        .client
+        .submit_request("group-0", "key", &body, 0)
+        .await;
+    reply.expect_problem(404, "group_not_found");
+    leader
+        .client
+        .submit_request("group-0", "key", &body, 0)
+        .await
+        .expect_status(202);
+    for reply in [
+        follower
+            .client
+            .submit_request("group-0", "key", &body, 0)
+            .await,
+        follower
+            .client
+            .submit_request("group-0", "new", &body, 0)
+            .await,
+        follower.client.get("/v1/requests?group=group-0").await,
+        follower.client.get("/v1/groups/group-0/public-key").await,
+    ] {
+        reply.expect_problem(503, "manifest_mismatch");
+    }
+}
+
+#[tokio::test]
+async fn gateway_whose_manifest_changes_a_group_key_serves_nothing_of_that_group() {
+    for (signing_version, reading_version) in [(1, 1), (1, 2), (2, 2)] {
+        let cluster = Cluster::with_command_version(signing_version);
+        let (mut cluster, leader, _) = cluster.start_gateways(Default::default()).await;
+        let follower = restart_follower(&mut cluster, |document| {
+            document.groups[0].id = document.groups.remove(0).id;
+        })
+        .await;
+        let body = create_dsse_body("release");
+        let request = leader
+            .client
+            .submit_request("group-0", "key", &body, 0)
+            .await
+            .expect_status(202);
+        cluster.sign_request(get_id(&request));
+        if reading_version > signing_version {
+            cluster.commit_command(Command::RaiseCommandVersion(reading_version));
+        }
+        // At version 2 the store itself refuses the request of a gateway that lags.
+        if signing_version == 1 {
+            cluster.replicate_log();
+        }
+        for reply in [
+            follower
+                .client
+                .submit_request("group-0", "new", &body, 0)
+                .await,
+            follower
+                .client
+                .submit_request("group-0", "key", &body, 0)
+                .await,
+            follower.client.get_request(&request).await,
+            follower.client.get("/v1/requests").await,
+            follower.client.get("/v1/groups/group-0/public-key").await,
+        ] {
+            let detail = reply.expect_problem(503, "manifest_mismatch");
+            assert!(detail.contains("another key"), "{detail}");
+        }
+        assert_eq!(cluster.reader.get_totals().accepted_count, 1);
+        leader.client.get_request(&request).await.expect_status(200);
+    }
+}

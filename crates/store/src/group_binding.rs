@@ -1,0 +1,85 @@
+//! What ties a group id to one descriptor, and so to one key, whatever a gateway's manifest says.
+
+use std::{collections::HashMap, io};
+
+use frostproof_protocol::{
+    Authorization, Canonical, Hash, Name, RequesterSignature, verify_signature,
+};
+
+use crate::{
+    RequestHeader, RequestOrigin, Totals,
+    backend::{Backend, Order},
+    keys::{Table, append_sequence, get_prefix_range, parse_sequence},
+    records::StoredHeader,
+    transaction::Transaction,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum GroupBinding {
+    Descriptor(Hash),
+    /// A request of command version 1 does not name its descriptor, but its authorization covers it.
+    Authorization {
+        statement_hash: Hash,
+        authorization: RequesterSignature,
+    },
+}
+
+impl GroupBinding {
+    pub fn from_request(header: &RequestHeader, origin: Option<&RequestOrigin>) -> Self {
+        match origin {
+            Some(origin) => Self::Descriptor(origin.descriptor_hash),
+            None => Self::Authorization {
+                statement_hash: header.statement_hash,
+                authorization: header.authorization,
+            },
+        }
+    }
+
+    pub fn matches_descriptor(&self, descriptor_hash: Hash) -> bool {
+        match *self {
+            Self::Descriptor(bound_hash) => bound_hash == descriptor_hash,
+            Self::Authorization {
+                statement_hash,
+                authorization:
+                    RequesterSignature {
+                        requester_key,
+                        signature,
+                    },
+            } => {
+                let message = Authorization {
+                    descriptor_hash,
+                    statement_hash,
+                };
+                verify_signature(&requester_key, &message.to_canonical_bytes(), &signature).is_ok()
+            }
+        }
+    }
+}
+
+/// A group that has only requests of command version 1 is bound by the newest of them.
+pub(crate) fn load_group_bindings(
+    backend: &dyn Backend,
+    totals: &Totals,
+) -> io::Result<HashMap<Name, GroupBinding>> {
+    let reader = Transaction::new(backend);
+    let records: Vec<(Name, Hash)> = reader.read_prefix(Table::GroupBinding.get_prefix())?;
+    let mut bindings: HashMap<_, _> = (records.into_iter())
+        .map(|(group, descriptor_hash)| (group, GroupBinding::Descriptor(descriptor_hash)))
+        .collect();
+    let build_header_key = |sequence| Table::Header.build_sequence_key(sequence);
+    let oldest: Option<StoredHeader> = reader.read(&build_header_key(totals.pruned_count))?;
+    if oldest.is_none_or(|oldest| oldest.origin.is_some()) {
+        return Ok(bindings);
+    }
+    // One seek for each group.
+    let mut range = get_prefix_range(Table::ByGroup.get_prefix());
+    while let Some(entry) = backend.scan(range.clone(), Order::Descending).next() {
+        let (key, _) = entry?;
+        let StoredHeader { header, origin } =
+            reader.read_required(&build_header_key(parse_sequence(&key)))?;
+        let binding = GroupBinding::from_request(&header, origin.as_ref());
+        bindings.entry(header.group).or_insert(binding);
+        range.end = append_sequence(&key[..key.len() - size_of::<u64>()], 0);
+    }
+    Ok(bindings)
+}
