@@ -27,6 +27,10 @@ pub struct Config {
     /// The default is the core count, up to 8.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub worker_threads: Option<NonZeroUsize>,
+    /// A vmclock device whose VM generation counter is required. By default `/dev/vmclock0` is used
+    /// if it has one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub vmclock_device: Option<PathBuf>,
     #[serde(default)]
     pub log: LogConfig,
     #[serde(default)]
@@ -42,7 +46,10 @@ impl Config {
             &mut config.manifest,
             &mut config.key_file,
             &mut config.data_dir,
-        ] {
+        ]
+        .into_iter()
+        .chain(&mut config.vmclock_device)
+        {
             *setting = resolve_path(path, setting);
         }
         (config.scheduling.validate()).with_context(|| path.display().to_string())?;

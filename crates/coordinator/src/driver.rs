@@ -5,8 +5,8 @@ use std::{collections::HashMap, num::NonZeroUsize, sync::Arc, time::Duration};
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use frostproof_node::{
-    ReloadSignal, disable_core_dumps, init_logging, lock_data_directory, raise_open_file_limit,
-    serve_metrics, wait_for_shutdown,
+    ReloadSignal, VmGeneration, disable_core_dumps, init_logging, lock_data_directory,
+    raise_open_file_limit, serve_metrics, wait_for_shutdown,
 };
 use frostproof_protocol::{
     Manifest, PublicKey, Role, get_public_key,
@@ -55,6 +55,7 @@ pub fn run(config: Config, hooks: impl Hooks) -> anyhow::Result<()> {
 async fn serve(config: Config, hooks: impl Hooks) -> anyhow::Result<()> {
     let mut shutdown = std::pin::pin!(wait_for_shutdown());
     let reload_signal = ReloadSignal::install();
+    let vm_generation = VmGeneration::open(config.vmclock_device.as_deref())?;
     let key = load_signing_key(&config.key_file)?;
     let public_key = get_public_key(&key);
     let manifest = load_node_manifest(&config.manifest, &config.data_dir, None, |manifest| {
@@ -104,7 +105,12 @@ async fn serve(config: Config, hooks: impl Hooks) -> anyhow::Result<()> {
     };
     update_dialers(&manifest);
 
-    let coordinator = Coordinator::new(config.scheduling, key, manifest, &mut rand::rng());
+    let coordinator = Coordinator::new(
+        config.scheduling,
+        key,
+        manifest,
+        &mut vm_generation.create_rng(),
+    );
     let metrics = coordinator.get_metrics().clone();
     let mut _metrics_server = None;
     if let Some(listen) = config.metrics_listen {
@@ -121,6 +127,7 @@ async fn serve(config: Config, hooks: impl Hooks) -> anyhow::Result<()> {
         links: HashMap::new(),
         link_peers: HashMap::new(),
         result_sender,
+        vm_generation,
     };
     let mut timer = std::pin::pin!(tokio::time::sleep_until(driver.started_at));
     let mut is_timer_set = true;
@@ -220,6 +227,7 @@ struct Driver<H> {
     links: HashMap<PublicKey, Link>,
     link_peers: HashMap<LinkId, PublicKey>,
     result_sender: mpsc::UnboundedSender<JobResult>,
+    vm_generation: VmGeneration,
 }
 
 impl<H: Hooks> Driver<H> {
@@ -304,6 +312,10 @@ impl<H: Hooks> Driver<H> {
                 }
                 Output::Event(_) => {}
             }
+        }
+        if !signer_frames.is_empty() {
+            // A restored copy would sign other packages under the original's round ids.
+            self.vm_generation.restart_if_changed();
         }
         // A link's task starts with its first frame, so the others must follow at once to share the write.
         signer_frames.sort_by_key(|(key, _)| *key);

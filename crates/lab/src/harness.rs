@@ -250,7 +250,9 @@ impl Harness {
     /// Kills the node and empties its data directory.
     pub fn wipe_node(&self, name: &str) -> Result<()> {
         self.kill_node(name)?;
-        let data_dir = &self.cluster.get_node(name)?.data_dir;
+        let node = self.cluster.get_node(name)?;
+        crate::check::preserve_audit_records(&self.cluster, node)?;
+        let data_dir = &node.data_dir;
         block_in_place(|| fs::remove_dir_all(data_dir).and_then(|()| fs::create_dir(data_dir)))
             .with_context(|| format!("cannot empty {}", data_dir.display()))
     }

@@ -25,11 +25,19 @@ pub struct EnvelopeRecord {
     pub request_id: RequestId,
     pub round_id: String,
     pub package_hash: Hash,
+    pub statement_hash: Hash,
     /// SHA-256.
     pub message_hash: Hash,
     pub hiding_commitment: Point,
     pub binding_commitment: Point,
     pub injected_invalid: bool,
+}
+
+/// A `signed` record was durable in a signer's audit log.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct AuditRecord {
+    pub group: Name,
+    pub statement_hash: Hash,
 }
 
 /// A coordinator's state machine started an attempt.
@@ -117,6 +125,7 @@ macro_rules! define_records {
 
 define_records! {
     Envelope(EnvelopeRecord) in "",
+    Audit(AuditRecord) in "audit",
     Attempt(AttemptRecord) in "attempts",
     InvalidShare(InvalidShareRecord) in "invalid_shares",
     Case(CaseRecord) in "cases",

@@ -35,7 +35,7 @@ impl Drop for DataDirectoryLock {
 /// readable and marks them clean, so a restarted node would build on data that the disk lacks.
 pub fn lock_data_directory(path: &Path) -> io::Result<DataDirectoryLock> {
     let lock = || {
-        DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+        create_directory(path)?;
         let directory = File::open(path)?;
         match directory.try_lock() {
             Ok(()) => Ok(DataDirectoryLock { directory }),
@@ -49,6 +49,18 @@ pub fn lock_data_directory(path: &Path) -> io::Result<DataDirectoryLock> {
     let lock = lock().map_err(|error| describe_error("lock data directory", path, error))?;
     sync_tree(path)?;
     Ok(lock)
+}
+
+/// Creates `path` and its missing ancestors with mode 0700, so that they survive a power loss.
+pub fn create_directory(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let missing_count = path.ancestors().take_while(|path| !path.exists()).count();
+    DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(&path)?;
+    let mut parents = path.ancestors().skip(1).take(missing_count);
+    parents.try_for_each(|parent| File::open(parent)?.sync_all())
 }
 
 fn sync_tree(path: &Path) -> io::Result<()> {

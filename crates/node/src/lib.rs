@@ -10,11 +10,15 @@ mod logging;
 mod metrics;
 mod process;
 mod token_bucket;
+mod vm_generation;
 
 pub use clock::get_unix_ms;
 pub use config::{ConfigError, deserialize_path, load_config, resolve_path};
-pub use data_directory::{DataDirectoryLock, get_free_disk_bytes, lock_data_directory};
+pub use data_directory::{
+    DataDirectoryLock, create_directory, get_free_disk_bytes, lock_data_directory,
+};
 pub use logging::{LogConfig, LogFormat, LogLevel, init_logging};
 pub use metrics::{METRICS_CONTENT_TYPE, MetricsServer, encode_metrics, serve_metrics};
 pub use process::{ReloadSignal, disable_core_dumps, raise_open_file_limit, wait_for_shutdown};
 pub use token_bucket::TokenBucket;
+pub use vm_generation::{GenerationRng, VmGeneration};

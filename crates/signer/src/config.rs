@@ -28,6 +28,9 @@ pub struct Config {
     /// Threads for the arithmetic of queued rounds. The default of 1 starts no thread, which suits
     /// a shared machine; raise it when one core is saturated. See `journal/signer-scheduling.md`.
     pub worker_threads: Option<NonZeroU16>,
+    /// A vmclock device whose VM generation counter is required. By default `/dev/vmclock0` is used
+    /// if it has one.
+    pub vmclock_device: Option<PathBuf>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub log: LogConfig,
     #[serde(default, skip_serializing_if = "is_default")]
@@ -79,6 +82,7 @@ impl Config {
             data_dir,
             metrics_listen: None,
             worker_threads: None,
+            vmclock_device: None,
             log: LogConfig::default(),
             limits: Limits::default(),
             policy: Policy::default(),
@@ -99,7 +103,11 @@ impl Config {
         ];
         // An absolute result keeps a bare program name from being looked up in PATH.
         let absolute_path = std::path::absolute(path)?;
-        for setting in paths.into_iter().chain(hook_program) {
+        for setting in paths
+            .into_iter()
+            .chain(hook_program)
+            .chain(&mut config.vmclock_device)
+        {
             *setting = resolve_path(&absolute_path, setting);
         }
         config

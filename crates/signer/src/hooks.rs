@@ -6,7 +6,7 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use frostproof_protocol::{
-    Case, CommitmentPackage, Group, PackageCommitment, PublicKey, RoundHeader, Signed,
+    Case, CommitmentPackage, Group, Hash, PackageCommitment, PublicKey, RoundHeader, Signed,
     wire::{
         CaseAnswer, CoordinatorToSigner, GatewayToSigner, SignerToCoordinator, SignerToGateway,
     },
@@ -31,6 +31,7 @@ pub enum Outgoing {
 #[derive(Clone, Copy, Debug)]
 pub struct SignedRound<'a> {
     pub group: &'a Arc<Group>,
+    pub statement_hash: Hash,
     pub package: &'a CommitmentPackage,
     pub header: &'a Signed<RoundHeader>,
     /// This signer's entry of `package.commitments`.

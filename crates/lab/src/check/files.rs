@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use frostproof::cluster::Cluster;
+use frostproof::cluster::{Cluster, Node};
 use frostproof_protocol::{Manifest, json::parse_json};
 use frostproof_provision::{
     files::{Access, replace_file},
@@ -16,7 +16,7 @@ use frostproof_provision::{
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::{CheckReport, Conditions, Digest, NodeRecords, clients, evidence, nodes};
+use super::{CheckReport, Conditions, Digest, NodeRecords, audit, clients, evidence, nodes};
 use crate::{
     adversary::BehaviorEntry,
     directory::{BEHAVIORS_FILE_NAME, HISTORY_FILE_NAME, RECORDS_DIRECTORY_NAME},
@@ -73,22 +73,26 @@ fn digest_files(
     covered_nodes: &BTreeSet<&str>,
 ) -> Result<Digest> {
     let records_directory = cluster.directory.join(RECORDS_DIRECTORY_NAME);
-    let digest_node = |node: &str| {
+    let digest_node = |Node {
+                           name: node,
+                           data_dir,
+                           ..
+                       }: &Node| {
         // A report's figures need copies of the injections and cases that other digests cover.
         let is_copy = |records: &NodeRecords| {
-            covered_nodes.contains(node)
+            covered_nodes.contains(node.as_str())
                 && records.envelopes.is_empty()
                 && records.attempts.is_empty()
         };
-        let records =
-            read_node_records(&records_directory, node)?.filter(|records| !is_copy(records));
+        let records = read_node_records(&records_directory, node, data_dir)?
+            .filter(|records| !is_copy(records));
         Ok(records.map_or_else(Digest::default, |records| {
             nodes::digest_records(conditions, node, &records)
         }))
     };
     let digest_nodes = || {
         (cluster.nodes.par_iter())
-            .map(|node| digest_node(&node.name))
+            .map(digest_node)
             .try_reduce(Digest::default, |first, second| {
                 anyhow::Ok(first.merge(second))
             })
@@ -112,7 +116,7 @@ fn digest_files(
 }
 
 /// Returns `None` if the node has no record file here.
-fn read_node_records(directory: &Path, node: &str) -> Result<Option<NodeRecords>> {
+fn read_node_records(directory: &Path, node: &str, data_dir: &Path) -> Result<Option<NodeRecords>> {
     fn read_kind<T: RecordKind>(
         directory: &Path,
         node: &str,
@@ -130,6 +134,11 @@ fn read_node_records(directory: &Path, node: &str) -> Result<Option<NodeRecords>
     let mut has_file = false;
     let records = NodeRecords {
         envelopes: read_kind(directory, node, &mut has_file)?,
+        // Read after the envelopes, because the node may be running.
+        audit_records: (audit::read_audit_records(data_dir)?.into_iter())
+            .chain(read_kind(directory, node, &mut false)?)
+            .map(|record| (record, 0))
+            .collect(),
         attempts: read_kind(directory, node, &mut has_file)?,
         invalid_shares: read_kind(directory, node, &mut has_file)?,
         cases: read_kind(directory, node, &mut has_file)?,

@@ -1,7 +1,7 @@
 //! What the checker is given.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, HashMap},
     sync::Arc,
 };
 
@@ -13,7 +13,8 @@ use crate::{
     faults::Fault,
     history::{HistoryEvent, RequestState},
     records::{
-        AttemptRecord, CaseRecord, EnvelopeRecord, InjectionRecord, InvalidShareRecord, Record,
+        AttemptRecord, AuditRecord, CaseRecord, EnvelopeRecord, InjectionRecord,
+        InvalidShareRecord, Record,
     },
 };
 
@@ -95,6 +96,8 @@ impl Conditions {
 #[derive(Clone, Debug, Default)]
 pub struct NodeRecords {
     pub envelopes: Vec<EnvelopeRecord>,
+    /// Each with the number of `envelopes` that are known to precede its sync.
+    pub audit_records: HashMap<AuditRecord, usize>,
     pub attempts: Vec<AttemptRecord>,
     pub invalid_shares: Vec<InvalidShareRecord>,
     pub cases: Vec<CaseRecord>,
@@ -105,6 +108,11 @@ impl NodeRecords {
     pub fn push_record(&mut self, record: Record) {
         match record {
             Record::Envelope(record) => self.envelopes.push(record),
+            Record::Audit(record) => {
+                self.audit_records
+                    .entry(record)
+                    .or_insert(self.envelopes.len());
+            }
             Record::Attempt(record) => self.attempts.push(record),
             Record::InvalidShare(record) => self.invalid_shares.push(record),
             Record::Case(record) => self.cases.push(record),

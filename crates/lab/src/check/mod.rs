@@ -1,10 +1,11 @@
-//! The history checker: decides P1 to P8 from what a run left behind.
+//! The history checker: decides P1 to P8 and P10 from what a run left behind.
 //!
 //! [`check_history`] is a pure function. It first reduces each node's records, and the clients'
 //! history, to a [`Digest`], and then decides over the merged digests. So each machine of a run can
 //! reduce its own files, and only the digests need to be collected. `files` and `final_state`
 //! hold all the I/O.
 
+mod audit;
 mod blame;
 mod clients;
 mod digest;
@@ -19,6 +20,7 @@ mod tests;
 
 use rayon::prelude::*;
 
+pub use audit::preserve_audit_records;
 pub use digest::Digest;
 pub use files::{
     check_directory, digest_directory, is_final_state_outdated, write_conditions, write_digest,

@@ -26,6 +26,7 @@ pub(super) fn digest_records(conditions: &Conditions, node: &str, records: &Node
     check_nonces(&mut digest, node, records);
     if conditions.is_honest(node) {
         digest_envelopes(&mut digest, conditions, node, records);
+        super::audit::check_audit_records(&mut digest.report, node, records);
         digest_cases(&mut digest, node, records);
         digest_attempts(&mut digest, node, records);
     } else if let Ok(name) = node.parse::<frostproof_protocol::Name>() {

@@ -34,10 +34,11 @@ pub enum Promise {
     P6,
     P7,
     P8,
+    P10,
 }
 
 /// Each promise with its label, its summary, and the items that its check counts.
-const DESCRIPTIONS: [(Promise, &str, &str, &str); 10] = [
+const DESCRIPTIONS: [(Promise, &str, &str, &str); 11] = [
     (Promise::P1, "P1", "signatures verify", "signatures"),
     (
         Promise::P2,
@@ -87,6 +88,12 @@ const DESCRIPTIONS: [(Promise, &str, &str, &str); 10] = [
         "P8",
         "only authorized messages are signed",
         "messages",
+    ),
+    (
+        Promise::P10,
+        "P10",
+        "audit records precede their shares",
+        "envelopes",
     ),
 ];
 

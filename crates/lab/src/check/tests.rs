@@ -154,12 +154,18 @@ impl TestHistory {
     }
 
     fn add_envelope(&mut self, node: &str, counter: u8) -> &mut EnvelopeRecord {
+        self.get_records(node)
+            .push_record(Record::Audit(AuditRecord {
+                group: parse_name("group-0"),
+                statement_hash: Hash([3; 32]),
+            }));
         let envelope = EnvelopeRecord {
             unix_ms: 0,
             group: parse_name("group-0"),
             request_id: REQUEST_ID,
             round_id: self.format_round(counter.into()),
             package_hash: Hash([counter; 32]),
+            statement_hash: Hash([3; 32]),
             message_hash: Hash::digest(&self.round.package.message),
             hiding_commitment: Point([counter; 32]),
             binding_commitment: Point([!counter; 32]),
@@ -243,6 +249,7 @@ fn correct_history_exercises_every_promise() {
         P6,
         P7,
         P8,
+        P10,
     ] {
         assert!(report.get_checked_count(promise) > 0, "{promise:?}");
     }
@@ -255,6 +262,24 @@ fn signature_under_another_key_breaks_p1() {
         test.add_reply(|reply| reply.signature = sign_message("other"));
         test.get_stored_request().signature = sign_message("other");
     });
+}
+
+#[test]
+fn share_without_an_earlier_audit_record_breaks_p10() {
+    let statement_hash = Hash([4; 32]);
+    for is_recorded_later in [false, true] {
+        assert_broken(&[P10], |test| {
+            test.add_envelope("signer-1", 2).statement_hash = statement_hash;
+            if is_recorded_later {
+                let group = parse_name("group-0");
+                let record = Record::Audit(AuditRecord {
+                    group,
+                    statement_hash,
+                });
+                test.get_records("signer-1").push_record(record);
+            }
+        });
+    }
 }
 
 #[test]

@@ -42,7 +42,7 @@ enum Command {
     Run(run::RunArguments),
     /// Evaluate a finished run again, with the records collected since
     Report(run::ReportArguments),
-    /// Decide the promises P1 to P8 from the history of a run
+    /// Decide the promises P1 to P8 and P10 from the history of a run
     Check(check::Arguments),
     /// Run the state machines of all roles in a deterministic simulation with faults
     Simulate(simulate::Arguments),

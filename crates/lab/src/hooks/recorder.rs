@@ -26,6 +26,7 @@ impl Interceptor<SignerRole> for EnvelopeRecorder {
                 request_id: round.package.request_id,
                 round_id: format_round_id(&round.package.round_id),
                 package_hash: envelope.body.package_hash,
+                statement_hash: round.statement_hash,
                 message_hash: Hash::digest(&round.package.message),
                 hiding_commitment: round.commitment.hiding,
                 binding_commitment: round.commitment.binding,

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
 use frostproof_protocol::{
-    Case, CommitmentPackage, Group, PackageCommitment, PublicKey, RoundHeader, ShareEnvelope,
+    Case, CommitmentPackage, Group, Hash, PackageCommitment, PublicKey, RoundHeader, ShareEnvelope,
     Signed,
     wire::{CaseAnswer, RoundOutcome, SignerToCoordinator},
 };
@@ -31,6 +31,7 @@ pub struct SignerPacket {
 #[derive(Clone, Debug)]
 pub struct EnvelopeRound {
     pub group: Arc<Group>,
+    pub statement_hash: Hash,
     pub package: CommitmentPackage,
     pub header: Signed<RoundHeader>,
     /// This signer's entry of `package.commitments`.
@@ -105,6 +106,7 @@ impl Hooks for Chain<SignerRole> {
     ) {
         let round = round.map(|round| EnvelopeRound {
             group: round.group.clone(),
+            statement_hash: round.statement_hash,
             package: round.package.clone(),
             header: *round.header,
             commitment: *round.commitment,

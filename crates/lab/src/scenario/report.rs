@@ -107,7 +107,7 @@ impl fmt::Display for Report {
             Some(check) => writeln!(formatter, "\n{check}")?,
             None => writeln!(
                 formatter,
-                "\nP1 to P8 are undecided: pass the machines' digests to `report`\n"
+                "\nThe promises are undecided: pass the machines' digests to `report`\n"
             )?,
         }
         for TargetResult {

@@ -30,7 +30,7 @@ use super::{
 };
 use crate::{
     hooks::{Chain, CoordinatorRole, HookContext},
-    records::Record,
+    records::{AuditRecord, Record},
 };
 
 /// A timeout that is already due takes this long, so that a busy node lets time pass.
@@ -49,6 +49,8 @@ pub(super) enum NodeEvent {
     Timer(Duration),
     JobFinished(coordinator::JobResult),
     SetAuditLogAvailable(bool),
+    /// With the number of the last batch that the sync covers.
+    AuditLogSynced(u64),
     /// With the term that started the verification.
     Verified(u64, gateway::Verdict),
     ApplyLog,
@@ -76,6 +78,8 @@ pub(super) struct Node {
     pub records: Arc<Mutex<Vec<Record>>>,
     pub gateway_metrics: gateway::Metrics,
     signer_metrics: signer::Metrics,
+    /// By batch number. A crash loses them.
+    unsynced_audit_records: BTreeMap<u64, Vec<signer::audit::Record>>,
     signing_key: SigningKey,
     role_index: usize,
     boot_time: Duration,
@@ -102,6 +106,7 @@ pub(super) fn create_nodes(deployment: &Deployment) -> Vec<Node> {
             records: Arc::default(),
             gateway_metrics: gateway::Metrics::default(),
             signer_metrics: signer::Metrics::default(),
+            unsynced_audit_records: BTreeMap::new(),
             signing_key: signing_key.clone(),
             role_index: peer.index,
             boot_time: Duration::ZERO,
@@ -120,6 +125,24 @@ impl Node {
         let monotonic = now - self.boot_time;
         let unix_ms = to_unix_ms(now).saturating_add_signed(self.clock_offset_ms);
         (Time { monotonic, unix_ms }, Now { monotonic, unix_ms })
+    }
+
+    fn finish_audit_sync(&mut self, now: Time, batch_number: u64) {
+        let batches = self
+            .unsynced_audit_records
+            .extract_if(..=batch_number, |_, _| true);
+        for record in batches.flat_map(|(_, records)| records) {
+            if let signer::audit::Event::Signed { statement } = record.event {
+                let record = Record::Audit(AuditRecord {
+                    group: statement.group,
+                    statement_hash: statement.statement_hash,
+                });
+                self.records.lock().expect("no holder panics").push(record);
+            }
+        }
+        if let Process::Signer(signer) = &mut self.process {
+            signer.handle_audit_log_synced(now, batch_number);
+        }
     }
 
     pub fn count_metrics(&self, counters: &mut Counters) {
@@ -143,7 +166,7 @@ impl Node {
                 Record::Injection(record) => format!("behavior: {}", record.behavior),
                 Record::Attempt(record) => format!("attempt: {}", record.kind),
                 Record::Case(record) => format!("case answer: {:?}", record.answer),
-                Record::Envelope(_) | Record::InvalidShare(_) => continue,
+                Record::Envelope(_) | Record::Audit(_) | Record::InvalidShare(_) => continue,
             };
             counters.add(&name, 1);
         }
@@ -166,6 +189,7 @@ impl Simulation {
         let node = &mut self.nodes[index];
         node.process = Process::Stopped;
         node.deferred_events = None;
+        node.unsynced_audit_records.clear();
         node.timer_time = None;
         for socket in self.list_open_sockets(index) {
             self.close_socket(socket);
@@ -220,6 +244,7 @@ impl Simulation {
                     signer.set_audit_log_available(is_available);
                 }
             }
+            NodeEvent::AuditLogSynced(batch_number) => node.finish_audit_sync(time, batch_number),
             NodeEvent::Verified(number, verdict) => node.process.update_term(|term| {
                 if term.number == number {
                     term.gateway.handle_verdict(now, verdict);
@@ -350,6 +375,17 @@ impl Simulation {
     }
 
     fn perform_signer_output(&mut self, index: NodeIndex, output: signer::Output) {
+        if let signer::Output::AppendAuditLog {
+            batch_number,
+            records,
+        } = output
+        {
+            self.nodes[index]
+                .unsynced_audit_records
+                .insert(batch_number, records);
+            let delay = draw_delay(&mut self.rng, self.plan.max_job_delay);
+            return self.schedule_node_event(delay, index, NodeEvent::AuditLogSynced(batch_number));
+        }
         let signer::Output::Send { peer, message } = output else {
             return;
         };

@@ -25,7 +25,7 @@ pub enum Event {
         operator_key: PublicKey,
         previous_hash: Hash,
     },
-    /// The signer released a share. The round may still have failed.
+    /// The signer approved a share. A crash may have kept it from leaving, or the round may have failed.
     Signed {
         #[serde(flatten)]
         statement: StatementSummary,

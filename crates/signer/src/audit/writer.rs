@@ -4,12 +4,13 @@
 //! file system journal commit. `fallocate` would not do: its extents change state on first write.
 
 use std::{
-    fs::{self, File},
+    fs::File,
     io::{self, BufReader},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
 
+use frostproof_node::create_directory;
 use frostproof_protocol::{Hash, PublicKey};
 use frostproof_provision::files::{Access, replace_file};
 
@@ -41,12 +42,15 @@ impl LogWriter {
     /// Continues the last segment. A segment with a damaged tail is never changed: the chain
     /// continues from its last verified line in a new segment.
     pub fn open(directory: &Path, operator_key: PublicKey, unix_ms: u64) -> io::Result<Self> {
-        fs::create_dir_all(directory)?;
+        create_directory(directory)?;
         let Some(segment_index) = list_segments(directory)?.pop() else {
             return Self::create_segment(directory, operator_key, 1, INITIAL_HASH, unix_ms);
         };
         let path = get_segment_path(directory, segment_index);
         let file = File::options().read(true).write(true).open(&path)?;
+        // After a failed sync, clean pages can hold records that the disk lacks.
+        file.sync_data()?;
+        rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
         let mut scanner = SegmentScanner::new(BufReader::new(&file));
         while scanner.read_record()?.is_some() {}
         let tail = scanner.classify_tail()?;
@@ -77,7 +81,6 @@ impl LogWriter {
                 tracing::error!(path = %path.display(), "the audit log was modified; starting a new segment");
             }
         }
-        file.sync_data()?;
         Self::create_segment(
             directory,
             operator_key,

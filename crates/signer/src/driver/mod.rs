@@ -1,6 +1,6 @@
 //! Connects the state machine to links, clocks, signals, the disk and the policy hook.
 //!
-//! One thread does all of it but the disk. A round costs one wake-up, one read and one write.
+//! One thread does all of it but the disk.
 
 mod clock;
 mod links;
@@ -11,13 +11,12 @@ use std::{pin::pin, sync::Arc, time::Instant};
 
 use anyhow::Context;
 use frostproof_node::{
-    ReloadSignal, disable_core_dumps, init_logging, lock_data_directory, serve_metrics,
-    wait_for_shutdown,
+    ReloadSignal, VmGeneration, disable_core_dumps, init_logging, lock_data_directory,
+    serve_metrics, wait_for_shutdown,
 };
 use frostproof_protocol::{Manifest, PublicKey, get_public_key};
 use frostproof_provision::{load_key_shares, load_node_manifest, load_signing_key};
 use frostproof_transport::{Identity, LinkEvent};
-use rand::{rand_core::UnwrapErr, rngs::SysRng};
 use tokio::{sync::mpsc, task::JoinSet};
 
 use self::{clock::Clock, links::Links, policy_hook::HookRunner, storage::Storage};
@@ -48,6 +47,7 @@ pub fn run(config: Config, hooks: impl Hooks) -> anyhow::Result<()> {
 async fn serve(config: Config, hooks: Box<dyn Hooks>) -> anyhow::Result<()> {
     let shutdown = wait_for_shutdown();
     let reload_signal = ReloadSignal::install();
+    let vm_generation = VmGeneration::open(config.vmclock_device.as_deref())?;
     let keyring = load_keyring(&config, &config.policy, None)?;
     let manifest = keyring.manifest.clone();
     let operator_key = get_public_key(&keyring.operator_key);
@@ -84,7 +84,12 @@ async fn serve(config: Config, hooks: Box<dyn Hooks>) -> anyhow::Result<()> {
         thread_pool,
     };
     let driver = Driver {
-        signer: Signer::new(keyring, options, Box::new(UnwrapErr(SysRng)), hooks),
+        signer: Signer::new(
+            keyring,
+            options,
+            Box::new(vm_generation.create_rng()),
+            hooks,
+        ),
         clock: Clock::start(),
         hook_runner: config.policy.hook.clone().map(HookRunner::new),
         hook_queries: JoinSet::new(),
@@ -93,6 +98,7 @@ async fn serve(config: Config, hooks: Box<dyn Hooks>) -> anyhow::Result<()> {
         metrics,
         links,
         storage,
+        vm_generation,
     };
     driver.run_loop(events, reload_signal, shutdown).await
 }
@@ -138,6 +144,7 @@ struct Driver {
     metrics: Metrics,
     links: Links,
     storage: Storage,
+    vm_generation: VmGeneration,
     hook_runner: Option<Arc<HookRunner>>,
     hook_queries: JoinSet<(u64, PolicyVerdict)>,
 }
@@ -183,6 +190,9 @@ impl Driver {
                     let now = self.poll_environment();
                     self.signer.handle_policy_verdict(now, query_id, verdict);
                 }
+                batch_number = self.storage.wait_for_sync() => {
+                    self.signer.handle_audit_log_synced(self.clock.get_time(), batch_number);
+                }
                 Some(event) = events.recv() => self.handle_event(event),
                 () = async {}, if has_work => {}
                 () = &mut timer, if deadline.is_some() && !has_work => {}
@@ -201,6 +211,7 @@ impl Driver {
 
     /// Returns the time, and updates the state of the audit log. Call it before a share can be made.
     fn poll_environment(&mut self) -> Time {
+        self.vm_generation.restart_if_changed();
         let now = self.clock.get_time();
         let is_available = self
             .storage
@@ -218,8 +229,15 @@ impl Driver {
     fn perform_outputs(&mut self) {
         while let Some(output) = self.signer.poll_output() {
             match output {
-                Output::Send { peer, message } => self.links.send_message(&peer, &message),
-                Output::AppendAuditLog(records) => self.storage.append_records(records),
+                Output::Send { peer, message } => {
+                    // P5: a restored copy holds nonces that the original may have used.
+                    self.vm_generation.restart_if_changed();
+                    self.links.send_message(&peer, &message);
+                }
+                Output::AppendAuditLog {
+                    batch_number,
+                    records,
+                } => self.storage.append_records(batch_number, records),
                 Output::SaveEvidence { file_name, json } => {
                     self.storage.save_evidence(file_name, json);
                 }

@@ -1,4 +1,6 @@
-//! The thread that writes the audit log and evidence files. The signing thread never waits for it.
+//! The thread that writes the audit log and evidence files. The signing thread never blocks on it.
+//!
+//! One sync covers all records that were queued while the previous one ran.
 
 use std::{
     io, mem,
@@ -12,6 +14,7 @@ use frostproof_node::get_unix_ms;
 use frostproof_protocol::PublicKey;
 use frostproof_provision::files::{Access, replace_file};
 use prometheus_client::metrics::counter::Counter;
+use tokio::sync::Notify;
 
 use crate::audit::{AUDIT_DIRECTORY, LogWriter, Record};
 
@@ -25,6 +28,8 @@ const MAX_QUEUED_RECORD_COUNT: usize = 1 << 16;
 #[derive(Default)]
 struct Batch {
     records: Vec<Record>,
+    /// The state machine's number for the last of `records`.
+    number: u64,
     /// File name and contents. The state machine emits at most two per group.
     evidence_files: Vec<(String, String)>,
 }
@@ -40,6 +45,7 @@ struct State {
     queued: Batch,
     /// `None` while the thread is idle.
     busy_since: Option<Instant>,
+    synced_batch_number: u64,
     has_failed: bool,
     is_stopping: bool,
     has_stopped: bool,
@@ -49,6 +55,7 @@ struct State {
 struct Shared {
     state: Mutex<State>,
     changed: Condvar,
+    write_ended: Notify,
 }
 
 impl Shared {
@@ -91,11 +98,18 @@ impl Storage {
             && (state.busy_since).is_none_or(|since| now < since + STALL_TIMEOUT)
     }
 
-    pub fn append_records(&self, records: Vec<Record>) {
+    /// Waits until a write has succeeded or failed, and returns the last durable batch. Cancel safe.
+    pub async fn wait_for_sync(&self) -> u64 {
+        self.0.write_ended.notified().await;
+        self.0.lock_state().synced_batch_number
+    }
+
+    pub fn append_records(&self, batch_number: u64, records: Vec<Record>) {
         self.0.update_state(|state| {
             // Only cases add records while the log is unavailable.
             if state.queued.records.len() < 2 * MAX_QUEUED_RECORD_COUNT {
                 state.queued.records.extend(records);
+                state.queued.number = batch_number;
             }
         });
     }
@@ -141,6 +155,7 @@ impl Worker {
                 Ok(()) => {}
                 Err(error) => {
                     self.errors.inc();
+                    shared.write_ended.notify_one();
                     if !had_failed {
                         tracing::error!(data_dir = %self.data_dir.display(), %error, "cannot write the audit log; declining all rounds");
                     }
@@ -164,6 +179,7 @@ impl Worker {
             state.busy_since = Some(Instant::now());
             if batch.records.len() < MAX_QUEUED_RECORD_COUNT {
                 batch.records.extend(mem::take(&mut state.queued.records));
+                batch.number = state.queued.number;
             }
             (batch.evidence_files).append(&mut state.queued.evidence_files);
         }
@@ -181,6 +197,8 @@ impl Worker {
         };
         writer.append_records(&batch.records)?;
         batch.records = Vec::new();
+        self.shared.lock_state().synced_batch_number = batch.number;
+        self.shared.write_ended.notify_one();
         writer.reserve_space(get_unix_ms())?;
         while let Some((file_name, json)) = batch.evidence_files.last() {
             save_evidence_file(&self.data_dir.join(EVIDENCE_DIRECTORY), file_name, json)?;

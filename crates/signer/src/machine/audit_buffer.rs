@@ -1,4 +1,4 @@
-//! Audit records between two flushes. A repeated statement is counted instead of logged again.
+//! Audit records until they are durable. A repeated statement is counted instead of logged again.
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
@@ -15,8 +15,11 @@ const REPEAT_PERIOD: Duration = Duration::from_secs(60);
 
 pub(super) struct AuditBuffer {
     records: Vec<Record>,
-    /// By authorization hash and outcome.
-    recent_statements: RecentMap<(Hash, Option<PolicyReason>), ()>,
+    /// The number that `records` will be written under. Numbers start at 1.
+    batch_number: u64,
+    synced_batch_number: u64,
+    /// The batch number of each record, by authorization hash and outcome.
+    recent_statements: RecentMap<(Hash, Option<PolicyReason>), u64>,
     /// By group, statement hash and outcome.
     repeat_counts: BTreeMap<(Name, Hash, Option<PolicyReason>), u64>,
     repeat_deadline: Option<Duration>,
@@ -26,6 +29,8 @@ impl AuditBuffer {
     pub fn new() -> Self {
         Self {
             records: Vec::new(),
+            batch_number: 1,
+            synced_batch_number: 0,
             recent_statements: RecentMap::new(MAX_RECENT_STATEMENT_COUNT),
             repeat_counts: BTreeMap::new(),
             repeat_deadline: None,
@@ -37,26 +42,31 @@ impl AuditBuffer {
         self.records.push(Record { unix_ms, event });
     }
 
+    /// Returns the number of the batch that holds the record of `statement`.
     pub fn record_statement(
         &mut self,
         now: Time,
         authorization_hash: Hash,
         statement: StatementSummary,
         decline_reason: Option<PolicyReason>,
-    ) {
-        if (self.recent_statements).insert((authorization_hash, decline_reason), ()) {
+    ) -> u64 {
+        let key = (authorization_hash, decline_reason);
+        let Some(&batch_number) = self.recent_statements.get(&key) else {
+            self.recent_statements.insert(key, self.batch_number);
             let event = match decline_reason {
                 None => Event::Signed { statement },
                 Some(reason) => Event::Declined { reason, statement },
             };
-            return self.record_event(now, event);
-        }
+            self.record_event(now, event);
+            return self.batch_number;
+        };
         let key = (statement.group, statement.statement_hash, decline_reason);
         *self.repeat_counts.entry(key).or_default() += 1;
         (self.repeat_deadline).get_or_insert(now.monotonic + REPEAT_PERIOD);
         if self.repeat_counts.len() > MAX_RECENT_STATEMENT_COUNT {
             self.record_repeats(now);
         }
+        batch_number
     }
 
     pub fn record_repeats(&mut self, now: Time) {
@@ -80,7 +90,24 @@ impl AuditBuffer {
         self.records.len() >= MAX_BUFFERED_RECORD_COUNT
     }
 
-    pub fn take_records(&mut self) -> Vec<Record> {
-        mem::take(&mut self.records)
+    /// Returns the buffered records, if there are any, with their batch number.
+    pub fn take_batch(&mut self) -> Option<(u64, Vec<Record>)> {
+        if self.records.is_empty() {
+            return None;
+        }
+        self.batch_number += 1;
+        Some((self.batch_number - 1, mem::take(&mut self.records)))
+    }
+
+    pub fn mark_synced(&mut self, batch_number: u64) {
+        assert!(
+            batch_number < self.batch_number,
+            "batch {batch_number} was not emitted"
+        );
+        self.synced_batch_number = self.synced_batch_number.max(batch_number);
+    }
+
+    pub fn get_synced_batch_number(&self) -> u64 {
+        self.synced_batch_number
     }
 }

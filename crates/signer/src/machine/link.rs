@@ -8,14 +8,14 @@ use std::{
 
 use frostproof_node::TokenBucket;
 use frostproof_protocol::{
-    MemberIndex, PublicKey,
+    MemberIndex, PublicKey, ShareEnvelope, Signed,
     wire::{
         CoordinatorToSigner, DeclineReason, MAX_POOL_SIZE, SignRequest, SignerToCoordinator,
         WireCommitment,
     },
 };
 
-use super::{Signer, nonce_pool::NoncePool, verification::VerifiedRound};
+use super::{Signer, nonce_pool::NoncePool, shares::ApprovedRound, verification::VerifiedRound};
 use crate::Limits;
 
 /// Each round needs its own nonce, so an honest coordinator stays below this.
@@ -31,7 +31,10 @@ pub(super) struct CoordinatorLink {
     queue: VecDeque<Box<SignRequest>>,
     /// Rounds that wait for the policy hook, by query id.
     waiting_rounds: BTreeMap<u64, VerifiedRound>,
-    /// The size of the requests in `queue` and `waiting_rounds`.
+    pub approved_rounds: Vec<ApprovedRound>,
+    /// Shares that wait for the audit log.
+    pub held_shares: Vec<(ApprovedRound, Signed<ShareEnvelope>)>,
+    /// The size of the requests in all of these.
     pending_bytes: usize,
     round_bucket: TokenBucket,
     byte_bucket: TokenBucket,
@@ -49,6 +52,8 @@ impl CoordinatorLink {
             pool: NoncePool::new(limits),
             queue: VecDeque::new(),
             waiting_rounds: BTreeMap::new(),
+            approved_rounds: Vec::new(),
+            held_shares: Vec::new(),
             pending_bytes: 0,
             round_bucket: create_bucket(limits.rounds_per_second.get()),
             byte_bucket: create_bucket(limits.bytes_per_second),
@@ -66,8 +71,18 @@ impl CoordinatorLink {
         Some(round)
     }
 
+    pub fn insert_approved_round(&mut self, approved: ApprovedRound) {
+        self.pending_bytes += get_size_bytes(&approved.round.request);
+        self.approved_rounds.push(approved);
+    }
+
+    pub fn release_request(&mut self, request: &SignRequest) {
+        self.pending_bytes -= get_size_bytes(request);
+    }
+
     fn try_admit(&mut self, now: Duration, size_bytes: usize) -> bool {
-        self.queue.len() + self.waiting_rounds.len() < MAX_PENDING_ROUND_COUNT
+        self.queue.len() + self.waiting_rounds.len() + self.held_shares.len()
+            < MAX_PENDING_ROUND_COUNT
             && self.pending_bytes + size_bytes <= MAX_PENDING_BYTES
             && self.round_bucket.try_take(now, 1.0)
             && self.byte_bucket.try_take(now, size_bytes as f64)
@@ -108,6 +123,7 @@ impl Signer {
         let is_synced = self.evidence_sync.has_synced();
         self.links.values().any(|link| {
             !link.queue.is_empty()
+                || !link.approved_rounds.is_empty()
                 || link.pool.needs_reserve()
                 || is_synced && link.pool.owes_commitments()
         })
@@ -124,19 +140,22 @@ impl Signer {
                 }
             }
         }
-        let requests = self.dequeue_slice();
-        if offers.is_empty() && requests.is_empty() {
-            if let Some(link) = (self.links.values_mut()).find(|link| link.pool.needs_reserve()) {
-                link.pool.fill_reserve(now, &mut self.nonce_source);
-            }
-            return;
-        }
         // An offer that replaces the pool must precede the replacements in this slice's replies.
+        let has_offered = !offers.is_empty();
         for (peer, offer) in offers {
             self.send_to_coordinator(peer, offer);
             self.update_gauges();
         }
-        self.process_rounds(requests);
+        let has_signed = self.sign_approved_rounds();
+        let requests = self.dequeue_slice();
+        if !requests.is_empty() {
+            self.process_rounds(requests);
+        } else if !has_offered
+            && !has_signed
+            && let Some(link) = (self.links.values_mut()).find(|link| link.pool.needs_reserve())
+        {
+            link.pool.fill_reserve(now, &mut self.nonce_source);
+        }
     }
 
     /// Lets rounds that were checked under the previous manifest and policy start again.

@@ -14,6 +14,7 @@ mod nonce_pool;
 mod observer;
 mod recent_map;
 mod rounds;
+mod shares;
 mod verification;
 
 use std::{
@@ -39,7 +40,7 @@ use crate::{
     audit::Record,
 };
 
-/// Header reports and audit records share one timer, so that both cost one wake-up.
+/// Header reports share one timer with the audit records that no share waits for.
 const FLUSH_DELAY: Duration = Duration::from_secs(1);
 /// A larger step of the wall clock against the monotonic clock drops all nonces.
 const MAX_CLOCK_STEP_MS: u128 = 2000;
@@ -72,8 +73,11 @@ pub enum Output {
         query_id: u64,
         query: Box<PolicyQuery>,
     },
-    /// Append to the audit log and sync it. Nothing waits for this.
-    AppendAuditLog(Vec<Record>),
+    /// Append to the audit log, sync it, and call [`Signer::handle_audit_log_synced`] (P10).
+    AppendAuditLog {
+        batch_number: u64,
+        records: Vec<Record>,
+    },
     /// Keep evidence against this signer.
     SaveEvidence {
         file_name: String,
@@ -112,6 +116,7 @@ pub struct Signer {
     links: BTreeMap<PublicKey, CoordinatorLink>,
     last_served_coordinator: PublicKey,
     next_query_id: u64,
+    approved_round_count: u64,
     /// Authorizations that recently passed the policy hook and the rate limit.
     approvals: RecentMap<Hash, ()>,
     statement_bucket: Option<TokenBucket>,
@@ -153,6 +158,7 @@ impl Signer {
             links: BTreeMap::new(),
             last_served_coordinator: PublicKey([0; 32]),
             next_query_id: 0,
+            approved_round_count: 0,
             approvals: RecentMap::new(4096),
             statement_bucket: None,
             audit_buffer: AuditBuffer::new(),
@@ -226,6 +232,8 @@ impl Signer {
     /// Replaces the manifest, the shares and the policy. The caller checks the manifest update.
     pub fn handle_reload(&mut self, now: Time, keyring: Keyring, policy: Policy) {
         self.advance_time(now);
+        // These were approved under the previous keyring, which has their key shares.
+        self.sign_approved_rounds();
         let added_groups = (keyring.memberships.keys())
             .filter(|hash| !self.keyring.memberships.contains_key(hash));
         self.evidence_sync.retry_rejected(added_groups.copied());
@@ -244,11 +252,6 @@ impl Signer {
         self.advance_time(now);
         self.audit_buffer.record_repeats(now);
         self.flush_buffers();
-    }
-
-    /// While the audit log is unavailable, every round is declined.
-    pub fn set_audit_log_available(&mut self, is_available: bool) {
-        self.is_audit_log_available = is_available;
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
@@ -364,9 +367,15 @@ impl Signer {
     fn flush_buffers(&mut self) {
         self.flush_deadline = None;
         self.report_headers();
-        let records = self.audit_buffer.take_records();
-        if !records.is_empty() {
-            (self.actions.outputs).push_back(Output::AppendAuditLog(records));
+        self.flush_audit_records();
+    }
+
+    fn flush_audit_records(&mut self) {
+        if let Some((batch_number, records)) = self.audit_buffer.take_batch() {
+            self.actions.outputs.push_back(Output::AppendAuditLog {
+                batch_number,
+                records,
+            });
         }
     }
 

@@ -1,9 +1,7 @@
-//! From a queued sign request to its one reply: verify, approve, sign.
+//! From a queued sign request to its approval or its decline.
 //!
-//! Verification and signing are pure and may run in parallel. Approval reads and changes the
-//! signer's state, and takes the nonce as its last step, so a round that waits holds no secret.
+//! Verification is pure and may run in parallel. Approval reads and changes the signer's state.
 
-use frostproof_frost::Nonce;
 use frostproof_protocol::{
     MAX_MEMBER_COUNT, PolicyDecline, PolicyReason, PublicKey,
     wire::{DeclineReason, RoundOutcome, SignRequest, SignerToCoordinator, WireCommitment},
@@ -12,10 +10,10 @@ use rayon::prelude::*;
 
 use super::{
     Output, Signer, Time,
-    envelope::create_envelope,
+    shares::ApprovedRound,
     verification::{VerifiedRound, verify_request},
 };
-use crate::{Outgoing, PolicyQuery, PolicyVerdict, SignedRound, audit::StatementSummary};
+use crate::{PolicyQuery, PolicyVerdict, audit::StatementSummary};
 
 enum Rejection {
     Transient(DeclineReason),
@@ -34,8 +32,10 @@ impl Signer {
     pub fn handle_policy_verdict(&mut self, now: Time, query_id: u64, verdict: PolicyVerdict) {
         self.advance_time(now);
         let round = (self.links.values_mut()).find_map(|link| link.remove_waiting_round(query_id));
-        let approved = round.and_then(|round| self.approve_round(round, Some(verdict)));
-        self.sign_rounds(approved.into_iter().collect());
+        if let Some(round) = round {
+            self.approve_round(round, Some(verdict));
+            self.start_audit_sync();
+        }
     }
 
     pub(super) fn process_rounds(&mut self, requests: Vec<(PublicKey, Box<SignRequest>)>) {
@@ -43,17 +43,16 @@ impl Signer {
         let results = self.map_in_parallel(requests, |(peer, request)| {
             verify_request(keyring, peer, &request).map_err(|reason| (peer, request, reason))
         });
-        let mut approved = Vec::with_capacity(results.len());
         for result in results {
             match result {
                 Ok(round) => {
                     self.record_header(&round.header);
-                    approved.extend(self.approve_round(round, None));
+                    self.approve_round(round, None);
                 }
                 Err((peer, request, reason)) => self.decline_round(peer, &request, reason),
             }
         }
-        self.sign_rounds(approved);
+        self.start_audit_sync();
     }
 
     pub(super) fn decline_round(
@@ -67,28 +66,33 @@ impl Signer {
         self.reply_without_share(peer, request, RoundOutcome::Decline(reason));
     }
 
-    /// Returns the round with its nonce, or else replies or starts the policy hook.
-    fn approve_round(
-        &mut self,
-        round: VerifiedRound,
-        hook_verdict: Option<PolicyVerdict>,
-    ) -> Option<(VerifiedRound, Nonce)> {
+    /// Records the round and queues it for signing, or else replies or starts the policy hook.
+    fn approve_round(&mut self, round: VerifiedRound, hook_verdict: Option<PolicyVerdict>) {
         match self.check_round(&round, hook_verdict) {
-            Ok(nonce) => return Some((round, nonce)),
+            Ok(()) => {
+                let batch_number = self.record_statement(&round, None);
+                self.approved_round_count += 1;
+                if let Some(link) = self.links.get_mut(&round.get_coordinator()) {
+                    link.insert_approved_round(ApprovedRound {
+                        round,
+                        batch_number,
+                        sequence_number: self.approved_round_count,
+                    });
+                }
+            }
             Err(Rejection::Transient(reason)) => {
                 self.decline_round(round.get_coordinator(), &round.request, reason);
             }
             Err(Rejection::Policy(reason)) => self.decline_by_policy(&round, reason),
             Err(Rejection::NeedsPolicyHook) => self.query_policy_hook(round),
         }
-        None
     }
 
     fn check_round(
         &mut self,
         round: &VerifiedRound,
         hook_verdict: Option<PolicyVerdict>,
-    ) -> Result<Nonce, Rejection> {
+    ) -> Result<(), Rejection> {
         let request = &round.request;
         let descriptor_hash = request.descriptor_hash;
         if self.bans.contains_key(&round.get_coordinator()) {
@@ -102,9 +106,8 @@ impl Signer {
             return Err(DeclineReason::ExcludedMember.into());
         }
         let commitment = &request.commitments[round.commitment_index].1;
-        let pool = (self.links.get_mut(&round.get_coordinator()))
-            .map(|link| &mut link.pool)
-            .filter(|pool| pool.contains(commitment))
+        (self.links.get(&round.get_coordinator()))
+            .filter(|link| link.pool.contains(commitment))
             .ok_or(DeclineReason::UnknownCommitment)?;
         if !self.is_audit_log_available {
             return Err(DeclineReason::AuditLogUnavailable.into());
@@ -133,7 +136,7 @@ impl Signer {
         if self.policy.hook.is_some() || self.statement_bucket.is_some() {
             self.approvals.insert(round.authorization_hash, ());
         }
-        Ok((pool.take_nonce(commitment)).ok_or(DeclineReason::UnknownCommitment)?)
+        Ok(())
     }
 
     fn query_policy_hook(&mut self, round: VerifiedRound) {
@@ -171,44 +174,6 @@ impl Signer {
         self.reply_without_share(round.get_coordinator(), &round.request, outcome);
     }
 
-    fn sign_rounds(&mut self, approved: Vec<(VerifiedRound, Nonce)>) {
-        let keyring = self.keyring.clone();
-        let results = self.map_in_parallel(approved, |(round, nonce)| {
-            let envelope = create_envelope(&keyring, &round, nonce);
-            (round, envelope)
-        });
-        for (round, envelope) in results {
-            self.metrics.self_checks.inc();
-            let group = &keyring.memberships[&round.package.descriptor_hash].group;
-            let peer = round.get_coordinator();
-            let (outcome, signed_round) = match envelope {
-                Ok(envelope) => {
-                    self.metrics.shares.inc();
-                    self.record_statement(&round, None);
-                    let signed_round = SignedRound {
-                        group,
-                        package: &round.package,
-                        header: &round.header,
-                        commitment: &round.package.commitments[round.commitment_index],
-                    };
-                    (RoundOutcome::Share(envelope), Some(signed_round))
-                }
-                Err(error) => {
-                    tracing::error!(group = %group.get_id(), %error, "withholding a share; the key share in memory or the hardware may be faulty");
-                    self.metrics.count_decline(DeclineReason::SelfCheckFailed);
-                    (RoundOutcome::Decline(DeclineReason::SelfCheckFailed), None)
-                }
-            };
-            let reply = Outgoing::Coordinator(SignerToCoordinator::Reply {
-                round_counter: round.request.round_id.counter,
-                outcome,
-                replacement: self.create_replacement(peer),
-            });
-            self.hooks
-                .intercept_outgoing(self.now, peer, reply, signed_round, &mut self.actions);
-        }
-    }
-
     /// N2: burns the request's nonce. It is searched among all entries, because the signer's own
     /// entry is unknown in a malformed request or an unknown group.
     fn reply_without_share(
@@ -229,12 +194,17 @@ impl Signer {
         self.send_to_coordinator(peer, reply);
     }
 
-    fn create_replacement(&mut self, peer: PublicKey) -> Option<WireCommitment> {
+    pub(super) fn create_replacement(&mut self, peer: PublicKey) -> Option<WireCommitment> {
         let pool = &mut self.links.get_mut(&peer)?.pool;
         pool.create_replacement(self.now.monotonic, &mut self.nonce_source)
     }
 
-    fn record_statement(&mut self, round: &VerifiedRound, decline_reason: Option<PolicyReason>) {
+    /// Returns the number of the audit batch that holds the record.
+    fn record_statement(
+        &mut self,
+        round: &VerifiedRound,
+        decline_reason: Option<PolicyReason>,
+    ) -> u64 {
         let request = &round.request;
         let keyring = &self.keyring;
         let summary = StatementSummary {
@@ -249,17 +219,18 @@ impl Signer {
             coordinator: keyring.coordinators[&round.get_coordinator()].name.clone(),
             package_hash: round.header.body.package_hash,
         };
-        (self.audit_buffer).record_statement(
+        let batch_number = self.audit_buffer.record_statement(
             self.now,
             round.authorization_hash,
             summary,
             decline_reason,
         );
         self.schedule_flush();
+        batch_number
     }
 
     /// Keeps the order of `items`. A single item is not worth waking another thread.
-    fn map_in_parallel<T: Send, U: Send>(
+    pub(super) fn map_in_parallel<T: Send, U: Send>(
         &self,
         items: Vec<T>,
         map: impl Fn(T) -> U + Send + Sync,

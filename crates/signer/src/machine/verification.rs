@@ -1,10 +1,12 @@
 //! The checks of a sign request that depend only on the manifest. They may run on any thread.
 
+use std::sync::Arc;
+
 use frostproof_formats::{build_message, get_subject_names, validate_statement};
 use frostproof_frost::Round;
 use frostproof_protocol::{
-    Authorization, Canonical, CommitmentPackage, Hash, Identifier, Name, PackageCommitment, Point,
-    PublicKey, RoundHeader, Signed,
+    Authorization, Canonical, CommitmentPackage, Group, Hash, Identifier, Name, PackageCommitment,
+    Point, PublicKey, RoundHeader, Signed,
     wire::{DeclineReason, SignRequest},
 };
 
@@ -14,6 +16,7 @@ use crate::Keyring;
 /// the link's coordinator signed.
 pub(super) struct VerifiedRound {
     pub request: SignRequest,
+    pub group: Arc<Group>,
     pub round: Round,
     pub package: CommitmentPackage,
     pub header: Signed<RoundHeader>,
@@ -113,6 +116,7 @@ pub(super) fn verify_request(
     }
     Ok(VerifiedRound {
         request: request.clone(),
+        group: group.clone(),
         round,
         package,
         header,

@@ -1,5 +1,6 @@
 //! The state machine, driven in memory.
 
+mod audit;
 mod hooks;
 mod nonces;
 mod observer;

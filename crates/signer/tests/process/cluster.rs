@@ -71,6 +71,12 @@ impl Listener {
         }
     }
 
+    /// Fails if a frame precedes the end of the link.
+    pub async fn expect_disconnect(&mut self) {
+        let event = wait_for(self.events.recv()).await.unwrap();
+        assert!(matches!(event, LinkEvent::Disconnected(_)), "{event:?}");
+    }
+
     pub fn send_frame(&self, frame: impl Into<Vec<u8>>) {
         self.link
             .as_ref()
@@ -178,6 +184,10 @@ impl Cluster {
 
     pub async fn start_signer(&mut self) {
         self.spawn_signer();
+        self.accept_signer().await;
+    }
+
+    pub async fn accept_signer(&mut self) {
         self.gateway.accept_link().await;
         self.gateway
             .send_frame(encode_message(&GatewayToSigner::Leader {

@@ -16,7 +16,7 @@ use frostproof_protocol::{
     },
 };
 use frostproof_provision::{save_key_shares, save_manifest};
-use frostproof_signer::Config;
+use frostproof_signer::{Config, fixture::write_vm_generation};
 use rustix::process::Signal;
 
 use self::cluster::{Cluster, wait_for};
@@ -42,6 +42,61 @@ async fn signs_reports_and_logs_then_flushes_on_sigterm() {
     cluster.send_signal(Signal::TERM);
     assert!(cluster.wait_for_exit().await.success());
     assert_eq!(cluster.read_logged_names(), ["a", "b"]);
+}
+
+#[tokio::test]
+async fn log_holds_the_record_after_sigkill_at_the_reply() {
+    let mut cluster = Cluster::start("").await;
+    assert!(matches!(cluster.request_share(0, "a").await, Share(_)));
+    cluster.send_signal(Signal::KILL);
+    cluster.wait_for_exit().await;
+    assert_eq!(cluster.read_logged_names(), ["a"]);
+}
+
+#[tokio::test]
+async fn stops_when_the_configured_vmclock_device_has_no_counter() {
+    let mut cluster = Cluster::create("vmclock_device = 'vmclock'");
+    fs::write(
+        cluster.get_path("vmclock"),
+        [b"VCLK".as_slice(), &[0; 108]].concat(),
+    )
+    .unwrap();
+    cluster.spawn_signer();
+    cluster
+        .wait_for_log("vmclock: the device has no VM generation counter")
+        .await;
+    assert!(!cluster.wait_for_exit().await.success());
+}
+
+#[tokio::test]
+async fn withholds_the_share_of_a_round_that_spans_a_restore() {
+    let mut cluster = Cluster::create("");
+    let [device, started, resumed] =
+        ["vmclock", "started", "resumed"].map(|name| cluster.get_path(name));
+    let script = r#"touch "$0"; until [ -e "$1" ]; do sleep 0.02; done; echo allow"#;
+    cluster.write_config(&format!(
+        "vmclock_device = 'vmclock'
+        [policy.hook]
+        program = '/bin/sh'
+        timeout_ms = 100000
+        arguments = ['-c', '{script}', {started:?}, {resumed:?}]"
+    ));
+    write_vm_generation(&device, 1);
+    cluster.start_signer().await;
+    let request = cluster.create_request(0, "a");
+    cluster.send_request(request.clone());
+    wait_until(|| started.exists()).await;
+    write_vm_generation(&device, 2);
+    fs::write(resumed, "").unwrap();
+
+    cluster.coordinator.expect_disconnect().await;
+    cluster.accept_signer().await;
+    cluster.send_request(request);
+    assert_eq!(
+        cluster.receive_message().await,
+        Some(Decline(UnknownCommitment))
+    );
+    assert!(matches!(cluster.request_share(0, "a").await, Share(_)));
 }
 
 #[tokio::test]
@@ -214,7 +269,10 @@ async fn declines_on_a_full_disk_and_loses_no_record() {
         ..original_limit
     };
     prlimit(Some(cluster.get_pid()), Resource::Fsize, zero_limit).unwrap();
-    assert!(matches!(cluster.request_share(0, "a").await, Share(_)));
+    assert_eq!(
+        cluster.request_share(0, "a").await,
+        Decline(AuditLogUnavailable)
+    );
     cluster.wait_for_log("cannot write the audit log").await;
     assert_eq!(
         cluster.request_share(0, "b").await,

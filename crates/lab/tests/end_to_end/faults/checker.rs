@@ -103,3 +103,37 @@ async fn digests_find_a_message_that_the_clients_did_not_submit() {
         );
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn audit_records_survive_sigkill_and_their_removal_breaks_p10() {
+    let cluster = FaultCluster::start().await;
+    cluster.sign_release("group-0", 1).await.unwrap();
+    let names = cluster.list_node_names(NodeRole::Signer);
+    for name in &names {
+        cluster.kill_node(name).unwrap();
+    }
+    write_final_state(&cluster.client, &cluster.cluster.directory)
+        .await
+        .unwrap();
+    let report = check_directory(&cluster.cluster, &[]).unwrap();
+    let envelope_count = report.get_checked_count(Promise::P10);
+    assert!(report.is_passed() && envelope_count >= 10, "{report}");
+
+    for name in &names {
+        fs::remove_dir_all(
+            cluster
+                .cluster
+                .get_node(name)
+                .unwrap()
+                .data_dir
+                .join("audit"),
+        )
+        .unwrap();
+    }
+    let report = check_directory(&cluster.cluster, &[]).unwrap();
+    assert_eq!(report.list_broken_promises(), [Promise::P10]);
+    assert_eq!(
+        report.promises[&Promise::P10].violation_count,
+        envelope_count
+    );
+}

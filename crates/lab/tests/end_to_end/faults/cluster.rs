@@ -216,6 +216,7 @@ impl FaultCluster {
                 Promise::P5,
                 Promise::P7,
                 Promise::P8,
+                Promise::P10,
             ] {
                 assert!(report.get_checked_count(promise) > 0, "{report}");
             }

@@ -5,6 +5,7 @@ mod clocks;
 mod cluster;
 mod crashes;
 mod disks;
+mod memory_snapshots;
 mod network;
 mod partitions;
 pub mod processes;

@@ -289,7 +289,9 @@ async fn signers_and_coordinators_restart_with_old_empty_or_damaged_disks() {
             ("coordinator-0", "", Damage::Corrupt),
         ] {
             cluster.kill_node(name)?;
-            damage_files(&cluster.cluster.get_node(name)?.data_dir, pattern, damage)?;
+            let node = cluster.cluster.get_node(name)?;
+            frostproof_lab::check::preserve_audit_records(&cluster.cluster, node)?;
+            damage_files(&node.data_dir, pattern, damage)?;
             restart_or_replace(&cluster, name).await?;
         }
         cluster.expect_progress_without_spare_nodes().await
