@@ -115,30 +115,22 @@ impl FromRequestParts<Arc<Api>> for Admin {
 
 /// Like [`Caller`], but a gateway without a leader relies on its local token table: status and
 /// metrics are needed most during an outage, and contain no client's data.
-pub(crate) struct DiagnosticCaller;
+pub(crate) struct DiagnosticCaller(pub Arc<TokenRecord>);
 
 impl FromRequestParts<Arc<Api>> for DiagnosticCaller {
     type Rejection = Problem;
 
     async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Result<Self, Problem> {
-        if api
-            .context
-            .reader
-            .get_token(&compute_token_hash(parts)?)
-            .is_some()
-        {
+        let token_hash = compute_token_hash(parts)?;
+        let get_token = || api.context.reader.get_token(&token_hash);
+        if get_token().is_some() {
             // On failure the local table decides.
             let _ = timeout(DIAGNOSTIC_LEASE_TIMEOUT, api.barrier.acquire_lease()).await;
-            if api
-                .context
-                .reader
-                .get_token(&compute_token_hash(parts)?)
-                .is_some()
-            {
-                return Ok(Self);
+            if let Some(token) = get_token() {
+                return Ok(Self(token));
             }
         }
-        Caller::from_request_parts(parts, api).await.map(|_| Self)
+        Ok(Self(Caller::from_request_parts(parts, api).await?.token))
     }
 }
 

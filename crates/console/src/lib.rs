@@ -23,11 +23,14 @@ const FILES: &[(&str, &str)] = embed_files![
     "icon.svg",
     "api.js",
     "dom.js",
+    "errors.js",
     "evidence.js",
     "groups.js",
     "main.js",
     "overview.js",
+    "request.js",
     "requests.js",
+    "route.js",
     "state.js",
 ];
 

@@ -1,21 +1,23 @@
 // Calls to the gateway that served this page. The token travels only in the Authorization header.
 
 /**
- * @typedef {{name: string, is_connected: boolean, is_banned: boolean, ready_signer_count: number,
- *   outstanding_request_count: number, latency_ms: number}} Coordinator
+ * @typedef {{name: string, is_connected: boolean, is_banned: boolean, ready_signer_count?: number,
+ *   outstanding_request_count?: number, latency_ms?: number}} Coordinator
  * @typedef {{name: string, reported_by: string, round_trip_ms: number, failure_count: number}} SlowSigner
  * @typedef {{leader: ?string, gateway: ?string, ready: boolean, boot_gate: string, version: string,
  *   deployment_id: string, manifest_serial: number, signer_count: number, now_unix_ms: number,
  *   signed_request_count: number, refused_request_count: number, pending_request_count: number,
  *   oldest_pending_unix_ms: ?number, exclusion_count: number, banned_coordinator_count: number,
- *   cluster: {connected_signer_count: number, coordinators: Coordinator[], slow_signers: SlowSigner[]}}} Status
+ *   signatures_per_second: number, p50_wait_ms: ?number, p99_wait_ms: ?number, max_wait_ms: ?number,
+ *   cluster: {connected_signer_count?: number, coordinators: Coordinator[], slow_signers: SlowSigner[]}}} Status
  * @typedef {{id: string, threshold: number, key_id: string, formats: string[], retired: boolean,
  *   members: {name: string, organization: string}[]}} Group
  * @typedef {{group: string, member: string, evidence_id: string, excluded_at_unix_ms: number}} Exclusion
  * @typedef {{coordinator: string, evidence_id: string, banned_at_unix_ms: number}} Ban
  * @typedef {{id: string, group: string, state: "pending" | "signed" | "refused", idempotency_key: ?string,
  *   release: ?string, priority: string, accepted_at_unix_ms: number, finished_at_unix_ms: ?number,
- *   attempt_count?: number, code?: string, detail?: string}} SigningRequest
+ *   attempt_count?: number, code?: string, detail?: string, signature?: string, key_id?: string, envelope?: object,
+ *   signature_file?: string}} SigningRequest
  * @typedef {{start_offset_ms: number, selected: string[], silent: string[], declined: string[],
  *   invalid: string[]}} Attempt
  */
@@ -39,30 +41,31 @@ export function setToken(token) {
  * @param {string[]} segments The path after `/v1/`.
  * @param {Record<string, string>} query Empty values are omitted.
  */
-export async function fetchResponse(segments, query = {}) {
+export async function fetchResponse(segments, query = {}, timeoutMs = CALL_TIMEOUT_MS) {
   const token = getToken() ?? "";
   if (!/^[!-~]+$/.test(token)) throw new AuthenticationError("the token must consist of visible ASCII characters");
   const parameters = new URLSearchParams(Object.entries(query).filter(([, value]) => value));
   const response = await fetch(`../v1/${segments.map(encodeURIComponent).join("/")}?${parameters}`, {
     headers: { Authorization: `Bearer ${token}` },
     cache: "no-store",
-    signal: AbortSignal.timeout(CALL_TIMEOUT_MS),
+    signal: AbortSignal.timeout(timeoutMs),
   }).catch((cause) => {
     throw new Error(`this gateway does not answer: ${cause.message}`, { cause });
   });
   // 409 is the status of a refused request.
   if (response.ok || response.status === 409) return response;
   const problem = await response.json().catch(() => ({}));
-  const message = problem.detail ?? `HTTP status ${response.status}`;
+  const message = problem.detail ?? `this gateway does not answer: a proxy returned HTTP status ${response.status}`;
   throw response.status === 401 ? new AuthenticationError(message) : new Error(message);
 }
 
 /**
  * @param {string[]} segments
  * @param {Record<string, string>} [query]
+ * @param {number} [timeoutMs]
  */
-export async function fetchJson(segments, query) {
-  return (await fetchResponse(segments, query)).json();
+export async function fetchJson(segments, query, timeoutMs) {
+  return (await fetchResponse(segments, query, timeoutMs)).json();
 }
 
 /** @param {string} name The list's path after `/v1/`. */

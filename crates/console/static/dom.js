@@ -1,11 +1,18 @@
 // Builds elements. A string always becomes a text node, so no value from the API is parsed as HTML.
 
+import { getParameter, setParameter } from "./route.js";
+
 /** @typedef {Node | string} Content */
 /**
  * A view with `setParameters` is kept when only the parameters in the URL change.
  * @typedef {{root: HTMLElement, update: () => void | Promise<void>,
  *   setParameters?: (parameters: URLSearchParams) => void}} View
  */
+
+const OBJECT_URL_LIFETIME_MS = 60_000;
+export const NOT_LOADED_TEXT = "Not loaded.";
+
+export const getElement = (/** @type {string} */ id) => /** @type {HTMLElement} */ (document.getElementById(id));
 
 /**
  * @template {keyof HTMLElementTagNameMap} Tag
@@ -62,9 +69,10 @@ export function createFieldList(fields) {
 
 /**
  * @param {string[]} headings
- * @param {Content[][]} rows
+ * @param {?Content[][] | undefined} rows Absent if the list is unknown.
  */
 export function createTable(headings, rows, emptyText = "None.") {
+  if (!rows) return createNote(NOT_LOADED_TEXT);
   if (rows.length === 0) return createNote(emptyText);
   const createRow = (/** @type {"th" | "td"} */ tag, /** @type {Content[]} */ cells) =>
     createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));
@@ -76,36 +84,67 @@ export function createTable(headings, rows, emptyText = "None.") {
 /**
  * Creates a table that renders one page of a list in memory.
  * @template Item
+ * @param {string} pageKey The URL parameter that holds the page index.
  * @param {string[]} headings
- * @param {() => Item[]} listItems
+ * @param {() => ?Item[] | undefined} listItems
  * @param {(item: Item) => Content[]} createCells
  */
-export function createPagedTable(headings, listItems, createCells, pageSize = 25) {
+export function createPagedTable(pageKey, headings, listItems, createCells, pageSize = 25) {
   let pageIndex = 0;
   const [table, range] = [createBlock(""), createSpan("muted")];
-  const previous = createElement("button", { onclick: () => update(pageIndex - 1) }, "Previous");
-  const next = createElement("button", { onclick: () => update(pageIndex + 1) }, "Next");
+  const previous = createElement("button", { onclick: () => showPage(pageIndex - 1) }, "Previous");
+  const next = createElement("button", { onclick: () => showPage(pageIndex + 1) }, "Next");
   const controls = createBlock("controls", previous, next, range);
-  function update(requestedIndex = pageIndex) {
-    const items = listItems();
-    pageIndex = Math.max(0, Math.min(requestedIndex, Math.ceil(items.length / pageSize) - 1));
+  function showPage(/** @type {number} */ index) {
+    setParameter(pageKey, index ? `${index}` : "");
+    update();
+  }
+  function update() {
+    const loadedItems = listItems();
+    const items = loadedItems ?? [];
+    pageIndex = Math.max(0, Math.min(parseInt(getParameter(pageKey)) || 0, Math.ceil(items.length / pageSize) - 1));
     const start = pageIndex * pageSize;
     const end = Math.min(start + pageSize, items.length);
-    updateChildren(table, createTable(headings, items.slice(start, end).map(createCells)));
+    updateChildren(table, createTable(headings, loadedItems?.slice(start, end).map(createCells)));
     updateChildren(range, `${formatCount(start + 1)} to ${formatCount(end)} of ${formatCount(items.length)}`);
     previous.disabled = start === 0;
     next.disabled = end === items.length;
     controls.hidden = items.length <= pageSize;
   }
-  return { root: createBlock("", table, controls), update };
+  return { root: createBlock("", table, controls), update, showPage };
 }
 
-export const formatCount = (/** @type {?number} */ count) =>
+/**
+ * Creates an input whose text is kept in the URL parameter `search`.
+ * @param {string} placeholder
+ * @param {() => void} handleChange
+ */
+export function createSearchInput(placeholder, handleChange) {
+  const input = createElement("input", { type: "search", placeholder, ariaLabel: "Search", value: getParameter("search") });
+  input.oninput = () => {
+    setParameter("search", input.value);
+    handleChange();
+  };
+  return input;
+}
+
+/**
+ * Saves through an object URL, because a link to the API could not carry the token in a header.
+ * @param {Blob} content
+ * @param {string} fileName
+ */
+export function saveFile(content, fileName) {
+  const href = URL.createObjectURL(content);
+  createElement("a", { href, download: fileName }).click();
+  setTimeout(() => URL.revokeObjectURL(href), OBJECT_URL_LIFETIME_MS);
+}
+
+export const formatCount = (/** @type {?number | undefined} */ count) =>
   count?.toLocaleString("en-US", { maximumFractionDigits: count < 10 ? 1 : 0 }) ?? "–";
 
-/** @param {?number} durationMs */
+/** @param {?number | undefined} durationMs */
 export function formatDuration(durationMs) {
-  if (durationMs === null) return "–";
+  if (typeof durationMs !== "number") return "–";
   if (durationMs < 1000) return `${Math.round(durationMs)} ms`;
   if (durationMs < 120_000) return `${(durationMs / 1000).toFixed(1)} s`;
   if (durationMs < 7_200_000) return `${Math.round(durationMs / 60_000)} min`;

@@ -3,8 +3,8 @@
 /** @import {View} from "./dom.js" */
 /** @import {GroupState, State} from "./state.js" */
 import {
-  createBadge, createBlock, createElement, createFieldList, createLink, createNote, createPagedTable, createPanel,
-  createSpan, createTable, createUserText, formatCount, updateChildren,
+  createBadge, createBlock, createFieldList, createLink, createNote, createPagedTable, createPanel,
+  createSearchInput, createSpan, createTable, createUserText, formatCount, updateChildren, NOT_LOADED_TEXT,
 } from "./dom.js";
 
 /** @param {number} spareCount */
@@ -21,8 +21,9 @@ function createSpareBadge(group) {
 
 const getSlowNames = (/** @type {State} */ state) => new Set(state.status?.cluster.slow_signers.map(({ name }) => name));
 
-/** @param {GroupState[]} groups Sorted by `spareCount`. */
+/** @param {?GroupState[]} groups Sorted by `spareCount`. */
 export function createSpareDistribution(groups) {
+  if (!groups) return createNote(NOT_LOADED_TEXT);
   /** @type {Map<number, number>} */
   const groupCounts = new Map();
   for (const group of groups.filter(({ retired }) => !retired)) {
@@ -46,17 +47,14 @@ export function createSpareDistribution(groups) {
  */
 export function createGroupsView(state, parameters) {
   const spare = parameters.get("spare");
-  const search = createElement("input", {
-    type: "search", placeholder: "Group, or exact signer", ariaLabel: "Search",
-    value: parameters.get("search") ?? "", oninput: () => table.update(0),
-  });
+  const search = createSearchInput("Group, or exact signer", () => table.showPage(0));
   const listGroups = () => {
     const text = search.value.trim();
-    return state.groups.filter((group) =>
+    return state.groups?.filter((group) =>
       (spare === null || (!group.retired && `${Math.max(-1, group.spareCount)}` === spare))
       && (group.id.includes(text) || group.members.some(({ name }) => name === text)));
   };
-  const table = createPagedTable(["Group", "Spare members", "Threshold", "Excluded", "Slow"], listGroups, (group) => {
+  const table = createPagedTable("page", ["Group", "Spare members", "Threshold", "Excluded", "Slow"], listGroups, (group) => {
     const slowNames = getSlowNames(state);
     const excludedNames = group.exclusions.map(({ member }) => member);
     const slowMembers = group.members.filter(({ name }) => slowNames.has(name) && !excludedNames.includes(name));
@@ -80,8 +78,8 @@ export function createGroupsView(state, parameters) {
 export function createGroupView(state, parameters) {
   const root = createBlock("");
   function update() {
-    const group = state.groups.find(({ id }) => id === parameters.get("id"));
-    if (!group) return updateChildren(root, state.hasLists ? createNote("The token's scope has no group with this id.") : "");
+    const group = state.groups?.find(({ id }) => id === parameters.get("id"));
+    if (!group) return updateChildren(root, createNote(state.groups ? "The token's scope has no group with this id." : NOT_LOADED_TEXT));
     const slowNames = getSlowNames(state);
     const rows = group.members.map(({ name, organization }) => [
       createLink(name, "groups", { search: name }),

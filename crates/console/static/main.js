@@ -1,15 +1,16 @@
 // Sign-in, routing by URL fragment, and the polling loop.
 
 /** @import {View} from "./dom.js" */
-import { AuthenticationError, getToken, setToken } from "./api.js";
-import { createNote, updateChildren } from "./dom.js";
+import { getToken, setToken } from "./api.js";
+import { getElement, updateChildren } from "./dom.js";
+import { clearErrors, reportResult, setError } from "./errors.js";
 import { createEvidenceView } from "./evidence.js";
 import { createGroupView, createGroupsView } from "./groups.js";
 import { createOverview } from "./overview.js";
-import { createRequestView, createRequestsView } from "./requests.js";
-import { State } from "./state.js";
-
-const POLL_INTERVAL_MS = 2000;
+import { createRequestView } from "./request.js";
+import { createRequestsView } from "./requests.js";
+import { parseRoute } from "./route.js";
+import { POLL_INTERVAL_MS, State } from "./state.js";
 
 /** @type {Map<string, (state: State, parameters: URLSearchParams) => View>} */
 const VIEW_CONSTRUCTORS = new Map([
@@ -21,30 +22,22 @@ const VIEW_CONSTRUCTORS = new Map([
   ["evidence", createEvidenceView],
 ]);
 
-const getElement = (/** @type {string} */ id) => /** @type {HTMLElement} */ (document.getElementById(id));
-
 /** @type {?State} Null while signed out. */
 let state = null;
 /** @type {?View} */
 let view = null;
 let viewName = "";
+/** @type {WeakSet<State | View>} Those whose last refresh has not settled. */
+const refreshing = new WeakSet();
 
-/** @param {string} hash */
-function parseRoute(hash) {
-  const [path, ...query] = hash.slice(1).split("?");
-  return { name: VIEW_CONSTRUCTORS.has(path) ? path : "overview", parameters: new URLSearchParams(query.join("?")) };
-}
-
-/** @param {?string} message */
-function showError(message) {
-  getElement("error").hidden = message === null;
-  updateChildren(getElement("error"), message ?? "");
-}
-
-/** @param {unknown} error */
-function handleError(error) {
-  if (error instanceof AuthenticationError) changeToken(null);
-  showError(`Error: ${error instanceof Error ? error.message : error}`);
+/**
+ * @param {State | View} owner
+ * @param {() => Promise<void>} refresh
+ */
+async function refreshUnlessBusy(owner, refresh) {
+  if (refreshing.has(owner)) return;
+  refreshing.add(owner);
+  await refresh().finally(() => refreshing.delete(owner));
 }
 
 /** @param {?string} token */
@@ -54,38 +47,50 @@ function changeToken(token) {
   view = null;
   getElement("sign-in").hidden = state !== null;
   getElement("navigation").hidden = state === null;
-  getElement("view").replaceChildren(state ? createNote("Loading…") : "");
+  getElement("view").replaceChildren();
   getElement("identity").replaceChildren();
-  showError(null);
+  clearErrors();
+  showRoute();
   if (state) pollState(state);
 }
 
-async function renderView() {
-  if (!state?.status) return;
-  const { status } = state;
-  updateChildren(getElement("identity"), `${status.deployment_id} · ${status.gateway} · ${status.version}`);
-  if (!view) {
-    const { name, parameters } = parseRoute(location.hash);
+function showRoute() {
+  if (!state) return;
+  const route = parseRoute();
+  const name = VIEW_CONSTRUCTORS.has(route.name) ? route.name : "overview";
+  setError("view", null);
+  setError("download", null);
+  if (name === viewName && view?.setParameters) {
+    view.setParameters(route.parameters);
+    // A new identity, so that a load for the previous parameters neither blocks nor reports.
+    view = { ...view };
+  } else {
     viewName = name;
-    view = (VIEW_CONSTRUCTORS.get(name) ?? createOverview)(state, parameters);
+    view = (VIEW_CONSTRUCTORS.get(name) ?? createOverview)(state, route.parameters);
     getElement("view").replaceChildren(view.root);
-    for (const link of getElement("navigation").querySelectorAll("a")) {
-      link.ariaCurrent = name.startsWith(link.hash.slice(1)) ? "page" : null;
-    }
   }
-  await view.update();
-  const cause = status.boot_gate !== "open" ? `its boot gate is ${status.boot_gate}`
-    : status.leader === null ? "it knows no leader" : "its disk is blocked";
-  showError(status.ready ? null : `This gateway is not ready: ${cause}. Lists may be missing or out of date.`);
+  for (const link of getElement("navigation").querySelectorAll("a")) {
+    link.ariaCurrent = name.startsWith(link.hash.slice(1)) ? "page" : null;
+  }
+  updateView();
+}
+
+function updateView() {
+  const updatedView = view;
+  if (updatedView) refreshUnlessBusy(updatedView, () => reportResult("view", updatedView.update(), () => view === updatedView));
 }
 
 /** @param {State} polledState The loop ends when another token replaces it. */
 async function pollState(polledState) {
-  while (state === polledState) {
-    try {
-      if (!document.hidden) await polledState.refresh().then(renderView);
-    } catch (error) {
-      if (state === polledState) handleError(error);
+  const isCurrent = () => state === polledState;
+  while (isCurrent()) {
+    if (!document.hidden) {
+      await reportResult("status", polledState.refreshStatus(), isCurrent);
+      if (!isCurrent()) return;
+      updateChildren(getElement("identity"), polledState.identity);
+      // Not awaited: a slow list must not delay the next poll of the status.
+      updateView();
+      refreshUnlessBusy(polledState, () => reportResult("lists", polledState.refreshLists(), isCurrent).then(updateView));
     }
     await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
   }
@@ -98,12 +103,6 @@ getElement("sign-in").onsubmit = (event) => {
   input.value = "";
 };
 getElement("sign-out").onclick = () => changeToken(null);
-window.onhashchange = () => {
-  const { name, parameters } = parseRoute(location.hash);
-  if (name === viewName && view?.setParameters) view.setParameters(parameters);
-  else view = null;
-  renderView().catch(handleError);
-};
-// The failure of a download.
-window.onunhandledrejection = (event) => handleError(event.reason);
+addEventListener("tokenrejected", () => changeToken(null));
+addEventListener("hashchange", showRoute);
 changeToken(getToken());

@@ -7,7 +7,7 @@ import {
   createTable, formatCount, formatDuration, updateChildren,
 } from "./dom.js";
 import { createSpareDistribution } from "./groups.js";
-import { HISTORY_MS, LATENCY_SAMPLE_COUNT } from "./state.js";
+import { HISTORY_MS } from "./state.js";
 
 const SVG_NAMESPACE = "http://www.w3.org/2000/svg";
 const PAGE_SIZE = 8;
@@ -20,8 +20,8 @@ export function createOverview(state) {
   const [tiles, charts] = [createBlock("tiles"), createBlock("columns")];
   const [distribution, coordinators] = [createBlock(""), createBlock("")];
   const slowMembers = createPagedTable(
-    ["Signer", "Reported by", "Round trip", "Failures"],
-    () => state.status?.cluster.slow_signers ?? [],
+    "slow-page", ["Signer", "Reported by", "Round trip", "Failures"],
+    () => getLeaderReport(state)?.slow_signers,
     (signer) => [
       createLink(signer.name, "groups", { search: signer.name }),
       signer.reported_by, formatDuration(signer.round_trip_ms), formatCount(signer.failure_count),
@@ -29,7 +29,7 @@ export function createOverview(state) {
     PAGE_SIZE,
   );
   const cheaters = createPagedTable(
-    ["Node", "Proof", "Consequence"],
+    "cheater-page", ["Node", "Proof", "Consequence"],
     () => listCheaters(state),
     ({ name, proof, consequence }) => [createLink(name, "evidence", { search: name }), proof, createBadge("critical", consequence)],
     PAGE_SIZE,
@@ -44,27 +44,30 @@ export function createOverview(state) {
     updateChildren(tiles, ...createTiles(state));
     updateChildren(charts,
       createPanel("Signatures per second", createChart(state.samples, [["rate", "rate", "accent"]], formatCount)),
-      createPanel(`Latency of the last ${LATENCY_SAMPLE_COUNT} signatures`,
+      createPanel("Latency",
         createChart(state.samples, [["p50", "p50Ms", "accent"], ["p99", "p99Ms", "warning"]], formatDuration)));
     updateChildren(distribution, createSpareDistribution(state.groups));
     updateChildren(coordinators, createTable(
       ["Coordinator", "State", "Ready signers", "In flight", "Latency"],
-      (state.status?.cluster.coordinators ?? []).map((entry) => [
+      getLeaderReport(state)?.coordinators.map((entry) => [
         entry.name,
         entry.is_banned ? createBadge("critical", "banned")
           : entry.is_connected ? createBadge("good", "connected") : createBadge("warning", "disconnected"),
         formatCount(entry.ready_signer_count), formatCount(entry.outstanding_request_count),
         formatDuration(entry.is_connected ? entry.latency_ms : null),
-      ]),
-      "No leader has reported."));
+      ])));
     slowMembers.update();
     cheaters.update();
   }
   return { root, update };
 }
 
+/** Every report lists the coordinators, so an empty one means that the leader has not reported yet. */
+const getLeaderReport = (/** @type {State} */ { status }) => (status?.cluster.coordinators.length ? status.cluster : null);
+
 /** @param {State} state */
 function listCheaters({ exclusions, bans }) {
+  if (!exclusions || !bans) return null;
   /** @type {Map<string, number>} */
   const groupCounts = new Map();
   for (const { member } of exclusions) groupCounts.set(member, (groupCounts.get(member) ?? 0) + 1);
@@ -77,19 +80,19 @@ function listCheaters({ exclusions, bans }) {
 }
 
 /** @param {State} state */
-function createTiles({ status, samples }) {
-  if (!status) return [];
-  const sample = samples.at(-1);
-  const oldestUnixMs = status.oldest_pending_unix_ms;
+function createTiles(state) {
+  const { status } = state;
+  const oldestUnixMs = status?.oldest_pending_unix_ms;
   /** @type {[string, Content, string][]} */
   const tiles = [
-    ["Signatures/s", formatCount(sample?.rate ?? null), `${formatCount(status.signed_request_count)} in total`],
-    ["Latency p50", formatDuration(sample?.p50Ms ?? null), `p99 ${formatDuration(sample?.p99Ms ?? null)}`],
-    ["Pending", formatCount(status.pending_request_count),
-      `oldest ${formatDuration(oldestUnixMs === null ? null : Math.max(0, status.now_unix_ms - oldestUnixMs))}`],
-    ["Refused", formatCount(status.refused_request_count), "in total"],
-    ["Signers connected", formatCount(status.cluster.connected_signer_count), `of ${formatCount(status.signer_count)}`],
-    ["Leader", status.leader ?? createSpan("critical", "none"), `manifest serial ${status.manifest_serial}`],
+    ["Signatures/s", formatCount(status?.signatures_per_second),
+      `${formatCount(status?.signed_request_count)} signed, ${formatCount(status?.refused_request_count)} refused`],
+    ["Latency p50", formatDuration(status?.p50_wait_ms), `p99 ${formatDuration(status?.p99_wait_ms)}`],
+    ["Longest wait", formatDuration(status?.max_wait_ms), "in the last 5 min"],
+    ["Pending", formatCount(status?.pending_request_count),
+      `oldest ${formatDuration(oldestUnixMs && Math.max(0, status.now_unix_ms - oldestUnixMs))}`],
+    ["Signers connected", formatCount(getLeaderReport(state)?.connected_signer_count), `of ${formatCount(status?.signer_count)}`],
+    ["Leader", status?.leader ?? "–", `manifest serial ${status?.manifest_serial ?? "–"}`],
   ];
   return tiles.map(([name, value, detail]) =>
     createBlock("panel", createSpan("muted", name), createElement("strong", {}, value), createSpan("muted", detail)));
@@ -108,15 +111,23 @@ function createChart(samples, series, formatValue) {
   svg.setAttribute("viewBox", "0 -8 100 109");
   svg.setAttribute("preserveAspectRatio", "none");
   for (const [, field, className] of series) {
-    const points = samples.filter((sample) => sample[field] !== null).map((sample) =>
-      `${100 - (100 * (endUnixMs - sample.unixMs)) / spanMs},${100 - (100 * (sample[field] ?? 0)) / (maximum || 1)}`);
-    const line = svg.appendChild(document.createElementNS(SVG_NAMESPACE, "polyline"));
-    line.setAttribute("class", className);
-    line.setAttribute("points", points.join(" "));
+    // A sample without a value ends a line.
+    /** @type {string[][]} */
+    const lines = [[]];
+    for (const { unixMs, [field]: value } of samples) {
+      if (typeof value !== "number") lines.push([]);
+      else lines.at(-1)?.push(`${100 - (100 * (endUnixMs - unixMs)) / spanMs},${100 - (100 * value) / (maximum || 1)}`);
+    }
+    for (const points of lines.filter(({ length }) => length)) {
+      const line = svg.appendChild(document.createElementNS(SVG_NAMESPACE, "polyline"));
+      line.setAttribute("class", className);
+      // The repetition draws a single point as a dot.
+      line.setAttribute("points", [points[0], ...points].join(" "));
+    }
   }
   const legend = series.map(([label, , className]) => createBadge(className, label));
   return createBlock("",
-    createBlock("axis muted", createSpan("", `maximum ${formatValue(maximum)}`), createSpan("", ...legend)),
+    createBlock("axis muted", createSpan("", maximum ? formatValue(maximum) : ""), createSpan("", ...legend)),
     svg,
     createBlock("axis muted", createSpan("", `${formatDuration(spanMs)} ago`), createSpan("", "now")));
 }

@@ -1,67 +1,86 @@
 // The polled state. Long lists are fetched again only when the status shows that they changed.
 
-/** @import {Ban, Exclusion, Group, SigningRequest, Status} from "./api.js" */
-import { fetchAllItems, fetchJson, getLatencyMs } from "./api.js";
+/** @import {Ban, Exclusion, Group, Status} from "./api.js" */
+import { fetchAllItems, fetchJson } from "./api.js";
 
-export const LATENCY_SAMPLE_COUNT = 200;
 export const HISTORY_MS = 5 * 60_000;
+/** Their sum is the longest time for which a hung gateway goes unnoticed. */
+export const POLL_INTERVAL_MS = 1500;
+const STATUS_TIMEOUT_MS = 3000;
 
-/** @typedef {{unixMs: number, signedCount: number, rate: ?number, p50Ms: ?number, p99Ms: ?number}} Sample */
+/** @typedef {{unixMs: number, rate?: number, p50Ms?: ?number, p99Ms?: ?number}} Sample */
 /** @typedef {Group & {exclusions: Exclusion[], spareCount: number}} GroupState */
 
+/** The field of the status that changes with each list. */
+const VERSION_FIELDS = /** @type {const} */ ({
+  groups: "manifest_serial", exclusions: "exclusion_count", equivocations: "banned_coordinator_count",
+});
+/** @typedef {keyof typeof VERSION_FIELDS} ListName */
+
+/** A value that may be out of date is null, so that no view can show it as current. */
 export class State {
-  /** @type {?Status} */ status = null;
-  /** @type {GroupState[]} Fewest spare members first, and retired groups last. */ groups = [];
-  /** @type {Exclusion[]} Newest first. */ exclusions = [];
-  /** @type {Ban[]} Newest first. */ bans = [];
-  /** @type {Sample[]} Oldest first. */ samples = [];
-  hasLists = false;
-  /** @type {Map<string, {version: number, items: any[]}>} */ #lists = new Map();
+  /** @type {?Status} Null unless the gateway answered the last poll and was ready. */ status = null;
+  identity = "";
+  /** @type {?GroupState[]} Fewest spare members first, and retired groups last. */ groups = null;
+  /** @type {?Exclusion[]} Newest first. */ exclusions = null;
+  /** @type {?Ban[]} Newest first. */ bans = null;
+  /** @type {Sample[]} Oldest first, by the browser's clock. */ samples = [];
+  /** @type {Map<ListName, {version: number, items: any[]}>} */ #lists = new Map();
 
-  async refresh() {
-    /** @type {Status} */
-    const status = await fetchJson(["status"]);
-    this.status = status;
-    // Every other call needs a leader, and would only time out.
-    if (!status.ready) return;
-    const [groups, exclusions, bans] = await Promise.all([
-      this.#fetchList("groups", status.manifest_serial),
-      this.#fetchList("exclusions", status.exclusion_count),
-      this.#fetchList("equivocations", status.banned_coordinator_count),
-      this.#addSample(status),
-    ]);
-    this.exclusions = exclusions.toReversed();
-    this.bans = bans.toReversed();
-    this.groups = joinExclusions(groups, exclusions);
-    this.hasLists = true;
-  }
-
-  /**
-   * @param {string} name
-   * @param {number} version
-   */
-  async #fetchList(name, version) {
-    let list = this.#lists.get(name);
-    if (list?.version !== version) {
-      list = { version, items: await fetchAllItems(name) };
-      this.#lists.set(name, list);
+  async refreshStatus() {
+    try {
+      /** @type {Status} */
+      const status = await fetchJson(["status"], {}, STATUS_TIMEOUT_MS);
+      this.identity = `${status.deployment_id} · ${status.gateway} · ${status.version}`;
+      if (!status.ready) throw new Error(`this gateway is not ready: ${describeReadiness(status)}`);
+      this.status = status;
+    } catch (error) {
+      this.status = null;
+      this.#publishLists();
+      throw error;
+    } finally {
+      this.#addSample();
     }
-    return list.items;
   }
 
-  /** @param {Status} status */
-  async #addSample({ now_unix_ms: unixMs, signed_request_count: signedCount }) {
-    /** @type {{items: SigningRequest[]}} */
-    const { items } = await fetchJson(["requests"], { state: "signed", limit: `${LATENCY_SAMPLE_COUNT}` });
-    const latenciesMs = items.map((request) => getLatencyMs(request) ?? 0).sort((left, right) => left - right);
-    const getQuantile = (/** @type {number} */ fraction) => latenciesMs[Math.ceil(fraction * items.length) - 1] ?? null;
-    const previous = this.samples.at(-1);
-    const rate = previous && unixMs > previous.unixMs && signedCount >= previous.signedCount
-      ? (1000 * (signedCount - previous.signedCount)) / (unixMs - previous.unixMs)
-      : null;
-    this.samples = this.samples.filter((sample) => sample.unixMs > unixMs - HISTORY_MS && sample.unixMs < unixMs);
-    this.samples.push({ unixMs, signedCount, rate, p50Ms: getQuantile(0.5), p99Ms: getQuantile(0.99) });
+  async refreshLists() {
+    const names = /** @type {ListName[]} */ (Object.keys(VERSION_FIELDS));
+    const results = await Promise.allSettled(names.map((name) => this.#fetchList(name)));
+    this.#publishLists();
+    for (const result of results) if (result.status === "rejected") throw result.reason;
   }
+
+  /** @param {ListName} name */
+  async #fetchList(name) {
+    const version = this.status?.[VERSION_FIELDS[name]];
+    if (version === undefined || this.#lists.get(name)?.version === version) return;
+    this.#lists.delete(name);
+    this.#lists.set(name, { version, items: await fetchAllItems(name) });
+  }
+
+  #publishLists() {
+    const getItems = (/** @type {ListName} */ name) => (this.status && this.#lists.get(name)?.items) ?? null;
+    const [groups, exclusions] = [getItems("groups"), getItems("exclusions")];
+    this.exclusions = exclusions?.toReversed() ?? null;
+    this.bans = getItems("equivocations")?.toReversed() ?? null;
+    this.groups = groups && exclusions && joinExclusions(groups, exclusions);
+  }
+
+  #addSample() {
+    const unixMs = Date.now();
+    this.samples = this.samples.filter((sample) => sample.unixMs > unixMs - HISTORY_MS && sample.unixMs < unixMs);
+    // Polling pauses while the tab is hidden, and the charts must show that gap.
+    const lastUnixMs = this.samples.at(-1)?.unixMs ?? unixMs;
+    if (unixMs - lastUnixMs > POLL_INTERVAL_MS + STATUS_TIMEOUT_MS) this.samples.push({ unixMs: lastUnixMs });
+    const { status } = this;
+    this.samples.push({ unixMs, rate: status?.signatures_per_second, p50Ms: status?.p50_wait_ms, p99Ms: status?.p99_wait_ms });
+  }
+}
+
+/** @param {Status} status */
+function describeReadiness(status) {
+  if (status.boot_gate !== "open") return `its boot gate is ${status.boot_gate}`;
+  return status.leader === null ? "it knows no leader" : "its /readyz names the cause";
 }
 
 /**

@@ -1,53 +1,14 @@
-// Drives the console in Chromium. The lab's test `operations::console` prepares the cluster and passes it as JSON.
+// Visits each view of a cluster with cheaters, under load.
 
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
 import { join } from "node:path";
-import { chromium } from "playwright-core";
+import { clickButton, getPanel, getRows, input, inspectPage, openView, page, runTests, signIn, waitForError } from "./driver.js";
 
 /**
  * @type {{url: string, token: string, groupCount: number, downloadDirectory: string,
  *   request: {id: string, key: string, release: string}}}
  */
-const { url, token, groupCount, request, downloadDirectory } = JSON.parse(process.argv[2]);
-const screenshotDirectory = process.env.FROSTPROOF_SCREENSHOT_DIR;
-
-const browser = await chromium.launch({
-  executablePath: process.env.FROSTPROOF_CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),
-  args: ["--disable-gpu", "--disable-quic"],
-});
-const page = await browser.newPage({ viewport: { width: 1280, height: 800 } });
-page.setDefaultTimeout(120_000);
-
-/** @type {string[]} */
-const violations = [];
-page.on("pageerror", (error) => violations.push(`exception: ${error}`));
-page.on("dialog", (dialog) => violations.push(`dialog: ${dialog.message()}`));
-page.on("console", (message) => /Content Security|Trusted/.test(message.text()) && violations.push(message.text()));
-page.on("request", (call) => {
-  if (call.url().includes(token) || !call.url().startsWith(url) || call.method() !== "GET") {
-    violations.push(`call: ${call.method()} ${call.url()}`);
-  }
-});
-
-const getPanel = (/** @type {string} */ name) => page.getByRole("region", { name, exact: true });
-const getRows = (/** @type {string} */ name) => getPanel(name).locator("tbody tr");
-const clickButton = (/** @type {string} */ name) => page.getByRole("button", { name }).click();
-const openView = (/** @type {string} */ name) => page.getByRole("navigation").getByRole("link", { name }).click();
-const waitForError = (/** @type {string} */ hasText) => page.getByRole("alert").filter({ hasText }).waitFor();
-
-/** @param {string} name */
-async function inspectPage(name) {
-  if (screenshotDirectory) await page.screenshot({ path: join(screenshotDirectory, `${name}.png`), fullPage: true });
-  assert.equal(await page.locator("main img, main script").count(), 0, `${name} has injected elements`);
-  assert.ok(await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth), `${name} overflows`);
-}
-
-/** @param {string} value */
-async function signIn(value) {
-  await page.getByLabel("API token").fill(value);
-  await clickButton("Sign in");
-}
+const { url, token, groupCount, request, downloadDirectory } = input;
 
 async function testSignIn() {
   const response = await page.goto(url);
@@ -164,12 +125,4 @@ async function testOutageAndSignOut() {
   assert.equal(await page.locator("#view").textContent(), "");
 }
 
-try {
-  for (const test of [testSignIn, testOverview, testGroups, testRequests, testEvidence, testOutageAndSignOut]) await test();
-  assert.deepEqual(violations, []);
-} catch (error) {
-  console.error(violations, await page.locator("body").innerText());
-  throw error;
-} finally {
-  await browser.close();
-}
+await runTests([testSignIn, testOverview, testGroups, testRequests, testEvidence, testOutageAndSignOut]);

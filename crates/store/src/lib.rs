@@ -4,6 +4,7 @@
 //! no signature, so all replicas reach the same state; the proposer does those checks.
 //! [`StoreReader`] serves look-ups. This crate depends on the protocol and replication crates.
 
+mod activity;
 mod apply;
 mod backend;
 #[cfg(feature = "bulk-load")]
@@ -21,6 +22,7 @@ mod store;
 mod transaction;
 mod working_set;
 
+pub use activity::{ActivitySummary, MAXIMUM_WINDOW_MS, RATE_WINDOW_MS};
 pub use backend::{DiskBackend, MemoryBackend};
 pub use cluster_view::{ClusterView, CoordinatorView, SlowSignerView};
 pub use command::{COMMAND_VERSION, Command, Response};

@@ -1,17 +1,23 @@
 //! Pages of requests, newest first.
 
-use std::io;
+use std::{io, ops::RangeInclusive};
 
-use frostproof_protocol::Name;
+use frostproof_protocol::{Name, RequestId};
+use itertools::Itertools;
 
 use crate::{
-    RequestResult, RequestStatus, StoreReader,
+    RequestResult, RequestStatus, StoreReader, TokenScope,
     backend::Order,
-    keys::{Table, append_sequence, parse_sequence},
+    keys::{Key, Table, append_sequence, get_prefix_range, parse_sequence},
 };
 
 /// Bounds the work of one page. A page may therefore be short, or empty, and still have a cursor.
 const MAX_SCAN_COUNT: usize = 10_000;
+/// Opening a group's index costs about as much as scanning ten requests.
+const MAX_MERGED_INDEX_COUNT: usize = MAX_SCAN_COUNT / 10;
+
+/// Sequences in descending order.
+type Candidates = Box<dyn Iterator<Item = io::Result<u64>>>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RequestState {
@@ -25,6 +31,8 @@ pub struct RequestFilter {
     pub group: Option<Name>,
     pub release: Option<String>,
     pub state: Option<RequestState>,
+    /// A range that holds few requests, since all of them are read for each page.
+    pub ids: Option<RangeInclusive<RequestId>>,
 }
 
 #[derive(Debug)]
@@ -54,19 +62,21 @@ impl RequestFilter {
 }
 
 impl StoreReader {
-    /// Lists up to `limit` requests with a sequence below `cursor`, in groups that `is_visible` accepts.
+    /// Lists up to `limit` requests with a sequence below `cursor`, in groups of `scope`.
     pub fn list_requests(
         &self,
         filter: &RequestFilter,
         cursor: Option<u64>,
         limit: usize,
-        is_visible: impl Fn(&Name) -> bool,
+        scope: &TokenScope,
     ) -> io::Result<Page> {
+        let is_visible = scope.create_filter();
+        let group_scope = (filter.group.clone()).map(|group| TokenScope::Groups(vec![group]));
+        let end = cursor.unwrap_or(u64::MAX);
+        let candidates =
+            self.scan_candidates(filter, group_scope.as_ref().unwrap_or(scope), end)?;
         let mut items = Vec::new();
-        for (scan_count, sequence) in self
-            .scan_candidates(filter, cursor.unwrap_or(u64::MAX))
-            .enumerate()
-        {
+        for (scan_count, sequence) in candidates.enumerate() {
             let sequence = sequence?;
             if items.len() == limit || scan_count == MAX_SCAN_COUNT {
                 return Ok(Page {
@@ -85,38 +95,57 @@ impl StoreReader {
         })
     }
 
-    /// Walks the most selective index for `filter` downwards from `end`, exclusive.
+    /// Walks the most selective index downwards from `end`, exclusive.
     fn scan_candidates(
         &self,
         filter: &RequestFilter,
+        scope: &TokenScope,
         end: u64,
-    ) -> Box<dyn Iterator<Item = io::Result<u64>>> {
+    ) -> io::Result<Candidates> {
         let totals = self.get_totals();
         let start = totals.pruned_count.min(end);
-        let prefix = match (filter.state, &filter.release, &filter.group) {
-            (_, Some(release), _) => Table::ByRelease.build_label_prefix(release),
-            (Some(RequestState::Pending), ..) => {
-                let working_set = self.lock();
-                let sequences = working_set
-                    .pending_order
-                    .range(..end)
-                    .rev()
-                    .take(MAX_SCAN_COUNT + 1);
-                return Box::new(
-                    sequences
-                        .map(|(&sequence, _)| Ok(sequence))
-                        .collect::<Vec<_>>()
-                        .into_iter(),
-                );
-            }
-            (Some(RequestState::Refused), ..) => Table::Refused.get_prefix(),
-            (.., Some(group)) => Table::ByGroup.build_label_prefix(group),
-            _ => return Box::new((start..end.min(totals.accepted_count)).rev().map(Ok)),
+        let scan_index = |prefix: Key| -> Candidates {
+            let range = append_sequence(&prefix, start)..append_sequence(&prefix, end);
+            let entries = self.backend.scan(range, Order::Descending);
+            Box::new(entries.map(|entry| Ok(parse_sequence(&entry?.0))))
         };
-        let entries = self.backend.scan(
-            append_sequence(&prefix, start)..append_sequence(&prefix, end),
-            Order::Descending,
-        );
-        Box::new(entries.map(|entry| Ok(parse_sequence(&entry?.0))))
+        Ok(if let Some(ids) = &filter.ids {
+            self.scan_ids(ids, end)?
+        } else if let Some(release) = &filter.release {
+            scan_index(Table::ByRelease.build_label_prefix(release))
+        } else if filter.state == Some(RequestState::Pending) {
+            self.scan_pending(scope, end)
+        } else if filter.state == Some(RequestState::Refused) {
+            scan_index(Table::Refused.get_prefix())
+        } else if let Some(groups) = scope.get_groups()
+            && groups.len() <= MAX_MERGED_INDEX_COUNT
+        {
+            let indexes = (groups.iter().unique())
+                .map(|group| scan_index(Table::ByGroup.build_label_prefix(group)));
+            // An error sorts first.
+            let get_rank = |entry: &io::Result<u64>| *entry.as_ref().unwrap_or(&u64::MAX);
+            Box::new(indexes.kmerge_by(move |left, right| get_rank(left) > get_rank(right)))
+        } else {
+            Box::new((start..end.min(totals.accepted_count)).rev().map(Ok))
+        })
+    }
+
+    fn scan_ids(&self, ids: &RangeInclusive<RequestId>, end: u64) -> io::Result<Candidates> {
+        let [first, last] = [ids.start(), ids.end()].map(|id| Table::RequestId.build_key(id));
+        let entries = (self.backend).scan(first..get_prefix_range(last).end, Order::Ascending);
+        let mut sequences: Vec<u64> = entries
+            .map(|entry| borsh::from_slice(&entry?.1))
+            .try_collect()?;
+        sequences.retain(|sequence| *sequence < end);
+        Ok(Box::new(sequences.into_iter().sorted().rev().map(Ok)))
+    }
+
+    fn scan_pending(&self, scope: &TokenScope, end: u64) -> Candidates {
+        let is_visible = scope.create_filter();
+        let working_set = self.lock();
+        let sequences = (working_set.pending_order.range(..end).rev())
+            .filter(|(_, id)| is_visible(&working_set.pending[*id].request.header.group))
+            .map(|(&sequence, _)| Ok(sequence));
+        Box::new(sequences.take(MAX_SCAN_COUNT + 1).collect_vec().into_iter())
     }
 }

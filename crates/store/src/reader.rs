@@ -141,6 +141,13 @@ impl StoreReader {
         self.lock().cases.len()
     }
 
+    /// Counts the open cases of the groups whose descriptor hash `is_selected` accepts.
+    pub fn count_open_cases(&self, is_selected: impl Fn(&Hash) -> bool) -> usize {
+        (self.lock().cases.keys())
+            .filter(|key| is_selected(&key.accused.descriptor_hash))
+            .count()
+    }
+
     /// Bit i is set if member index i is excluded.
     pub fn get_excluded_mask(&self, descriptor_hash: &Hash) -> u64 {
         self.lock()

@@ -1,6 +1,9 @@
 //! The stored records. A change to any of them needs a new format version and a migration.
 
-use std::io::{self, Read};
+use std::{
+    collections::HashSet,
+    io::{self, Read},
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use frostproof_protocol::{
@@ -189,11 +192,23 @@ pub enum TokenScope {
 }
 
 impl TokenScope {
-    pub fn includes(&self, group: &Name) -> bool {
+    /// Returns `None` if the scope has all groups.
+    pub fn get_groups(&self) -> Option<&[Name]> {
         match self {
-            Self::Admin | Self::AllGroups => true,
-            Self::Groups(groups) => groups.contains(group),
+            Self::Admin | Self::AllGroups => None,
+            Self::Groups(groups) => Some(groups),
         }
+    }
+
+    pub fn includes(&self, group: &Name) -> bool {
+        self.get_groups()
+            .is_none_or(|groups| groups.contains(group))
+    }
+
+    /// Returns an equivalent of [`Self::includes`] that takes constant time for each call.
+    pub fn create_filter(&self) -> impl Fn(&Name) -> bool {
+        let groups: Option<HashSet<_>> = self.get_groups().map(HashSet::from_iter);
+        move |group| groups.as_ref().is_none_or(|groups| groups.contains(group))
     }
 }
 

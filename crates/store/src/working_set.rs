@@ -13,6 +13,7 @@ use tokio::sync::{mpsc, watch};
 use crate::{
     BanRecord, CaseKey, CaseRecord, ExclusionRecord, GroupBinding, Outcome, Request, RequestOrigin,
     TokenRecord, Totals,
+    activity::Activity,
     backend::{Backend, Order},
     group_binding::load_group_bindings,
     keys::{Table, parse_sequence},
@@ -77,6 +78,7 @@ pub(crate) struct WorkingSet {
     pub(crate) excluded_masks: HashMap<Hash, u64>,
     pub(crate) bans: Vec<BanRecord>,
     pub(crate) tokens: HashMap<Hash, Arc<TokenRecord>>,
+    pub(crate) activity: Activity,
     subscriber: Option<mpsc::UnboundedSender<StoreEvent>>,
 }
 
@@ -192,6 +194,8 @@ impl WorkingSet {
                     .expect("only a pending request finishes");
                 self.pending_order.remove(&pending.sequence);
                 self.update_loads(&pending.request, |total, amount| total - amount);
+                self.activity
+                    .record_outcome(&pending.request.header, &outcome);
                 if let Some(sender) = pending.outcome_sender {
                     sender.send_replace(Some(outcome));
                 }

@@ -308,7 +308,9 @@ fn pages_cover_each_filter_and_retention_stops_at_a_pending_request() {
     let list_sequences = |filter: RequestFilter| {
         let (mut sequences, mut cursor) = (Vec::new(), None);
         loop {
-            let page = reader.list_requests(&filter, cursor, 2, |_| true).unwrap();
+            let page = reader
+                .list_requests(&filter, cursor, 2, &TokenScope::AllGroups)
+                .unwrap();
             sequences.extend(page.items.iter().map(|status| status.sequence));
             cursor = page.next_cursor;
             if cursor.is_none() {
@@ -328,6 +330,7 @@ fn pages_cover_each_filter_and_retention_stops_at_a_pending_request() {
         [24, 14, 4]
     );
     let filter = RequestFilter {
+        ids: None,
         group: Some(parse_name("g")),
         release: Some("release-1".into()),
         state: Some(RequestState::Signed),

@@ -122,9 +122,11 @@ async fn load_evidence(
                     .find(|record| record.evidence_id == evidence_id)
                     .map(|record| record.group.clone())
             });
-            let group = group.ok_or_else(create_not_found)?;
-            caller.check_access(&group)?;
-            Some(group)
+            Some(
+                group
+                    .filter(|group| caller.can_access(group))
+                    .ok_or_else(create_not_found)?,
+            )
         }
     };
     Ok((evidence, group))
@@ -135,7 +137,7 @@ async fn load_evidence(
     get, path = "/v1/evidence/{evidence_id}", tag = "evidence", params(("evidence_id" = String, Path)),
     responses(
         (status = 200, description = "The file that frostproof-check reads", body = Object, content_type = "application/json"),
-        (status = 403), (status = 404),
+        (status = 404),
     ),
 )]
 pub(super) async fn get_evidence(
@@ -155,7 +157,7 @@ pub(super) async fn get_evidence(
     get, path = "/v1/evidence/{evidence_id}/manifest", tag = "evidence", params(("evidence_id" = String, Path)),
     responses(
         (status = 200, description = "The bundle's group, with its members' enrollments", body = Object, content_type = "application/json"),
-        (status = 403), (status = 404),
+        (status = 404),
     ),
 )]
 pub(super) async fn get_evidence_manifest(

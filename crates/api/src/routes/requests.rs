@@ -1,6 +1,6 @@
 //! Looking up and listing requests.
 
-use std::sync::Arc;
+use std::{ops::RangeInclusive, sync::Arc};
 
 use axum::{Json, extract::State};
 use frostproof_protocol::{Group, RequestId};
@@ -32,18 +32,19 @@ async fn load_request(
     id: &str,
 ) -> Result<(RequestStatus, Arc<Group>), Problem> {
     let request_id: RequestId = id.parse().map_err(|_| create_not_found(id))?;
-    let reader = &api.context.reader;
-    let stored = match reader.get_request(&request_id)? {
+    // An id is derived from the idempotency key, so a 403 would confirm another group's key.
+    let get_visible_request = || {
+        let stored = api.context.reader.get_request(&request_id)?;
+        Ok::<_, Problem>(stored.filter(|stored| caller.can_access(&stored.header.group)))
+    };
+    let stored = match get_visible_request()? {
         // A finished request is immutable.
         Some(stored) if stored.outcome.is_some() => stored,
         _ => {
             api.barrier.synchronize(caller.received_at).await?;
-            reader
-                .get_request(&request_id)?
-                .ok_or_else(|| create_not_found(id))?
+            get_visible_request()?.ok_or_else(|| create_not_found(id))?
         }
     };
-    caller.check_access(&stored.header.group)?;
     let group = resolve_request_group(&api.get_manifest(), &stored)?;
     Ok((stored, group))
 }
@@ -55,7 +56,7 @@ async fn load_request(
         (status = 200, description = "Signed", body = RequestView),
         (status = 202, description = "Pending", body = RequestView),
         (status = 409, description = "Refused", body = RequestView, content_type = "application/problem+json"),
-        (status = 403), (status = 404),
+        (status = 404),
     ),
 )]
 pub(super) async fn get_request(
@@ -115,7 +116,7 @@ struct Attempt {
 /// List the attempts of a signed request
 #[utoipa::path(
     get, path = "/v1/requests/{id}/attempts", tag = "requests", params(("id" = String, Path)),
-    responses((status = 200, description = "The attempts", body = Attempts), (status = 403), (status = 404)),
+    responses((status = 200, description = "The attempts", body = Attempts), (status = 404)),
 )]
 pub(super) async fn list_attempts(
     State(api): State<Arc<Api>>,
@@ -157,6 +158,9 @@ pub(super) async fn list_attempts(
 pub(super) struct ListQuery {
     group: Option<String>,
     release: Option<String>,
+    /// The first 8 to 32 hex digits of a request id.
+    #[param(pattern = "^([0-9a-fA-F]{8,32})?$")]
+    id_prefix: Option<String>,
     #[param(value_type = Option<String>, pattern = "^(pending|signed|refused|)$")]
     state: Option<RequestState>,
     /// The `next_cursor` of the previous page.
@@ -165,6 +169,18 @@ pub(super) struct ListQuery {
     /// The most items in the page.
     #[param(minimum = 1, maximum = 1000, default = 100)]
     limit: Option<usize>,
+}
+
+fn parse_id_prefix(prefix: &str) -> Result<RangeInclusive<RequestId>, Problem> {
+    match (
+        format!("{prefix:0<32}").parse(),
+        format!("{prefix:f<32}").parse(),
+    ) {
+        (Ok(first), Ok(last)) if prefix.len() >= 8 => Ok(first..=last),
+        _ => Err(Problem::from_malformed(format!(
+            "query parameter id_prefix is {prefix:?}: expected 8 to 32 hex digits"
+        ))),
+    }
 }
 
 /// List requests, newest first
@@ -186,6 +202,11 @@ pub(super) async fn list_requests(
     let filter = RequestFilter {
         group: group.map(|group| group.get_id().clone()),
         release: query.release,
+        ids: query
+            .id_prefix
+            .as_deref()
+            .map(parse_id_prefix)
+            .transpose()?,
         state: query.state.map(|state| match state {
             RequestState::Pending => frostproof_store::RequestState::Pending,
             RequestState::Signed => frostproof_store::RequestState::Signed,
@@ -193,12 +214,12 @@ pub(super) async fn list_requests(
         }),
     };
     api.run_blocking(move |api| {
-        let page = api
-            .context
-            .reader
-            .list_requests(&filter, query.cursor, page_size, |group| {
-                caller.can_access(group)
-            })?;
+        let page = api.context.reader.list_requests(
+            &filter,
+            query.cursor,
+            page_size,
+            &caller.token.scope,
+        )?;
         let items =
             (page.items.into_iter()).map(|status| Ok(api.acknowledge_stored(status)?.into()));
         Ok(Json(Page {

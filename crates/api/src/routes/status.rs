@@ -1,12 +1,13 @@
 //! Status, health and metrics. They describe the answering gateway and need no leader.
 
-use std::sync::Arc;
+use std::{collections::HashSet, sync::Arc};
 
 use axum::{Json, extract::State, http::header, response::IntoResponse};
 use frostproof_node::{METRICS_CONTENT_TYPE, encode_metrics, get_unix_ms};
-use frostproof_protocol::{Manifest, get_public_key};
-use frostproof_store::ClusterView;
+use frostproof_protocol::{Manifest, Name, get_public_key};
+use frostproof_store::{ClusterView, RATE_WINDOW_MS};
 use serde::Serialize;
+use serde_json::{Value, json};
 use utoipa::ToSchema;
 
 use crate::{
@@ -15,6 +16,7 @@ use crate::{
     problem::{ErrorCode, Problem},
 };
 
+/// Counts cover only the groups in the token's scope, and their members.
 #[derive(Serialize, ToSchema)]
 pub(super) struct Status {
     /// The name of the Raft leader, or null if this gateway knows none.
@@ -33,18 +35,26 @@ pub(super) struct Status {
     group_count: usize,
     signer_count: usize,
     now_unix_ms: u64,
+    /// For a token with a list of groups, finished requests are counted from this gateway's start.
     accepted_request_count: u64,
     signed_request_count: u64,
     refused_request_count: u64,
     pending_request_count: usize,
     pending_bytes: usize,
     oldest_pending_unix_ms: Option<u64>,
+    /// Over the last 5 s.
+    signatures_per_second: f64,
+    /// From acceptance to the signature, of the requests that were signed in the last 5 s.
+    p50_wait_ms: Option<u64>,
+    p99_wait_ms: Option<u64>,
+    /// Of the requests that are pending, or finished in the last 5 min.
+    max_wait_ms: Option<u64>,
     open_case_count: usize,
     exclusion_count: usize,
     banned_coordinator_count: usize,
     /// What the leader observes: `connected_signer_count`, `coordinators` and `slow_signers`.
     #[schema(value_type = Object)]
-    cluster: ClusterView,
+    cluster: Value,
 }
 
 fn list_gateway_names(
@@ -58,14 +68,53 @@ fn list_gateway_names(
         .collect()
 }
 
+/// Removes what describes signers other than `members`, or the load of all groups.
+fn restrict_view(view: &ClusterView, members: &HashSet<&Name>) -> Value {
+    let coordinators = view.coordinators.iter().map(|entry| {
+        json!({"name": entry.name, "is_connected": entry.is_connected, "is_banned": entry.is_banned})
+    });
+    let slow_signers = view.slow_signers.iter();
+    json!({
+        "coordinators": Vec::from_iter(coordinators),
+        "slow_signers": Vec::from_iter(slow_signers.filter(|signer| members.contains(&signer.name))),
+    })
+}
+
 /// Get this gateway's view of the cluster
 #[utoipa::path(get, path = "/v1/status", tag = "operations", responses((status = 200, description = "The status", body = Status)))]
-pub(super) async fn get_status(State(api): State<Arc<Api>>, _: DiagnosticCaller) -> Json<Status> {
+pub(super) async fn get_status(
+    State(api): State<Arc<Api>>,
+    DiagnosticCaller(token): DiagnosticCaller,
+) -> Json<Status> {
     let (manifest, reader) = (api.get_manifest(), &api.context.reader);
     let document = manifest.get_document();
     let log = api.context.replica.get_status();
-    let (totals, pending) = (reader.get_totals(), reader.get_total_pending_load());
-    let cluster = ClusterView::clone(&api.context.cluster_view.borrow());
+    let now_unix_ms = get_unix_ms();
+    let mut activity = reader.summarize_activity(&token.scope, now_unix_ms);
+    let waits_ms = &mut activity.recent_waits_ms;
+    waits_ms.sort_unstable();
+    let get_percentile = |percent: usize| {
+        let rank = (waits_ms.len() * percent).div_ceil(100);
+        Some(waits_ms[rank.checked_sub(1)?])
+    };
+    let is_visible = token.scope.create_filter();
+    let groups = Vec::from_iter(
+        manifest
+            .get_groups()
+            .values()
+            .filter(|group| is_visible(group.get_id())),
+    );
+    let view = api.context.cluster_view.borrow().clone();
+    let (signer_count, cluster) = if token.scope.get_groups().is_some() {
+        let members = HashSet::from_iter(groups.iter().flat_map(|group| &group.member_names));
+        (members.len(), restrict_view(&view, &members))
+    } else {
+        (document.signers.len(), json!(*view))
+    };
+    let open_case_count = reader.count_open_cases(|descriptor_hash| {
+        (manifest.get_group_by_hash(descriptor_hash))
+            .is_some_and(|group| is_visible(group.get_id()))
+    });
     Json(Status {
         leader: list_gateway_names(&manifest, log.leader_index).pop(),
         gateway: manifest
@@ -78,17 +127,28 @@ pub(super) async fn get_status(State(api): State<Arc<Api>>, _: DiagnosticCaller)
         version: env!("CARGO_PKG_VERSION"),
         deployment_id: document.deployment_id.to_string(),
         manifest_serial: document.serial,
-        group_count: document.groups.len(),
-        signer_count: document.signers.len(),
-        now_unix_ms: get_unix_ms(),
-        accepted_request_count: totals.accepted_count,
-        signed_request_count: totals.signed_count,
-        refused_request_count: totals.refused_count,
-        pending_request_count: pending.request_count,
-        pending_bytes: pending.size_bytes,
-        oldest_pending_unix_ms: reader.get_oldest_pending_unix_ms(),
-        open_case_count: reader.get_open_case_count(),
-        exclusion_count: reader.read_exclusions(<[_]>::len),
+        group_count: groups.len(),
+        signer_count,
+        now_unix_ms,
+        accepted_request_count: activity.signed_count
+            + activity.refused_count
+            + activity.pending.request_count as u64,
+        signed_request_count: activity.signed_count,
+        refused_request_count: activity.refused_count,
+        pending_request_count: activity.pending.request_count,
+        pending_bytes: activity.pending.size_bytes,
+        oldest_pending_unix_ms: activity.oldest_pending_unix_ms,
+        signatures_per_second: waits_ms.len() as f64 * 1000.0 / RATE_WINDOW_MS as f64,
+        p50_wait_ms: get_percentile(50),
+        p99_wait_ms: get_percentile(99),
+        max_wait_ms: activity.max_wait_ms,
+        open_case_count,
+        exclusion_count: reader.read_exclusions(|records| {
+            records
+                .iter()
+                .filter(|record| is_visible(&record.group))
+                .count()
+        }),
         banned_coordinator_count: reader.list_bans().len(),
         cluster,
     })
@@ -122,14 +182,18 @@ fn check_readiness(log: &frostproof_replication::Status) -> Result<(), Problem> 
 /// Get metrics in the OpenMetrics text format
 #[utoipa::path(
     get, path = "/metrics", tag = "operations",
-    responses((status = 200, description = "The metrics", body = String, content_type = "application/openmetrics-text")),
+    responses((status = 200, description = "The metrics", body = String, content_type = "application/openmetrics-text"), (status = 403)),
 )]
 pub(super) async fn get_metrics(
     State(api): State<Arc<Api>>,
-    _: DiagnosticCaller,
-) -> impl IntoResponse {
-    (
+    DiagnosticCaller(token): DiagnosticCaller,
+) -> Result<impl IntoResponse, Problem> {
+    if token.scope.get_groups().is_some() {
+        let detail = "metrics cover all groups, so this call needs a token for all groups";
+        return Err(Problem::new(ErrorCode::Forbidden, detail));
+    }
+    Ok((
         [(header::CONTENT_TYPE, METRICS_CONTENT_TYPE)],
         encode_metrics(&api.context.registry),
-    )
+    ))
 }

@@ -66,7 +66,7 @@ async fn scoped_token_reaches_only_its_groups() {
     scoped
         .get_request(&foreign)
         .await
-        .expect_problem(403, "forbidden");
+        .expect_problem(404, "request_not_found");
     scoped
         .post("/v1/tokens", json!({"name": "wider", "groups": null}))
         .await

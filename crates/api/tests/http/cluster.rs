@@ -260,6 +260,7 @@ pub fn merge_fields(mut object: Value, mut fields: Value) -> Value {
 pub struct Cluster {
     pub fixture: Fixture,
     pub manifest: watch::Sender<Arc<Manifest>>,
+    pub cluster_view: watch::Sender<Arc<frostproof_store::ClusterView>>,
     pub reader: StoreReader,
     log: Arc<Mutex<Log>>,
 }
@@ -311,6 +312,7 @@ impl Cluster {
         Self {
             fixture,
             manifest: watch::Sender::new(Arc::new(Manifest::new(document).unwrap())),
+            cluster_view: watch::Sender::default(),
             reader: log.stores[0].0.get_reader(),
             log: Arc::new(Mutex::new(log)),
         }
@@ -356,7 +358,7 @@ impl Cluster {
             node_key: derive_node_key(&format!("gateway-{gateway_index}")),
             metrics: ApiMetrics::register(&mut registry),
             registry: Arc::new(registry),
-            cluster_view: watch::Sender::default().subscribe(),
+            cluster_view: self.cluster_view.subscribe(),
             data_dir: env!("CARGO_TARGET_TMPDIR").into(),
             extra_routes: Default::default(),
         };

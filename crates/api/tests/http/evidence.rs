@@ -142,11 +142,14 @@ async fn bundle_is_hidden_from_tokens_of_other_groups() {
     let issued = leader.client.issue_token(json!(["group-1"])).await;
     let scoped = leader.client.with_token(issued["token"].as_str().unwrap());
     assert_eq!(scoped.get("/v1/exclusions").await.json["items"], json!([]));
-    scoped.get(&path).await.expect_problem(403, "forbidden");
+    scoped
+        .get(&path)
+        .await
+        .expect_problem(404, "evidence_not_found");
     scoped
         .get(&format!("{path}/manifest"))
         .await
-        .expect_problem(403, "forbidden");
+        .expect_problem(404, "evidence_not_found");
     scoped
         .get(&format!("/v1/evidence/{}", Hash([0; 32])))
         .await

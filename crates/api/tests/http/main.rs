@@ -9,3 +9,4 @@ mod paging;
 mod replays;
 mod requests;
 mod server;
+mod status;

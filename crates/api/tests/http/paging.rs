@@ -2,7 +2,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use frostproof_protocol::{Hash, Manifest};
 use frostproof_store::Command;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::cluster::*;
 
@@ -40,4 +40,47 @@ async fn manifest_edition_between_pages_neither_skips_nor_repeats_a_group() {
     let pages = [&first_page, &last_page].map(|page| page["items"].as_array().unwrap());
     let ids = Vec::from_iter(pages.into_iter().flatten().map(get_id));
     assert_eq!(ids, ["group-0", "group-1", "group-2"]);
+}
+
+#[tokio::test]
+async fn first_page_has_the_tokens_requests_behind_many_of_other_groups() {
+    let (_cluster, leader, _) = Cluster::start(Default::default()).await;
+    let issued = leader
+        .client
+        .issue_token(json!(["group-1", "group-2", "group-1"]))
+        .await;
+    let scoped = leader.client.with_token(issued["token"].as_str().unwrap());
+    let body = create_dsse_body("release");
+    let own = scoped
+        .submit_request("group-1", "key", &body, 0)
+        .await
+        .expect_status(202);
+    let item = merge_fields(body, json!({"group": "group-0"}));
+    for _ in 0..2 {
+        let batch = json!({"requests": vec![&item; 5001]});
+        let reply = leader
+            .client
+            .post("/v1/batches", batch)
+            .await
+            .expect_status(200);
+        assert!(
+            reply["results"]
+                .as_array()
+                .unwrap()
+                .iter()
+                .all(|result| result["status"] == 202)
+        );
+    }
+    let id_query = format!("id_prefix={}", &get_id(&own)[..9]);
+    for query in ["", "state=pending", &id_query] {
+        let page = scoped.get(&format!("/v1/requests?{query}")).await.json;
+        assert_eq!(page["items"][0]["id"], own["id"], "{query}");
+        assert_eq!([&page["items"][1], &page["next_cursor"]], [&Value::Null; 2]);
+    }
+    for prefix in ["1234567", "1234567g"] {
+        let reply = scoped
+            .get(&format!("/v1/requests?id_prefix={prefix}"))
+            .await;
+        reply.expect_problem(400, "malformed_request");
+    }
 }

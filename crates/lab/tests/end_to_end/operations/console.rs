@@ -1,14 +1,18 @@
-use std::cell::Cell;
+use std::{cell::Cell, fs, time::Duration};
 
 use frostproof_check::{Checker, Outcome};
+use frostproof_client::TokenScope;
+use frostproof_formats::encode_signature_file;
 use frostproof_lab::{
     directory::{NodeSettings, Topology},
-    harness::WAIT_TIMEOUT,
+    harness::{WAIT_TIMEOUT, wait_until},
 };
 use frostproof_provision::read_manifest;
 use serde_json::json;
 
-use super::{create_cheaters, create_request, exhaust_group, get_repository_path, run_command};
+use super::{
+    create_cheaters, create_request, exhaust_group, get_repository_path, proxy::Proxy, run_command,
+};
 use crate::support::TestCluster;
 
 const GROUP_COUNT: usize = 4000;
@@ -72,4 +76,71 @@ async fn stock_tool_chromium_uses_the_console_on_a_follower() {
         let report = Checker::new(&manifest).check_file(&directory.join("Bundle"));
         assert_eq!(report.verdict, Outcome::Proven, "{name}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs chromium, haproxy, openssl, node and `npm ci` in crates/console"]
+async fn stock_tool_chromium_follows_an_incident_behind_a_proxy() {
+    let topology = Topology {
+        groups: 30,
+        ..Topology::default()
+    };
+    let cluster = TestCluster::start_with(&topology, NodeSettings::new(), json!([])).await;
+    let client = &cluster.client;
+    let paused_names = Vec::from_iter((0..6).map(|index| format!("signer-{index}")));
+    let pause_members = || {
+        paused_names
+            .iter()
+            .try_for_each(|name| cluster.pause_node(name))
+    };
+    let mut request = create_request("group-1", "stalled");
+    request.release = Some("1.3.0".to_owned());
+    pause_members().unwrap();
+    client.submit(&request, WAIT_TIMEOUT).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    paused_names
+        .iter()
+        .try_for_each(|name| cluster.resume_node(name))
+        .unwrap();
+    let signed = client.sign(&request, WAIT_TIMEOUT).await.unwrap();
+    let stored = json!(client.get_request(&signed.id).await.unwrap());
+    let get_unix_ms = |field: &str| stored[field].as_u64().unwrap();
+
+    // More newer requests than a gateway scans for one page. They stay pending.
+    pause_members().unwrap();
+    let item =
+        json!({"group": "group-0", "format": "dsse", "payload_type": "text/plain", "payload": ""});
+    let http = frostproof_lab::http::create_client_builder()
+        .build()
+        .unwrap();
+    let submit_batch = async || {
+        http.post(format!("{}/v1/batches", cluster.cluster.gateway_urls[0]))
+            .bearer_auth(&cluster.cluster.token)
+            .body(json!({"requests": vec![&item; 1001]}).to_string())
+            .send()
+            .await?;
+        let status = client.get_status().await?;
+        Ok((status.other_fields["pending_request_count"].as_u64() > Some(10_000)).then_some(()))
+    };
+    wait_until("10,000 requests are pending", submit_batch)
+        .await
+        .unwrap();
+
+    let proxy = Proxy::start(&cluster.cluster);
+    let scope = TokenScope::Groups(vec![request.group.clone()]);
+    let download_directory = cluster.cluster.directory.join("downloads");
+    let input = json!({
+        "url": proxy.url,
+        "token": client.issue_token("viewer", &scope).await.unwrap().token,
+        "adminToken": cluster.cluster.token,
+        "request": stored,
+        "waitMs": get_unix_ms("finished_at_unix_ms") - get_unix_ms("accepted_at_unix_ms"),
+        "downloadDirectory": download_directory,
+    });
+    let script = get_repository_path("crates/console/tests/incident.js");
+    run_command("node", &[&script, &input.to_string()]).unwrap();
+    assert_eq!(
+        fs::read(download_directory.join(format!("{}.dsse.json", signed.id))).unwrap(),
+        encode_signature_file(&request.statement, &signed.group_key, &signed.signature)
+    );
 }

@@ -3,6 +3,7 @@
 mod console;
 mod monitoring;
 mod procedures;
+mod proxy;
 
 use frostproof_client::Error;
 use frostproof_lab::harness::WAIT_TIMEOUT;

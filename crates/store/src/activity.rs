@@ -1,0 +1,131 @@
+//! Request counts and recent waits for each group, for display only. They are in memory, and cover
+//! what this replica has applied since it loaded its state.
+
+use std::collections::{HashMap, VecDeque};
+
+use frostproof_protocol::Name;
+
+use crate::{Outcome, PendingLoad, RequestHeader, RequestResult, StoreReader, TokenScope};
+
+/// The period of the signature rate and the quantiles. It exceeds a monitor's polling interval.
+pub const RATE_WINDOW_MS: u64 = 5_000;
+/// The period of the longest wait, so that a stall is still visible after it has ended.
+pub const MAXIMUM_WINDOW_MS: u64 = 300_000;
+
+#[derive(Default)]
+pub(crate) struct Activity {
+    groups: HashMap<Name, GroupActivity>,
+    /// The signed requests within [`RATE_WINDOW_MS`] of the last one.
+    signatures: VecDeque<(Name, Wait)>,
+}
+
+#[derive(Default)]
+struct GroupActivity {
+    signed_count: u64,
+    refused_count: u64,
+    /// A sliding-window maximum: the durations decrease, and each second has at most one entry.
+    longest_waits: VecDeque<Wait>,
+}
+
+#[derive(Clone, Copy)]
+struct Wait {
+    end_unix_ms: u64,
+    duration_ms: u64,
+}
+
+impl Wait {
+    /// Symmetric, so that entries also expire after a clock has jumped backwards.
+    fn is_within(&self, window_ms: u64, unix_ms: u64) -> bool {
+        self.end_unix_ms.abs_diff(unix_ms) < window_ms
+    }
+}
+
+/// The requests of the groups in one scope.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct ActivitySummary {
+    /// Over the whole history if the scope has all groups, else since the state was loaded.
+    pub signed_count: u64,
+    /// Over the same period as `signed_count`.
+    pub refused_count: u64,
+    pub pending: PendingLoad,
+    pub oldest_pending_unix_ms: Option<u64>,
+    /// Of the requests that were signed within [`RATE_WINDOW_MS`], in no order.
+    pub recent_waits_ms: Vec<u64>,
+    /// Of the requests that are pending, or finished within [`MAXIMUM_WINDOW_MS`].
+    pub max_wait_ms: Option<u64>,
+}
+
+impl Activity {
+    pub(crate) fn record_outcome(&mut self, header: &RequestHeader, outcome: &Outcome) {
+        let end_unix_ms = outcome.finished_at_unix_ms;
+        let wait = Wait {
+            end_unix_ms,
+            // Two gateways' clocks supply the timestamps.
+            duration_ms: end_unix_ms.saturating_sub(header.accepted_at_unix_ms),
+        };
+        let group = self.groups.entry(header.group.clone()).or_default();
+        group.record_wait(wait);
+        if let RequestResult::Refused { .. } = outcome.result {
+            group.refused_count += 1;
+            return;
+        }
+        group.signed_count += 1;
+        let is_expired = |(_, old): &mut (Name, Wait)| !old.is_within(RATE_WINDOW_MS, end_unix_ms);
+        while self.signatures.pop_front_if(is_expired).is_some() {}
+        self.signatures.push_back((header.group.clone(), wait));
+    }
+}
+
+impl GroupActivity {
+    fn record_wait(&mut self, wait: Wait) {
+        let waits = &mut self.longest_waits;
+        waits.retain(|old| {
+            old.duration_ms > wait.duration_ms && old.is_within(MAXIMUM_WINDOW_MS, wait.end_unix_ms)
+        });
+        if (waits.back()).is_none_or(|last| !last.is_within(1000, wait.end_unix_ms)) {
+            waits.push_back(wait);
+        }
+    }
+}
+
+impl StoreReader {
+    pub fn summarize_activity(&self, scope: &TokenScope, now_unix_ms: u64) -> ActivitySummary {
+        let is_visible = scope.create_filter();
+        let working_set = self.lock();
+        let Activity { groups, signatures } = &working_set.activity;
+        let mut summary = ActivitySummary::default();
+
+        let mut headers =
+            (working_set.pending_order.values()).map(|id| &working_set.pending[id].request.header);
+        if let Some(oldest) = headers.find(|header| is_visible(&header.group)) {
+            summary.oldest_pending_unix_ms = Some(oldest.accepted_at_unix_ms);
+            summary.max_wait_ms = Some(now_unix_ms.saturating_sub(oldest.accepted_at_unix_ms));
+        }
+        for (_, load) in working_set
+            .group_loads
+            .iter()
+            .filter(|(id, _)| is_visible(id))
+        {
+            summary.pending.request_count += load.request_count;
+            summary.pending.size_bytes += load.size_bytes;
+        }
+        for (_, group) in groups.iter().filter(|(id, _)| is_visible(id)) {
+            summary.signed_count += group.signed_count;
+            summary.refused_count += group.refused_count;
+            let longest = (group.longest_waits.iter())
+                .find(|wait| wait.is_within(MAXIMUM_WINDOW_MS, now_unix_ms));
+            summary.max_wait_ms = summary
+                .max_wait_ms
+                .max(longest.map(|wait| wait.duration_ms));
+        }
+        if scope.get_groups().is_none() {
+            summary.signed_count = working_set.totals.signed_count;
+            summary.refused_count = working_set.totals.refused_count;
+        }
+        summary.recent_waits_ms = (signatures.iter())
+            .filter(|(id, wait)| wait.is_within(RATE_WINDOW_MS, now_unix_ms) && is_visible(id))
+            .map(|(_, wait)| wait.duration_ms)
+            .collect();
+        summary
+    }
+}
