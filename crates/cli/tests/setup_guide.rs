@@ -117,7 +117,7 @@ fn guide_leads_to_a_signature_and_editions_fail_no_request() {
     ] {
         shell.run(&format!("install_edition 3 {node}"));
         let command = format!("frostproof {role} --config {node}/config.toml");
-        shell.assert_failure(&command, "this node has loaded serial 5");
+        shell.assert_failure(&command, "needs a serial above 5");
     }
 }
 

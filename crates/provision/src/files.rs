@@ -7,7 +7,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use frostproof_protocol::json::parse_json;
+use frostproof_protocol::{Hash, json::parse_json};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use zeroize::Zeroizing;
 
@@ -69,6 +69,22 @@ pub(crate) fn read_versioned_json<T: DeserializeOwned>(
         "version is {version}, but this release reads version {FILE_VERSION}"
     );
     parse_file(path, access, &bytes)
+}
+
+/// Applies [`read_versioned_json`] to a public file, unless it does not exist.
+pub(crate) fn read_optional_json<T: DeserializeOwned>(
+    path: &Path,
+    max_bytes: u64,
+) -> Result<Option<T>> {
+    (path.try_exists().with_path(path)?)
+        .then(|| read_versioned_json(path, Access::Public, max_bytes))
+        .transpose()
+}
+
+/// Hashes the compact JSON of `value`. Stored and signed hashes stay valid in a later release as
+/// long as each field that it adds is omitted at its default.
+pub(crate) fn hash_json(value: &impl Serialize) -> Hash {
+    Hash::digest(&serde_json::to_vec(value).expect("every map has string keys"))
 }
 
 pub(crate) fn parse_file<T: DeserializeOwned>(

@@ -25,7 +25,7 @@ pub use key_files::{
     SecretShare, load_key_shares, load_signing_key, save_key_shares, save_signing_key,
 };
 pub use loader::{
-    KNOWN_GROUPS_FILE_NAME, MAX_MANIFEST_BYTES, load_manifest, load_node_manifest, read_manifest,
+    LOADED_EDITION_FILE_NAME, MAX_MANIFEST_BYTES, load_manifest, load_node_manifest, read_manifest,
     save_manifest,
 };
 pub use parallel::map_in_parallel;

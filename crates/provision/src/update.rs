@@ -1,75 +1,111 @@
 //! What a later edition of a manifest, or of an extract, may change.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 
-use frostproof_protocol::{Manifest, Name, PublicKey};
+use frostproof_protocol::{Hash, Manifest, Name, PublicKey};
+use serde::{Deserialize, Serialize};
 
-use crate::{Error, Result, error::ensure};
+use crate::{
+    Error, Result,
+    error::ensure,
+    files::{FILE_VERSION, hash_json},
+};
 
 /// Succeeds if `new` equals `old`, or has a higher serial, the same gateway keys, and every group,
 /// coordinator and signer of `old` under the same key and descriptor.
 ///
 /// A requester may be absent: it leaves an extract when no group in it lists that requester.
 pub fn check_manifest_update(old: &Manifest, new: &Manifest) -> Result<()> {
-    let (old_document, new_document) = (old.get_document(), new.get_document());
-    ensure!(
-        new_document.deployment_id == old_document.deployment_id,
-        "deployment_id",
-        "changed from {} to {}",
-        old_document.deployment_id,
-        new_document.deployment_id
-    );
-    ensure!(
-        new_document.serial > old_document.serial || new_document == old_document,
-        "serial",
-        "is {}, but a changed manifest needs a serial above {}",
-        new_document.serial,
-        old_document.serial
-    );
-    let get_gateway_keys = |manifest: &Manifest| -> Vec<_> {
-        let gateways = manifest.get_document().gateways.iter();
-        gateways.map(|gateway| gateway.key).collect()
-    };
-    ensure!(
-        get_gateway_keys(new) == get_gateway_keys(old),
-        "gateways",
-        "the keys or their order changed, but Raft membership is fixed"
-    );
-
-    let (old_keys, new_keys) = (list_node_keys(old), list_node_keys(new));
-    let new_keys: HashMap<_, _> = new_keys.into_iter().collect();
-    for (entry @ (role, name), old_key) in old_keys {
-        let subject = format_args!("{role} {name}");
-        let new_key = new_keys.get(&entry);
-        let new_key = new_key.ok_or_else(|| create_deletion_error(subject))?;
-        ensure!(
-            *new_key == old_key,
-            subject,
-            "key changed; retire this entry and add one with a new name"
-        );
-    }
-
-    for (id, old_group) in old.get_groups() {
-        let subject = format_args!("group {id}");
-        let new_group = new.get_group(id);
-        let new_group = new_group.ok_or_else(|| create_deletion_error(subject))?;
-        ensure!(
-            new_group.descriptor_hash == old_group.descriptor_hash,
-            subject,
-            "the descriptor (threshold, group key, members or their organizations) changed, but it is immutable"
-        );
-    }
-    Ok(())
+    EditionSummary::new(old).check_update(&EditionSummary::new(new))
 }
 
-fn list_node_keys(manifest: &Manifest) -> Vec<((&'static str, &Name), PublicKey)> {
-    let document = manifest.get_document();
-    let coordinators = document.coordinators.iter();
-    let signers = document.signers.iter();
-    coordinators
-        .map(|node| (("coordinator", &node.name), node.key))
-        .chain(signers.map(|node| (("signer", &node.name), node.key)))
-        .collect()
+/// All that the update rules read of an edition. A node stores the summary of the edition that it
+/// loaded last, so a start and a reload apply the same rules to the same input.
+#[derive(PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct EditionSummary {
+    version: u32,
+    deployment_id: Name,
+    serial: u64,
+    document_hash: Hash,
+    gateway_keys: Vec<PublicKey>,
+    coordinator_keys: BTreeMap<Name, PublicKey>,
+    signer_keys: BTreeMap<Name, PublicKey>,
+    /// By group id.
+    pub descriptor_hashes: BTreeMap<Name, Hash>,
+}
+
+impl EditionSummary {
+    pub fn new(manifest: &Manifest) -> Self {
+        let document = manifest.get_document();
+        Self {
+            version: FILE_VERSION,
+            deployment_id: document.deployment_id.clone(),
+            serial: document.serial,
+            document_hash: hash_json(document),
+            gateway_keys: document.gateways.iter().map(|node| node.key).collect(),
+            coordinator_keys: (document.coordinators.iter())
+                .map(|node| (node.name.clone(), node.key))
+                .collect(),
+            signer_keys: (document.signers.iter())
+                .map(|node| (node.name.clone(), node.key))
+                .collect(),
+            descriptor_hashes: (manifest.get_groups().iter())
+                .map(|(id, group)| (id.clone(), group.descriptor_hash))
+                .collect(),
+        }
+    }
+
+    pub fn check_update(&self, new: &Self) -> Result<()> {
+        ensure!(
+            new.deployment_id == self.deployment_id,
+            "deployment_id",
+            "changed from {} to {}",
+            self.deployment_id,
+            new.deployment_id
+        );
+        ensure!(
+            new.gateway_keys == self.gateway_keys,
+            "gateways",
+            "the keys or their order changed, but Raft membership is fixed"
+        );
+        ensure!(
+            new.serial > self.serial || new.document_hash == self.document_hash,
+            "serial",
+            "is {}, but a changed manifest needs a serial above {}",
+            new.serial,
+            self.serial
+        );
+        let cause = "key changed; retire this entry and add one with a new name";
+        check_entries_remain(
+            "coordinator",
+            &self.coordinator_keys,
+            &new.coordinator_keys,
+            cause,
+        )?;
+        check_entries_remain("signer", &self.signer_keys, &new.signer_keys, cause)?;
+        let cause = "the descriptor (threshold, group key, members or their organizations) changed, but it is immutable";
+        check_entries_remain(
+            "group",
+            &self.descriptor_hashes,
+            &new.descriptor_hashes,
+            cause,
+        )
+    }
+}
+
+fn check_entries_remain<T: PartialEq>(
+    kind: &str,
+    old_entries: &BTreeMap<Name, T>,
+    new_entries: &BTreeMap<Name, T>,
+    change_cause: &str,
+) -> Result<()> {
+    for (name, old_value) in old_entries {
+        let subject = format_args!("{kind} {name}");
+        let new_value = (new_entries.get(name)).ok_or_else(|| create_deletion_error(subject))?;
+        ensure!(new_value == old_value, subject, "{change_cause}");
+    }
+    Ok(())
 }
 
 pub(crate) fn create_deletion_error(subject: impl std::fmt::Display) -> Error {

@@ -1,4 +1,4 @@
-use std::{fs, os::unix::fs::PermissionsExt};
+use std::{collections::BTreeMap, fs, os::unix::fs::PermissionsExt};
 
 use curve25519_dalek::{constants::EIGHT_TORSION, edwards::CompressedEdwardsY};
 use frostproof_protocol::{Manifest, ManifestDocument};
@@ -122,56 +122,95 @@ fn invalid_entry_is_named() {
     }
 }
 
+/// Gives `group-1` the key and the members of `group-2`.
+const REPLACE_GROUP_KEY: Change = |d| {
+    d.groups[2].id = d.groups[1].id.clone();
+    d.groups.remove(1);
+};
+
 #[test]
-fn update_may_add_and_retire_but_not_delete_or_redefine() {
-    let old = generate_deployment(2).to_manifest();
-    check_manifest_update(&old, &old).unwrap();
-    let check_change = |change: Change| {
+fn start_and_reload_may_add_and_retire_but_not_delete_or_redefine() {
+    let mut old = generate_deployment(2).document;
+    old.serial = 2;
+    let check_change = |change: Change, is_reload: bool| {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("manifest.json");
+        save_manifest(&path, &old).unwrap();
+        let load = |current| load_node_manifest(&path, directory.path(), current, Result::Ok);
+        let loaded = load(None).unwrap();
+        let current = is_reload.then_some(&*loaded);
+        fs::write(&path, serde_json::to_value(&old).unwrap().to_string()).unwrap();
+        load(current).expect("formatting is not a change");
+
         let mut document = generate_deployment(3).document;
-        document.serial = 2;
+        document.serial = 3;
         document.coordinators[0].retired = true;
         document.gateways[0].address = "moved.invalid:1".into();
         change(&mut document);
-        check_manifest_update(&old, &Manifest::new(document).unwrap())
+        save_manifest(&path, &document).unwrap();
+        // A refused edition is not recorded, so the second attempt has the same result.
+        assert_eq!(load(current).err(), load(current).err());
+        load(current)
     };
-    check_change(|_| ()).unwrap();
-    let cases: [(Change, &str); 6] = [
-        (|d| d.serial = 1, "serial"),
+    let cases: [(Change, &str); 13] = [
+        (|d| d.serial = 1, "needs a serial above 2"),
+        (|d| d.serial = 2, "needs a serial above 2"),
+        (
+            |d| d.deployment_id = "other".parse().unwrap(),
+            "deployment_id",
+        ),
         (|d| d.gateways.swap(0, 1), "Raft membership"),
+        (
+            |d| d.gateways[1].key = d.groups[0].group_key,
+            "Raft membership",
+        ),
         (|d| d.coordinators.truncate(1), "was deleted"),
         (|d| d.groups.truncate(1), "group-1: the entry was deleted"),
-        (|d| d.coordinators[0].key.0[0] ^= 1, "key changed"),
+        (
+            |d| d.groups[1].id = "renamed".parse().unwrap(),
+            "group-1: the entry was deleted",
+        ),
+        (
+            |d| d.coordinators[0].key = d.groups[0].group_key,
+            "key changed",
+        ),
+        (|d| d.signers[0].key = d.groups[0].group_key, "key changed"),
         (|d| d.groups[0].threshold = 11, "immutable"),
+        (REPLACE_GROUP_KEY, "immutable"),
+        (|d| d.groups[2].threshold = 9, "not a sharing"),
     ];
-    for (change, expected) in cases {
-        assert_error(check_change(change), expected);
+    for is_reload in [false, true] {
+        check_change(|_| (), is_reload).unwrap();
+        for (change, expected) in cases {
+            assert_error(check_change(change, is_reload), expected);
+        }
     }
 }
 
 #[test]
-fn restart_refuses_a_changed_descriptor_and_an_older_serial() {
+fn first_start_after_an_upgrade_obeys_the_earlier_record() {
     let directory = tempfile::tempdir().unwrap();
+    let old = generate_deployment(2).to_manifest();
+    let hashes: BTreeMap<_, _> = (old.get_groups().values())
+        .map(|group| (group.descriptor.group_key, group.descriptor_hash))
+        .collect();
+    let record = serde_json::json!({"version": 1, "serial": 2, "descriptor_hashes": hashes});
+    fs::write(
+        directory.path().join("known-groups.json"),
+        record.to_string(),
+    )
+    .unwrap();
     let path = directory.path().join("manifest.json");
-    let restart_with = |group_count, serial, change: Change| {
-        let mut document = generate_deployment(group_count).document;
+    let start_with = |serial, change: Change| {
+        let mut document = generate_deployment(3).document;
         document.serial = serial;
         change(&mut document);
         save_manifest(&path, &document).unwrap();
         load_node_manifest(&path, directory.path(), None, Ok)
     };
-    let rename_group: Change = |d| d.groups[1].id = "renamed".parse().unwrap();
-    restart_with(2, 2, |_| ()).unwrap();
-    assert_error(restart_with(2, 1, |_| ()), "has loaded serial 2");
-    assert_error(restart_with(2, 3, rename_group), "immutable");
-    // Leaving the group out of one edition does not clear its record.
-    restart_with(1, 3, |_| ()).unwrap();
-    assert_error(restart_with(2, 4, rename_group), "immutable");
-    // A refused group is not recorded as validated.
-    for _ in 0..2 {
-        let result = restart_with(3, 5, |d| d.groups[2].threshold = 9);
-        assert_error(result, "not a sharing");
-    }
-    restart_with(3, 4, |_| ()).unwrap();
+    assert_error(start_with(1, |_| ()), "has loaded serial 2");
+    assert_error(start_with(3, REPLACE_GROUP_KEY), "immutable");
+    start_with(2, |_| ()).unwrap();
 }
 
 #[test]

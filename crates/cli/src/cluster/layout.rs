@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use frostproof_protocol::{Hash, Manifest};
 use frostproof_provision::{
-    Extractor,
+    Extractor, LOADED_EDITION_FILE_NAME,
     dealer::{Addresses, DealerOptions, Deployment},
     files::{Access, replace_file},
     map_in_parallel, save_key_shares, save_manifest, save_signing_key,
@@ -110,6 +110,8 @@ impl Cluster {
         {
             let config = frostproof_gateway::Config::load(&plan.node.config)?;
             frostproof_gateway::initialize_with_token(config, &cluster.token)?;
+            // Until its first start, a test may edit this node's manifest like any other node's.
+            fs::remove_file(plan.node.data_dir.join(LOADED_EDITION_FILE_NAME))?;
         }
         cluster.save()?;
         Ok(cluster)
