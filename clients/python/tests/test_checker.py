@@ -12,12 +12,12 @@ from frostproof import read_manifest
 from frostproof.checker import check_files
 from frostproof.checker._curve import BASE_POINT, GROUP_ORDER, IDENTITY
 from frostproof.checker._schema import Signer
-from frostproof.checker._steps import NotProvenError, _verify_enrollment
+from frostproof.checker._steps import NotProvenError, _verify_signer
 
 CORPUS_DIRECTORY = REPOSITORY_DIRECTORY / "testdata/evidence"
 CASES = json.loads((CORPUS_DIRECTORY / "index.json").read_text())["cases"]
 MANIFEST_FILE = CORPUS_DIRECTORY / "manifest-3-of-5.json"
-VERDICTS_BY_EXIT_STATUS = ["proven", "not_proven", "unreadable"]
+EXIT_STATUSES = {"proven": 0, "not_proven": 1, "unchecked": 2, "unreadable": 2}
 
 
 @pytest.mark.parametrize("case", CASES, ids=lambda case: case["bundle"])
@@ -27,15 +27,20 @@ def test_corpus_case_has_the_expected_verdict_and_evidence_id(case):
 
 
 @pytest.mark.parametrize(
-    ("bundle_name", "exit_status"), [("invalid-share", 0), ("valid-share", 1), ("missing-file", 2)]
+    ("bundle_name", "expected_verdict"),
+    [
+        ("invalid-share", "proven"),
+        ("valid-share", "not_proven"),
+        ("unknown-descriptor", "unchecked"),
+        ("missing-file", "unreadable"),
+    ],
 )
-def test_command_reports_the_verdict(bundle_name, exit_status):
+def test_command_reports_the_verdict(bundle_name, expected_verdict):
     program = Path(sys.executable).with_name("frostproof-check-py")
     bundle_file = CORPUS_DIRECTORY / f"bundles/{bundle_name}.json"
     command = [program, "--manifest", MANIFEST_FILE, bundle_file]
-    expected_verdict = VERDICTS_BY_EXIT_STATUS[exit_status]
     result = subprocess.run(command, capture_output=True, text=True)
-    assert result.returncode == exit_status
+    assert result.returncode == EXIT_STATUSES[expected_verdict]
     assert result.stdout.startswith(f"verdict: {expected_verdict}\n")
     result = subprocess.run([*command, "--json"], capture_output=True)
     assert json.loads(result.stdout)["verdict"] == expected_verdict
@@ -86,10 +91,11 @@ def test_both_checkers_agree_on_each_variation(tmp_path, bundle_name, varied_inp
         command = [BINARY.with_name("frostproof-check"), "--manifest", *files.values()]
         exit_status = subprocess.run(command, capture_output=True).returncode
         verdicts.add(verdict)
-        if exit_status != VERDICTS_BY_EXIT_STATUS.index(verdict):
+        if exit_status != EXIT_STATUSES[verdict]:
             disagreements.append(f"{description}: Python {verdict}, Rust status {exit_status}")
     assert not disagreements, "\n".join(disagreements)
-    assert verdicts == set(VERDICTS_BY_EXIT_STATUS)
+    # One change to a bundle breaks a hash or a signature, which needs no manifest to detect.
+    assert verdicts == set(EXIT_STATUSES) - ({"unchecked"} if varied_input == "bundle" else set())
 
 
 @pytest.mark.parametrize(
@@ -148,4 +154,4 @@ def test_invalid_descriptor_is_not_proven(tmp_path, field_name, value, expected_
 def test_malformed_organization_is_not_proven(organization):
     signer = Signer(name="signer-0", key="0" * 64, organization=organization)
     with pytest.raises(NotProvenError, match="is malformed"):
-        _verify_enrollment(signer, bytes(32))
+        _verify_signer(signer)

@@ -3,26 +3,30 @@
 use std::{collections::HashMap, sync::OnceLock};
 
 use frostproof_evidence::{
-    EquivocationError, ExclusionError, ShareFault, verify_equivocation, verify_exclusion,
+    EquivocationError, ExclusionError, HeaderError, IndeterminateReason, ShareFault,
+    verify_equivocation, verify_exclusion,
 };
 use frostproof_formats::compute_key_id;
 use frostproof_protocol::{
-    EquivocationProof, Evidence, ExclusionBundle, Group, Hash, Manifest, MemberIndex, Name,
-    PublicKey, RequestId, RoundId,
+    Canonical, EquivocationProof, Evidence, ExclusionBundle, Group, Hash, Manifest, MemberIndex,
+    Name, PublicKey, RequestId, RoundId, SignerEntry,
 };
 use frostproof_provision::{validate_group, validate_signer};
 use serde::{Serialize, Serializer};
 
 #[derive(Debug, thiserror::Error)]
-pub enum NotProven {
+pub enum CheckError {
     #[error(transparent)]
     Exclusion(#[from] ExclusionError),
     #[error(transparent)]
     Equivocation(#[from] EquivocationError),
     #[error("the manifest is invalid: {0}")]
     Manifest(#[from] frostproof_provision::Error),
-    #[error("the manifest has no enrollment in which signer {signer} accepts group {group}")]
-    NotEnrolled { signer: Name, group: Name },
+    /// No verdict: every step that this manifest permits has succeeded.
+    #[error(
+        "the manifest has no {missing_entry}; use the registry's full manifest, or the extract that `frostproof evidence export` writes"
+    )]
+    IncompleteManifest { missing_entry: String },
 }
 
 /// What a verified bundle establishes.
@@ -107,19 +111,28 @@ impl<'a> Checker<'a> {
         }
     }
 
-    pub fn check_evidence(&self, evidence: &Evidence) -> Result<Finding, NotProven> {
+    pub fn check_evidence(&self, evidence: &Evidence) -> Result<Finding, CheckError> {
         match evidence {
             Evidence::Exclusion(bundle) => self.check_exclusion(bundle),
             Evidence::Equivocation(proof) => self.check_equivocation(proof),
         }
     }
 
-    fn check_exclusion(&self, bundle: &ExclusionBundle) -> Result<Finding, NotProven> {
-        let exclusion = verify_exclusion(self.manifest, bundle)?;
+    fn check_exclusion(&self, bundle: &ExclusionBundle) -> Result<Finding, CheckError> {
+        let exclusion = match verify_exclusion(self.manifest, bundle) {
+            Err(ExclusionError::UnknownDescriptor(hash)) => {
+                return Err(explain_unknown_descriptor(bundle, hash));
+            }
+            result => result?,
+        };
         let group = exclusion.get_group();
         self.group_validations[&group.descriptor_hash]
             .get_or_init(|| validate_group(group))
             .clone()?;
+        // An invalid entry decides the verdict even if an earlier party's enrollment is missing.
+        for &member_index in exclusion.get_accuser_indexes() {
+            self.validate_member(group, member_index)?;
+        }
         let accused = self.check_enrollment(group, exclusion.get_accused_index(), Role::Accused)?;
         let accusers = (exclusion.get_accuser_indexes().iter())
             .map(|&member_index| self.check_enrollment(group, member_index, Role::Accuser))
@@ -140,36 +153,57 @@ impl<'a> Checker<'a> {
         })
     }
 
-    fn check_enrollment(
+    fn validate_member(
         &self,
         group: &Group,
         member_index: MemberIndex,
-        role: Role,
-    ) -> Result<KeyHolder, NotProven> {
+    ) -> Result<&SignerEntry, CheckError> {
         let operator_key = group.descriptor.members[usize::from(member_index)].operator_key;
         let signer = (self.manifest.get_signer(&operator_key))
             .expect("a descriptor takes its operator keys from the manifest's signers");
         self.signer_validations[&operator_key]
             .get_or_init(|| validate_signer(signer))
             .clone()?;
+        Ok(signer)
+    }
+
+    fn check_enrollment(
+        &self,
+        group: &Group,
+        member_index: MemberIndex,
+        role: Role,
+    ) -> Result<KeyHolder, CheckError> {
+        let signer = self.validate_member(group, member_index)?;
         let enrollment = (signer.enrollment.as_ref().map(|signed| &signed.body))
             .filter(|enrollment| {
                 enrollment
                     .descriptor_hashes
                     .contains(&group.descriptor_hash)
             })
-            .ok_or_else(|| NotProven::NotEnrolled {
-                signer: signer.name.clone(),
-                group: group.get_id().clone(),
+            .ok_or_else(|| CheckError::IncompleteManifest {
+                missing_entry: format!(
+                    "enrollment in which signer {} accepts group {}",
+                    signer.name,
+                    group.get_id()
+                ),
             })?;
         Ok(KeyHolder {
             organization: Some(enrollment.organization.clone()),
-            ..KeyHolder::new(role, &signer.name, operator_key)
+            ..KeyHolder::new(role, &signer.name, signer.key)
         })
     }
 
-    fn check_equivocation(&self, proof: &EquivocationProof) -> Result<Finding, NotProven> {
-        let equivocation = verify_equivocation(self.manifest, proof)?;
+    fn check_equivocation(&self, proof: &EquivocationProof) -> Result<Finding, CheckError> {
+        let equivocation = match verify_equivocation(self.manifest, proof) {
+            // A key keeps its role, so no edition lists another role's key as a coordinator.
+            Err(EquivocationError::Header {
+                source: HeaderError::UnknownCoordinator(key),
+                ..
+            }) if self.manifest.get_peer(&key).is_none() => {
+                return Err(explain_unknown_coordinator(proof, key));
+            }
+            result => result?,
+        };
         Ok(Finding::Equivocation {
             coordinator: KeyHolder::new(
                 Role::Coordinator,
@@ -179,6 +213,32 @@ impl<'a> Checker<'a> {
             round_id: equivocation.get_round_id(),
             package_hashes: [proof.first, proof.second].map(|header| header.body.package_hash),
         })
+    }
+}
+
+/// A package that its envelope does not name proves nothing under any manifest.
+fn explain_unknown_descriptor(bundle: &ExclusionBundle, descriptor_hash: Hash) -> CheckError {
+    let expected = bundle.proof.package.compute_hash();
+    let actual = bundle.proof.envelope.body.package_hash;
+    if actual != expected {
+        let reason = IndeterminateReason::PackageHashMismatch { expected, actual };
+        return ExclusionError::Indeterminate(reason).into();
+    }
+    CheckError::IncompleteManifest {
+        missing_entry: format!("group with the descriptor hash {descriptor_hash}"),
+    }
+}
+
+/// A header that `key` did not sign proves nothing under any manifest.
+fn explain_unknown_coordinator(proof: &EquivocationProof, key: PublicKey) -> CheckError {
+    for (field, header) in [("first", &proof.first), ("second", &proof.second)] {
+        if let Err(error) = header.verify(&key) {
+            let source = error.into();
+            return EquivocationError::Header { field, source }.into();
+        }
+    }
+    CheckError::IncompleteManifest {
+        missing_entry: format!("coordinator with the key {key}"),
     }
 }
 

@@ -22,7 +22,7 @@ const MIN_BUNDLES_PER_THREAD: usize = 4;
 #[command(
     name = "frostproof-check",
     version,
-    after_help = "Exit status: 0 all bundles are proven, 1 a bundle is not proven, 2 unreadable input or bad usage."
+    after_help = "Exit status: 0 all bundles are proven, 1 a bundle is not proven, 2 unreadable or missing input or bad usage."
 )]
 struct Arguments {
     /// The manifest, or an extract with its enrollments
@@ -50,7 +50,7 @@ pub fn run_from(arguments: impl IntoIterator<Item = impl Into<OsString> + Clone>
         eprintln!("error: {}", escape_control_characters(&cause));
         Outcome::Unreadable
     });
-    ExitCode::from(outcome as u8)
+    ExitCode::from(outcome.get_exit_status())
 }
 
 fn check_bundles(arguments: &Arguments) -> Result<Outcome, String> {
@@ -98,14 +98,29 @@ fn write_text(
     for report in reports {
         writeln!(output, "{report}")?;
     }
-    let proven_count = (reports.iter())
-        .filter(|report| report.verdict == Outcome::Proven)
-        .count();
-    writeln!(
-        output,
-        "{proven_count} of {} bundles proven against manifest serial {} of deployment {}.",
-        reports.len(),
-        manifest.serial,
-        manifest.deployment_id
-    )
+    let count_reports = |outcome| {
+        reports
+            .iter()
+            .filter(|report| report.verdict == outcome)
+            .count()
+    };
+    let proven_count = count_reports(Outcome::Proven);
+    let checked_count = proven_count + count_reports(Outcome::NotProven);
+    let edition = format_args!(
+        "manifest serial {} of deployment {}",
+        manifest.serial, manifest.deployment_id
+    );
+    if checked_count > 0 {
+        writeln!(
+            output,
+            "{proven_count} of {checked_count} bundles proven against {edition}."
+        )?;
+    }
+    match reports.len() - checked_count {
+        0 => Ok(()),
+        count => writeln!(
+            output,
+            "{count} bundle(s) could not be checked against {edition}."
+        ),
+    }
 }

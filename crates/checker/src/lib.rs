@@ -8,6 +8,6 @@ mod command;
 mod explanation;
 mod report;
 
-pub use checker::{Checker, Finding, KeyHolder, NotProven, Role};
+pub use checker::{CheckError, Checker, Finding, KeyHolder, Role};
 pub use command::run_from;
 pub use report::{BundleReport, Outcome, escape_control_characters};

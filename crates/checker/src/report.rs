@@ -7,17 +7,29 @@ use frostproof_protocol::{Canonical, Hash};
 use frostproof_provision::files::{Access, read_file};
 use serde::Serialize;
 
-use crate::{Checker, Finding, Role};
+use crate::{CheckError, Checker, Finding, Role};
 
 const LINE_WIDTH: usize = 100;
 
-/// The discriminant is the exit status. The greatest over all bundles applies.
+/// The greatest over all bundles decides the exit status.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Outcome {
-    Proven = 0,
-    NotProven = 1,
-    Unreadable = 2,
+    Proven,
+    NotProven,
+    /// The manifest lacks an entry that the bundle needs.
+    Unchecked,
+    Unreadable,
+}
+
+impl Outcome {
+    pub fn get_exit_status(self) -> u8 {
+        match self {
+            Self::Proven => 0,
+            Self::NotProven => 1,
+            Self::Unchecked | Self::Unreadable => 2,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -61,6 +73,9 @@ impl Checker<'_> {
                     ..report
                 }
             }
+            Err(cause @ CheckError::IncompleteManifest { .. }) => {
+                create_report(Outcome::Unchecked, cause.to_string(), evidence_id)
+            }
             Err(cause) => create_report(Outcome::NotProven, cause.to_string(), evidence_id),
         }
     }
@@ -71,6 +86,7 @@ impl fmt::Display for BundleReport {
         let verdict = match self.verdict {
             Outcome::Proven => "PROVEN",
             Outcome::NotProven => "NOT PROVEN",
+            Outcome::Unchecked => "UNCHECKED",
             Outcome::Unreadable => "UNREADABLE",
         };
         let headline = format!("{}: {verdict}: {}", self.file, self.summary);
@@ -79,7 +95,10 @@ impl fmt::Display for BundleReport {
             writeln!(formatter, "Evidence id: {evidence_id}")?;
         }
         let Some(finding) = &self.finding else {
-            return writeln!(formatter, "This file establishes nothing against anyone.");
+            return formatter.write_str(match self.verdict {
+                Outcome::NotProven => "This file establishes nothing against anyone.\n",
+                _ => "This is not a verdict: the check lacks its input.\n",
+            });
         };
 
         writeln!(formatter, "\nWhat this bundle proves:")?;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use frostproof_check::Outcome::{self, NotProven, Proven, Unreadable};
+use frostproof_check::Outcome::{self, NotProven, Proven, Unchecked, Unreadable};
 use frostproof_evidence::{encode_bundle_json, fixture::*};
 use frostproof_protocol::*;
 use serde_json::{Value, json};
@@ -157,6 +157,14 @@ fn add_equivocation_cases(corpus: &mut Corpus, fixture: &Fixture, round: &Fixtur
     };
     let signer_headers = [first, second]
         .map(|header| sign_header(signer_round, header.body.package_hash, "signer-0"));
+    let unlisted_round = RoundId {
+        coordinator_key: get_public_key(&derive_node_key("coordinator-9")),
+        ..round_id
+    };
+    let sign_unlisted_headers = |key_name| {
+        [first, second]
+            .map(|header| sign_header(unlisted_round, header.body.package_hash, key_name))
+    };
     let signature = sign_with_nonce(
         &derive_node_key("coordinator-0"),
         &first.body.to_canonical_bytes(),
@@ -197,6 +205,18 @@ fn add_equivocation_cases(corpus: &mut Corpus, fixture: &Fixture, round: &Fixtur
         (
             "header-signed-by-another-coordinator",
             [first, sign_header(round_id, package_hash, "coordinator-1")],
+            NotProven,
+            "does not verify",
+        ),
+        (
+            "headers-of-an-unlisted-coordinator",
+            sign_unlisted_headers("coordinator-9"),
+            Unchecked,
+            "has no coordinator",
+        ),
+        (
+            "forged-headers-of-an-unlisted-coordinator",
+            sign_unlisted_headers("coordinator-0"),
             NotProven,
             "does not verify",
         ),
@@ -275,7 +295,7 @@ fn add_file_cases(corpus: &mut Corpus, round: &FixtureRound) {
 fn add_manifest_cases(corpus: &mut Corpus, fixture: &Fixture, round: &FixtureRound) {
     // The arguments are the document and the signer indexes of the accused and of one accuser.
     type Modification = fn(&mut ManifestDocument, usize, usize);
-    let modifications: [(&str, Modification, Outcome, &str); 7] = [
+    let modifications: [(&str, Modification, Outcome, &str); 8] = [
         (
             "retired-entries",
             |document, accused, _| {
@@ -289,13 +309,13 @@ fn add_manifest_cases(corpus: &mut Corpus, fixture: &Fixture, round: &FixtureRou
         (
             "accused-not-enrolled",
             |document, accused, _| document.signers[accused].enrollment = None,
-            NotProven,
+            Unchecked,
             "no enrollment",
         ),
         (
             "accuser-not-enrolled",
             |document, _, accuser| document.signers[accuser].enrollment = None,
-            NotProven,
+            Unchecked,
             "no enrollment",
         ),
         (
@@ -320,6 +340,14 @@ fn add_manifest_cases(corpus: &mut Corpus, fixture: &Fixture, round: &FixtureRou
             "does not verify",
         ),
         (
+            "missing-and-forged-enrollments",
+            |document, accused, accuser| {
+                document.signers[accuser].enrollment = document.signers[accused].enrollment.take();
+            },
+            NotProven,
+            "the enrollment is for",
+        ),
+        (
             "descriptor-not-accepted",
             |document, accused, _| {
                 let signer = &mut document.signers[accused];
@@ -327,7 +355,7 @@ fn add_manifest_cases(corpus: &mut Corpus, fixture: &Fixture, round: &FixtureRou
                 enrollment.descriptor_hashes = vec![Hash([0; 32])];
                 signer.enrollment = Some(Signed::sign(enrollment, &derive_node_key(&signer.name)));
             },
-            NotProven,
+            Unchecked,
             "no enrollment",
         ),
         (

@@ -12,7 +12,7 @@ use std::{
 
 use frostproof_check::{Checker, Outcome};
 use frostproof_evidence::parse_bundle_json;
-use frostproof_provision::read_manifest;
+use frostproof_provision::{extract_manifest, read_manifest, save_manifest};
 use serde_json::Value;
 
 fn get_corpus_directory() -> PathBuf {
@@ -62,7 +62,12 @@ fn each_case_has_its_verdict_cause_and_exit_status() {
                 .contains(case.expected_summary),
             "{report}"
         );
-        assert_eq!(output.status.code(), Some(case.verdict as i32), "{report}");
+        let expected_status = match case.verdict {
+            Outcome::Proven => 0,
+            Outcome::NotProven => 1,
+            Outcome::Unchecked | Outcome::Unreadable => 2,
+        };
+        assert_eq!(output.status.code(), Some(expected_status), "{report}");
     }
 }
 
@@ -153,6 +158,23 @@ fn text_report_names_the_parties_the_limits_and_the_fingerprints() {
         assert!(text.contains(expected), "{expected} is missing from {text}");
     }
     assert_eq!(text.matches("  accuser  ").count(), 6);
+}
+
+#[test]
+fn extract_without_enrollments_gives_no_verdict() {
+    let manifest = read_manifest(&get_corpus_directory().join("manifest.json")).unwrap();
+    let extract = extract_manifest(&manifest, manifest.get_groups().keys(), false);
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("extract.json");
+    save_manifest(&path, &extract).unwrap();
+    let bundle = "bundles/invalid-share-10-of-15.json";
+    let output = run_checker(&["--manifest", path.to_str().unwrap(), bundle]);
+    let text = String::from_utf8(output.stdout).unwrap();
+    assert_eq!(output.status.code(), Some(2), "{text}");
+    assert!(text.contains("frostproof evidence export"), "{text}");
+    for verdict in ["proven", "establishes nothing"] {
+        assert!(!text.to_lowercase().contains(verdict), "{text}");
+    }
 }
 
 #[test]

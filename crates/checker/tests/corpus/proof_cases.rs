@@ -1,6 +1,6 @@
 //! The corpus cases that vary the share, the envelope, the package or the accusations.
 
-use frostproof_check::Outcome::{NotProven, Proven};
+use frostproof_check::Outcome::{NotProven, Proven, Unchecked};
 use frostproof_evidence::fixture::*;
 use frostproof_protocol::*;
 
@@ -194,7 +194,10 @@ pub fn add_package_cases(corpus: &mut Corpus, fixture: &Fixture, round: &Fixture
     add_case("non-canonical-challenge", &modified, "package.challenge");
     modified.package = round.package.clone();
     modified.package.descriptor_hash.0[0] ^= 1;
-    add_case("unknown-descriptor", &modified, "has no group");
+    let mut bundle = modified.create_bundle(modified.create_invalid_proof(0));
+    corpus.add_exclusion("unknown-descriptor", &bundle, Unchecked, "has no group");
+    bundle.proof.package.descriptor_hash.0[1] ^= 1;
+    corpus.add_exclusion("altered-descriptor-hash", &bundle, NotProven, "package");
 }
 
 pub fn add_accusation_cases(corpus: &mut Corpus, fixture: &Fixture, round: &FixtureRound) {

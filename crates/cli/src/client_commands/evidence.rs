@@ -50,7 +50,7 @@ impl Command {
         replace_file(&bundle_path, Access::Public, &bundle_bytes)?;
         replace_file(&manifest_path, Access::Public, &manifest_bytes)?;
         let finding = (Checker::new(&manifest).check_evidence(&evidence))
-            .with_context(|| format!("the files in {} prove nothing", directory.display()))?;
+            .with_context(|| format!("the check of the files in {} failed", directory.display()))?;
         print_text(&format!(
             "{}.\nFor the full explanation, run:\n  frostproof-check --manifest {manifest_path:?} {bundle_path:?}\n",
             finding.format_summary()

@@ -7,14 +7,14 @@ import sys
 
 from . import Verdict, check_files
 
-_EXIT_STATUSES: dict[Verdict, int] = {"proven": 0, "not_proven": 1, "unreadable": 2}
+_EXIT_STATUSES: dict[Verdict, int] = {"proven": 0, "not_proven": 1, "unchecked": 2, "unreadable": 2}
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(
         prog="frostproof-check-py",
         description="Check an evidence bundle offline.",
-        epilog="Exit status: 0 proven, 1 not proven, 2 unreadable.",
+        epilog="Exit status: 0 proven, 1 not proven, 2 unreadable or missing input.",
     )
     parser.add_argument("--manifest", required=True, help="the trusted manifest or extract")
     parser.add_argument("--json", action="store_true", help="print the report as one JSON object")

@@ -20,6 +20,10 @@ class NotProvenError(Exception):
     """A step of section 6 or 7 fails."""
 
 
+class IncompleteManifestError(Exception):
+    """No step fails, but the manifest lacks an entry that the bundle needs."""
+
+
 def _require_step(condition: bool, step: str, failure: str) -> None:
     if not condition:
         raise NotProvenError(f"step {step}: {failure}")
@@ -34,9 +38,9 @@ def _require_signature(signed: Signed[ModelT], key: bytes, step: str) -> None:
 
 
 def verify_exclusion(manifest: Manifest, exclusion: Exclusion) -> list[str]:
-    """Return the proven statements, or raise `NotProvenError`."""
+    """Return the proven statements, or raise `NotProvenError` or `IncompleteManifestError`."""
     package = exclusion.proof.package
-    descriptor = _find_descriptor(manifest, package.descriptor_hash)
+    descriptor = _find_descriptor(manifest, exclusion.proof)
     _verify_descriptor(descriptor)
     members = {member.identifier: member for member in descriptor.members}
     commitment_shares = _verify_package(descriptor, members, package)
@@ -48,7 +52,13 @@ def verify_exclusion(manifest: Manifest, exclusion: Exclusion) -> list[str]:
     )
     accusers = _verify_accusations(descriptor, members, exclusion)
     for member in [accused, *accusers]:
-        _verify_enrollment(member.signer, package.descriptor_hash)
+        _verify_signer(member.signer)
+    for member in [accused, *accusers]:
+        enrollment = member.signer.enrollment
+        if enrollment is None or package.descriptor_hash not in enrollment.body.descriptor_hashes:
+            raise IncompleteManifestError(
+                f"step 6.14: {member.signer.name} has no enrollment for {descriptor.group.id}"
+            )
     return [
         f"{_describe_signer(accused.signer)} signed an invalid share in {descriptor.group.id}",
         *(f"{_describe_signer(accuser.signer)} signed an accusation" for accuser in accusers),
@@ -59,11 +69,13 @@ def _describe_signer(signer: Signer) -> str:
     return f"{signer.name} of {signer.organization!r} ({curve.compute_fingerprint(signer.key)})"
 
 
-def _find_descriptor(manifest: Manifest, descriptor_hash: bytes) -> Descriptor:
+def _find_descriptor(manifest: Manifest, proof: Proof) -> Descriptor:
+    descriptor_hash = proof.package.descriptor_hash
     for descriptor in build_descriptors(manifest):
         if hash_object(descriptor) == descriptor_hash:
             return descriptor
-    raise NotProvenError(f"step 6.1: no group has the descriptor hash {descriptor_hash.hex()}")
+    _verify_package_hash(proof)
+    raise IncompleteManifestError(f"step 6.1: no group has the descriptor {descriptor_hash.hex()}")
 
 
 def _verify_descriptor(descriptor: Descriptor) -> None:
@@ -134,14 +146,19 @@ def _verify_package(
     return commitment_shares
 
 
+def _verify_package_hash(proof: Proof) -> None:
+    package_hash = proof.envelope.body.package_hash
+    _require_step(
+        package_hash == hash_object(proof.package),
+        "6.7",
+        f"package_hash {package_hash.hex()} is not the hash of the package",
+    )
+
+
 def _verify_envelope(members: _Members, proof: Proof) -> DescriptorMember:
     """Return the accused member."""
     envelope = proof.envelope.body
-    _require_step(
-        envelope.package_hash == hash_object(proof.package),
-        "6.7",
-        f"package_hash {envelope.package_hash.hex()} is not the hash of the package",
-    )
+    _verify_package_hash(proof)
     _require_step(
         any(entry.identifier == envelope.identifier for entry in proof.package.commitments),
         "6.8",
@@ -199,7 +216,7 @@ def _verify_accusations(
     return list(accusers.values())
 
 
-def _verify_enrollment(signer: Signer, descriptor_hash: bytes) -> None:
+def _verify_signer(signer: Signer) -> None:
     organization, enrollment = signer.organization, signer.enrollment
     # Outside category Cc, str.strip removes exactly the characters with the property White_Space.
     _require_step(
@@ -210,32 +227,30 @@ def _verify_enrollment(signer: Signer, descriptor_hash: bytes) -> None:
         f"organization {organization!r:.300} of {signer.name} is malformed",
     )
     if enrollment is None:
-        raise NotProvenError(f"step 6.13: {signer.name} has no enrollment")
+        return
     _require_step(
         (enrollment.body.organization, enrollment.body.operator_key) == (organization, signer.key),
         "6.13",
         f"the enrollment of {signer.name} has another organization or operator_key",
     )
-    _require_step(
-        descriptor_hash in enrollment.body.descriptor_hashes,
-        "6.13",
-        f"the enrollment of {signer.name} lacks the descriptor hash {descriptor_hash.hex()}",
-    )
     _require_signature(enrollment, signer.key, "6.13")
 
 
 def verify_equivocation(manifest: Manifest, equivocation: Equivocation) -> list[str]:
-    """Return the proven statements, or raise `NotProvenError`."""
+    """Return the proven statements, or raise `NotProvenError` or `IncompleteManifestError`."""
     first, second = equivocation.first, equivocation.second
     _require_step(first.body.round_id == second.body.round_id, "7.1", "the round ids differ")
     _require_step(
         first.body.package_hash != second.body.package_hash, "7.2", "the package hashes are equal"
     )
     key = first.body.round_id.coordinator_key
+    _require_signature(first, key, "7.3")
+    _require_signature(second, key, "7.3")
+    other_keys = [node.key for node in manifest.gateways] + [node.key for node in manifest.signers]
+    _require_step(key not in other_keys, "7.4", f"a gateway or a signer has the key {key.hex()}")
     names = {coordinator.key: coordinator.name for coordinator in manifest.coordinators}
-    _require_step(key in names, "7.3", f"no coordinator has the key {key.hex()}")
-    _require_signature(first, key, "7.4")
-    _require_signature(second, key, "7.4")
+    if key not in names:
+        raise IncompleteManifestError(f"step 7.5: no coordinator has the key {key.hex()}")
     return [
         f"{names[key]} ({curve.compute_fingerprint(key)}) signed two package hashes for one round"
     ]

@@ -15,9 +15,9 @@ from ._schema import (
     UnreadableError,
     read_document,
 )
-from ._steps import NotProvenError, verify_equivocation, verify_exclusion
+from ._steps import IncompleteManifestError, NotProvenError, verify_equivocation, verify_exclusion
 
-Verdict = Literal["proven", "not_proven", "unreadable"]
+Verdict = Literal["proven", "not_proven", "unchecked", "unreadable"]
 
 
 @dataclass(frozen=True)
@@ -45,4 +45,7 @@ def check_files(manifest_path: str | PathLike[str], bundle_path: str | PathLike[
             statements = verify_equivocation(manifest, claim)
     except NotProvenError as error:
         return Report("not_proven", evidence_id, [str(error)])
+    except IncompleteManifestError as error:
+        advice = "Use the full manifest, or the extract that `frostproof evidence export` writes."
+        return Report("unchecked", evidence_id, [str(error), advice])
     return Report("proven", evidence_id, statements)
