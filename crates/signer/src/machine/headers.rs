@@ -1,6 +1,6 @@
 //! Recently verified round headers: the source of header reports, and of conflicts (B4).
 
-use std::{collections::BTreeMap, mem, time::Duration};
+use std::{collections::BTreeMap, mem, ops::Range, time::Duration};
 
 use frostproof_protocol::{
     BootId, EquivocationProof, PublicKey, RoundHeader, Signed, wire::MAX_HEADER_BATCH_SIZE,
@@ -14,19 +14,29 @@ const MAX_HEADER_COUNT: usize = 2 * MAX_HEADER_BATCH_SIZE;
 /// other header of a round may have been paused or cut off for a long time.
 const MIN_HEADER_COUNT: usize = 64;
 const RETENTION: Duration = Duration::from_secs(60);
-/// A new leader at once receives each coordinator's headers from this long before the newest one.
+/// A new leader also receives each coordinator's headers from this long before the newest one.
 const RESEND_WINDOW: Duration = Duration::from_secs(10);
+/// Resent headers are spread over this many reports, a second apart. The leader keeps a report for
+/// longer than that, so it still holds the two headers of a conflict together.
+const RESEND_REPORT_COUNT: usize = 8;
+/// Below this many headers, a report costs the leader more than its contents.
+const MIN_RESEND_BATCH_SIZE: usize = 16;
 
 struct CoordinatorHeaders {
     /// Each header with the time of its arrival.
     rounds: RecentMap<(BootId, u64), (Duration, Signed<RoundHeader>)>,
+    /// Headers are numbered from 0 in the order of their arrival.
+    header_count: usize,
     /// The newest this many headers have not been reported.
     unreported_count: usize,
+    /// The numbers of the headers that only an earlier leader or link has received.
+    resend_range: Range<usize>,
 }
 
 #[derive(Default)]
 pub(super) struct HeaderHistory {
     coordinators: BTreeMap<PublicKey, CoordinatorHeaders>,
+    resend_batch_size: usize,
 }
 
 impl HeaderHistory {
@@ -40,7 +50,9 @@ impl HeaderHistory {
         let entry = self.coordinators.entry(round_id.coordinator_key);
         let headers = entry.or_insert_with(|| CoordinatorHeaders {
             rounds: RecentMap::new(MAX_HEADER_COUNT),
+            header_count: 0,
             unreported_count: 0,
+            resend_range: 0..0,
         });
         let key = (round_id.boot_id, round_id.counter);
         if let Some((_, first)) = headers.rounds.get(&key) {
@@ -50,10 +62,12 @@ impl HeaderHistory {
             });
         }
         while headers.rounds.len() >= MIN_HEADER_COUNT
+            && headers.resend_range.is_empty()
             && (headers.rounds).evict_oldest_if(|(received_at, _)| *received_at + RETENTION < now)
         {
         }
         headers.rounds.insert(key, (now, *header));
+        headers.header_count += 1;
         headers.unreported_count += 1;
         None
     }
@@ -62,38 +76,52 @@ impl HeaderHistory {
         (self.coordinators.values()).any(|item| item.unreported_count >= MAX_HEADER_BATCH_SIZE)
     }
 
-    pub fn take_unreported(&mut self) -> Vec<Signed<RoundHeader>> {
-        let mut unreported = Vec::new();
+    /// Returns all unreported headers, and the next batch of those that are to be resent.
+    pub fn take_report(&mut self) -> Vec<Signed<RoundHeader>> {
+        let mut report = Vec::new();
         for headers in self.coordinators.values_mut() {
             let count = mem::take(&mut headers.unreported_count);
             let newest = headers.rounds.iter_newest_first().take(count);
-            unreported.extend(newest.map(|(_, header)| *header));
+            report.extend(newest.map(|(_, header)| *header));
         }
-        unreported
+        let full_length = report.len() + self.resend_batch_size;
+        while report.len() < full_length && self.is_resending() {
+            report.extend(
+                (self.coordinators.values_mut()).filter_map(CoordinatorHeaders::take_resent_header),
+            );
+        }
+        report
     }
 
-    pub fn mark_recent_unreported(&mut self) {
+    /// Schedules the headers that a new leader needs, newest first.
+    pub fn start_resend(&mut self) {
+        let mut total_count = 0;
         for headers in self.coordinators.values_mut() {
-            headers.unreported_count = headers.unreported_count.max(headers.count_recent());
+            let count = headers.count_recent().max(MIN_HEADER_COUNT);
+            headers.resend_range = headers.header_count.saturating_sub(count)
+                ..headers.header_count - headers.unreported_count;
+            total_count += headers.resend_range.len();
         }
+        self.resend_batch_size = total_count
+            .div_ceil(RESEND_REPORT_COUNT)
+            .max(MIN_RESEND_BATCH_SIZE);
     }
 
-    /// Marks the newest `MIN_HEADER_COUNT` headers where some of them are not recent, and returns
-    /// whether there are any such.
-    pub fn mark_older_unreported(&mut self) -> bool {
-        let mut is_marked = false;
-        for headers in self.coordinators.values_mut() {
-            let count = headers.rounds.len().min(MIN_HEADER_COUNT);
-            if count > headers.count_recent() {
-                headers.unreported_count = headers.unreported_count.max(count);
-                is_marked = true;
-            }
-        }
-        is_marked
+    pub fn is_resending(&self) -> bool {
+        (self.coordinators.values()).any(|headers| !headers.resend_range.is_empty())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.coordinators.is_empty()
     }
 }
 
 impl CoordinatorHeaders {
+    fn take_resent_header(&mut self) -> Option<Signed<RoundHeader>> {
+        let newer_count = self.header_count - 1 - self.resend_range.next_back()?;
+        Some(self.rounds.get_nth_newest(newer_count)?.1)
+    }
+
     fn count_recent(&self) -> usize {
         let mut newest_at = None;
         (self.rounds.iter_newest_first())

@@ -45,6 +45,11 @@ impl NonceSource {
         }
     }
 
+    /// Returns a number from 0 up to 1, for jitter.
+    pub fn draw_fraction(&mut self) -> f64 {
+        self.rng.random()
+    }
+
     fn generate_nonces(&mut self, now: Duration, count: usize) -> Vec<PooledNonce> {
         // The jitter keeps signers that started together from replacing their pools together.
         let expires_at = now + self.lifetime.mul_f64(self.rng.random_range(0.75..1.0));

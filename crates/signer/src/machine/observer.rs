@@ -12,7 +12,7 @@ use frostproof_protocol::{
     wire::{CaseAnswer, GatewayToSigner, MAX_HEADER_BATCH_SIZE, SignerToGateway},
 };
 
-use super::{Ban, Output, Signer};
+use super::{Ban, FLUSH_DELAY, Output, Signer};
 use crate::audit::Event;
 
 impl Signer {
@@ -46,8 +46,11 @@ impl Signer {
     /// Without a leader, the headers stay unreported until one announces itself.
     pub(super) fn report_headers(&mut self) {
         if self.get_leader().is_some() {
-            for batch in self.headers.take_unreported().chunks(MAX_HEADER_BATCH_SIZE) {
+            for batch in self.headers.take_report().chunks(MAX_HEADER_BATCH_SIZE) {
                 self.send_to_leader(SignerToGateway::Headers(batch.to_vec()));
+            }
+            if self.headers.is_resending() {
+                self.flush_deadline = Some(self.now.monotonic + FLUSH_DELAY);
             }
         }
     }
@@ -78,11 +81,12 @@ impl Signer {
         for proof in proofs {
             self.send_to_leader(SignerToGateway::Equivocation(proof));
         }
-        self.headers.mark_recent_unreported();
-        self.report_headers();
-        // These wait for the flush timer, so that they do not delay a new leader's first dispatches.
-        if self.headers.mark_older_unreported() {
-            self.schedule_flush();
+        if !self.headers.is_empty() {
+            self.headers.start_resend();
+            // All signers learn of a leader at the same moment.
+            let delay = FLUSH_DELAY.mul_f64(self.nonce_source.draw_fraction());
+            self.flush_deadline
+                .get_or_insert(self.now.monotonic + delay);
         }
         self.fetch_evidence();
     }

@@ -57,6 +57,10 @@ impl<K: Copy + Eq + Hash, V> RecentMap<K, V> {
         true
     }
 
+    pub fn get_nth_newest(&self, index: usize) -> Option<&V> {
+        Some(&self.entries.iter().nth_back(index)?.1)
+    }
+
     pub fn iter_newest_first(&self) -> impl Iterator<Item = &V> {
         self.entries.iter().rev().map(|(_, value)| value)
     }

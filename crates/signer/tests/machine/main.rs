@@ -2,6 +2,7 @@
 
 mod audit;
 mod hooks;
+mod leader_changes;
 mod nonces;
 mod observer;
 mod policy;

@@ -175,6 +175,7 @@ fn reports_headers_within_a_second_to_the_highest_term() {
     harness.advance_time(FLUSH_DELAY);
     harness.announce_leader(2, 5);
     harness.announce_leader(1, 4);
+    harness.advance_time(FLUSH_DELAY);
     let expected = [0, 2].map(|index| (harness.peers.get_gateway(index), report.clone()));
     assert_eq!(harness.gateway_messages, expected);
 }
@@ -204,6 +205,7 @@ fn signs_without_a_leader_and_reports_to_the_next() {
     }
     assert_eq!(harness.gateway_messages, []);
     harness.announce_leader(1, 2);
+    harness.advance_time(FLUSH_DELAY);
     assert!(
         matches!(&take_messages(&mut harness)[..], [SignerToGateway::Headers(batch)] if batch.len() == 2)
     );
