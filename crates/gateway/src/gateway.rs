@@ -30,6 +30,7 @@ use crate::{
 pub struct Gateway {
     term: u64,
     context: Context,
+    reader: StoreReader,
     dispatcher: Dispatcher,
     blame: Blame,
     announcements: Announcements,
@@ -66,7 +67,8 @@ impl Gateway {
             context,
             dispatcher: Dispatcher::new(),
             blame: Blame::new(),
-            announcements: Announcements::new(reader),
+            announcements: Announcements::new(reader.clone()),
+            reader,
             reports: BTreeMap::new(),
         }
     }
@@ -226,6 +228,11 @@ impl Gateway {
             }
             SignerToGateway::Equivocation(proof) => {
                 self.blame.submit_equivocation(context, sender, proof)
+            }
+            SignerToGateway::Exclusion(bundle) => {
+                if self.reader.get_command_version() >= 2 {
+                    self.blame.submit_exclusion(context, sender, bundle)
+                }
             }
             SignerToGateway::Transcript(transcript) => {
                 self.blame.submit_transcript(context, sender, *transcript)

@@ -7,9 +7,9 @@ use frostproof_protocol::{
 };
 
 use crate::{
-    BanRecord, CaseKey, CaseRecord, Command, ExclusionRecord, GroupBinding, Outcome, Request,
-    RequestHeader, RequestOrigin, RequestResult, Response, StoreEvent, StoreReader, TokenRecord,
-    Totals,
+    BanRecord, CaseKey, CaseRecord, Command, ExclusionRecord, GroupBinding, MemberKey, Outcome,
+    Request, RequestHeader, RequestOrigin, RequestResult, Response, StoreEvent, StoreReader,
+    TokenRecord, Totals,
     checkpoint::check_command_version,
     keys::{Key, Table, append_sequence},
     records::StoredHeader,
@@ -45,6 +45,13 @@ impl Applier<'_> {
                 bundle,
                 unix_ms,
             } => self.exclude_member(key, group, member, bundle, unix_ms)?,
+            Command::ImportExclusion {
+                accused,
+                group,
+                member,
+                bundle,
+                unix_ms,
+            } => self.store_exclusion(accused, group, member, bundle, unix_ms)?,
             Command::Ban {
                 coordinator,
                 proof,
@@ -248,20 +255,33 @@ impl Applier<'_> {
         if record.is_none_or(|record| record.case.proof != bundle.proof) {
             return Ok(false);
         }
+        self.store_exclusion(key.accused, group, member, bundle, unix_ms)
+    }
+
+    fn store_exclusion(
+        &mut self,
+        key: MemberKey,
+        group: Name,
+        member: Name,
+        bundle: Box<ExclusionBundle>,
+        unix_ms: u64,
+    ) -> io::Result<bool> {
+        let exclusion_key = Table::Exclusion.build_key(&key);
+        if self.transaction.contains(&exclusion_key)? {
+            return Ok(false);
+        }
         let (ordinal, evidence_id) = self.store_evidence(&Evidence::Exclusion(bundle));
         let record = ExclusionRecord {
-            key: key.accused,
+            key,
             group,
             member,
             evidence_id,
             excluded_at_unix_ms: unix_ms,
         };
-        self.transaction.put(
-            Table::Exclusion.build_key(&key.accused),
-            &(ordinal, &record),
-        );
+        self.transaction.put(exclusion_key, &(ordinal, &record));
         self.events.push(StoreEvent::Excluded(record));
-        self.close_cases(Table::Case.build_key(&key.accused), |_| true)
+        self.close_cases(Table::Case.build_key(&key), |_| true)?;
+        Ok(true)
     }
 
     fn ban_coordinator(

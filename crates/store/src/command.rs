@@ -7,7 +7,8 @@ use bytes::Bytes;
 use frostproof_protocol::{EquivocationProof, ExclusionBundle, Hash, Name, RequestId};
 
 use crate::{
-    CaseKey, CaseRecord, Outcome, Request, RequestOrigin, TokenRecord, keys::encode_value,
+    CaseKey, CaseRecord, MemberKey, Outcome, Request, RequestOrigin, TokenRecord,
+    keys::encode_value,
 };
 
 /// The newest command version. Version 1 ends with [`Command::Prune`]. Propose a later variant only
@@ -54,6 +55,14 @@ pub enum Command {
     Accept {
         request: Arc<Request>,
         origin: RequestOrigin,
+    },
+    /// Like `Exclude`, for a verified bundle that has no case. Ignored if the member is excluded.
+    ImportExclusion {
+        accused: MemberKey,
+        group: Name,
+        member: Name,
+        bundle: Box<ExclusionBundle>,
+        unix_ms: u64,
     },
 }
 

@@ -6,6 +6,7 @@ mod budgets;
 mod cases;
 mod equivocation;
 mod header_log;
+mod returned_exclusions;
 mod transcripts;
 
 use std::{
@@ -22,6 +23,7 @@ use self::{
     budgets::FailureBudgets,
     cases::CaseState,
     header_log::HeaderLog,
+    returned_exclusions::ReturnedExclusions,
     transcripts::{PendingAcknowledgement, TranscriptQueue},
 };
 use crate::{context::Context, timers::Timers};
@@ -39,6 +41,7 @@ pub(crate) struct Blame {
     send_timers: Timers<CaseKey>,
     decision_timers: Timers<CaseKey>,
     transcripts: TranscriptQueue,
+    returned_exclusions: ReturnedExclusions,
     acknowledgements: Vec<PendingAcknowledgement>,
     headers: HeaderLog,
     budgets: FailureBudgets,
@@ -54,6 +57,7 @@ impl Blame {
             send_timers: Timers::default(),
             decision_timers: Timers::default(),
             transcripts: TranscriptQueue::default(),
+            returned_exclusions: ReturnedExclusions::default(),
             acknowledgements: Vec::new(),
             headers: HeaderLog::default(),
             budgets: FailureBudgets::default(),
@@ -126,7 +130,7 @@ impl Blame {
     }
 
     pub(crate) fn get_next_timeout(&self) -> Option<Duration> {
-        let work_time = if self.transcripts.is_empty() {
+        let work_time = if self.transcripts.is_empty() && self.returned_exclusions.is_empty() {
             self.send_timers.get_next_deadline()
         } else {
             Some(Duration::ZERO)
@@ -154,6 +158,7 @@ impl Blame {
         if let Some((sender, transcript)) = self.transcripts.pop() {
             self.judge_transcript(context, sender, transcript);
         }
+        self.judge_returned_exclusion(context);
     }
 
     fn insert_case(&mut self, case: CaseState) {

@@ -3,3 +3,4 @@
 mod blame;
 mod dispatch;
 mod harness;
+mod returned_exclusions;

@@ -100,6 +100,7 @@ fn get_command_name(command: &Command) -> &'static str {
         Command::Finish { .. } => "finish",
         Command::OpenCase(_) => "open case",
         Command::Exclude { .. } => "exclude",
+        Command::ImportExclusion { .. } => "import exclusion",
         Command::Ban { .. } => "ban",
         _ => "other",
     }

@@ -3,7 +3,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Accusation, Case, EquivocationProof, Evidence, Hash, RoundHeader, Signed, Transcript};
+use crate::{
+    Accusation, Case, EquivocationProof, Evidence, ExclusionBundle, Hash, RoundHeader, Signed,
+    Transcript,
+};
 
 /// The most headers in one [`SignerToGateway::Headers`].
 pub const MAX_HEADER_BATCH_SIZE: usize = 1024;
@@ -37,6 +40,9 @@ pub enum SignerToGateway {
     /// Two conflicting headers that one signer received.
     Equivocation(Box<EquivocationProof>),
     Transcript(Box<Transcript>),
+    /// An exclusion that the leader's list lacks. Resent until the leader announces it. A ban that
+    /// the list lacks is returned as `Equivocation`.
+    Exclusion(Box<ExclusionBundle>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

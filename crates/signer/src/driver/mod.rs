@@ -2,6 +2,7 @@
 //!
 //! One thread does all of it but the disk.
 
+mod bundle_directory;
 mod clock;
 mod links;
 mod policy_hook;
@@ -19,7 +20,10 @@ use frostproof_provision::{load_key_shares, load_node_manifest, load_signing_key
 use frostproof_transport::{Identity, LinkEvent};
 use tokio::{sync::mpsc, task::JoinSet};
 
-use self::{clock::Clock, links::Links, policy_hook::HookRunner, storage::Storage};
+use self::{
+    bundle_directory::BundleDirectory, clock::Clock, links::Links, policy_hook::HookRunner,
+    storage::Storage,
+};
 use crate::{
     Config, Hooks, Keyring, Metrics, Output, Policy, PolicyVerdict, Signer, SignerOptions, Time,
 };
@@ -77,7 +81,9 @@ async fn serve(config: Config, hooks: Box<dyn Hooks>) -> anyhow::Result<()> {
         metrics.malformed_messages.clone(),
     );
     tracing::info!(%operator_key, group_count = keyring.memberships.len(), "signer started");
+    let (bundles, stored_evidence_ids) = BundleDirectory::open(&config.data_dir);
     let options = SignerOptions {
+        stored_evidence_ids,
         limits: config.limits,
         policy: config.policy.clone(),
         metrics: metrics.clone(),
@@ -93,6 +99,7 @@ async fn serve(config: Config, hooks: Box<dyn Hooks>) -> anyhow::Result<()> {
         clock: Clock::start(),
         hook_runner: config.policy.hook.clone().map(HookRunner::new),
         hook_queries: JoinSet::new(),
+        bundles,
         config,
         manifest,
         metrics,
@@ -143,6 +150,7 @@ struct Driver {
     manifest: Arc<Manifest>,
     metrics: Metrics,
     links: Links,
+    bundles: BundleDirectory,
     storage: Storage,
     vm_generation: VmGeneration,
     hook_runner: Option<Arc<HookRunner>>,
@@ -177,26 +185,29 @@ impl Driver {
                 timer.as_mut().reset(deadline);
             }
             tokio::select! {
-                biased;
-                () = &mut shutdown => break,
-                () = reload_signal.wait_for_reload(), if reloads.is_empty() => {
-                    let (config, manifest) = (self.config.clone(), self.manifest.clone());
-                    let signer_key = self.signer.get_operator_key();
-                    reloads.spawn_blocking(move || load_update(&config, &manifest, &signer_key));
-                }
-                Some(update) = reloads.join_next() => self.apply_update(update?),
-                Some(result) = self.hook_queries.join_next() => {
-                    let (query_id, verdict) = result?;
-                    let now = self.poll_environment();
-                    self.signer.handle_policy_verdict(now, query_id, verdict);
-                }
-                batch_number = self.storage.wait_for_sync() => {
-                    self.signer.handle_audit_log_synced(self.clock.get_time(), batch_number);
-                }
-                Some(event) = events.recv() => self.handle_event(event),
-                () = async {}, if has_work => {}
-                () = &mut timer, if deadline.is_some() && !has_work => {}
+                            biased;
+                            () = &mut shutdown => break,
+                            () = reload_signal.wait_for_reload(), if reloads.is_empty() => {
+                                let (config, manifest) = (self.config.clone(), self.manifest.clone());
+                                let signer_key = self.signer.get_operator_key();
+                                reloads.spawn_blocking(move || load_update(&config, &manifest, &signer_key));
+                            }
+                            Some(update) = reloads.join_next() => self.apply_update(update?),
+                            Some(result) = self.hook_queries.join_next() => {
+                                let (query_id, verdict) = result?;
+                                let now = self.poll_environment();
+                                self.signer.handle_policy_verdict(now, query_id, verdict);
+                            }
+                            batch_number = self.storage.wait_for_sync() => {
+                                self.signer.handle_audit_log_synced(self.clock.get_time(), batch_number);
             }
+                            Some(evidence) = self.bundles.loaded_bundles.recv() => {
+                                self.signer.handle_loaded_bundle(self.clock.get_time(), evidence);
+                            }
+                            Some(event) = events.recv() => self.handle_event(event),
+                            () = async {}, if has_work => {}
+                            () = &mut timer, if deadline.is_some() && !has_work => {}
+                        }
             for _ in 0..EVENT_CHANNEL_CAPACITY {
                 let Ok(event) = events.try_recv() else { break };
                 self.handle_event(event);
@@ -241,6 +252,7 @@ impl Driver {
                 Output::SaveEvidence { file_name, json } => {
                     self.storage.save_evidence(file_name, json);
                 }
+                Output::Bundle(operation) => self.bundles.queue_operation(operation),
                 Output::QueryPolicyHook { query_id, query } => match self.hook_runner.clone() {
                     Some(runner) if self.hook_queries.len() < MAX_HOOK_QUERY_COUNT => {
                         (self.hook_queries)

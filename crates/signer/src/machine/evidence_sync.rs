@@ -37,6 +37,11 @@ impl EvidenceSync {
         self.applied.contains(evidence_id)
     }
 
+    /// Lets the bundle be fetched again if a leader lists it.
+    pub fn forget_applied(&mut self, evidence_id: &Hash) {
+        self.applied.remove(evidence_id);
+    }
+
     pub fn get_retry_deadline(&self) -> Option<Duration> {
         self.retry_deadline
     }

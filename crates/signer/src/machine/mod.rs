@@ -15,6 +15,7 @@ mod observer;
 mod recent_map;
 mod rounds;
 mod shares;
+mod stored_bundles;
 mod verification;
 
 use std::{
@@ -31,9 +32,11 @@ use frostproof_protocol::{
 use rand::CryptoRng;
 use rayon::ThreadPool;
 
+pub use self::stored_bundles::BundleOperation;
 use self::{
     audit_buffer::AuditBuffer, evidence_sync::EvidenceSync, headers::HeaderHistory,
     link::CoordinatorLink, nonce_pool::NonceSource, recent_map::RecentMap,
+    stored_bundles::StoredBundles,
 };
 use crate::{
     Actions, Hooks, Incoming, Keyring, Limits, Metrics, Outgoing, Policy, PolicyQuery,
@@ -83,6 +86,7 @@ pub enum Output {
         file_name: String,
         json: String,
     },
+    Bundle(BundleOperation),
 }
 
 #[derive(Default)]
@@ -90,6 +94,8 @@ pub struct SignerOptions {
     pub limits: Limits,
     pub policy: Policy,
     pub metrics: Metrics,
+    /// The bundles that earlier processes saved.
+    pub stored_evidence_ids: BTreeSet<Hash>,
     /// Runs the arithmetic of a slice in parallel. Outputs do not depend on thread timing.
     pub thread_pool: Option<ThreadPool>,
 }
@@ -126,6 +132,7 @@ pub struct Signer {
     /// The last term that each connected gateway announced.
     gateway_terms: BTreeMap<PublicKey, u64>,
     evidence_sync: EvidenceSync,
+    stored_bundles: StoredBundles,
     headers: HeaderHistory,
     bans: BTreeMap<PublicKey, Ban>,
     /// Descriptor hash and member index.
@@ -146,6 +153,7 @@ impl Signer {
         let mut signer = Self {
             nonce_source: NonceSource::new(&keyring.operator_key, rng, &options.limits),
             evidence_sync: EvidenceSync::default(),
+            stored_bundles: StoredBundles::new(options.stored_evidence_ids),
             keyring: Arc::new(keyring),
             limits: options.limits,
             policy: Policy::default(),
@@ -216,6 +224,7 @@ impl Signer {
         }
         self.process_deliveries();
         self.serve_links();
+        self.load_unlisted_bundle();
         if is_due(self.evidence_sync.get_retry_deadline()) {
             self.evidence_sync.forget_requests();
             self.fetch_evidence();
@@ -268,6 +277,7 @@ impl Signer {
             self.flush_deadline,
             self.audit_buffer.get_repeat_deadline(),
             self.evidence_sync.get_retry_deadline(),
+            self.stored_bundles.get_deadline(),
             self.hooks.get_next_timeout(),
         ];
         let pool_deadlines = self.links.values().map(|link| link.pool.get_deadline());

@@ -21,6 +21,7 @@ impl Signer {
             GatewayToSigner::Leader { term, evidence_ids } => {
                 self.gateway_terms.insert(peer, term);
                 if self.get_leader() == Some(peer) {
+                    self.stored_bundles.set_listing(&evidence_ids);
                     self.evidence_sync.set_listing(evidence_ids);
                     self.resend_to_leader();
                 }
@@ -160,6 +161,7 @@ impl Signer {
 
     fn handle_evidence(&mut self, evidence: &Evidence) {
         let evidence_id = evidence.compute_hash();
+        self.stored_bundles.mark_listed(&evidence_id);
         if self.evidence_sync.is_applied(&evidence_id) {
             return;
         }
@@ -167,6 +169,9 @@ impl Signer {
             Evidence::Exclusion(bundle) => self.apply_exclusion(evidence_id, evidence, bundle),
             Evidence::Equivocation(proof) => self.apply_ban(proof, true),
         };
+        if is_applied {
+            self.store_bundle(evidence_id, evidence);
+        }
         self.evidence_sync.mark_received(evidence_id, is_applied);
         self.fetch_evidence();
     }

@@ -8,6 +8,7 @@ mod observer;
 mod policy;
 mod rounds;
 mod scheduling;
+mod stored_bundles;
 
 use std::sync::Arc;
 

@@ -159,8 +159,18 @@ fn bans_coordinator_that_sends_two_packages_and_resends_the_proof_until_committe
         1,
         GatewayToSigner::Evidence(Evidence::Equivocation(proof.clone())),
     );
-    harness.announce_leader(2, 3);
+    let evidence_ids = vec![Evidence::Equivocation(proof.clone()).compute_hash()];
+    harness.send_from_gateway(
+        2,
+        GatewayToSigner::Leader {
+            term: 3,
+            evidence_ids,
+        },
+    );
     assert!(!take_messages(&mut harness).contains(&report));
+    // A leader that does not list the ban has lost it.
+    harness.announce_leader(0, 4);
+    assert!(take_messages(&mut harness).contains(&report));
     harness.reconnect_coordinator(0);
     assert!(harness.get_pool(0).is_empty());
 }

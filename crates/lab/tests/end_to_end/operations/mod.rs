@@ -1,6 +1,7 @@
 //! What docs/operations.md describes: procedures, monitoring and the console.
 
 mod console;
+mod lost_evidence;
 mod monitoring;
 mod procedures;
 mod proxy;

@@ -1,0 +1,146 @@
+//! Keeps each verified exclusion and ban on disk, and returns those that a leader does not list.
+//!
+//! A registry that was restored from a backup would otherwise select members that the others decline.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use frostproof_protocol::{
+    Canonical, Evidence, Hash, Identifier, PublicKey, wire::SignerToGateway,
+};
+
+use super::{Output, Signer, Time};
+
+/// A leader that does not commit a bundle may be busy, or may never be able to verify it.
+const MIN_RETURN_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_RETURN_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A request to the driver, by evidence id. Operations run in order, and nothing waits for them.
+#[derive(Debug)]
+pub enum BundleOperation {
+    Save(Hash, Evidence),
+    /// Answer with [`Signer::handle_loaded_bundle`], unless the bundle is unreadable.
+    Load(Hash),
+    Delete(Hash),
+}
+
+/// Whom a bundle convicts. One bundle is kept for each.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Subject {
+    Member(Hash, Identifier),
+    Coordinator(PublicKey),
+}
+
+impl From<&Evidence> for Subject {
+    fn from(evidence: &Evidence) -> Self {
+        match evidence {
+            Evidence::Exclusion(bundle) => Self::Member(
+                bundle.proof.package.descriptor_hash,
+                bundle.proof.envelope.body.identifier,
+            ),
+            Evidence::Equivocation(proof) => {
+                Self::Coordinator(proof.first.body.round_id.coordinator_key)
+            }
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct StoredBundles {
+    evidence_ids: BTreeSet<Hash>,
+    /// Of the bundles that this process has received or loaded.
+    ids_by_subject: BTreeMap<Subject, Hash>,
+    /// Those that the leader lacks. They are returned one at a time, in rotation.
+    unlisted_ids: VecDeque<Hash>,
+    return_timeout: Duration,
+    next_return_at: Duration,
+}
+
+impl StoredBundles {
+    pub fn new(evidence_ids: BTreeSet<Hash>) -> Self {
+        Self {
+            evidence_ids,
+            ..Self::default()
+        }
+    }
+
+    pub fn get_deadline(&self) -> Option<Duration> {
+        (!self.unlisted_ids.is_empty()).then_some(self.next_return_at)
+    }
+
+    pub fn set_listing(&mut self, listed_ids: &[Hash]) {
+        let listed_ids = listed_ids.iter().copied().collect();
+        self.unlisted_ids = self.evidence_ids.difference(&listed_ids).copied().collect();
+        self.reset_timeout();
+    }
+
+    /// Stops returning a bundle. The leader's announcement of it is the acknowledgement.
+    pub fn mark_listed(&mut self, evidence_id: &Hash) {
+        if self.unlisted_ids.back() == Some(evidence_id) {
+            self.reset_timeout();
+        }
+        self.unlisted_ids.retain(|other| other != evidence_id);
+    }
+
+    fn reset_timeout(&mut self) {
+        (self.next_return_at, self.return_timeout) = (Duration::ZERO, MIN_RETURN_TIMEOUT);
+    }
+
+    fn take_due_id(&mut self, now: Duration) -> Option<Hash> {
+        self.get_deadline().filter(|deadline| *deadline <= now)?;
+        self.next_return_at = now + self.return_timeout;
+        self.return_timeout = (2 * self.return_timeout).min(MAX_RETURN_TIMEOUT);
+        self.unlisted_ids.rotate_left(1);
+        self.unlisted_ids.back().copied()
+    }
+}
+
+impl Signer {
+    /// Continues a [`BundleOperation::Load`].
+    pub fn handle_loaded_bundle(&mut self, now: Time, evidence: Evidence) {
+        self.advance_time(now);
+        let (bundles, evidence_id) = (&mut self.stored_bundles, evidence.compute_hash());
+        if !bundles.unlisted_ids.contains(&evidence_id) {
+            return;
+        }
+        let entry = bundles.ids_by_subject.entry(Subject::from(&evidence));
+        if *entry.or_insert(evidence_id) != evidence_id {
+            return self.delete_bundle(evidence_id);
+        }
+        self.send_to_leader(match evidence {
+            Evidence::Exclusion(bundle) => SignerToGateway::Exclusion(bundle),
+            Evidence::Equivocation(proof) => SignerToGateway::Equivocation(proof),
+        });
+    }
+
+    /// Keeps a verified bundle from a gateway, in place of any other for its subject.
+    pub(super) fn store_bundle(&mut self, evidence_id: Hash, evidence: &Evidence) {
+        let bundles = &mut self.stored_bundles;
+        let previous_id = bundles.ids_by_subject.insert(evidence.into(), evidence_id);
+        if bundles.evidence_ids.insert(evidence_id) {
+            self.push_bundle_operation(BundleOperation::Save(evidence_id, evidence.clone()));
+        }
+        if let Some(previous_id) = previous_id.filter(|id| *id != evidence_id) {
+            self.delete_bundle(previous_id);
+        }
+    }
+
+    pub(super) fn load_unlisted_bundle(&mut self) {
+        if let Some(evidence_id) = self.stored_bundles.take_due_id(self.now.monotonic) {
+            self.push_bundle_operation(BundleOperation::Load(evidence_id));
+        }
+    }
+
+    fn delete_bundle(&mut self, evidence_id: Hash) {
+        self.stored_bundles.mark_listed(&evidence_id);
+        self.stored_bundles.evidence_ids.remove(&evidence_id);
+        self.evidence_sync.forget_applied(&evidence_id);
+        self.push_bundle_operation(BundleOperation::Delete(evidence_id));
+    }
+
+    fn push_bundle_operation(&mut self, operation: BundleOperation) {
+        self.actions.outputs.push_back(Output::Bundle(operation));
+    }
+}

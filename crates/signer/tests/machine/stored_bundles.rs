@@ -1,0 +1,61 @@
+//! Exclusions that a leader has lost.
+
+use std::time::Duration;
+
+use frostproof_protocol::{
+    Canonical, Evidence,
+    wire::{GatewayToSigner, SignerToGateway},
+};
+use frostproof_signer::fixture::Harness;
+
+use crate::start_signer;
+
+fn announce_exclusion(harness: &mut Harness, accused: usize) -> Evidence {
+    let request = harness.create_request(0, "a");
+    let case = harness.peers.create_case(&request, accused).unwrap();
+    let evidence = harness.peers.create_exclusion(case.proof);
+    harness.send_from_gateway(0, GatewayToSigner::Evidence(evidence.clone()));
+    evidence
+}
+
+fn take_returned_bundles(harness: &mut Harness) -> Vec<Evidence> {
+    (harness.gateway_messages.drain(..))
+        .filter_map(|(_, message)| match message {
+            SignerToGateway::Exclusion(bundle) => Some(Evidence::Exclusion(bundle)),
+            _ => None,
+        })
+        .collect()
+}
+
+#[test]
+fn returns_unlisted_bundles_in_turn_until_the_leader_announces_them() {
+    let mut harness = start_signer();
+    let [listed, ..] = [1, 2, 3].map(|accused| announce_exclusion(&mut harness, accused));
+    let evidence_ids = vec![listed.compute_hash()];
+    harness.send_from_gateway(
+        0,
+        GatewayToSigner::Leader {
+            term: 2,
+            evidence_ids,
+        },
+    );
+    harness.advance_time(Duration::from_secs(1));
+    let [first, second] = take_returned_bundles(&mut harness).try_into().unwrap();
+    assert!(first != second && first != listed && second != listed);
+
+    harness.send_from_gateway(0, GatewayToSigner::Evidence(second));
+    assert_eq!(
+        take_returned_bundles(&mut harness),
+        std::slice::from_ref(&first)
+    );
+    harness.send_from_gateway(0, GatewayToSigner::Evidence(first));
+    harness.advance_time(Duration::from_secs(100));
+    assert_eq!(take_returned_bundles(&mut harness), []);
+}
+
+#[test]
+fn keeps_one_bundle_for_each_exclusion() {
+    let mut harness = start_signer();
+    let [_, newer] = [1, 1].map(|accused| announce_exclusion(&mut harness, accused));
+    assert_eq!(Vec::from_iter(harness.bundles.into_values()), [newer]);
+}
