@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use axum::{
     extract::FromRequestParts,
-    http::{header, request::Parts},
+    http::{HeaderValue, header, request::Parts},
 };
 use frostproof_node::get_unix_ms;
 use frostproof_protocol::{Group, Hash, Name};
@@ -138,13 +138,16 @@ fn compute_token_hash(parts: &Parts) -> Result<Hash, Problem> {
     parts
         .headers
         .get(header::AUTHORIZATION)
-        .and_then(|value| value.to_str().ok()?.split_once(' '))
-        .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("Bearer"))
-        .map(|(_, token)| Hash::digest(token.trim().as_bytes()))
+        .and_then(hash_bearer_token)
         .ok_or_else(|| {
             Problem::new(
                 ErrorCode::Unauthenticated,
                 "expected the header `Authorization: Bearer TOKEN`",
             )
         })
+}
+
+pub(crate) fn hash_bearer_token(authorization: &HeaderValue) -> Option<Hash> {
+    let (scheme, token) = authorization.to_str().ok()?.split_once(' ')?;
+    (scheme.eq_ignore_ascii_case("Bearer")).then(|| Hash::digest(token.trim().as_bytes()))
 }

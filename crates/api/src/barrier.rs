@@ -126,7 +126,8 @@ mod tests {
 
     #[tokio::test]
     async fn concurrent_calls_do_not_wait_for_each_other() {
-        let barrier = ReadBarrier::new(Arc::new(PairingLog(Barrier::new(2))), Arc::default());
+        let log = Arc::new(PairingLog(Barrier::new(2)));
+        let barrier = ReadBarrier::new(log.clone(), IsolationMonitor::start(log));
         let now = Instant::now();
         let (first, second) = tokio::join!(barrier.synchronize(now), barrier.synchronize(now));
         assert!(first.is_ok() && second.is_ok());

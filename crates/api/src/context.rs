@@ -8,16 +8,16 @@ use frostproof_protocol::{Group, Manifest, SigningKey};
 use frostproof_store::{ClusterView, Command, Response, StoreReader};
 use prometheus_client::registry::Registry;
 use tokio::sync::watch;
-use tokio_util::sync::CancellationToken;
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
     ApiMetrics, CommandLog, HttpOptions,
     admission::Admission,
     barrier::ReadBarrier,
     batch_pacer::BatchPacer,
-    body::{BodyBudget, ResponseBudget},
     group_binding::resolve_group,
     isolation::{ISOLATED_CAUSE, IsolationMonitor},
+    memory_budget::MemoryBudget,
     problem::{ErrorCode, Problem},
 };
 
@@ -49,8 +49,10 @@ pub(crate) struct Api {
     pub barrier: Arc<ReadBarrier>,
     pub batch_pacer: BatchPacer,
     pub isolation: Arc<IsolationMonitor>,
-    pub body_budget: BodyBudget,
-    pub response_budget: ResponseBudget,
+    pub request_budget: Arc<MemoryBudget>,
+    pub response_budget: Arc<MemoryBudget>,
+    /// The calls that are being handled, or whose large response is being written.
+    pub calls: TaskTracker,
     pub shutdown: CancellationToken,
 }
 
@@ -67,8 +69,9 @@ impl Api {
             batch_pacer: BatchPacer::new(options.admission.batch_items_per_second),
             barrier: ReadBarrier::new(context.replica.clone(), isolation.clone()),
             isolation,
-            body_budget: BodyBudget::new(options.max_buffered_body_bytes),
-            response_budget: ResponseBudget::new(options.max_buffered_body_bytes),
+            calls: TaskTracker::new(),
+            request_budget: MemoryBudget::new(options.max_buffered_body_bytes),
+            response_budget: MemoryBudget::new(options.max_buffered_body_bytes),
             shutdown: CancellationToken::new(),
             context,
         })

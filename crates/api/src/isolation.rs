@@ -13,26 +13,36 @@ use crate::CommandLog;
 pub(crate) const ISOLATED_CAUSE: &str = "no leader is known";
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
-/// Outlasts an election. Later calls are held for up to as long, which paces clients' retries
-/// while no gateway has a leader.
+/// Outlasts an election, so that a caller that does not retry survives one.
 const LEADERLESS_CHECK_COUNT: u32 = 7;
 
-#[derive(Default)]
 pub(crate) struct IsolationMonitor {
+    log: Arc<dyn CommandLog>,
     token: Mutex<CancellationToken>,
 }
 
 impl IsolationMonitor {
     /// The monitor's task ends with the last reference to the monitor.
     pub fn start(log: Arc<dyn CommandLog>) -> Arc<Self> {
-        let monitor = Arc::new(Self::default());
-        tokio::spawn(monitor_leader(Arc::downgrade(&monitor), log));
+        let monitor = Arc::new(Self {
+            log,
+            token: Mutex::default(),
+        });
+        tokio::spawn(monitor_leader(Arc::downgrade(&monitor)));
         monitor
     }
 
-    /// Returns a token that is cancelled when this gateway is next found to be isolated.
+    /// Returns a token that is cancelled while this gateway is isolated, or when it next is.
     pub fn get_token(&self) -> CancellationToken {
-        self.lock_token().clone()
+        let mut token = self.lock_token();
+        if token.is_cancelled() && self.has_leader() {
+            *token = CancellationToken::new();
+        }
+        token.clone()
+    }
+
+    fn has_leader(&self) -> bool {
+        self.log.get_status().leader_index.is_some()
     }
 
     fn lock_token(&self) -> MutexGuard<'_, CancellationToken> {
@@ -40,7 +50,7 @@ impl IsolationMonitor {
     }
 }
 
-async fn monitor_leader(monitor: Weak<IsolationMonitor>, log: Arc<dyn CommandLog>) {
+async fn monitor_leader(monitor: Weak<IsolationMonitor>) {
     let mut ticker = interval(CHECK_INTERVAL);
     ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut leaderless_count = 0;
@@ -49,14 +59,14 @@ async fn monitor_leader(monitor: Weak<IsolationMonitor>, log: Arc<dyn CommandLog
         let Some(monitor) = monitor.upgrade() else {
             return;
         };
-        leaderless_count = match log.get_status().leader_index {
-            Some(_) => 0,
-            None => leaderless_count + 1,
+        leaderless_count = if monitor.has_leader() {
+            0
+        } else {
+            leaderless_count + 1
         };
         if leaderless_count == LEADERLESS_CHECK_COUNT {
             leaderless_count = 0;
-            let token = std::mem::take(&mut *monitor.lock_token());
-            token.cancel();
+            monitor.lock_token().cancel();
         }
     }
 }

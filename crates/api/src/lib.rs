@@ -16,11 +16,13 @@ mod extract;
 mod group_binding;
 mod isolation;
 mod lingering_stream;
+mod memory_budget;
 mod metrics;
 mod openapi;
 mod problem;
 mod request_body;
 mod request_view;
+mod response_meter;
 mod routes;
 mod server;
 mod submission;
@@ -35,7 +37,5 @@ pub use server::{ApiServer, ServeError};
 
 /// Binds `config.listen` and serves in background tasks.
 pub async fn serve(config: HttpConfig, context: ApiContext) -> Result<ApiServer, ServeError> {
-    let api = context::Api::new(context, &config.options);
-    let shutdown = api.shutdown.clone();
-    ApiServer::start(&config, routes::build_router(api), shutdown)
+    ApiServer::start(&config, context::Api::new(context, &config.options))
 }

@@ -17,7 +17,10 @@ use axum::{
     http::{HeaderValue, Request, Version, header},
     response::Response,
 };
-use frostproof_transport::{BoxedStream, bind_tcp_listener};
+use frostproof_node::{BoundedListener, ConnectionPermit};
+use frostproof_transport::{
+    BoxedStream, bind_tcp_listener, get_max_unauthenticated_connections, get_open_file_limit,
+};
 use futures::TryFutureExt;
 use hyper::{
     body::Incoming,
@@ -29,28 +32,33 @@ use hyper_util::{
     service::TowerToHyperService,
 };
 use tokio::{
-    net::{TcpListener, TcpStream},
-    sync::Semaphore,
+    net::TcpStream,
     time::{sleep, timeout},
 };
-use tokio_util::{
-    sync::{CancellationToken, DropGuard},
-    task::TaskTracker,
-};
+use tokio_util::{sync::DropGuard, task::TaskTracker};
 
 use crate::{
     HttpConfig,
+    authentication::hash_bearer_token,
+    context::Api,
     executor::{ConnectionThreads, StreamExecutor},
     lingering_stream::LingeringStream,
+    response_meter::ConnectionCloser,
     tls::TlsServer,
 };
 
-/// Applies to the TLS handshake, and again to the headers of the first request.
-const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
+/// How long a client may make no progress: in the TLS handshake, before its first request, in a
+/// request body and in a large response. It outlasts five retransmissions of one segment.
+pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Longer than the pool timeouts of common clients, so that the client closes first.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
-const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// Covers TLS and the first request from the other side of the world.
+const AUTHENTICATION_GRACE_PERIOD: Duration = Duration::from_secs(1);
+/// Below the 30 s after which container runtimes send SIGKILL.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(25);
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+/// For the store's tables, the log's segments and the runtimes.
+const RESERVED_FILE_COUNT: usize = 2048;
 const MAX_CONCURRENT_STREAMS: u32 = 4096;
 
 #[derive(Debug, thiserror::Error)]
@@ -77,11 +85,7 @@ pub struct ApiServer {
 }
 
 impl ApiServer {
-    pub(crate) fn start(
-        config: &HttpConfig,
-        router: Router,
-        shutdown: CancellationToken,
-    ) -> Result<Self, ServeError> {
+    pub(crate) fn start(config: &HttpConfig, api: Arc<Api>) -> Result<Self, ServeError> {
         let HttpConfig { listen, options } = config;
         if options.tls.is_none() && !options.tls_terminated_by_proxy && !listen.ip().is_loopback() {
             return Err(ServeError::PlaintextOnPublicAddress(*listen));
@@ -90,16 +94,18 @@ impl ApiServer {
         let listener = bind_tcp_listener(*listen)?;
         let local_address = listener.local_addr()?;
 
+        let max_connections = limit_connections(options.max_connections.get() as usize, &api)?;
+        let listener = BoundedListener::new(listener, max_connections, AUTHENTICATION_GRACE_PERIOD);
+
+        let shutdown = api.shutdown.clone();
         let server = Arc::new(Server {
             threads: ConnectionThreads::start()?,
             tls,
-            service: TowerToHyperService::new(router),
+            service: TowerToHyperService::new(crate::routes::build_router(api.clone())),
             tasks: TaskTracker::new(),
-            shutdown: shutdown.clone(),
+            api,
         });
-        let accept_loop = server
-            .clone()
-            .accept_connections(listener, options.max_connections.get());
+        let accept_loop = server.clone().accept_connections(listener);
         server
             .tasks
             .spawn(shutdown.clone().run_until_cancelled_owned(accept_loop));
@@ -119,21 +125,55 @@ impl ApiServer {
         self.server.tls.as_ref().map_or(Ok(()), TlsServer::reload)
     }
 
-    /// Stops accepting, ends each `wait` with the request's current state, and waits briefly for
-    /// the responses to be written. Call it before stopping the replica.
+    /// Stops accepting, ends each `wait` with the request's current state, and waits until the calls
+    /// in progress have their whole responses. Call it before stopping the replica.
     pub async fn stop(self) {
         drop(self.stop_on_drop);
-        self.server.tasks.close();
-        if timeout(SHUTDOWN_TIMEOUT, self.server.tasks.wait())
-            .await
-            .is_err()
-        {
-            tracing::debug!(
-                connection_count = self.server.tasks.len(),
-                "stopping with open connections"
+        let Server { api, tasks, .. } = &*self.server;
+        api.calls.close();
+        tasks.close();
+        let drain = async {
+            loop {
+                api.calls.wait().await;
+                // Lets clients read what is in the socket buffers. An idle one may never close.
+                let _ = timeout(CLOSE_TIMEOUT, tasks.wait()).await;
+                if api.calls.is_empty() {
+                    return;
+                }
+            }
+        };
+        if timeout(SHUTDOWN_TIMEOUT, drain).await.is_err() {
+            tracing::warn!(
+                call_count = api.calls.len(),
+                "stopping with calls in progress"
             );
         }
     }
+}
+
+/// Lowers `max_connections` to what the open-file limit leaves beside the gateway's other needs.
+fn limit_connections(max_connections: usize, api: &Api) -> io::Result<usize> {
+    let (open_file_limit, listener_share) = (
+        get_open_file_limit()?,
+        get_max_unauthenticated_connections()?,
+    );
+    let manifest = api.get_manifest();
+    let link_count =
+        manifest.get_document().signers.len() + manifest.get_document().coordinators.len();
+    // The other listeners are for links, replication and metrics.
+    let reserved_count =
+        RESERVED_FILE_COUNT.min(open_file_limit / 2) + link_count + 3 * listener_share;
+    let available_count = open_file_limit
+        .saturating_sub(reserved_count)
+        .max(listener_share);
+    if available_count < max_connections {
+        tracing::info!(
+            open_file_limit,
+            max_connections = available_count,
+            "the open-file limit lowers http.max_connections"
+        );
+    }
+    Ok(max_connections.min(available_count))
 }
 
 struct Server {
@@ -141,36 +181,35 @@ struct Server {
     tls: Option<TlsServer>,
     service: TowerToHyperService<Router>,
     tasks: TaskTracker,
-    shutdown: CancellationToken,
+    api: Arc<Api>,
 }
 
 impl Server {
-    async fn accept_connections(self: Arc<Self>, listener: TcpListener, max_connections: u32) {
-        let connections = Arc::new(Semaphore::new(max_connections as usize));
+    async fn accept_connections(self: Arc<Self>, mut listener: BoundedListener) {
         for runtime in self.threads.cycle_runtimes() {
-            let Ok(permit) = connections.clone().acquire_owned().await else {
-                return;
+            let (stream, address, permit) = listener.accept_connection().await;
+            let server = self.clone();
+            let connection = async move {
+                let serve = server.serve_connection(stream, &permit);
+                if let Some(Err(error)) = permit.closing.run_until_cancelled(serve).await {
+                    tracing::debug!(%address, %error, "HTTP connection failed");
+                }
             };
-            match listener.accept().await {
-                Ok((stream, address)) => {
-                    let server = self.clone();
-                    let connection = async move {
-                        if let Err(error) = server.serve_connection(stream).await {
-                            tracing::debug!(%address, %error, "HTTP connection failed");
-                        }
-                        drop(permit);
-                    };
-                    self.tasks.spawn_on(connection, runtime);
-                }
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept an HTTP connection");
-                    sleep(ACCEPT_RETRY_DELAY).await;
-                }
-            }
+            self.tasks.spawn_on(connection, runtime);
         }
     }
 
-    async fn serve_connection(&self, stream: TcpStream) -> Result<(), axum::BoxError> {
+    fn has_known_token(&self, request: &Request<Incoming>) -> bool {
+        (request.headers().get(header::AUTHORIZATION))
+            .and_then(hash_bearer_token)
+            .is_some_and(|token_hash| self.api.context.reader.get_token(&token_hash).is_some())
+    }
+
+    async fn serve_connection(
+        &self,
+        stream: TcpStream,
+        permit: &ConnectionPermit,
+    ) -> Result<(), axum::BoxError> {
         // Registers the socket with this thread's runtime.
         let stream = TcpStream::from_std(stream.into_std()?)?;
         stream.set_nodelay(true)?;
@@ -178,13 +217,21 @@ impl Server {
         let stream: BoxedStream = match &self.tls {
             Some(tls) => {
                 let handshake = Box::pin(tls.get_acceptor().accept(stream));
-                Box::new(timeout(FIRST_REQUEST_TIMEOUT, handshake).await??)
+                Box::new(timeout(STALL_TIMEOUT, handshake).await??)
             }
             None => Box::new(stream),
         };
         let has_request = AtomicBool::new(false);
-        let service = service_fn(|request: Request<Incoming>| {
+        let is_authenticated = AtomicBool::new(false);
+        let service = service_fn(|mut request: Request<Incoming>| {
             has_request.store(true, Ordering::Relaxed);
+            if !is_authenticated.load(Ordering::Relaxed) && self.has_known_token(&request) {
+                is_authenticated.store(true, Ordering::Relaxed);
+                permit.mark_authenticated();
+            }
+            request
+                .extensions_mut()
+                .insert(ConnectionCloser(permit.closing.clone()));
             let has_http1_body =
                 request.version() < Version::HTTP_2 && !request.body().is_end_stream();
             self.service.call(request).map_ok(move |mut response| {
@@ -197,9 +244,9 @@ impl Server {
         let http = configure_http(self.threads.create_executor());
         let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service));
         // A child token has its own lock, so connections do not contend when they poll it.
-        let shutdown = self.shutdown.child_token();
+        let shutdown = self.api.shutdown.child_token();
         let first_request_timeout = async {
-            sleep(FIRST_REQUEST_TIMEOUT).await;
+            sleep(STALL_TIMEOUT).await;
             if has_request.load(Ordering::Relaxed) {
                 std::future::pending().await
             }

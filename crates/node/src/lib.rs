@@ -3,6 +3,7 @@
 //!
 //! It knows nothing about signing, and depends on no frostproof crate except the transport.
 
+mod bounded_listener;
 mod clock;
 mod config;
 mod data_directory;
@@ -12,6 +13,7 @@ mod process;
 mod token_bucket;
 mod vm_generation;
 
+pub use bounded_listener::{BoundedListener, ConnectionPermit};
 pub use clock::get_unix_ms;
 pub use config::{ConfigError, deserialize_path, load_config, resolve_path};
 pub use data_directory::{

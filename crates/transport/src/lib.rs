@@ -13,6 +13,7 @@ mod frame;
 mod handshake;
 mod link;
 mod listener;
+mod open_files;
 mod options;
 mod stream;
 mod task;
@@ -26,8 +27,10 @@ pub use dialer::spawn_dialer;
 pub use frame::split_frames;
 pub use link::{Link, LinkEvent, LinkId, SendError};
 pub use listener::{
-    Authorizer, EventRouter, ListenerGuard, spawn_listener, spawn_listener_with_acceptor,
+    ACCEPT_RETRY_DELAY, Authorizer, EventRouter, ListenerGuard, spawn_listener,
+    spawn_listener_with_acceptor,
 };
+pub use open_files::{get_max_unauthenticated_connections, get_open_file_limit};
 pub use options::LinkOptions;
 pub use stream::{Acceptor, BoxedStream, ByteStream, Connector, StreamFuture};
 pub use task::TaskGuard;

@@ -17,11 +17,11 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     Acceptor, BoxedStream, Identity, Link, LinkEvent, LinkOptions, PeerKey, TaskGuard, TcpAcceptor,
-    connection::Connection, error::LinkError, handshake,
+    connection::Connection, error::LinkError, get_max_unauthenticated_connections, handshake,
 };
 
 /// `accept` fails without blocking while the process has no free file descriptor.
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+pub const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// Anyone can cause a handshake failure, so their log lines are rate-limited.
 const HANDSHAKE_WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -101,6 +101,11 @@ pub fn spawn_listener_with_acceptor(
     events: impl EventRouter,
 ) -> io::Result<ListenerGuard> {
     let local_address = acceptor.get_local_address()?;
+    let options = LinkOptions {
+        max_pending_handshakes: get_max_unauthenticated_connections()?
+            .min(options.max_pending_handshakes),
+        ..options
+    };
     let listener = Arc::new(Listener {
         config: identity.build_server_config(is_authorized.clone()),
         is_authorized,

@@ -21,11 +21,11 @@ use utoipa::ToSchema;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use crate::{
-    body::meter_response,
     context::Api,
     extract::validate_page_size,
     metrics, openapi,
     problem::{ErrorCode, Problem},
+    response_meter::meter_response,
 };
 
 pub(crate) fn build_router(api: Arc<Api>) -> Router {
@@ -53,10 +53,7 @@ pub(crate) fn build_router(api: Arc<Api>) -> Router {
     let get_document =
         move || async move { ([(header::CONTENT_TYPE, "application/json")], document) };
     router
-        .route_layer(middleware::map_response_with_state(
-            api.response_budget.clone(),
-            meter_response,
-        ))
+        .route_layer(middleware::from_fn_with_state(api.clone(), meter_response))
         .route("/openapi.json", get(get_document))
         .route_layer(middleware::from_fn_with_state(
             api.context.metrics.clone(),

@@ -76,10 +76,7 @@ pub(super) async fn submit_request(
     let deadline = query.compute_deadline(caller.received_at)?;
     let acknowledge = async {
         let idempotency_key = parse_idempotency_key(&headers)?;
-        let (bytes, body_permit) = api
-            .body_budget
-            .read_body(body, MAX_REQUEST_BODY_BYTES)
-            .await?;
+        let (bytes, body_permit) = api.read_body(&caller, body, MAX_REQUEST_BODY_BYTES).await?;
         let is_inline = bytes.len() <= MAX_INLINE_BODY_BYTES;
         let owned_caller = caller.clone();
         let prepare = move |api: &Api| {
@@ -145,10 +142,7 @@ pub(super) async fn submit_batch(
     body: Body,
 ) -> Result<Response, Problem> {
     let deadline = query.compute_deadline(caller.received_at)?;
-    let (bytes, _body_permit) = api
-        .body_budget
-        .read_body(body, MAX_BATCH_BODY_BYTES)
-        .await?;
+    let (bytes, _body_permit) = api.read_body(&caller, body, MAX_BATCH_BODY_BYTES).await?;
     let items = api.run_blocking(move |_| split_batch(&bytes)).await?;
     let pacing_allowance = ((deadline - caller.received_at) / 2).max(MIN_PACING_ALLOWANCE);
     let mut results = commit_batch(&api, &caller, items, pacing_allowance).await;

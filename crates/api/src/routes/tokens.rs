@@ -104,10 +104,7 @@ pub(super) async fn create_token(
     Admin(caller): Admin,
     body: Body,
 ) -> Result<impl IntoResponse, Problem> {
-    let (bytes, _body_permit) = api
-        .body_budget
-        .read_body(body, MAX_TOKEN_BODY_BYTES)
-        .await?;
+    let (bytes, _body_permit) = api.read_body(&caller, body, MAX_TOKEN_BODY_BYTES).await?;
     let request: NewToken = parse_body(&bytes)?;
     validate_label("name", &request.name)?;
     let token = generate_token();

@@ -9,4 +9,5 @@ mod paging;
 mod replays;
 mod requests;
 mod server;
+mod slow_clients;
 mod status;

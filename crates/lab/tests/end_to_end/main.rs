@@ -6,6 +6,7 @@ mod commands;
 mod faults;
 mod operations;
 mod releases;
+mod resource_limits;
 mod scheduled_faults;
 mod signing;
 mod support;

@@ -4,7 +4,7 @@ mod abbreviation;
 mod strict;
 
 pub use abbreviation::abbreviate_message;
-use serde::de::DeserializeOwned;
+use serde::Deserialize;
 use strict::Strict;
 
 #[derive(Debug, thiserror::Error)]
@@ -17,7 +17,7 @@ pub struct JsonError {
 
 /// Parses one JSON document, ignoring a UTF-8 byte order mark (RFC 8259, section 8.1).
 /// A struct must be an object, and a unit variant a string.
-pub fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, JsonError> {
+pub fn parse_json<'de, T: Deserialize<'de>>(bytes: &'de [u8]) -> Result<T, JsonError> {
     const ROOT_PATH: &str = "JSON document";
     let bytes = bytes.strip_prefix(b"\xef\xbb\xbf").unwrap_or(bytes);
     let mut deserializer = serde_json::Deserializer::from_slice(bytes);

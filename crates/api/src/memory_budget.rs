@@ -1,0 +1,101 @@
+//! Memory for bodies, shared among tokens.
+
+use std::{
+    collections::HashMap,
+    sync::{Arc, Mutex, MutexGuard},
+};
+
+use frostproof_protocol::Hash;
+
+/// A token leaves this fraction of what the others do not use, so the next token still finds room.
+const RESERVE_DIVISOR: usize = 8;
+
+pub(crate) struct MemoryBudget {
+    capacity_bytes: usize,
+    usage: Mutex<Usage>,
+}
+
+#[derive(Default)]
+struct Usage {
+    total_bytes: usize,
+    /// By token hash. No value is zero.
+    token_bytes: HashMap<Hash, usize>,
+}
+
+/// Returns its bytes to the budget when dropped.
+pub(crate) struct MemoryPermit {
+    budget: Arc<MemoryBudget>,
+    token_hash: Hash,
+    size_bytes: usize,
+}
+
+impl MemoryBudget {
+    pub fn new(capacity_bytes: u32) -> Arc<Self> {
+        Arc::new(Self {
+            capacity_bytes: capacity_bytes as usize,
+            usage: Mutex::default(),
+        })
+    }
+
+    /// Returns a permit for no bytes.
+    pub fn create_permit(self: &Arc<Self>, token_hash: Hash) -> MemoryPermit {
+        MemoryPermit {
+            budget: self.clone(),
+            token_hash,
+            size_bytes: 0,
+        }
+    }
+
+    /// Returns the most that a token may hold while the others hold `other_bytes`.
+    pub fn compute_token_limit(&self, other_bytes: usize) -> usize {
+        let available_bytes = self.capacity_bytes - other_bytes;
+        available_bytes - available_bytes / RESERVE_DIVISOR
+    }
+
+    fn lock_usage(&self) -> MutexGuard<'_, Usage> {
+        self.usage.lock().expect("memory budget lock is poisoned")
+    }
+}
+
+impl MemoryPermit {
+    /// Returns whether the permit now covers `size_bytes`.
+    pub fn try_grow(&mut self, size_bytes: usize) -> bool {
+        let added_bytes = size_bytes.saturating_sub(self.size_bytes);
+        if added_bytes == 0 {
+            return true;
+        }
+        let mut usage = self.budget.lock_usage();
+        let own_bytes = usage
+            .token_bytes
+            .get(&self.token_hash)
+            .copied()
+            .unwrap_or(0);
+        if own_bytes + added_bytes
+            > self
+                .budget
+                .compute_token_limit(usage.total_bytes - own_bytes)
+        {
+            return false;
+        }
+        usage.total_bytes += added_bytes;
+        usage
+            .token_bytes
+            .insert(self.token_hash, own_bytes + added_bytes);
+        self.size_bytes = size_bytes;
+        true
+    }
+}
+
+impl Drop for MemoryPermit {
+    fn drop(&mut self) {
+        if self.size_bytes == 0 {
+            return;
+        }
+        let mut usage = self.budget.lock_usage();
+        usage.total_bytes -= self.size_bytes;
+        match usage.token_bytes[&self.token_hash] - self.size_bytes {
+            0 => usage.token_bytes.remove(&self.token_hash),
+            own_bytes => usage.token_bytes.insert(self.token_hash, own_bytes),
+        };
+    }
+}

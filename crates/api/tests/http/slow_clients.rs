@@ -1,0 +1,109 @@
+//! Clients that stop sending or reading, also across a shutdown.
+
+use std::{num::NonZeroU32, time::Duration};
+
+use frostproof_api::HttpOptions;
+use reqwest::Method;
+use serde_json::Value;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    time::{sleep, timeout},
+};
+
+use crate::cluster::*;
+
+const TEST_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Returns the path of a signed request.
+async fn sign_payload(cluster: &Cluster, client: &Client, payload_bytes: usize) -> String {
+    let body = create_dsse_body(vec![0; payload_bytes]);
+    let request = client
+        .post("/v1/groups/group-0/requests", body)
+        .await
+        .expect_status(202);
+    cluster.sign_request(get_id(&request));
+    format!("/v1/requests/{}", get_id(&request))
+}
+
+/// Returns a response of which the gateway can send only the first bytes until it is read.
+async fn get_without_reading(client: &Client, path: &str) -> reqwest::Response {
+    let builder = create_client_builder()
+        .http2_prior_knowledge()
+        .http2_initial_stream_window_size(16 << 10);
+    let call = client.build_call(Method::GET, path).build().unwrap();
+    builder.build().unwrap().execute(call).await.unwrap()
+}
+
+#[tokio::test]
+async fn clients_that_stop_reading_block_no_other_token_and_lose_their_connections() {
+    let options = HttpOptions {
+        max_buffered_body_bytes: 8 << 20,
+        ..Default::default()
+    };
+    let (cluster, leader, _) = Cluster::start(options).await;
+    let client = &leader.client;
+    let path = sign_payload(&cluster, client, 200_000).await;
+    let mut unread_responses = Vec::new();
+    for _ in 0..260 {
+        unread_responses.push(get_without_reading(client, &path).await);
+    }
+    assert!(
+        unread_responses
+            .iter()
+            .any(|response| response.status() == 503)
+    );
+    let token = client.issue_token(Value::Null).await;
+    let other_client = client.with_token(token["token"].as_str().unwrap());
+    other_client.get(&path).await.expect_status(200);
+
+    let wait_for_release = async {
+        while client.get(&path).await.status != 200 {
+            sleep(Duration::from_millis(200)).await;
+        }
+    };
+    (timeout(TEST_TIMEOUT, wait_for_release).await).expect("the budget is released");
+    assert!(unread_responses.remove(0).bytes().await.is_err());
+}
+
+#[tokio::test]
+async fn shutdown_waits_for_a_response_that_is_read_slowly() {
+    let (cluster, leader, _) = Cluster::start(Default::default()).await;
+    let path = sign_payload(&cluster, &leader.client, 500_000).await;
+    let response = get_without_reading(&leader.client, &path).await;
+    let stop = tokio::spawn(leader.server.stop());
+    // Longer than the wait for connections that have no call in progress.
+    sleep(Duration::from_secs(3)).await;
+    assert!(!stop.is_finished());
+    let body: Value = serde_json::from_slice(&response.bytes().await.unwrap()).unwrap();
+    assert_eq!(body["state"], "signed");
+    stop.await.unwrap();
+}
+
+#[tokio::test]
+async fn idle_connections_without_a_token_are_replaced_and_one_with_a_token_is_not() {
+    let options = HttpOptions {
+        max_connections: NonZeroU32::new(3).unwrap(),
+        ..Default::default()
+    };
+    let (_cluster, leader, _) = Cluster::start(options).await;
+    let call_health = async |stream: &mut TcpStream, token: &str| {
+        let head = format!("GET /healthz HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\r\n");
+        stream.write_all(head.as_bytes()).await.unwrap();
+        let mut response = Vec::new();
+        while !response.ends_with(b"ok\n") {
+            assert_ne!(stream.read_buf(&mut response).await.unwrap(), 0);
+        }
+    };
+    let mut streams = Vec::new();
+    for token in [ADMIN_TOKEN, "unknown", "unknown"] {
+        let mut stream = TcpStream::connect(leader.server.get_local_address())
+            .await
+            .unwrap();
+        call_health(&mut stream, token).await;
+        streams.push(stream);
+    }
+    leader.client.get("/v1/groups").await.expect_status(200);
+    assert_eq!(streams[1].read(&mut [0]).await.unwrap(), 0);
+    call_health(&mut streams[0], ADMIN_TOKEN).await;
+}

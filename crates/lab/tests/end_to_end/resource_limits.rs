@@ -1,0 +1,155 @@
+//! Gateway processes under bad input, a low open-file limit and SIGTERM.
+
+use std::{fs, time::Duration};
+
+use base64::{Engine, engine::general_purpose::STANDARD};
+use frostproof_lab::{
+    directory::{NodeSettings, Placement, Topology, create_cluster},
+    harness::{Harness, StartOptions, wait_until},
+    http::create_client_builder,
+};
+use futures::future::join_all;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use tokio::{net::TcpStream, time::timeout};
+
+use crate::support::{PROGRAM, TestDirectory};
+
+const OPEN_FILE_LIMIT: usize = 512;
+
+/// Starts a cluster whose only gateway has `OPEN_FILE_LIMIT`.
+async fn start_cluster(directory: &TestDirectory) -> Harness {
+    let topology = Topology {
+        gateways: 1,
+        ..Topology::default()
+    };
+    let placement = Placement::default();
+    let cluster = create_cluster(
+        &directory.get_path(),
+        &topology,
+        rand::random(),
+        &placement,
+        NodeSettings::new(),
+    );
+    let options = StartOptions {
+        program: Some(PROGRAM.into()),
+        ..StartOptions::default()
+    };
+    let script = format!(r#"ulimit -n {OPEN_FILE_LIMIT} && exec "$0" "$@""#);
+    let prefix = ["sh", "-c", &script].map(str::to_owned);
+    let harness = Harness::spawn_with(cluster.unwrap(), &options, |_, command| {
+        [&prefix[..], &command].concat()
+    })
+    .unwrap();
+    harness.wait_until_ready().await.unwrap();
+    harness
+}
+
+async fn post_batch(harness: &Harness, body: impl Into<reqwest::Body>) -> reqwest::Response {
+    let url = format!("{}/v1/batches?wait=300", harness.cluster.gateway_urls[0]);
+    let call = create_client_builder().build().unwrap().post(url);
+    call.bearer_auth(&harness.cluster.token)
+        .body(body)
+        .send()
+        .await
+        .unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn idle_connections_on_every_listener_leave_the_gateway_serving() {
+    frostproof_node::raise_open_file_limit().unwrap();
+    let directory = TestDirectory::create();
+    let harness = start_cluster(&directory).await;
+    let gateway = harness.cluster.get_node("gateway-0").unwrap();
+    let config = frostproof_gateway::Config::load(&gateway.config).unwrap();
+    let mut idle_streams = Vec::new();
+    for address in [
+        config.listen,
+        config.replication_listen,
+        config.metrics_listen.unwrap(),
+        config.http_listen,
+    ] {
+        // A connection hangs if the kernel's backlog is shorter than this.
+        let connect = |_| timeout(Duration::from_secs(2), TcpStream::connect(address));
+        idle_streams.extend(join_all((0..OPEN_FILE_LIMIT).map(connect)).await);
+    }
+    wait_until("the metrics listener answers", async || {
+        Ok(harness.is_node_ready(gateway).await.then_some(()))
+    })
+    .await
+    .unwrap();
+    harness.sign_release("group-0", 10).await.unwrap();
+    let log = fs::read_to_string(&gateway.log).unwrap();
+    assert!(!log.contains("Too many open files"), "{log:.4000}");
+    assert!(harness.reap_exited_nodes().is_empty());
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn malformed_body_costs_memory_in_proportion_to_its_size() {
+    const BODY_BYTES: usize = 60 << 20;
+    let directory = TestDirectory::create();
+    let harness = start_cluster(&directory).await;
+    // An error message escapes each of these characters in six bytes.
+    let string = format!("\"{}\"", "\u{7f}".repeat(BODY_BYTES));
+    for (template, expected_status) in [
+        ("@", 400),
+        ("{@: 1}", 400),
+        (r#"{"requests": @}"#, 400),
+        (r#"{"requests": [@]}"#, 200),
+        (
+            r#"{"requests": [{"format": "raw", "payload": "", "group": @}]}"#,
+            200,
+        ),
+    ] {
+        let response = post_batch(&harness, template.replace('@', &string)).await;
+        assert_eq!(response.status(), expected_status, "{template}");
+        assert!(response.bytes().await.unwrap().len() < 4096, "{template}");
+    }
+    let pid = harness.cluster.get_node("gateway-0").unwrap().pid.unwrap();
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let peak = status
+        .lines()
+        .find_map(|line| line.strip_prefix("VmHWM:"))
+        .unwrap();
+    let peak_kib: usize = peak.trim_end_matches("kB").trim().parse().unwrap();
+    assert!(
+        peak_kib << 10 < 5 * BODY_BYTES,
+        "the peak is {peak_kib} KiB"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sigterm_during_the_largest_batch_yields_a_whole_response() {
+    const ITEM_COUNT: usize = 10_000;
+    let directory = TestDirectory::create();
+    let harness = start_cluster(&directory).await;
+    let payload = STANDARD.encode([b'x'; 4000]);
+    let item = json!({"group": "group-0", "format": "dsse", "payload_type": "text/plain", "payload": payload});
+    let body = format!(
+        r#"{{"requests": [{}]}}"#,
+        vec![item.to_string(); ITEM_COUNT].join(",")
+    );
+    let submit = async { post_batch(&harness, body).await.bytes().await.unwrap() };
+    let terminate = async {
+        wait_until("the first item is accepted", async || {
+            let status = harness.client.get_status().await?;
+            Ok((status.other_fields["accepted_request_count"] != 0).then_some(()))
+        })
+        .await
+        .unwrap();
+        harness
+            .supervise(|supervisor| supervisor.send_signal("gateway-0", Signal::TERM))
+            .unwrap();
+    };
+    let (bytes, ()) = tokio::join!(submit, terminate);
+    let response: Value = serde_json::from_slice(&bytes).unwrap();
+    let results = response["results"].as_array().unwrap();
+    assert_eq!(results.len(), ITEM_COUNT);
+    for result in results {
+        assert!(
+            result["id"].is_string() || result["retryable"] == true,
+            "{result}"
+        );
+    }
+}
