@@ -25,7 +25,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     BoxedStream, Link, LinkEvent, LinkOptions,
     error::LinkError,
-    frame::{FrameDecoder, FrameEncoder, HEARTBEAT},
+    frame::{FrameDecoder, HEARTBEAT},
     handshake::Session,
 };
 
@@ -46,7 +46,6 @@ pub(crate) struct Connection {
     link: Link,
     stream: BoxedStream,
     tls: Box<rustls::Connection>,
-    encoder: FrameEncoder,
     decoder: FrameDecoder,
     ticker: Interval,
     idle_timeout: Duration,
@@ -70,16 +69,17 @@ impl Connection {
         ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
         // `poll_write` passes rustls one batch at a time, which is the bound.
         session.tls.set_buffer_limit(None);
+        let link = Link::new(
+            session.peer_key,
+            session.version,
+            session.peer_max_frame_bytes,
+            options,
+        );
         Self {
-            link: Link::new(
-                session.peer_key,
-                session.peer_max_frame_bytes,
-                options.max_queued_bytes,
-            ),
             stream: session.stream,
             tls: session.tls,
-            encoder: FrameEncoder::default(),
-            decoder: FrameDecoder::new(options.max_frame_bytes),
+            decoder: FrameDecoder::new(link.clone(), options.max_frame_bytes),
+            link,
             ticker,
             idle_timeout: options.idle_timeout,
             idle_duration: Duration::ZERO,
@@ -123,7 +123,9 @@ impl Connection {
         self.decode_plaintext()?;
         loop {
             while let Some(frame) = self.decoder.pop_frame() {
-                let max_queued_events = EVENT_CHANNEL_BYTES / frame.len().max(1);
+                // Credit bounds the bulk frames, and waiting here would delay the frames after them.
+                let charged_bytes = if frame.is_bulk { 0 } else { frame.bytes.len() };
+                let max_queued_events = EVENT_CHANNEL_BYTES / charged_bytes.max(1);
                 let permit_count = events.max_capacity().saturating_sub(max_queued_events);
                 let mut reservation = pin!(events.reserve_many(permit_count.max(1)));
                 let mut permits = poll_fn(|context| {
@@ -137,7 +139,7 @@ impl Connection {
                 })
                 .await?;
                 let permit = permits.next().expect("at least one permit was reserved");
-                permit.send(LinkEvent::Frame(self.link.get_id(), frame));
+                permit.send(LinkEvent::Frame(self.link.get_id(), frame.bytes));
             }
             poll_fn(|context| {
                 self.drive_output(context)?;
@@ -193,8 +195,7 @@ impl Connection {
     fn encrypt_batch(&mut self) -> io::Result<bool> {
         WRITE_BUFFER.with_borrow_mut(|batch| {
             batch.clear();
-            self.encoder
-                .fill_batch(batch, IO_BUFFER_BYTES, || self.link.pop_frame());
+            self.link.fill_batch(batch, IO_BUFFER_BYTES);
             let is_heartbeat_due = mem::take(&mut self.is_heartbeat_due);
             if !batch.is_empty() {
                 self.has_sent_since_tick = true;

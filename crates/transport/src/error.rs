@@ -12,12 +12,17 @@ pub(crate) enum LinkError {
     HandshakeTimeout(Duration),
     #[error("the hello frame does not start with the frostproof tag")]
     InvalidHello,
-    #[error("the peer uses link version {actual}, expected {expected}")]
+    #[error("the peer uses hello version {actual}, expected {expected}")]
     UnsupportedVersion { actual: u16, expected: u16 },
     #[error("received a frame of {frame_bytes} bytes, over max_frame_bytes ({max_frame_bytes})")]
     FrameTooLarge {
         frame_bytes: usize,
         max_frame_bytes: usize,
+    },
+    #[error("received a piece of {piece_bytes} bytes, over the peer's credit ({credit_bytes})")]
+    CreditExceeded {
+        piece_bytes: usize,
+        credit_bytes: usize,
     },
     #[error("nothing received within idle_timeout ({0:?})")]
     IdleTimeout(Duration),

@@ -1,62 +1,89 @@
-//! Framing: a big-endian u32 length, then that many bytes. The length `u32::MAX` is a heartbeat
-//! and has no body.
+//! Framing: a big-endian u32 whose two highest bits give the kind and whose others give a length.
 
 use std::{collections::VecDeque, mem};
 
 use bytes::{Buf, Bytes};
 
-use crate::error::LinkError;
+use crate::{Link, error::LinkError};
 
-const HEADER_BYTES: usize = 4;
+pub(crate) const HEADER_BYTES: usize = 4;
+const KIND_SHIFT: u32 = 30;
+const LENGTH_MASK: u32 = (1 << KIND_SHIFT) - 1;
 pub(crate) const HEARTBEAT: [u8; HEADER_BYTES] = u32::MAX.to_be_bytes();
-pub(crate) const MAX_LENGTH: u32 = u32::MAX - 1;
+pub(crate) const MAX_LENGTH: u32 = LENGTH_MASK - 1;
 /// A header alone reserves at most this much; beyond it, memory follows the bytes received.
 const MAX_PREALLOCATED_BYTES: usize = 64 << 10;
 
-/// Serializes frames into batches, splitting a frame that does not fit.
-#[derive(Default)]
-pub(crate) struct FrameEncoder {
-    remaining_body: Bytes,
+/// Link version 1 has only `Frame`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Kind {
+    Frame,
+    /// Has no body, and allows the peer that many more bytes of pieces.
+    Credit,
+    Piece,
+    LastPiece,
 }
 
-impl FrameEncoder {
-    /// Appends to `batch` until it holds `batch_bytes` or `pop_frame` returns `None`.
-    pub fn fill_batch(
-        &mut self,
-        batch: &mut Vec<u8>,
-        batch_bytes: usize,
-        mut pop_frame: impl FnMut() -> Option<Bytes>,
-    ) {
-        while batch.len() + HEADER_BYTES < batch_bytes {
-            if self.remaining_body.is_empty() {
-                let Some(frame) = pop_frame() else { return };
-                let length = u32::try_from(frame.len()).expect("Link checks the frame length");
-                batch.extend_from_slice(&length.to_be_bytes());
-                self.remaining_body = frame;
-            }
-            let byte_count = self.remaining_body.len().min(batch_bytes - batch.len());
-            // Unlike `advance`, `split_to` releases the allocation with the last byte.
-            batch.extend_from_slice(&self.remaining_body.split_to(byte_count));
-        }
+pub(crate) fn encode_header(kind: Kind, length: usize) -> [u8; HEADER_BYTES] {
+    assert!(length <= MAX_LENGTH as usize, "Link checks the length");
+    ((kind as u32) << KIND_SHIFT | length as u32).to_be_bytes()
+}
+
+fn decode_header(header: [u8; HEADER_BYTES]) -> (Kind, usize) {
+    let value = u32::from_be_bytes(header);
+    let kinds = [Kind::Frame, Kind::Credit, Kind::Piece, Kind::LastPiece];
+    (
+        kinds[(value >> KIND_SHIFT) as usize],
+        (value & LENGTH_MASK) as usize,
+    )
+}
+
+/// A frame that arrived in pieces. Dropping it returns its credit to the sender.
+struct BulkFrame {
+    bytes: Vec<u8>,
+    link: Link,
+}
+
+impl AsRef<[u8]> for BulkFrame {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
     }
+}
+
+impl Drop for BulkFrame {
+    fn drop(&mut self) {
+        self.link.grant_credit(self.bytes.len());
+    }
+}
+
+pub(crate) struct ReceivedFrame {
+    pub bytes: Bytes,
+    pub is_bulk: bool,
 }
 
 /// Reassembles frames. Each gets its own allocation, so a retained frame retains nothing else.
 pub(crate) struct FrameDecoder {
+    link: Link,
     max_frame_bytes: usize,
     header: [u8; HEADER_BYTES],
     header_byte_count: usize,
+    /// Of the body that `header` announces.
+    missing_bytes: usize,
     body: Vec<u8>,
-    frames: VecDeque<Bytes>,
+    pieces: Vec<u8>,
+    frames: VecDeque<ReceivedFrame>,
 }
 
 impl FrameDecoder {
-    pub fn new(max_frame_bytes: usize) -> Self {
+    pub fn new(link: Link, max_frame_bytes: usize) -> Self {
         Self {
+            link,
             max_frame_bytes,
             header: [0; HEADER_BYTES],
             header_byte_count: 0,
+            missing_bytes: 0,
             body: Vec::new(),
+            pieces: Vec::new(),
             frames: VecDeque::new(),
         }
     }
@@ -74,33 +101,59 @@ impl FrameDecoder {
                 self.header_byte_count = 0;
                 continue;
             }
-            let frame_bytes = u32::from_be_bytes(self.header) as usize;
-            if frame_bytes > self.max_frame_bytes {
-                return Err(LinkError::FrameTooLarge {
-                    frame_bytes,
-                    max_frame_bytes: self.max_frame_bytes,
-                });
+            let (kind, length) = decode_header(self.header);
+            if byte_count > 0 {
+                self.start_body(kind, length)?;
             }
-            if self.body.is_empty() {
-                self.body
-                    .reserve_exact(frame_bytes.min(MAX_PREALLOCATED_BYTES));
+            let (chunk, rest) = input.split_at(input.len().min(self.missing_bytes));
+            match kind {
+                Kind::Frame => self.body.extend_from_slice(chunk),
+                _ => self.pieces.extend_from_slice(chunk),
             }
-            let (chunk, rest) = input.split_at(input.len().min(frame_bytes - self.body.len()));
-            self.body.extend_from_slice(chunk);
             input = rest;
-            if self.body.len() == frame_bytes {
-                self.frames.push_back(mem::take(&mut self.body).into());
-                self.header_byte_count = 0;
+            self.missing_bytes -= chunk.len();
+            if self.missing_bytes == 0 {
+                self.finish_body(kind);
             }
         }
         Ok(())
+    }
+
+    fn start_body(&mut self, kind: Kind, length: usize) -> Result<(), LinkError> {
+        self.missing_bytes = length;
+        match kind {
+            Kind::Frame if length > self.max_frame_bytes => {
+                return Err(LinkError::FrameTooLarge {
+                    frame_bytes: length,
+                    max_frame_bytes: self.max_frame_bytes,
+                });
+            }
+            Kind::Frame => self.body.reserve_exact(length.min(MAX_PREALLOCATED_BYTES)),
+            Kind::Credit => self.link.receive_credit(mem::take(&mut self.missing_bytes)),
+            Kind::Piece | Kind::LastPiece => self.link.charge_peer_credit(length)?,
+        }
+        Ok(())
+    }
+
+    fn finish_body(&mut self, kind: Kind) {
+        self.header_byte_count = 0;
+        let bytes = match kind {
+            Kind::Frame => mem::take(&mut self.body).into(),
+            Kind::LastPiece => Bytes::from_owner(BulkFrame {
+                bytes: mem::take(&mut self.pieces),
+                link: self.link.clone(),
+            }),
+            Kind::Credit | Kind::Piece => return,
+        };
+        let is_bulk = kind == Kind::LastPiece;
+        self.frames.push_back(ReceivedFrame { bytes, is_bulk });
     }
 
     pub fn has_frames(&self) -> bool {
         !self.frames.is_empty()
     }
 
-    pub fn pop_frame(&mut self) -> Option<Bytes> {
+    pub fn pop_frame(&mut self) -> Option<ReceivedFrame> {
         pop_and_shrink(&mut self.frames)
     }
 }
@@ -111,15 +164,32 @@ pub fn split_frames<'a>(
     chunks: impl IntoIterator<Item = &'a [u8]>,
     max_frame_bytes: usize,
 ) -> (Vec<Bytes>, bool) {
-    let mut decoder = FrameDecoder::new(max_frame_bytes);
+    let mut decoder = create_unconnected_decoder(max_frame_bytes);
     let is_valid = chunks
         .into_iter()
         .all(|chunk| decoder.push_bytes(chunk).is_ok());
-    (decoder.frames.into(), is_valid)
+    (
+        decoder
+            .frames
+            .into_iter()
+            .map(|frame| frame.bytes)
+            .collect(),
+        is_valid,
+    )
+}
+
+#[cfg(any(test, feature = "fuzzing"))]
+fn create_unconnected_decoder(max_frame_bytes: usize) -> FrameDecoder {
+    let options = crate::LinkOptions {
+        max_frame_bytes,
+        ..Default::default()
+    };
+    let link = Link::new([0; 32], crate::LinkVersion::V2, max_frame_bytes, &options);
+    FrameDecoder::new(link, max_frame_bytes)
 }
 
 /// Pops the first frame, and releases the capacity that a burst left in an emptied queue.
-pub(crate) fn pop_and_shrink(frames: &mut VecDeque<Bytes>) -> Option<Bytes> {
+pub(crate) fn pop_and_shrink<T>(frames: &mut VecDeque<T>) -> Option<T> {
     const IDLE_CAPACITY: usize = 32;
     let frame = frames.pop_front();
     if frames.is_empty() {
@@ -141,12 +211,11 @@ mod tests {
             batch_bytes in 5usize..200,
             chunk_bytes in 1usize..50,
         ) {
-            let mut encoder = FrameEncoder::default();
-            let mut decoder = FrameDecoder::new(99);
-            let mut unsent = frames.iter().cloned();
+            let mut decoder = create_unconnected_decoder(99);
+            frames.iter().for_each(|frame| decoder.link.send(frame.clone()).unwrap());
             loop {
                 let mut batch = Vec::new();
-                encoder.fill_batch(&mut batch, batch_bytes, || unsent.next());
+                decoder.link.fill_batch(&mut batch, batch_bytes);
                 prop_assert!(batch.len() <= batch_bytes);
                 if batch.is_empty() {
                     break;
@@ -156,13 +225,22 @@ mod tests {
                 }
             }
             decoder.push_bytes(&HEARTBEAT).unwrap();
-            prop_assert_eq!(Vec::from(decoder.frames), frames);
+            prop_assert_eq!(Vec::from_iter(decoder.frames.into_iter().map(|frame| frame.bytes)), frames);
         }
     }
 
     #[test]
+    fn rejects_a_piece_beyond_the_credit() {
+        let error = create_unconnected_decoder(3).push_bytes(b"\x80\0\0\x02ab\xc0\0\0\x02");
+        assert_eq!(
+            error.unwrap_err().to_string(),
+            "received a piece of 2 bytes, over the peer's credit (1)"
+        );
+    }
+
+    #[test]
     fn rejects_oversized_frame_from_its_header() {
-        let error = FrameDecoder::new(99)
+        let error = create_unconnected_decoder(99)
             .push_bytes(&[0, 0, 0, 100])
             .unwrap_err();
         assert_eq!(

@@ -1,6 +1,6 @@
 //! From a byte stream to an authenticated session: the TLS handshake, then one hello each way.
 //!
-//! A hello is the tag `frostproof`, then big-endian integers: the link version (u16), the sender's
+//! A hello is the tag `frostproof`, then big-endian integers: its own version (u16), the sender's
 //! `max_frame_bytes` (u32) and its `idle_timeout` in milliseconds (u32). A client that the server
 //! rejects learns it only on its first read, so neither end reports a link before the peer's hello.
 
@@ -10,15 +10,16 @@ use rustls::{ClientConfig, ServerConfig};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-use crate::{BoxedStream, LinkOptions, PeerKey, error::LinkError, frame, tls};
+use crate::{BoxedStream, LinkOptions, LinkVersion, PeerKey, error::LinkError, frame, tls};
 
 const HELLO_TAG: [u8; 10] = *b"frostproof";
-const LINK_VERSION: u16 = 1;
+const HELLO_VERSION: u16 = 1;
 
 pub(crate) struct Session {
     pub stream: BoxedStream,
     pub tls: Box<rustls::Connection>,
     pub peer_key: PeerKey,
+    pub version: LinkVersion,
     pub peer_max_frame_bytes: usize,
     pub peer_idle_timeout: Duration,
 }
@@ -67,7 +68,7 @@ fn encode_hello(options: &LinkOptions) -> Vec<u8> {
     let idle_timeout_ms = u32::try_from(options.idle_timeout.as_millis()).unwrap_or(u32::MAX);
     [
         HELLO_TAG.as_slice(),
-        &LINK_VERSION.to_be_bytes(),
+        &HELLO_VERSION.to_be_bytes(),
         &max_frame_bytes.to_be_bytes(),
         &idle_timeout_ms.to_be_bytes(),
     ]
@@ -87,10 +88,10 @@ async fn exchange_hellos(
         return Err(LinkError::InvalidHello);
     }
     let version = stream.read_u16().await?;
-    if version != LINK_VERSION {
+    if version != HELLO_VERSION {
         return Err(LinkError::UnsupportedVersion {
             actual: version,
-            expected: LINK_VERSION,
+            expected: HELLO_VERSION,
         });
     }
     let peer_max_frame_bytes = stream.read_u32().await?.min(frame::MAX_LENGTH) as usize;
@@ -110,6 +111,10 @@ async fn exchange_hellos(
     Ok(Session {
         stream,
         peer_key: tls::parse_peer_key(spki.ok_or(rustls::Error::NoCertificatesPresented)?)?,
+        version: match tls.alpn_protocol() {
+            Some(tls::VERSION_2_PROTOCOL) => LinkVersion::V2,
+            _ => LinkVersion::V1,
+        },
         tls: Box::new(tls),
         peer_max_frame_bytes,
         peer_idle_timeout,

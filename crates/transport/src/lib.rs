@@ -1,9 +1,10 @@
 //! Links between nodes: TLS 1.3 with both raw Ed25519 keys pinned, carrying bounded frames.
 //!
 //! This crate owns authentication of peers, framing, send queues, reconnection and the detection
-//! of dead connections. Frames are opaque to it, and it depends on no other frostproof crate.
+//! of dead connections. Frames are opaque to it, and it depends on no frostproof crate but `flow`.
 //!
-//! Within one [`Link`], frames arrive in order and at most once. Frames that are queued or in
+//! Within one [`Link`], frames arrive at most once and, except for [`Link::send_bulk`], in order.
+//! Frames that are queued or in
 //! flight when a link ends are lost; a reconnection is a new link with a new [`LinkId`].
 
 mod connection;
@@ -15,6 +16,7 @@ mod link;
 mod listener;
 mod open_files;
 mod options;
+mod send_queue;
 mod stream;
 mod task;
 mod tcp;
@@ -25,7 +27,7 @@ mod tls;
 pub use dialer::spawn_dialer;
 #[cfg(feature = "fuzzing")]
 pub use frame::split_frames;
-pub use link::{Link, LinkEvent, LinkId, SendError};
+pub use link::{Link, LinkEvent, LinkId, LinkVersion, SendError};
 pub use listener::{
     ACCEPT_RETRY_DELAY, Authorizer, EventRouter, ListenerGuard, spawn_listener,
     spawn_listener_with_acceptor,

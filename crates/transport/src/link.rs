@@ -1,22 +1,35 @@
-//! The handle of one connection, and its bounded send queue.
+//! The handle of one connection, and the bounds of its send queue.
 
 use std::{
-    collections::VecDeque,
     fmt,
     sync::{
         Arc, Mutex, MutexGuard,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicU64, AtomicUsize, Ordering},
     },
     task::Waker,
 };
 
+use atomic_waker::AtomicWaker;
 use bytes::Bytes;
 use tokio::sync::Notify;
 
-use crate::{PeerKey, frame::pop_and_shrink};
+use crate::{
+    LinkOptions, PeerKey,
+    error::LinkError,
+    frame::MAX_LENGTH,
+    send_queue::{FRAME_OVERHEAD_BYTES, PIECE_BYTES, SendQueue},
+};
 
-/// Charged for each queued frame beyond its length, so that empty frames are bounded too.
-const FRAME_OVERHEAD_BYTES: usize = size_of::<Bytes>();
+/// Bulk frames share their memory with the sender's other links and with its own state, whose
+/// bounds are lower. One owner may use half of this.
+const MAX_QUEUED_BULK_BYTES: usize = 256 << 20;
+
+/// The highest version that both ends know. It covers the framing and the messages in the frames.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum LinkVersion {
+    V1,
+    V2,
+}
 
 /// Identifies a link within this process. A later link has a greater id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -43,7 +56,6 @@ pub enum LinkEvent {
 pub enum SendError {
     #[error("the link is closed")]
     Closed,
-    /// The link has been closed, because the peer would otherwise miss a frame unknowingly.
     #[error("the send queue reached max_queued_bytes ({max_queued_bytes})")]
     QueueFull { max_queued_bytes: usize },
     /// The link stays open.
@@ -63,36 +75,53 @@ pub struct Link(Arc<LinkState>);
 struct LinkState {
     id: LinkId,
     peer_key: PeerKey,
+    version: LinkVersion,
     peer_max_frame_bytes: usize,
     max_queued_bytes: usize,
-    queue: Mutex<SendQueue>,
+    queue: Mutex<QueueState>,
     queue_drained: Notify,
+    // A forwarded frame returns its credit while `queue` is locked, so these need no lock.
+    connection_waker: AtomicWaker,
+    /// The bytes of pieces that the peer may still send.
+    peer_credit_bytes: AtomicUsize,
+    /// Credit that has been returned since the last batch.
+    returned_bytes: AtomicUsize,
 }
 
-#[derive(Default)]
-struct SendQueue {
-    frames: VecDeque<Bytes>,
-    queued_bytes: usize,
+struct QueueState {
+    frames: SendQueue,
     is_closed: bool,
     has_waiting_senders: bool,
-    connection_waker: Option<Waker>,
 }
 
 impl Link {
     pub(crate) fn new(
         peer_key: PeerKey,
+        version: LinkVersion,
         peer_max_frame_bytes: usize,
-        max_queued_bytes: usize,
+        options: &LinkOptions,
     ) -> Self {
         static NEXT_ID: AtomicU64 = AtomicU64::new(1);
         Self(Arc::new(LinkState {
             id: LinkId(NEXT_ID.fetch_add(1, Ordering::Relaxed)),
             peer_key,
+            version,
             peer_max_frame_bytes,
-            max_queued_bytes,
-            queue: Mutex::default(),
+            max_queued_bytes: options.max_queued_bytes,
+            queue: Mutex::new(QueueState {
+                frames: SendQueue::new(version, peer_max_frame_bytes),
+                is_closed: false,
+                has_waiting_senders: false,
+            }),
             queue_drained: Notify::new(),
+            connection_waker: AtomicWaker::new(),
+            peer_credit_bytes: options.max_frame_bytes.min(MAX_LENGTH as usize).into(),
+            returned_bytes: AtomicUsize::new(0),
         }))
+    }
+
+    pub fn get_version(&self) -> LinkVersion {
+        self.0.version
     }
 
     pub fn get_id(&self) -> LinkId {
@@ -107,7 +136,8 @@ impl Link {
         self.lock_queue().is_closed
     }
 
-    /// Queues `frame` without blocking. A full queue closes the link.
+    /// Queues `frame` without blocking. A full queue closes the link, because the peer would
+    /// otherwise miss a frame unknowingly.
     ///
     /// Frames queued before the link's task next runs share one TLS record and one write.
     pub fn send(&self, frame: Bytes) -> Result<(), SendError> {
@@ -137,66 +167,129 @@ impl Link {
         }
     }
 
+    /// Like [`Link::send`], but a large `frame` may be overtaken by later ones. It waits for the
+    /// peer's credit, takes turns with the large frames of other owners, and travels in pieces.
+    ///
+    /// A full queue drops a large frame and keeps the link, so the caller needs a timeout.
+    pub fn send_bulk(&self, owner: [u8; 32], frame: Bytes) -> Result<(), SendError> {
+        if frame.len() <= PIECE_BYTES {
+            return self.send(frame);
+        }
+        let mut queue = self.lock_queue_for(&frame)?;
+        let bulk_frames = &queue.frames.bulk_frames;
+        let weighted_bytes = bulk_frames.get_total_cost() + bulk_frames.get_owner_cost(&owner);
+        if weighted_bytes as usize >= MAX_QUEUED_BULK_BYTES {
+            return Err(SendError::QueueFull {
+                max_queued_bytes: MAX_QUEUED_BULK_BYTES,
+            });
+        }
+        queue.frames.push_bulk(owner, frame);
+        drop(queue);
+        self.0.connection_waker.wake();
+        Ok(())
+    }
+
+    /// Returns once the last queued frame is being written, or the link is closed.
+    pub async fn wait_until_drained(&self) {
+        loop {
+            let queue_drained = self.0.queue_drained.notified();
+            {
+                let mut queue = self.lock_queue();
+                if queue.frames.is_drained() {
+                    return;
+                }
+                queue.has_waiting_senders = true;
+            }
+            queue_drained.await;
+        }
+    }
+
     /// Closes the link and discards its queued frames. A dialer then reconnects.
     pub fn close(&self) {
-        let closed = SendQueue {
-            is_closed: true,
-            ..SendQueue::default()
-        };
-        let previous = std::mem::replace(&mut *self.lock_queue(), closed);
-        if let Some(waker) = previous.connection_waker {
-            waker.wake();
-        }
+        let mut queue = self.lock_queue();
+        queue.is_closed = true;
+        queue.frames = SendQueue::new(self.0.version, 0);
+        drop(queue);
+        self.0.connection_waker.wake();
         self.0.queue_drained.notify_waiters();
     }
 
     /// Returns `frame` if it would take a non-empty queue over `limit_bytes`.
     fn try_enqueue(&self, frame: Bytes, limit_bytes: usize) -> Result<Option<Bytes>, SendError> {
+        let mut queue = self.lock_queue_for(&frame)?;
+        let queued_bytes = queue.frames.ordered_bytes;
+        if queued_bytes > 0 && queued_bytes + frame.len() + FRAME_OVERHEAD_BYTES > limit_bytes {
+            queue.has_waiting_senders = true;
+            return Ok(Some(frame));
+        }
+        queue.frames.push_ordered(frame);
+        drop(queue);
+        self.0.connection_waker.wake();
+        Ok(None)
+    }
+
+    /// Arranges for `waker` to be woken by the next frame or by `close`. Returns false if closed.
+    pub(crate) fn register_waker(&self, waker: &Waker) -> bool {
+        self.0.connection_waker.register(waker);
+        !self.is_closed()
+    }
+
+    pub(crate) fn fill_batch(&self, batch: &mut Vec<u8>, batch_bytes: usize) {
+        let mut queue = self.lock_queue();
+        let returned_bytes = self.0.returned_bytes.swap(0, Ordering::AcqRel);
+        self.0
+            .peer_credit_bytes
+            .fetch_add(returned_bytes, Ordering::Relaxed);
+        queue.frames.granted_bytes += returned_bytes;
+        queue.frames.fill_batch(batch, batch_bytes);
+        if queue.has_waiting_senders && queue.frames.ordered_bytes <= self.0.max_queued_bytes / 4 {
+            queue.has_waiting_senders = false;
+            drop(queue);
+            self.0.queue_drained.notify_waiters();
+        }
+    }
+
+    pub(crate) fn receive_credit(&self, byte_count: usize) {
+        let mut queue = self.lock_queue();
+        queue.frames.credit_bytes = queue.frames.credit_bytes.saturating_add(byte_count);
+        drop(queue);
+        self.0.connection_waker.wake();
+    }
+
+    pub(crate) fn charge_peer_credit(&self, piece_bytes: usize) -> Result<(), LinkError> {
+        let credit_bytes = self
+            .0
+            .peer_credit_bytes
+            .fetch_sub(piece_bytes, Ordering::Relaxed);
+        if piece_bytes > credit_bytes {
+            return Err(LinkError::CreditExceeded {
+                piece_bytes,
+                credit_bytes,
+            });
+        }
+        Ok(())
+    }
+
+    pub(crate) fn grant_credit(&self, byte_count: usize) {
+        self.0
+            .returned_bytes
+            .fetch_add(byte_count, Ordering::AcqRel);
+        self.0.connection_waker.wake();
+    }
+
+    fn lock_queue_for(&self, frame: &Bytes) -> Result<MutexGuard<'_, QueueState>, SendError> {
         if frame.len() > self.0.peer_max_frame_bytes {
             return Err(SendError::FrameTooLarge {
                 frame_bytes: frame.len(),
                 max_frame_bytes: self.0.peer_max_frame_bytes,
             });
         }
-        let mut queue = self.lock_queue();
-        if queue.is_closed {
-            return Err(SendError::Closed);
-        }
-        let queued_bytes = queue.queued_bytes + frame.len() + FRAME_OVERHEAD_BYTES;
-        if queued_bytes > limit_bytes && !queue.frames.is_empty() {
-            queue.has_waiting_senders = true;
-            return Ok(Some(frame));
-        }
-        queue.queued_bytes = queued_bytes;
-        queue.frames.push_back(frame);
-        let waker = queue.connection_waker.take();
-        drop(queue);
-        if let Some(waker) = waker {
-            waker.wake();
-        }
-        Ok(None)
+        Some(self.lock_queue())
+            .filter(|queue| !queue.is_closed)
+            .ok_or(SendError::Closed)
     }
 
-    /// Arranges for `waker` to be woken by the next frame or by `close`. Returns false if closed.
-    pub(crate) fn register_waker(&self, waker: &Waker) -> bool {
-        let mut queue = self.lock_queue();
-        queue.connection_waker.get_or_insert_with(|| waker.clone());
-        !queue.is_closed
-    }
-
-    pub(crate) fn pop_frame(&self) -> Option<Bytes> {
-        let mut queue = self.lock_queue();
-        let frame = pop_and_shrink(&mut queue.frames)?;
-        queue.queued_bytes -= frame.len() + FRAME_OVERHEAD_BYTES;
-        if queue.has_waiting_senders && queue.queued_bytes <= self.0.max_queued_bytes / 4 {
-            queue.has_waiting_senders = false;
-            drop(queue);
-            self.0.queue_drained.notify_waiters();
-        }
-        Some(frame)
-    }
-
-    fn lock_queue(&self) -> MutexGuard<'_, SendQueue> {
+    fn lock_queue(&self) -> MutexGuard<'_, QueueState> {
         self.0.queue.lock().expect("send queue lock is poisoned")
     }
 }

@@ -160,9 +160,10 @@ impl Server {
         self.network.connect("memory").await.unwrap()
     }
 
-    /// Completes the TLS handshake as the authorized client and writes `plaintext`.
+    /// Completes the TLS handshake as an authorized client of link version 1, and writes `plaintext`.
     async fn write_plaintext(&self, plaintext: &[u8]) -> impl ByteStream {
-        let config = create_identity(CLIENT_SEED).build_client_config(get_key(SERVER_SEED));
+        let mut config = create_identity(CLIENT_SEED).build_client_config(get_key(SERVER_SEED));
+        Arc::make_mut(&mut config).alpn_protocols.clear();
         let mut stream = tokio_rustls::TlsConnector::from(config)
             .connect("memory".try_into().unwrap(), self.open_stream().await)
             .await
@@ -422,4 +423,84 @@ async fn dropping_guard_stops_dialer() {
     client.events.expect_disconnected(&client.link).await;
     server.events.expect_disconnected(&client.server_link).await;
     server.events.expect_no_event().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_frame_overtakes_a_bulk_frame_that_is_being_written() {
+    let (mut server, client) = connect_pair(LinkOptions::default()).await;
+    let bulk_frame: Bytes = (0..4 << 20).map(|index| (index % 251) as u8).collect();
+    client.link.send("before".into()).unwrap();
+    client.link.send_bulk([1; 32], bulk_frame.clone()).unwrap();
+    assert_eq!(server.events.expect_frame().await, "before");
+    client.link.wait_until_drained().await;
+    client.link.send("after".into()).unwrap();
+    assert_eq!(server.events.expect_frame().await.len(), "after".len());
+    assert!(server.events.expect_frame().await == bulk_frame);
+}
+
+#[tokio::test(start_paused = true)]
+async fn bulk_frame_follows_all_earlier_frames_and_is_not_starved_by_later_ones() {
+    let (mut server, client) = connect_pair(LinkOptions::default()).await;
+    for index in 0..200 {
+        let frame = vec![0; if index == 100 { 20_000 } else { 10_000 }];
+        client.link.send_bulk([1; 32], frame.into()).unwrap();
+    }
+    let mut preceding_count = 0;
+    while server.events.expect_frame().await.len() == 10_000 {
+        preceding_count += 1;
+    }
+    assert_eq!(preceding_count, 102);
+}
+
+#[tokio::test(start_paused = true)]
+async fn sender_without_credit_waits_and_serves_owners_in_turn() {
+    const FRAME_BYTES: usize = 100_000;
+    let options = LinkOptions {
+        max_frame_bytes: FRAME_BYTES,
+        max_queued_bytes: FRAME_BYTES,
+        ..Default::default()
+    };
+    let (mut server, client) = connect_pair(options).await;
+    for owner in [1, 1, 1, 2, 2] {
+        client
+            .link
+            .send_bulk([owner; 32], vec![owner; FRAME_BYTES].into())
+            .unwrap();
+    }
+    for expected_owner in [1, 2, 1, 2, 1] {
+        let frame = server.events.expect_frame().await;
+        assert!(frame == vec![expected_owner; FRAME_BYTES]);
+        server.events.expect_no_event().await;
+        client.link.send("control".into()).unwrap();
+        assert_eq!(server.events.expect_frame().await, "control");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_bulk_queue_rejects_one_owner_and_keeps_the_link() {
+    let (_server, client) = connect_pair(LinkOptions::default()).await;
+    let frame = Bytes::from(vec![0; 4 << 20]);
+    let results = (0..100).map(|_| client.link.send_bulk([1; 32], frame.clone()));
+    assert_eq!(results.flatten().count(), 32);
+    client.link.send_bulk([2; 32], frame).unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn dialer_that_offers_no_version_receives_whole_frames() {
+    let (mut server, client) = connect_pair(LinkOptions::default()).await;
+    assert_eq!(
+        [&client.link, &client.server_link].map(Link::get_version),
+        [LinkVersion::V2; 2]
+    );
+    let mut hello = HELLO.to_vec();
+    hello[12..16].copy_from_slice(&50_000_u32.to_be_bytes());
+    let mut stream = server.write_plaintext(&hello).await;
+    let link = server.events.expect_connected().await;
+    assert_eq!(link.get_version(), LinkVersion::V1);
+    stream.read_exact(&mut hello).await.unwrap();
+    for _ in 0..3 {
+        link.send_bulk([1; 32], vec![7; 50_000].into()).unwrap();
+        assert_eq!(stream.read_u32().await.unwrap(), 50_000);
+        stream.read_exact(&mut vec![0; 50_000]).await.unwrap();
+    }
 }

@@ -30,6 +30,9 @@ const SPKI_PREFIX: [u8; 12] = [
     0x30, 0x2a, 0x30, 0x05, 0x06, 0x03, 0x2b, 0x65, 0x70, 0x03, 0x21, 0x00,
 ];
 
+/// Offered by a dialer and selected by a listener that knows link version 2 (RFC 7301).
+pub(crate) const VERSION_2_PROTOCOL: &[u8] = b"frostproof/2";
+
 /// The key with which a node authenticates its links.
 ///
 /// TLS 1.3 signs only messages that start with 64 spaces (RFC 8446, section 4.4.3), so the same
@@ -69,6 +72,7 @@ impl Identity {
             .with_client_cert_resolver(Arc::new(resolver));
         config.resumption = Resumption::disabled();
         config.enable_sni = false;
+        config.alpn_protocols = vec![VERSION_2_PROTOCOL.to_vec()];
         Arc::new(config)
     }
 
@@ -82,6 +86,7 @@ impl Identity {
         // A resumed session would skip the authorization of the key.
         config.session_storage = Arc::new(NoServerSessionStorage {});
         config.send_tls13_tickets = 0;
+        config.alpn_protocols = vec![VERSION_2_PROTOCOL.to_vec()];
         Arc::new(config)
     }
 }

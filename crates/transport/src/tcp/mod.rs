@@ -18,6 +18,10 @@ const KEEPALIVE_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 #[cfg(target_os = "linux")]
 const UNACKNOWLEDGED_DATA_TIMEOUT: Duration = Duration::from_secs(15);
 
+/// Bytes in the kernel's queue cannot be overtaken, so it holds little more than TCP has in flight.
+#[cfg(target_os = "linux")]
+const MAX_UNSENT_BYTES: u32 = 64 << 10;
+
 /// The production [`Connector`].
 #[derive(Clone, Copy, Debug, Default)]
 pub struct TcpConnector;
@@ -103,6 +107,8 @@ fn configure_stream(stream: TcpStream) -> io::Result<TcpStream> {
     stream.set_nodelay(true)?;
     #[cfg(target_os = "linux")]
     SockRef::from(&stream).set_tcp_user_timeout(Some(UNACKNOWLEDGED_DATA_TIMEOUT))?;
+    #[cfg(target_os = "linux")]
+    SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
     limit_retransmission_backoff(&stream);
     Ok(stream)
 }
