@@ -2,16 +2,19 @@
 
 import base64
 import json
+import socket
 import threading
 import time
 from contextlib import ExitStack
 from http.server import BaseHTTPRequestHandler, HTTPServer
+from types import SimpleNamespace
 
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from frostproof import (
     Client,
+    ClientTimeoutError,
     InvalidResponseError,
     InvalidSignatureError,
     RawStatement,
@@ -41,6 +44,10 @@ def create_problem(status):
 
 
 class ScriptedHandler(BaseHTTPRequestHandler):
+    def do_GET(self):
+        self.send_response(self.server.readiness_status)
+        self.end_headers()
+
     def do_POST(self):
         request_body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
         self.server.calls.append((time.monotonic(), request_body))
@@ -59,6 +66,8 @@ def start_server():
         def start_scripted_server(*responses):
             server = exit_stack.enter_context(HTTPServer(("127.0.0.1", 0), ScriptedHandler))
             server.responses, server.calls = list(responses), []
+            # A server that is not ready gets no hedge, so timing does not change the calls.
+            server.readiness_status = 503
             threading.Thread(target=server.serve_forever, args=[0.01]).start()
             exit_stack.callback(server.shutdown)
             return server
@@ -96,6 +105,29 @@ def test_server_error_fails_over_with_the_same_idempotency_key(start_server, sta
     for server in servers:
         [(_, request_body)] = server.calls
         assert request_body["requests"][0]["idempotency_key"] == REQUEST.idempotency_key
+
+
+def test_call_is_hedged_past_a_silent_gateway(start_server):
+    server = start_server(create_signed_response())
+    server.readiness_status = 200
+    # Without a hedge, the silent gateway would hold the call until its deadline.
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        sign_request(SimpleNamespace(server_port=listener.getsockname()[1]), server)
+    assert len(server.calls) == 1
+
+
+def test_call_that_is_not_idempotent_is_not_hedged(start_server):
+    server = start_server()
+    server.readiness_status = 200
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        ports = [listener.getsockname()[1], server.server_port]
+        urls = [f"http://127.0.0.1:{port}" for port in ports]
+        with (
+            Client(urls, "token", lookup_timeout_seconds=1) as client,
+            pytest.raises(ClientTimeoutError),
+        ):
+            client.issue_token("pipeline", None)
+    assert server.calls == []
 
 
 @pytest.mark.parametrize("signature", [GROUP_KEY.sign(b"other"), b"", bytes(63)], ids=len)

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::{
     Client, Error, Problem, RequestStatus, SignRequest, SignedRequest,
-    failover::{
+    http::{
         Call, DEFAULT_RETRY_AFTER, MIN_POLL_INTERVAL, compute_deadline, is_result_status,
         is_retryable_status,
     },
@@ -159,6 +159,8 @@ impl Client {
         let requests = items.iter().map(|item| item.request).collect();
         let call = Call::new(Method::POST, &["batches"])
             .set_body(&BatchBody { requests })
+            .mark_idempotent()
+            .set_repeated_poll(items.iter().all(|item| item.acknowledged_id.is_some()))
             .set_wait_until(deadline);
         let response = self.gateways.execute(&call, deadline).await?;
         let BatchResponse { results } = response.parse_body()?;
@@ -171,9 +173,14 @@ impl Client {
         }
         // A gateway that has lost the leader answers the batch with 200 and each item with 503.
         if results.iter().any(|body| body["status"] == 503) {
-            self.gateways.skip_gateway(&response);
+            self.gateways
+                .failover
+                .report_failure(response.gateway_index);
         }
         let retry_after = response.retry_after.unwrap_or(DEFAULT_RETRY_AFTER);
+        if results.iter().any(|body| body["status"] == 429) {
+            self.gateways.failover.report_throttling(retry_after);
+        }
         Ok((results, retry_after.max(MIN_POLL_INTERVAL)))
     }
 }

@@ -1,6 +1,6 @@
 //! An asynchronous client for the gateways' HTTP API.
 //!
-//! Each call fails over between gateways, retries with the same idempotency key, and honors
+//! Each call fails over from a silent gateway, retries with the same idempotency key, and honors
 //! `Retry-After`. The signing calls return only signatures that verify under the group key.
 //! This crate depends on the protocol and formats crates, never on a role.
 //!
@@ -22,7 +22,8 @@
 
 mod batch;
 mod error;
-mod failover;
+pub mod failover;
+mod http;
 mod lookups;
 mod options;
 mod request;
@@ -35,6 +36,7 @@ pub use error::{Error, Problem};
 pub use frostproof_protocol::{
     Hash, Name, Priority, PublicKey, RequestId, Signature, SigningKey, Statement,
 };
+pub use http::parse_retry_after;
 pub use lookups::{RequestFilter, TokenScope};
 pub use options::ClientOptions;
 pub use request::SignRequest;
@@ -43,7 +45,7 @@ pub use signing::SignedRequest;
 
 /// Shares its connections between concurrent calls. Wrap it in an `Arc` to use it from several tasks.
 pub struct Client {
-    gateways: failover::Gateways,
+    gateways: http::Gateways,
     lookup_timeout: Duration,
     /// The pinned keys, and the first key that a gateway reported for each other group.
     group_keys: Mutex<HashMap<Name, PublicKey>>,
@@ -52,7 +54,7 @@ pub struct Client {
 impl Client {
     pub fn new(options: ClientOptions) -> Result<Self, Error> {
         Ok(Self {
-            gateways: failover::Gateways::new(&options)?,
+            gateways: http::Gateways::new(&options)?,
             lookup_timeout: options.lookup_timeout,
             group_keys: Mutex::new(options.pinned_keys),
         })

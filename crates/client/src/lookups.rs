@@ -11,7 +11,7 @@ use tokio::time::Instant;
 use crate::{
     Client, ClusterStatus, Equivocation, Error, Exclusion, GroupInfo, IssuedToken, Page,
     RequestStatus, TokenInfo,
-    failover::{Call, Response, compute_deadline},
+    http::{Call, Response, compute_deadline},
 };
 
 const PAGE_SIZE: usize = 1000;

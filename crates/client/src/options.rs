@@ -7,7 +7,7 @@ use frostproof_protocol::{Name, PublicKey};
 /// Not `Debug`, because it holds the token.
 #[derive(Clone)]
 pub struct ClientOptions {
-    /// Base URLs, tried in this order. The client stays with the last gateway that answered.
+    /// Base URLs. Among gateways that are equally fast and busy, the client prefers the first.
     pub gateway_urls: Vec<String>,
     pub token: Option<String>,
     /// PEM certificates that replace the system's trust roots.
@@ -17,8 +17,8 @@ pub struct ClientOptions {
     pub pinned_keys: HashMap<Name, PublicKey>,
     /// The limit, retries included, of each call that has no timeout parameter.
     pub lookup_timeout: Duration,
-    /// How long a gateway may take, beyond a long poll, before the client tries the next one. It
-    /// doubles after each pass over the gateways in which it expired.
+    /// How long a gateway may take, beyond a long poll, before the client abandons the attempt.
+    /// It doubles for that gateway each time that it expires. A hedge starts much sooner.
     pub response_timeout: Duration,
 }
 
@@ -33,7 +33,7 @@ impl ClientOptions {
             ca_file: None,
             pinned_keys: HashMap::new(),
             lookup_timeout: Duration::from_secs(30),
-            response_timeout: Duration::from_secs(3),
+            response_timeout: crate::failover::DEFAULT_RESPONSE_TIMEOUT,
         }
     }
 }

@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::{
     Client, Error, RequestState, RequestStatus, SignRequest,
-    failover::{Call, MIN_POLL_INTERVAL, compute_deadline},
+    http::{Call, MIN_POLL_INTERVAL, compute_deadline},
 };
 
 /// A signature that verifies over the request's statement under `group_key`.
@@ -64,7 +64,7 @@ impl Client {
             }
             sleep_until(next_poll_at).await;
             acknowledged_id = Some(id);
-            call = Call::new(Method::GET, &["requests", &id.to_string()]);
+            call = Call::new(Method::GET, &["requests", &id.to_string()]).set_repeated_poll(true);
         }
     }
 }
@@ -73,6 +73,7 @@ fn create_submission(request: &SignRequest) -> Result<Call, Error> {
     validate_statement(&request.statement)?;
     Call::new(Method::POST, &["groups", &request.group, "requests"])
         .set_body(&request.encode_single_body())
+        .mark_idempotent()
         .add_header("idempotency-key", &request.idempotency_key)
 }
 

@@ -30,8 +30,16 @@ struct ReceivedCall {
 
 type CallLog = Arc<Mutex<Vec<ReceivedCall>>>;
 
-/// Starts a gateway whose `script` receives each call and the number of earlier calls.
+/// Starts a gateway whose `script` receives each call and the number of earlier calls. It is never
+/// ready, so it gets no hedge, and the order of calls does not depend on timing.
 async fn start_gateway(
+    script: impl Fn(&ReceivedCall, usize) -> Response + Clone + Send + Sync + 'static,
+) -> (String, CallLog) {
+    start_gateway_with_readiness(StatusCode::SERVICE_UNAVAILABLE, script).await
+}
+
+async fn start_gateway_with_readiness(
+    readiness: StatusCode,
     script: impl Fn(&ReceivedCall, usize) -> Response + Clone + Send + Sync + 'static,
 ) -> (String, CallLog) {
     let log = CallLog::default();
@@ -47,6 +55,7 @@ async fn start_gateway(
         log.push(call.clone());
         script(&call, log.len() - 1)
     });
+    let router = router.route("/readyz", axum::routing::get(async move || readiness));
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(async { axum::serve(listener, router).await });
@@ -112,6 +121,31 @@ async fn fails_over_from_silent_and_unavailable_gateways_with_one_key() {
         unavailable_log.lock().unwrap().len(),
         unavailable_call_count
     );
+}
+
+/// Without a hedge, the silent gateway would hold the call beyond `TIMEOUT`.
+#[tokio::test]
+async fn hedges_a_submission_and_a_batch_past_a_silent_gateway() {
+    let silent = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let silent_url = format!("http://{}", silent.local_addr().unwrap());
+    let (url, _) = start_gateway_with_readiness(StatusCode::OK, |call, _| {
+        create_response(match call.uri.path() {
+            "/v1/batches" => json!({"status": 200, "results": [create_signed_body(b"a")]}),
+            _ => create_signed_body(b"a"),
+        })
+    })
+    .await;
+    let mut options = create_options(&[&silent_url, &url]);
+    options.response_timeout = 2 * TIMEOUT;
+    let client = Client::new(options.clone()).unwrap();
+    client.sign(&create_request("a"), TIMEOUT).await.unwrap();
+    let mut results = Vec::new();
+    (Client::new(options).unwrap())
+        .sign_batch(&[create_request("a")], TIMEOUT, |_, result| {
+            results.push(result)
+        })
+        .await;
+    assert!(matches!(results[..], [Ok(_)]), "{results:?}");
 }
 
 #[tokio::test]

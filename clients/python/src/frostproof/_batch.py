@@ -50,7 +50,9 @@ def submit_requests(
             next_call_at = max(next_poll_at, time.monotonic() + response.retry_after_seconds)
         # A gateway that has lost the leader answers the batch with 200 and each item with 503.
         if any(isinstance(body, Problem) and body.status >= 500 for body in bodies):
-            gateways.skip_gateway(response)
+            gateways.health.record_failure(response.gateway_index)
+        if any(isinstance(body, Problem) and body.status == 429 for body in bodies):
+            gateways.health.suspend_hedging(next_call_at)
     return [results[index] for index in range(len(requests))]
 
 
@@ -67,11 +69,23 @@ def _exchange_chunk(
     gateways: Gateways, chunk: list[_Item], deadline: float, is_long_poll: bool
 ) -> tuple[Response, list[RequestStatus | Problem]]:
     if len(chunk) == 1 and chunk[0].acknowledged_id is not None:
-        call = Call("GET", ["requests", chunk[0].acknowledged_id], is_long_poll=is_long_poll)
+        call = Call(
+            "GET",
+            ["requests", chunk[0].acknowledged_id],
+            is_long_poll=is_long_poll,
+            is_repeated_poll=True,
+        )
         response = gateways.execute_call(call, deadline)
         return response, [parse_body(RequestStatus, response.content)]
     body = {"requests": [item.request.build_batch_item() for item in chunk]}
-    call = Call("POST", ["batches"], body=body, is_long_poll=is_long_poll)
+    call = Call(
+        "POST",
+        ["batches"],
+        body=body,
+        is_long_poll=is_long_poll,
+        has_idempotency_keys=True,
+        is_repeated_poll=all(item.acknowledged_id for item in chunk),
+    )
     response = gateways.execute_call(call, deadline)
     bodies = parse_body(BatchResults, response.content).results
     if len(bodies) != len(chunk):

@@ -1,11 +1,12 @@
 """One HTTP call, retried over the gateways until its deadline."""
 
+import json
 import math
-import random
 import ssl
 import time
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from os import PathLike
 from pathlib import Path
 from urllib.parse import quote
@@ -13,12 +14,12 @@ from urllib.parse import quote
 import httpx
 
 from ._errors import CertificateError, ClientTimeoutError, InvalidResponseError, RejectedError
+from ._failover import CallProfile, Execution
+from ._health import Health
 from ._responses import Problem, parse_body
 
-# Short, because a paused gateway is indistinguishable from a long poll until the poll ends.
+# Short, because probes do not detect the loss of a single connection.
 _LONG_POLL_SECONDS = 2
-_MIN_BACKOFF_SECONDS = 0.05
-_MAX_BACKOFF_SECONDS = 2.0
 _MAX_TIMEOUT_SECONDS = 365 * 24 * 3600
 _MAX_RESPONSE_BYTES = 128 * 2**20
 
@@ -31,6 +32,8 @@ class Call:
     query: Mapping[str, str | int | None] = field(default_factory=dict)
     body: object = None
     is_long_poll: bool = False
+    has_idempotency_keys: bool = False
+    is_repeated_poll: bool = False
 
 
 @dataclass(frozen=True)
@@ -78,9 +81,11 @@ class Gateways:
                 raise ValueError("token is empty, or has a character outside printable ASCII")
             headers["Authorization"] = f"Bearer {token}"
         self._response_timeout_seconds = response_timeout_seconds
-        self._preferred_index = 0
+        self.health = Health(len(self._urls), self._probe_gateway)
         self._http = httpx.Client(
             headers=headers,
+            # A probe must not wait for a connection that a silent gateway holds.
+            limits=httpx.Limits(max_connections=None),
             verify=_create_tls_context(ca_file),
             # A proxy would read the token of a call without TLS.
             trust_env=all(url.startswith("https:") for url in self._urls),
@@ -89,54 +94,57 @@ class Gateways:
     def close(self) -> None:
         self._http.close()
 
-    def skip_gateway(self, response: Response) -> None:
-        """Make later calls start with the gateway after the one that sent `response`."""
-        self._preferred_index = (response.gateway_index + 1) % len(self._urls)
-
     def execute_call(self, call: Call, deadline: float) -> Response:
         """Repeat `call` until it succeeds, returns a refused request or fails permanently."""
-        gateway_count = len(self._urls)
-        backoff_seconds = _MIN_BACKOFF_SECONDS
-        response_timeout_seconds = self._response_timeout_seconds
+        body = b"" if call.body is None else json.dumps(call.body).encode()
+        profile = CallProfile(
+            gateway_count=len(self._urls),
+            response_timeout_seconds=self._response_timeout_seconds,
+            is_idempotent=call.method == "GET" or call.has_idempotency_keys,
+            body_bytes=len(body),
+            is_repeated_poll=call.is_repeated_poll,
+        )
+        execution = Execution(self.health, profile, partial(self._send_call, call, body, deadline))
         last_failure = "no gateway answered"
-        while True:
-            first_index = self._preferred_index
-            retry_at = 0.0
-            has_timed_out = False
-            untrusted_count = 0
-            for index in [*range(first_index, gateway_count), *range(first_index)]:
-                if time.monotonic() >= deadline:
-                    raise ClientTimeoutError(last_failure)
-                try:
-                    response = self._send_call(index, call, response_timeout_seconds, deadline)
-                except httpx.RequestError as error:
-                    has_timed_out |= isinstance(error, httpx.TimeoutException)
-                    untrusted_count += _is_certificate_error(error)
-                    last_failure = f"{self._urls[index]}: {type(error).__name__}: {error}"
-                    continue
-                if 200 <= response.status < 300 or response.status == 409:
-                    self._preferred_index = index
-                    return response
-                rejection = _parse_rejection(response)
-                if not is_retryable_status(response.status):
-                    raise rejection
-                last_failure = f"{self._urls[index]}: {rejection}"
-                retry_at = max(retry_at, time.monotonic() + response.retry_after_seconds)
-                if response.status == 429:
-                    # Admission limits are those of the cluster, so no other gateway is tried.
-                    self._preferred_index = index
-                    break
-            if untrusted_count == gateway_count:
-                raise CertificateError(last_failure)
-            if has_timed_out:
-                response_timeout_seconds *= 2
-            # The jitter spreads the retries of clients that one event interrupted together.
-            jittered_backoff_seconds = backoff_seconds * random.uniform(0.5, 1)
-            sleep_until(min(deadline, max(retry_at, time.monotonic()) + jittered_backoff_seconds))
-            backoff_seconds = min(backoff_seconds * 2, _MAX_BACKOFF_SECONDS)
+        untrusted_indexes = set()
+        while attempt := execution.wait_for_attempt(deadline):
+            index, result = attempt
+            if isinstance(result, httpx.RequestError):
+                last_failure = f"{self._urls[index]}: {type(result).__name__}: {result}"
+                if _is_certificate_error(result):
+                    untrusted_indexes.add(index)
+                if len(untrusted_indexes) == len(self._urls):
+                    raise CertificateError(last_failure)
+                is_timeout = isinstance(result, httpx.TimeoutException)
+                execution.handle_failure(index, 0, is_timeout=is_timeout)
+                continue
+            if isinstance(result, Exception):
+                raise result
+            if 200 <= result.status < 300 or result.status == 409:
+                self.health.record_answer(index)
+                return result
+            rejection = _parse_rejection(result)
+            if not is_retryable_status(result.status):
+                raise rejection
+            last_failure = f"{self._urls[index]}: {rejection}"
+            if result.status == 429:
+                execution.handle_throttling(index, result.retry_after_seconds)
+            else:
+                execution.handle_failure(index, result.retry_after_seconds, is_timeout=False)
+        raise ClientTimeoutError(last_failure)
+
+    def _probe_gateway(self, index: int) -> bool:
+        try:
+            url = f"{self._urls[index]}/readyz"
+            response = self._http.get(url, timeout=self._response_timeout_seconds)
+        # The last two occur when the client is closed meanwhile.
+        except (httpx.RequestError, RuntimeError, OSError):
+            return False
+        # A proxy that does not forward this path answers 4xx, which shows only that it is alive.
+        return not response.is_server_error
 
     def _send_call(
-        self, index: int, call: Call, response_timeout_seconds: float, deadline: float
+        self, call: Call, body: bytes, deadline: float, index: int, response_timeout_seconds: float
     ) -> Response:
         remaining_seconds = max(deadline - time.monotonic(), 0.001)
         query = {name: value for name, value in call.query.items() if value is not None}
@@ -148,9 +156,10 @@ class Gateways:
             read=min(wait_seconds + response_timeout_seconds, remaining_seconds),
         )
         url = "/".join([self._urls[index], "v1", *map(_encode_path_segment, call.path)])
+        headers = {"Content-Type": "application/json"} if body else {}
         content = bytearray()
         with self._http.stream(
-            call.method, url, params=query, json=call.body, timeout=timeout
+            call.method, url, params=query, content=body, headers=headers, timeout=timeout
         ) as response:
             for block in response.iter_bytes():
                 content += block

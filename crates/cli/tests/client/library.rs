@@ -19,7 +19,7 @@ fn create_request(payload: &str) -> SignRequest {
 
 /// Forwards one connection to `address`, and closes it instead of forwarding the response, whose
 /// first bytes it returns.
-async fn drop_response(listener: TcpListener, address: &str) -> [u8; 10] {
+async fn drop_response(listener: &TcpListener, address: &str) -> [u8; 10] {
     let (mut client_stream, _) = listener.accept().await.unwrap();
     let (mut reader, mut writer) = TcpStream::connect(address).await.unwrap().into_split();
     let mut status_prefix = [0; 10];
@@ -30,12 +30,20 @@ async fn drop_response(listener: TcpListener, address: &str) -> [u8; 10] {
     status_prefix
 }
 
+async fn forward_connections(listener: TcpListener, address: String) {
+    while let Ok((mut inbound, _)) = listener.accept().await {
+        let mut outbound = TcpStream::connect(&address).await.unwrap();
+        tokio::spawn(async move { io::copy_bidirectional(&mut inbound, &mut outbound).await });
+    }
+}
+
 #[tokio::test]
 async fn dropped_response_yields_the_same_request_and_signature() {
     let harness = Harness::start_default();
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let mut options = harness.create_client_options();
-    options.gateway_urls[0] = format!("http://{}", listener.local_addr().unwrap());
+    // With one URL there is no probe, so the first connection carries the submission.
+    options.gateway_urls = vec![format!("http://{}", listener.local_addr().unwrap())];
     options.response_timeout = TIMEOUT;
     let mut request = create_request("release");
     options
@@ -43,9 +51,14 @@ async fn dropped_response_yields_the_same_request_and_signature() {
         .insert(request.group.clone(), harness.cluster.groups[0].public_key);
     let client = Client::new(options).unwrap();
 
-    let gateway_address = harness.cluster.gateway_urls[0].trim_start_matches("http://");
+    let urls = &harness.cluster.gateway_urls;
+    let [first, last] = [urls.first(), urls.last()].map(|url| url.unwrap().replace("http://", ""));
     let (status_prefix, signed) = tokio::join!(
-        drop_response(listener, gateway_address),
+        async {
+            let status_prefix = drop_response(&listener, &first).await;
+            tokio::spawn(forward_connections(listener, last));
+            status_prefix
+        },
         client.sign(&request, TIMEOUT)
     );
     let signed = signed.unwrap();

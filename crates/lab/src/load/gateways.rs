@@ -1,18 +1,19 @@
-//! HTTP connections to the gateways, and the choice of a gateway for each call.
+//! HTTP connections to the gateways. The shipped client's failover chooses among them.
 
 use std::{
-    sync::{
-        Arc, OnceLock,
-        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
-    },
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use bytes::Bytes;
+use frostproof_client::{
+    failover::{AttemptOutcome, CallProfile, Failover},
+    parse_retry_after,
+};
+use futures::FutureExt;
 use reqwest::{Client, Method, header::CONTENT_TYPE};
 use tokio::sync::Semaphore;
-use tokio_util::task::AbortOnDropHandle;
 
 use super::Workload;
 use crate::http::create_client_builder;
@@ -21,36 +22,38 @@ use crate::http::create_client_builder;
 /// cut off from the leader.
 pub const SINGLE_WAIT_S: u64 = 5;
 pub const BATCH_WAIT_S: u64 = 30;
-const CALL_TIMEOUT: Duration = Duration::from_secs(BATCH_WAIT_S + 10);
 const HTTP2_CALLS_PER_CONNECTION: usize = 512;
 const HTTP2_MAX_CONNECTION_COUNT: usize = 256;
 /// Shared by all gateways. The pool can open two connections for one call, and the usual limit is
 /// 20,000 open files.
 const HTTP1_MAX_CALL_COUNT: usize = 9000;
-/// A paused or unreachable gateway closes no connection, so only a ping detects it.
-const PING_INTERVAL: Duration = Duration::from_millis(200);
-const HEALTH_PROBE_INTERVAL: Duration = Duration::from_millis(200);
 
 pub struct Call {
     pub method: Method,
     pub path: String,
     pub idempotency_key: Option<String>,
     pub body: Bytes,
+    pub wait_s: u64,
+}
+
+pub struct Response {
+    pub gateway_index: usize,
+    pub status: u16,
+    retry_after: Duration,
+    pub body: Bytes,
 }
 
 pub struct GatewayPool {
-    gateways: Vec<Arc<Gateway>>,
+    gateways: Arc<[Gateway]>,
     token: String,
-    is_http1: bool,
-    ping_timeout: Duration,
-    next_index: AtomicUsize,
-    _health_probes: Vec<AbortOnDropHandle<()>>,
+    pub failover: Failover,
 }
 
 struct Gateway {
     url: String,
-    is_healthy: AtomicBool,
     clients: Vec<PooledClient>,
+    is_http1: bool,
+    response_timeout: Duration,
 }
 
 /// One HTTP/2 connection, or one pool of HTTP/1.1 connections.
@@ -61,7 +64,7 @@ struct PooledClient {
 
 impl GatewayPool {
     pub fn new(urls: &[String], token: &str, workload: &Workload) -> Result<Self> {
-        let (is_http1, ping_timeout) = (
+        let (is_http1, response_timeout) = (
             workload.http1,
             Duration::from_secs_f64(workload.gateway_timeout_s),
         );
@@ -76,100 +79,110 @@ impl GatewayPool {
         };
         let create_gateway = |url: &String| Gateway {
             url: url.clone(),
-            is_healthy: AtomicBool::new(true),
+            is_http1,
+            response_timeout,
             clients: (0..client_count).map(create_client).collect(),
         };
-        let gateways: Vec<_> = urls.iter().map(create_gateway).map(Arc::new).collect();
-        let probe_client = create_client_builder().timeout(ping_timeout).build()?;
-        let spawn_probe = |gateway: &Arc<Gateway>| {
-            let probe = probe_health(gateway.clone(), probe_client.clone());
-            AbortOnDropHandle::new(tokio::spawn(probe))
-        };
+        let gateways: Arc<[_]> = urls.iter().map(create_gateway).collect();
+        let probed_gateways = gateways.clone();
+        let failover = Failover::new(urls.len(), response_timeout, move |index| {
+            let gateway = &probed_gateways[index];
+            let request = (gateway.get_client(0)).get(format!("{}/readyz", gateway.url));
+            let response = request.timeout(response_timeout).send();
+            async { response.await?.error_for_status()?.bytes().await }
+                .map(|body| body.is_ok())
+                .boxed()
+        });
         Ok(Self {
-            _health_probes: gateways.iter().map(spawn_probe).collect(),
             gateways,
             token: token.to_owned(),
-            is_http1,
-            ping_timeout,
-            next_index: AtomicUsize::new(0),
+            failover,
         })
     }
 
-    /// Rotates over the healthy gateways, or over all of them if none is healthy.
-    pub fn select_gateway(&self) -> usize {
-        let mut index = 0;
-        for _ in 0..=self.gateways.len() {
-            index = self.next_index.fetch_add(1, Relaxed) % self.gateways.len();
-            if self.gateways[index].is_healthy.load(Relaxed) {
-                break;
-            }
+    /// Returns the first response that is not a 5xx; a 429 is final, since the load is open-loop.
+    /// `observe_failure` gets the gateway's index and the result of each attempt that ends otherwise.
+    pub async fn execute_call(
+        &self,
+        call: &Call,
+        observe_failure: &(impl Fn(usize, Result<Response>) + Sync),
+    ) -> Response {
+        let profile = CallProfile {
+            is_idempotent: true,
+            body_bytes: call.body.len(),
+            is_repeated_poll: call.method == Method::GET,
+        };
+        let send = |index, response_timeout| async move {
+            let result = self.exchange_messages(index, call, response_timeout).await;
+            let outcome = match result {
+                Ok(response) if response.status < 500 => return AttemptOutcome::Final(response),
+                Ok(ref response) => AttemptOutcome::Unavailable(response.retry_after),
+                Err(ref error) if error.is_timeout() => AttemptOutcome::TimedOut,
+                Err(_) => AttemptOutcome::Unavailable(Duration::ZERO),
+            };
+            observe_failure(index, result.map_err(Into::into));
+            outcome
+        };
+        let response = self.failover.execute(profile, send).await;
+        if response.status == 429 {
+            self.failover.report_throttling(response.retry_after);
         }
-        index
+        response
     }
 
-    /// Returns the status and the body. A failure takes the gateway out of the rotation until it
-    /// reports that it is ready.
-    pub async fn send_call(&self, gateway_index: usize, call: Call) -> Result<(u16, Bytes)> {
+    async fn exchange_messages(
+        &self,
+        gateway_index: usize,
+        call: &Call,
+        response_timeout: Duration,
+    ) -> reqwest::Result<Response> {
         let gateway = &self.gateways[gateway_index];
-        let result = self.exchange_messages(gateway, call).await;
-        if matches!(result, Err(_) | Ok((500.., _))) {
-            gateway.is_healthy.store(false, Relaxed);
-        }
-        result
-    }
-
-    async fn exchange_messages(&self, gateway: &Gateway, call: Call) -> Result<(u16, Bytes)> {
-        let mut clients = gateway.clients.iter();
-        let free = clients.find_map(|entry| Some((entry, entry.call_permits.try_acquire().ok()?)));
-        let (entry, _permit) = match free {
+        let mut clients = gateway.clients.iter().enumerate();
+        let free = clients
+            .find_map(|(index, entry)| Some((index, entry.call_permits.try_acquire().ok()?)));
+        let (client_index, _permit) = match free {
             Some(free) => free,
             None => {
-                let entry = &gateway.clients[rand::random_range(0..gateway.clients.len())];
-                (entry, entry.call_permits.acquire().await?)
+                let index = rand::random_range(0..gateway.clients.len());
+                let permit = gateway.clients[index].call_permits.acquire().await;
+                (index, permit.expect("the semaphore is never closed"))
             }
         };
-        let mut request = entry
-            .client
-            .get_or_init(|| build_client(self.is_http1, self.ping_timeout))
-            .request(call.method, format!("{}{}", gateway.url, call.path))
+        let url = format!("{}{}?wait={}", gateway.url, call.path, call.wait_s);
+        let mut request = (gateway.get_client(client_index))
+            .request(call.method.clone(), url)
+            .timeout(Duration::from_secs(call.wait_s) + response_timeout)
             .bearer_auth(&self.token);
-        if let Some(key) = call.idempotency_key {
+        if let Some(key) = &call.idempotency_key {
             request = request.header("idempotency-key", key);
         }
         if !call.body.is_empty() {
             request = request
                 .header(CONTENT_TYPE, "application/json")
-                .body(call.body);
+                .body(call.body.clone());
         }
         let response = request.send().await?;
-        let status = response.status().as_u16();
-        let body = response.bytes().await.context("incomplete response body")?;
-        Ok((status, body))
+        Ok(Response {
+            gateway_index,
+            status: response.status().as_u16(),
+            retry_after: parse_retry_after(response.headers()).unwrap_or_default(),
+            body: response.bytes().await?,
+        })
     }
 }
 
-fn build_client(is_http1: bool, ping_timeout: Duration) -> Client {
-    let builder = create_client_builder()
-        .connect_timeout(ping_timeout)
-        .timeout(CALL_TIMEOUT);
-    match is_http1 {
-        true => builder.http1_only(),
-        false => builder
-            .http2_prior_knowledge()
-            .http2_keep_alive_interval(PING_INTERVAL)
-            .http2_keep_alive_timeout(ping_timeout),
-    }
-    .build()
-    .expect("the probe client was built from the same settings")
-}
-
-async fn probe_health(gateway: Arc<Gateway>, client: Client) {
-    loop {
-        tokio::time::sleep(HEALTH_PROBE_INTERVAL).await;
-        if !gateway.is_healthy.load(Relaxed) {
-            let response = client.get(format!("{}/readyz", gateway.url)).send().await;
-            let is_ready = response.is_ok_and(|response| response.status().is_success());
-            gateway.is_healthy.store(is_ready, Relaxed);
-        }
+impl Gateway {
+    fn get_client(&self, client_index: usize) -> &Client {
+        self.clients[client_index].client.get_or_init(|| {
+            let builder = create_client_builder().connect_timeout(self.response_timeout);
+            match self.is_http1 {
+                true => builder.http1_only(),
+                false => builder
+                    .http2_prior_knowledge()
+                    .http2_keep_alive_interval(self.response_timeout),
+            }
+            .build()
+            .expect("a client without TLS roots or proxies can always be built")
+        })
     }
 }

@@ -106,7 +106,10 @@ pub async fn run_load(
         history.close().context("cannot write the client history")?;
     }
     let start_unix_ms = start_time.as_millis() as u64;
-    Ok(LoadReport::new(start_unix_ms, duration, samples))
+    Ok(LoadReport {
+        hedge_count: submitter.gateways.failover.get_hedge_count(),
+        ..LoadReport::new(start_unix_ms, duration, samples)
+    })
 }
 
 /// Keeps the calling thread on schedule when the nodes saturate the same machine, as a client on

@@ -123,6 +123,8 @@ pub struct LoadReport {
     /// Signatures that arrived while load was offered, per second.
     pub signed_per_s: f64,
     pub attempts_per_signature: f64,
+    /// Calls that were repeated at another gateway because theirs was silent.
+    pub hedge_count: u64,
     /// Of single requests.
     pub latency: Percentiles,
     /// From the scheduled send time to the last verified signature of a release.
@@ -168,6 +170,7 @@ impl LoadReport {
             outcome_counts,
             signed_per_s: timely_count as f64 / duration.as_secs_f64(),
             attempts_per_signature: attempt_count as f64 / signed_count as f64,
+            hedge_count: 0,
             latency: samples.iter().filter(|sample| !sample.is_release).collect(),
             release_latency: samples.iter().filter(|sample| sample.is_release).collect(),
             send_delay: send_delays.map(convert_to_ms).collect(),
@@ -194,8 +197,8 @@ impl fmt::Display for LoadReport {
         }
         writeln!(
             formatter,
-            "\nthroughput  {:.0} signatures/s, {:.3} attempts per signature",
-            self.signed_per_s, self.attempts_per_signature
+            "\nthroughput  {:.0} signatures/s, {:.3} attempts per signature, {} hedges",
+            self.signed_per_s, self.attempts_per_signature, self.hedge_count
         )?;
         writeln!(formatter, "latency     {}", self.latency)?;
         if self.release_latency.count > 0 {

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{
     Outcome, Sample, Submission, SubmissionKind, TargetGroup,
-    gateways::{BATCH_WAIT_S, Call, GatewayPool, SINGLE_WAIT_S},
+    gateways::{BATCH_WAIT_S, Call, GatewayPool, Response, SINGLE_WAIT_S},
     payload::{PAYLOAD_TYPE, is_signature_valid, with_message, with_payload},
 };
 use crate::{
@@ -136,27 +136,36 @@ impl Submitter {
                 true => run_computation(true, || build_batch_call(group, &release, &unfinished)),
                 false => build_single_call(group, unfinished[0]),
             };
-            let gateway_index = self.gateways.select_gateway();
-            let response = self.gateways.send_call(gateway_index, call).await;
+            let request_count = unfinished.len();
+            let parse = |response: Response| {
+                parse_replies(response.status, &response.body, is_batch, request_count)
+            };
+            let record_failure = |gateway_index, response: Result<Response>| {
+                self.record_replies(&unfinished, gateway_index, &response.and_then(parse));
+            };
+            let response = self.gateways.execute_call(&call, &record_failure).await;
             run_computation(is_batch, || {
-                let replies = response.and_then(|(status, body)| {
-                    parse_replies(status, &body, is_batch, unfinished.len())
-                });
-                self.apply_replies(group, &mut unfinished, gateway_index, replies);
+                let (gateway_index, replies) = (response.gateway_index, parse(response));
+                self.record_replies(&unfinished, gateway_index, &replies);
+                for (request, reply) in unfinished.iter_mut().zip(replies.iter().flatten()) {
+                    request.apply_reply(group, reply);
+                    if reply.status >= 500 {
+                        self.gateways.failover.report_failure(gateway_index);
+                    }
+                }
             });
         }
     }
 
-    fn apply_replies(
+    fn record_replies(
         &self,
-        group: &TargetGroup,
-        requests: &mut [&mut Request],
+        requests: &[&mut Request],
         gateway_index: usize,
-        replies: Result<Vec<Reply>>,
+        replies: &Result<Vec<Reply>>,
     ) {
-        for (index, request) in requests.iter_mut().enumerate() {
+        for (index, request) in requests.iter().enumerate() {
             let key = || request.key.clone();
-            self.record_event(|unix_ms| match &replies {
+            self.record_event(|unix_ms| match replies {
                 Ok(replies) => HistoryEvent::Received {
                     unix_ms,
                     key: key(),
@@ -170,9 +179,6 @@ impl Submitter {
                     error: error.root_cause().to_string(),
                 },
             });
-            if let Ok(replies) = &replies {
-                request.apply_reply(group, &replies[index]);
-            }
         }
     }
 
@@ -253,13 +259,15 @@ fn build_single_call(group: &TargetGroup, request: &Request) -> Call {
     match &request.reply.id {
         Some(id) => Call {
             method: Method::GET,
-            path: format!("/v1/requests/{id}?wait={SINGLE_WAIT_S}"),
+            path: format!("/v1/requests/{id}"),
+            wait_s: SINGLE_WAIT_S,
             idempotency_key: None,
             body: Default::default(),
         },
         None => Call {
             method: Method::POST,
-            path: format!("/v1/groups/{}/requests?wait={SINGLE_WAIT_S}", group.id),
+            path: format!("/v1/groups/{}/requests", group.id),
+            wait_s: SINGLE_WAIT_S,
             idempotency_key: Some(request.key.clone()),
             body: {
                 // A few distinct sizes keep the allocator's free lists short.
@@ -285,7 +293,8 @@ fn build_batch_call(group: &TargetGroup, release: &str, requests: &[&mut Request
     body.pop();
     Call {
         method: Method::POST,
-        path: format!("/v1/batches?wait={BATCH_WAIT_S}"),
+        path: "/v1/batches".to_owned(),
+        wait_s: BATCH_WAIT_S,
         idempotency_key: None,
         body: (body + "]}").into(),
     }

@@ -44,7 +44,7 @@ pub struct Workload {
     /// Seconds after its scheduled time at which a request counts as missing
     #[arg(long, default_value_t = Self::default().timeout_s)]
     pub timeout_s: f64,
-    /// Seconds without an answer to a connect or an HTTP/2 ping after which calls fail over
+    /// Seconds beyond a long poll after which a call or a connection is abandoned
     #[arg(long, default_value_t = Self::default().gateway_timeout_s)]
     pub gateway_timeout_s: f64,
     /// Use one HTTP/1.1 connection for each call in flight instead of HTTP/2
@@ -65,7 +65,7 @@ impl Default for Workload {
             release_interval_s: 10.0,
             resubmission_fraction: 0.005,
             timeout_s: 60.0,
-            gateway_timeout_s: 1.0,
+            gateway_timeout_s: frostproof_client::failover::DEFAULT_RESPONSE_TIMEOUT.as_secs_f64(),
             http1: false,
         }
     }

@@ -57,6 +57,7 @@ impl Figures {
             "signed_per_s.min_5s_mean",
             window_rates.fold(f64::NAN, f64::min),
         );
+        self.insert("hedge_count", load.hedge_count as f64);
         self.insert("attempts_per_signature", load.attempts_per_signature);
         let [signed_count, throttled_count] =
             [Outcome::Signed, Outcome::Throttled].map(|outcome| load.get_count(outcome) as f64);

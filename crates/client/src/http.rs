@@ -1,40 +1,42 @@
-//! One HTTP call, retried over the gateways until its deadline.
+//! One HTTP call, sent to the gateways that [`Failover`] selects until its deadline.
 
-use std::{
-    error::Error as _,
-    io, iter,
-    sync::atomic::{AtomicUsize, Ordering},
-    time::Duration,
-};
+use std::{collections::BTreeSet, error::Error as _, io, iter, sync::Mutex, time::Duration};
 
 use bytes::Bytes;
 use frostproof_protocol::json::parse_json;
+use futures::FutureExt;
 use reqwest::{
     Certificate, Method, Url,
     header::{AUTHORIZATION, CONTENT_TYPE, HeaderMap, HeaderValue, RETRY_AFTER},
     redirect,
 };
 use serde::{Serialize, de::DeserializeOwned};
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
-use crate::{ClientOptions, Error, Problem};
+use crate::{
+    ClientOptions, Error, Problem,
+    failover::{AttemptOutcome, CallProfile, Failover, MAX_TIMEOUT},
+};
 
-/// Short, because a paused gateway is indistinguishable from a long poll until the poll ends.
+/// Short, because probes do not detect the loss of a single connection.
 pub(crate) const LONG_POLL_SECONDS: u64 = 2;
 /// The least time between two polls of one request, should a gateway answer early.
 pub(crate) const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) const DEFAULT_RETRY_AFTER: Duration = Duration::from_secs(1);
 
-const MIN_BACKOFF: Duration = Duration::from_millis(50);
-const MAX_BACKOFF: Duration = Duration::from_secs(2);
-const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
 const MAX_RESPONSE_BYTES: usize = 128 << 20;
 
 pub(crate) struct Gateways {
     http: reqwest::Client,
     urls: Vec<Url>,
-    preferred_index: AtomicUsize,
-    response_timeout: Duration,
+    pub failover: Failover,
+}
+
+/// Why the attempts of one call have failed.
+#[derive(Default)]
+struct Failures {
+    last_cause: Option<String>,
+    untrusted_indexes: BTreeSet<usize>,
 }
 
 pub(crate) struct Call {
@@ -45,6 +47,7 @@ pub(crate) struct Call {
     headers: HeaderMap,
     body: Bytes,
     wait: Duration,
+    profile: CallProfile,
 }
 
 /// A response that is a result: a success, or the 409 of a refused request.
@@ -58,6 +61,10 @@ pub(crate) struct Response {
 impl Call {
     pub fn new(method: Method, path: &[&str]) -> Self {
         Self {
+            profile: CallProfile {
+                is_idempotent: method == Method::GET,
+                ..CallProfile::default()
+            },
             method,
             path: path.iter().map(|segment| segment.to_string()).collect(),
             query: Vec::new(),
@@ -82,7 +89,18 @@ impl Call {
         let media_type = HeaderValue::from_static("application/json");
         self.headers.insert(CONTENT_TYPE, media_type);
         let body = serde_json::to_vec(body).expect("a request body has only string keys");
+        self.profile.body_bytes = body.len();
         self.body = body.into();
+        self
+    }
+
+    pub fn mark_idempotent(mut self) -> Self {
+        self.profile.is_idempotent = true;
+        self
+    }
+
+    pub fn set_repeated_poll(mut self, is_repeated_poll: bool) -> Self {
+        self.profile.is_repeated_poll = is_repeated_poll;
         self
     }
 
@@ -136,10 +154,14 @@ impl Gateways {
             reason = "ring has no post-quantum key exchange, but needs no cmake"
         )]
         let _ = rustls::crypto::ring::default_provider().install_default();
+        let response_timeout = options.response_timeout.min(MAX_TIMEOUT);
         let mut builder = reqwest::Client::builder()
             .default_headers(headers)
             .redirect(redirect::Policy::none())
-            .connect_timeout(options.response_timeout);
+            .connect_timeout(response_timeout)
+            .http2_adaptive_window(true)
+            // Replaces a dead connection, which would otherwise carry every later call and probe.
+            .http2_keep_alive_interval(response_timeout);
         if urls.iter().all(|url| url.scheme() == "http") {
             // A proxy would read the token, and no trust root is needed.
             builder = builder.no_proxy().tls_certs_only([]);
@@ -149,83 +171,86 @@ impl Gateways {
             })?;
             builder = builder.tls_certs_only(certificates);
         }
+        let http =
+            (builder.build()).map_err(|error| Error::Configuration(describe_error(&error)))?;
+        let (probe_client, probe_urls) = (http.clone(), urls.clone());
+        let failover = Failover::new(urls.len(), response_timeout, move |index| {
+            let request = probe_client.get(join_path(&probe_urls[index], ["readyz"]));
+            // A proxy that does not forward this path answers 4xx, which shows only that it is alive.
+            (request.timeout(response_timeout).send())
+                .then(async |response| match response {
+                    Ok(response) => {
+                        !response.status().is_server_error() & read_body(response).await.is_ok()
+                    }
+                    Err(_) => false,
+                })
+                .boxed()
+        });
         Ok(Self {
-            http: (builder.build())
-                .map_err(|error| Error::Configuration(describe_error(&error)))?,
+            http,
             urls,
-            preferred_index: AtomicUsize::new(0),
-            response_timeout: options.response_timeout.min(MAX_TIMEOUT),
+            failover,
         })
     }
 
     /// Repeats `call` until a gateway returns a result or a final error, or until `deadline`.
     pub async fn execute(&self, call: &Call, deadline: Instant) -> Result<Response, Error> {
-        let mut cause = "no gateway answered in time".to_owned();
-        let result = timeout_at(deadline, self.execute_with_retries(call, &mut cause)).await;
-        result.unwrap_or(Err(Error::Timeout { id: None, cause }))
+        let failures = Mutex::new(Failures::default());
+        let lock_failures = || failures.lock().expect("no holder of the lock panics");
+        let send = |index, response_timeout| async move {
+            let result = self.send(index, call, response_timeout).await;
+            self.classify_result(index, result, &mut lock_failures())
+        };
+        let result = timeout_at(deadline, self.failover.execute(call.profile, send)).await;
+        result.unwrap_or_else(|_| {
+            let cause = lock_failures().last_cause.take();
+            let cause = cause.unwrap_or_else(|| "no gateway answered in time".to_owned());
+            Err(Error::Timeout { id: None, cause })
+        })
     }
 
-    /// Makes later calls start with the gateway after the one that sent `response`.
-    pub fn skip_gateway(&self, response: &Response) {
-        let next_index = (response.gateway_index + 1) % self.urls.len();
-        self.preferred_index.store(next_index, Ordering::Relaxed);
-    }
-
-    async fn execute_with_retries(
+    fn classify_result(
         &self,
-        call: &Call,
-        last_failure: &mut String,
-    ) -> Result<Response, Error> {
-        let gateway_count = self.urls.len();
-        let mut backoff = MIN_BACKOFF;
-        let mut response_timeout = self.response_timeout;
-        loop {
-            let first_index = self.preferred_index.load(Ordering::Relaxed);
-            let mut retry_at = Instant::now();
-            let mut has_timed_out = false;
-            let mut untrusted_count = 0;
-            for index in (first_index..gateway_count).chain(0..first_index) {
-                let url = &self.urls[index];
-                let response = match self.send(index, call, response_timeout).await {
-                    Ok(response) => response,
-                    Err(SendError::TooLarge) => {
-                        return Err(Error::InvalidResponse(format!(
-                            "{url}: the body is larger than {MAX_RESPONSE_BYTES} bytes"
-                        )));
-                    }
-                    Err(SendError::Http(error)) => {
-                        has_timed_out |= error.is_timeout();
-                        untrusted_count += usize::from(is_certificate_error(&error));
-                        *last_failure = format!("{url}: {}", describe_error(&error.without_url()));
-                        continue;
-                    }
+        index: usize,
+        result: Result<Response, SendError>,
+        failures: &mut Failures,
+    ) -> AttemptOutcome<Result<Response, Error>> {
+        let url = &self.urls[index];
+        let response = match result {
+            Ok(response) if is_result_status(response.status) => {
+                return AttemptOutcome::Final(Ok(response));
+            }
+            Ok(response) => response,
+            Err(SendError::TooLarge) => {
+                return AttemptOutcome::Final(Err(Error::InvalidResponse(format!(
+                    "{url}: the body is larger than {MAX_RESPONSE_BYTES} bytes"
+                ))));
+            }
+            Err(SendError::Http(error)) => {
+                let is_timeout = error.is_timeout();
+                if is_certificate_error(&error) {
+                    failures.untrusted_indexes.insert(index);
+                }
+                let cause = format!("{url}: {}", describe_error(&error.without_url()));
+                if failures.untrusted_indexes.len() == self.urls.len() {
+                    return AttemptOutcome::Final(Err(Error::Certificate(cause)));
+                }
+                failures.last_cause = Some(cause);
+                return match is_timeout {
+                    true => AttemptOutcome::TimedOut,
+                    false => AttemptOutcome::Unavailable(Duration::ZERO),
                 };
-                if is_result_status(response.status) {
-                    self.preferred_index.store(index, Ordering::Relaxed);
-                    return Ok(response);
-                }
-                let problem = Problem::parse(response.status, &response.body);
-                if !is_retryable_status(response.status) {
-                    return Err(Error::Rejected(problem));
-                }
-                *last_failure = format!("{url}: {problem}");
-                retry_at = retry_at.max(compute_deadline(response.retry_after.unwrap_or_default()));
-                // Admission limits are those of the cluster, so another gateway would also refuse.
-                if response.status == 429 {
-                    self.preferred_index.store(index, Ordering::Relaxed);
-                    break;
-                }
             }
-            if untrusted_count == gateway_count {
-                return Err(Error::Certificate(last_failure.clone()));
-            }
-            if has_timed_out {
-                response_timeout = (response_timeout * 2).min(MAX_TIMEOUT);
-            }
-            // The jitter spreads the retries of clients that one event interrupted together.
-            let jittered_backoff = backoff.mul_f64(rand::random_range(0.5..1.0));
-            sleep_until(retry_at.max(Instant::now()) + jittered_backoff).await;
-            backoff = (backoff * 2).min(MAX_BACKOFF);
+        };
+        let problem = Problem::parse(response.status, &response.body);
+        if !is_retryable_status(response.status) {
+            return AttemptOutcome::Final(Err(Error::Rejected(problem)));
+        }
+        failures.last_cause = Some(format!("{url}: {problem}"));
+        let retry_after = response.retry_after.unwrap_or_default();
+        match response.status {
+            429 => AttemptOutcome::Throttled(retry_after),
+            _ => AttemptOutcome::Unavailable(retry_after),
         }
     }
 
@@ -235,38 +260,50 @@ impl Gateways {
         call: &Call,
         response_timeout: Duration,
     ) -> Result<Response, SendError> {
-        let mut url = self.urls[gateway_index].clone();
-        (url.path_segments_mut().expect("an HTTP URL has a path"))
-            .pop_if_empty()
-            .push("v1")
-            .extend(&call.path);
+        let segments = call.path.iter().map(String::as_str);
+        let mut url = join_path(&self.urls[gateway_index], iter::once("v1").chain(segments));
         if !call.query.is_empty() {
             url.query_pairs_mut().extend_pairs(&call.query);
         }
-        let mut response = (self.http.request(call.method.clone(), url))
+        let response = (self.http.request(call.method.clone(), url))
             .headers(call.headers.clone())
             .body(call.body.clone())
             .timeout(call.wait + response_timeout)
             .send()
             .await
             .map_err(SendError::Http)?;
-        let mut body = Vec::new();
-        while let Some(chunk) = response.chunk().await.map_err(SendError::Http)? {
-            if body.len() + chunk.len() > MAX_RESPONSE_BYTES {
-                return Err(SendError::TooLarge);
-            }
-            body.extend_from_slice(&chunk);
-        }
-        let retry_after = (response.headers().get(RETRY_AFTER))
-            .and_then(|value| value.to_str().ok()?.parse().ok())
-            .map(Duration::from_secs);
         Ok(Response {
             gateway_index,
             status: response.status().as_u16(),
-            retry_after,
-            body: body.into(),
+            retry_after: parse_retry_after(response.headers()),
+            body: read_body(response).await?,
         })
     }
+}
+
+/// Reads the form of `Retry-After` that gateways send, a number of seconds.
+pub fn parse_retry_after(headers: &HeaderMap) -> Option<Duration> {
+    let seconds = headers.get(RETRY_AFTER)?.to_str().ok()?.parse().ok()?;
+    Some(Duration::from_secs(seconds))
+}
+
+async fn read_body(mut response: reqwest::Response) -> Result<Bytes, SendError> {
+    let mut body = Vec::new();
+    while let Some(chunk) = response.chunk().await.map_err(SendError::Http)? {
+        if body.len() + chunk.len() > MAX_RESPONSE_BYTES {
+            return Err(SendError::TooLarge);
+        }
+        body.extend_from_slice(&chunk);
+    }
+    Ok(body.into())
+}
+
+fn join_path<'a>(base: &Url, segments: impl IntoIterator<Item = &'a str>) -> Url {
+    let mut url = base.clone();
+    (url.path_segments_mut().expect("an HTTP URL has a path"))
+        .pop_if_empty()
+        .extend(segments);
+    url
 }
 
 enum SendError {

@@ -1,0 +1,146 @@
+"""Which gateway gets a call, and when the call is repeated elsewhere.
+
+A long poll is indistinguishable from a lost gateway, so a waiting call has its gateway probed. When
+that gateway stays silent while another answers, the call is hedged: it is sent there too.
+"""
+
+import math
+import queue
+import random
+import threading
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Generic, TypeVar
+
+from ._health import Health
+
+# A call has its gateway probed at this fraction of its age, so a long wait costs few probes.
+_PROBES_PER_AGE = 8
+_MIN_PROBE_INTERVAL_SECONDS = 0.02
+_MAX_PROBE_INTERVAL_SECONDS = 1.0
+# The least time between the probes with which new calls keep every gateway's rank current.
+_RANK_REFRESH_INTERVAL_SECONDS = 0.2
+# 100 Mbit/s. A body delays the probes that share its uplink, and costs more to repeat.
+_UPLOAD_BYTES_PER_SECOND = 12.5e6
+_MIN_BACKOFF_SECONDS = 0.05
+_MAX_BACKOFF_SECONDS = 2.0
+
+ResultT = TypeVar("ResultT")
+
+
+@dataclass(frozen=True)
+class CallProfile:
+    gateway_count: int
+    response_timeout_seconds: float
+    is_idempotent: bool
+    body_bytes: int
+    is_repeated_poll: bool
+
+
+@dataclass
+class _Slot:
+    """One call's history at one gateway."""
+
+    response_timeout_seconds: float
+    retry_at: float = -math.inf
+    backoff_seconds: float = _MIN_BACKOFF_SECONDS
+
+
+class Execution(Generic[ResultT]):
+    """The attempts of one call. Each runs `send` on a thread, with an index and a timeout."""
+
+    def __init__(
+        self, health: Health, profile: CallProfile, send: Callable[[int, float], ResultT]
+    ) -> None:
+        self._health, self._profile, self._send = health, profile, send
+        self._started_at = time.monotonic()
+        indexes = range(profile.gateway_count)
+        self._slots = [_Slot(profile.response_timeout_seconds) for _ in indexes]
+        # The end of each upload, by gateway index, for the attempts in flight in order of start.
+        self._uploaded_at: dict[int, float] = {}
+        self._results: queue.SimpleQueue[tuple[int, ResultT | Exception]] = queue.SimpleQueue()
+        health.earn_hedge_credit()
+
+    def wait_for_attempt(self, deadline: float) -> tuple[int, ResultT | Exception] | None:
+        """Return the gateway and the result of the next attempt to end, or `None` at `deadline`."""
+        while (now := time.monotonic()) < deadline:
+            wake_at = self._check_attempts(now) if self._uploaded_at else self._start_retry(now)
+            try:
+                timeout_seconds = max(0, min(wake_at, deadline) - time.monotonic())
+                index, result = self._results.get(timeout=timeout_seconds)
+            except queue.Empty:
+                continue
+            del self._uploaded_at[index]
+            return index, result
+        return None
+
+    def handle_failure(self, index: int, retry_after_seconds: float, *, is_timeout: bool) -> None:
+        self._delay_retry(index, retry_after_seconds)
+        self._health.record_failure(index)
+        if is_timeout:
+            self._slots[index].response_timeout_seconds *= 2
+
+    def handle_throttling(self, index: int, retry_after_seconds: float) -> None:
+        """Admission limits are those of the cluster, so no other gateway is tried meanwhile."""
+        retry_at = self._delay_retry(index, retry_after_seconds)
+        for slot in self._slots:
+            slot.retry_at = max(slot.retry_at, retry_at)
+        self._health.record_answer(index)
+        self._health.suspend_hedging(retry_at)
+
+    def _delay_retry(self, index: int, retry_after_seconds: float) -> float:
+        slot = self._slots[index]
+        # The jitter spreads the retries of clients that one event interrupted together.
+        backoff_seconds = slot.backoff_seconds * random.uniform(0.5, 1)
+        slot.retry_at = max(slot.retry_at, time.monotonic() + retry_after_seconds) + backoff_seconds
+        slot.backoff_seconds = min(slot.backoff_seconds * 2, _MAX_BACKOFF_SECONDS)
+        return slot.retry_at
+
+    def _list_candidates(self, now: float) -> list[int]:
+        return [
+            index
+            for index, slot in enumerate(self._slots)
+            if slot.retry_at <= now and index not in self._uploaded_at
+        ]
+
+    def _start_retry(self, now: float) -> float:
+        """Start an attempt if a gateway may be tried, and return the time of the next step."""
+        index = self._health.select_gateway(self._list_candidates(now))
+        if index is None:
+            return min(slot.retry_at for slot in self._slots)
+        self._start_attempt(index, now)
+        self._health.probe_gateways(range(len(self._slots)), _RANK_REFRESH_INTERVAL_SECONDS)
+        return now + _MIN_PROBE_INTERVAL_SECONDS
+
+    def _check_attempts(self, now: float) -> float:
+        """Send the probe or hedge that is due, and return the time of the next step."""
+        if not self._profile.is_idempotent or len(self._slots) < 2:
+            return math.inf
+        # Earlier attempts in flight have already been found silent.
+        index, uploaded_at = next(reversed(self._uploaded_at.items()))
+        age = math.inf if self._profile.is_repeated_poll else now - self._started_at
+        interval = max(age / _PROBES_PER_AGE, _MIN_PROBE_INTERVAL_SECONDS)
+        interval = min(interval, _MAX_PROBE_INTERVAL_SECONDS)
+        self._health.probe_gateways([index], interval / 2)
+        hedge_at = max(self._health.get_silence_deadline(index), uploaded_at)
+        if now < hedge_at:
+            return min(now + interval, hedge_at)
+        target = self._health.request_hedge(index, self._list_candidates(now), interval / 2)
+        if target is None:
+            # The hedge waits for a target's answer, at intervals that double.
+            return now + min(interval, now - hedge_at + 0.001)
+        self._start_attempt(target, now)
+        return now + interval
+
+    def _start_attempt(self, index: int, now: float) -> None:
+        def run_attempt() -> None:
+            try:
+                result = self._send(index, self._slots[index].response_timeout_seconds)
+            except Exception as error:  # The calling thread handles or raises it.
+                self._results.put((index, error))
+            else:
+                self._results.put((index, result))
+
+        self._uploaded_at[index] = now + self._profile.body_bytes / _UPLOAD_BYTES_PER_SECOND
+        threading.Thread(target=run_attempt, daemon=True).start()

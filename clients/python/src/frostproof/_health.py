@@ -1,0 +1,139 @@
+"""What a client knows about its gateways, from its calls and from probes."""
+
+import math
+import threading
+import time
+from collections import deque
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+
+# How long a probe may stay unanswered beyond the gateway's round trip.
+_SILENCE_TIMEOUT_SECONDS = 0.06
+# A gateway is slower than another if its round trip exceeds twice the other's by this much.
+_ROUND_TRIP_TOLERANCE_SECONDS = 0.015
+# A gateway that was silent once is likely to be again, as under packet loss.
+_PENALTY_SECONDS = 5
+_CALLS_PER_HEDGE = 20
+_INITIAL_HEDGE_COUNT = 16
+_MAX_SAVED_HEDGE_COUNT = 1024
+
+
+@dataclass
+class _Gateway:
+    heard_at: float = -math.inf
+    silent_since: float = math.inf
+    """The start of the first probe since `heard_at`."""
+    probed_at: float = -math.inf
+    is_probe_in_flight: bool = False
+    is_unready: bool = False
+    penalized_until: float = -math.inf
+    round_trips: deque[float] = field(default_factory=lambda: deque([math.inf], maxlen=2))
+    """Of the last two probes, since one may have included a handshake."""
+
+
+class Health:
+    """Safe to share between threads. Times are those of `time.monotonic`."""
+
+    def __init__(self, gateway_count: int, probe: Callable[[int], bool]) -> None:
+        self._gateways = [_Gateway() for _ in range(gateway_count)]
+        self._probe = probe
+        self._lock = threading.RLock()
+        self._hedge_credit = _INITIAL_HEDGE_COUNT * _CALLS_PER_HEDGE
+        self._throttled_until = -math.inf
+
+    def _get_slow_round_trip(self) -> float:
+        round_trips = (min(entry.round_trips) for entry in self._gateways if not entry.is_unready)
+        return 2 * min(round_trips, default=math.inf) + _ROUND_TRIP_TOLERANCE_SECONDS
+
+    def get_silence_deadline(self, index: int) -> float:
+        """Return the time from which the gateway counts as silent, unless it is heard before."""
+        with self._lock:
+            gateway = self._gateways[index]
+            round_trip = min(gateway.round_trips)
+            if math.isinf(round_trip):
+                return gateway.silent_since + self._get_slow_round_trip()
+            return gateway.silent_since + round_trip + _SILENCE_TIMEOUT_SECONDS
+
+    def _is_down(self, index: int) -> bool:
+        is_silent = self.get_silence_deadline(index) <= time.monotonic()
+        return is_silent or self._gateways[index].is_unready
+
+    def select_gateway(self, candidates: Iterable[int]) -> int | None:
+        """Select the first of the healthiest `candidates`."""
+
+        def compute_rank(index: int) -> tuple[float, ...]:
+            gateway = self._gateways[index]
+            if self._is_down(index):
+                # The one whose last failure is oldest comes first.
+                return (True, gateway.penalized_until)
+            return (
+                False,
+                math.isinf(gateway.heard_at),
+                gateway.penalized_until > time.monotonic(),
+                self._get_slow_round_trip() < min(gateway.round_trips) < math.inf,
+            )
+
+        with self._lock:
+            return min(candidates, key=compute_rank, default=None)
+
+    def request_hedge(
+        self, silent_index: int, candidates: list[int], probe_interval_seconds: float
+    ) -> int | None:
+        """Return a candidate that worked while `silent_index` did not, or else probe for one."""
+        with self._lock:
+            if self._hedge_credit < _CALLS_PER_HEDGE or time.monotonic() < self._throttled_until:
+                return None
+            silent_since = self._gateways[silent_index].silent_since
+            target = self.select_gateway(
+                index
+                for index in candidates
+                if self._gateways[index].heard_at > silent_since and not self._is_down(index)
+            )
+            if target is None:
+                self.probe_gateways(candidates, probe_interval_seconds)
+            else:
+                self._hedge_credit -= _CALLS_PER_HEDGE
+            return target
+
+    def earn_hedge_credit(self) -> None:
+        with self._lock:
+            limit = _MAX_SAVED_HEDGE_COUNT * _CALLS_PER_HEDGE
+            self._hedge_credit = min(self._hedge_credit + 1, limit)
+
+    def suspend_hedging(self, until: float) -> None:
+        with self._lock:
+            self._throttled_until = max(self._throttled_until, until)
+
+    def record_answer(self, index: int) -> None:
+        with self._lock:
+            gateway, now = self._gateways[index], time.monotonic()
+            if self.get_silence_deadline(index) <= now and math.isfinite(gateway.heard_at):
+                gateway.penalized_until = now + _PENALTY_SECONDS
+            gateway.heard_at, gateway.silent_since = now, math.inf
+
+    def record_failure(self, index: int) -> None:
+        with self._lock:
+            self._gateways[index].is_unready = True
+            self._gateways[index].penalized_until = time.monotonic() + _PENALTY_SECONDS
+
+    def probe_gateways(self, indexes: Iterable[int], min_interval_seconds: float) -> None:
+        if len(self._gateways) < 2:
+            return
+        with self._lock:
+            for index in indexes:
+                gateway, now = self._gateways[index], time.monotonic()
+                is_due = now >= gateway.probed_at + min_interval_seconds
+                if is_due and not gateway.is_probe_in_flight:
+                    gateway.probed_at, gateway.is_probe_in_flight = now, True
+                    threading.Thread(target=self._run_probe, args=[index], daemon=True).start()
+                if gateway.is_probe_in_flight:
+                    gateway.silent_since = min(gateway.silent_since, now)
+
+    def _run_probe(self, index: int) -> None:
+        is_ready = self._probe(index)
+        with self._lock:
+            gateway = self._gateways[index]
+            if is_ready:
+                self.record_answer(index)
+                gateway.round_trips.append(time.monotonic() - gateway.probed_at)
+            gateway.is_probe_in_flight, gateway.is_unready = False, not is_ready

@@ -1,0 +1,299 @@
+//! Which gateway gets a call, and when the call is repeated elsewhere. It is independent of HTTP.
+//!
+//! A long poll is indistinguishable from a lost gateway, so a waiting call has its gateway probed.
+//! When that gateway stays silent while another answers, the call is hedged: it is sent there too,
+//! and the first answer counts.
+
+mod health;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    sync::{
+        Arc, Mutex, MutexGuard,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use tokio::time::{Instant, sleep_until};
+
+use health::Health;
+
+/// How long a gateway may take beyond a long poll before its attempt is abandoned.
+pub const DEFAULT_RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
+pub(crate) const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
+
+/// A call has its gateway probed at this fraction of its age, so probes grow with the logarithm of
+/// the wait, and a loss adds a bounded fraction to it.
+const PROBES_PER_AGE: u32 = 8;
+const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(20);
+const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// The least time between the probes with which new calls keep every gateway's rank current.
+const RANK_REFRESH_INTERVAL: Duration = Duration::from_millis(200);
+/// At 100 Mbit/s. A body delays the probes that share its uplink, and costs more to repeat.
+const UPLOAD_TIME_PER_BYTE: Duration = Duration::from_nanos(80);
+const MIN_BACKOFF: Duration = Duration::from_millis(50);
+const MAX_BACKOFF: Duration = Duration::from_secs(2);
+
+/// What [`Failover`] must know about a call.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CallProfile {
+    /// Only an idempotent call is hedged.
+    pub is_idempotent: bool,
+    pub body_bytes: usize,
+    /// The request has already outlasted a long poll, so it needs few probes.
+    pub is_repeated_poll: bool,
+}
+
+/// How one attempt at one gateway ended.
+pub enum AttemptOutcome<T> {
+    /// Ends the call.
+    Final(T),
+    /// A 429. Admission limits are those of the cluster, so no gateway is tried for this long.
+    Throttled(Duration),
+    /// A connection error or a 5xx. This gateway is not tried again for at least this long.
+    Unavailable(Duration),
+    TimedOut,
+}
+
+type Probe = dyn Fn(usize) -> BoxFuture<'static, bool> + Send + Sync;
+
+/// Shared by all calls of a client. It runs no task while no call does, except for probes in flight.
+pub struct Failover {
+    health: Arc<Mutex<Health>>,
+    gateway_count: usize,
+    response_timeout: Duration,
+    probe: Box<Probe>,
+    hedge_count: AtomicU64,
+}
+
+/// One call's history at one gateway.
+#[derive(Clone)]
+struct Slot {
+    sent_at: Option<Instant>,
+    retry_at: Instant,
+    backoff: Duration,
+    response_timeout: Duration,
+}
+
+impl Slot {
+    fn delay_retry(&mut self, earliest: Instant) {
+        // The jitter spreads the retries of clients that one event interrupted together.
+        self.retry_at = earliest + self.backoff.mul_f64(rand::random_range(0.5..1.0));
+        self.backoff = (self.backoff * 2).min(MAX_BACKOFF);
+    }
+}
+
+fn lock_health(health: &Mutex<Health>) -> MutexGuard<'_, Health> {
+    health.lock().expect("no holder of the lock panics")
+}
+
+impl Failover {
+    /// `probe` returns, within a timeout of its own, whether the gateway with that index is ready.
+    pub fn new(
+        gateway_count: usize,
+        response_timeout: Duration,
+        probe: impl Fn(usize) -> BoxFuture<'static, bool> + Send + Sync + 'static,
+    ) -> Self {
+        Self {
+            health: Arc::new(Mutex::new(Health::new(gateway_count))),
+            gateway_count,
+            response_timeout: response_timeout.min(MAX_TIMEOUT),
+            probe: Box::new(probe),
+            hedge_count: AtomicU64::new(0),
+        }
+    }
+
+    pub fn get_hedge_count(&self) -> u64 {
+        self.hedge_count.load(Ordering::Relaxed)
+    }
+
+    /// Makes later calls avoid a gateway whose failure showed only in a response's body.
+    pub fn report_failure(&self, gateway_index: usize) {
+        lock_health(&self.health).record_failure(gateway_index, Instant::now());
+    }
+
+    /// Suspends hedging after a 429 that did not pass through [`AttemptOutcome::Throttled`].
+    pub fn report_throttling(&self, retry_after: Duration) {
+        lock_health(&self.health).suspend_hedging(Instant::now() + retry_after.min(MAX_TIMEOUT));
+    }
+
+    /// Calls `send` with a gateway's index and a response timeout until an attempt is final. The
+    /// caller applies the deadline.
+    pub async fn execute<T, F: Future<Output = AttemptOutcome<T>>>(
+        &self,
+        profile: CallProfile,
+        send: impl Fn(usize, Duration) -> F,
+    ) -> T {
+        let started_at = Instant::now();
+        let slot = Slot {
+            sent_at: None,
+            retry_at: started_at,
+            backoff: MIN_BACKOFF,
+            response_timeout: self.response_timeout,
+        };
+        let mut call = Execution {
+            failover: self,
+            profile,
+            started_at,
+            slots: vec![slot; self.gateway_count],
+        };
+        lock_health(&self.health).earn_hedge_credit();
+        self.probe_gateways(0..self.gateway_count, RANK_REFRESH_INTERVAL);
+        let mut attempts = FuturesUnordered::new();
+        loop {
+            let now = Instant::now();
+            let next_index = match attempts.is_empty() {
+                true => lock_health(&self.health).select_gateway(call.list_candidates(now), now),
+                false => call.check_attempts(now),
+            };
+            if let Some(index) = next_index {
+                call.slots[index].sent_at = Some(now);
+                lock_health(&self.health).start_call(index);
+                let guard =
+                    scopeguard::guard((), move |()| lock_health(&self.health).finish_call(index));
+                let attempt = send(index, call.slots[index].response_timeout);
+                attempts.push(futures::FutureExt::map(attempt, move |outcome| {
+                    drop(guard);
+                    (index, outcome)
+                }));
+            }
+            tokio::select! {
+                biased;
+                Some((index, outcome)) = attempts.next() => {
+                    if let Some(result) = call.handle_outcome(index, outcome) {
+                        return result;
+                    }
+                }
+                () = sleep_until(call.get_next_timeout(now)) => {}
+            }
+        }
+    }
+
+    fn probe_gateways(&self, indexes: impl IntoIterator<Item = usize>, min_interval: Duration) {
+        if self.gateway_count < 2 {
+            return;
+        }
+        let (mut health, now) = (lock_health(&self.health), Instant::now());
+        let is_due = |index: &usize| health.start_probe(*index, min_interval, now);
+        let due_indexes = Vec::from_iter(indexes.into_iter().filter(is_due));
+        drop(health);
+        for index in due_indexes {
+            let (health, probe) = (self.health.clone(), (self.probe)(index));
+            // The guard also ends a probe whose runtime shuts down.
+            let mut is_ready = scopeguard::guard(false, move |is_ready| {
+                lock_health(&health).finish_probe(index, is_ready, Instant::now());
+            });
+            tokio::spawn(async move { *is_ready = probe.await });
+        }
+    }
+}
+
+/// The state of one call.
+struct Execution<'a> {
+    failover: &'a Failover,
+    profile: CallProfile,
+    started_at: Instant,
+    slots: Vec<Slot>,
+}
+
+impl Execution<'_> {
+    fn list_candidates(&self, now: Instant) -> impl Iterator<Item = usize> {
+        let slots = self.slots.iter().enumerate();
+        slots.filter_map(move |(index, slot)| {
+            (slot.sent_at.is_none() && slot.retry_at <= now).then_some(index)
+        })
+    }
+
+    /// Returns the latest attempt, if it can be hedged, and the end of its upload. Earlier attempts
+    /// in flight have already been found silent.
+    fn get_watched_attempt(&self) -> Option<(usize, Instant)> {
+        let slots = self.slots.iter().enumerate();
+        let (sent_at, index) = slots
+            .filter_map(|(index, slot)| Some((slot.sent_at?, index)))
+            .max()?;
+        let upload_time = UPLOAD_TIME_PER_BYTE.mul_f64(self.profile.body_bytes as f64);
+        (self.profile.is_idempotent && self.slots.len() > 1)
+            .then_some((index, sent_at + upload_time))
+    }
+
+    fn get_probe_interval(&self, now: Instant) -> Duration {
+        match self.profile.is_repeated_poll {
+            true => MAX_PROBE_INTERVAL,
+            false => ((now - self.started_at) / PROBES_PER_AGE)
+                .clamp(MIN_PROBE_INTERVAL, MAX_PROBE_INTERVAL),
+        }
+    }
+
+    /// Sends the probes that are due, and returns the gateway for a hedge, if one is due.
+    fn check_attempts(&self, now: Instant) -> Option<usize> {
+        let (index, uploaded_at) = self.get_watched_attempt()?;
+        let (failover, interval) = (self.failover, self.get_probe_interval(now));
+        if !lock_health(&failover.health).is_heard_since(index, now - interval / 2) {
+            failover.probe_gateways([index], interval / 2);
+        }
+        let mut health = lock_health(&failover.health);
+        if now < health.get_silence_deadline(index)?.max(uploaded_at) || !health.can_hedge(now) {
+            return None;
+        }
+        let Some(target) = health.select_hedge_target(index, self.list_candidates(now), now) else {
+            drop(health);
+            failover.probe_gateways(self.list_candidates(now), interval / 2);
+            return None;
+        };
+        health.charge_hedge();
+        failover.hedge_count.fetch_add(1, Ordering::Relaxed);
+        Some(target)
+    }
+
+    fn get_next_timeout(&self, now: Instant) -> Instant {
+        if self.slots.iter().all(|slot| slot.sent_at.is_none()) {
+            let retry_times = self.slots.iter().map(|slot| slot.retry_at);
+            return retry_times.min().unwrap_or(now + MAX_TIMEOUT);
+        }
+        let Some((index, uploaded_at)) = self.get_watched_attempt() else {
+            return now + MAX_TIMEOUT;
+        };
+        let next_probe_at = now + self.get_probe_interval(now);
+        let deadline = lock_health(&self.failover.health).get_silence_deadline(index);
+        match deadline.map(|deadline| deadline.max(uploaded_at)) {
+            None => next_probe_at,
+            Some(deadline) if now < deadline => next_probe_at.min(deadline),
+            // The hedge waits for a target's answer, at intervals that double.
+            Some(deadline) => next_probe_at.min(now + (now - deadline) + Duration::from_millis(1)),
+        }
+    }
+
+    fn handle_outcome<T>(&mut self, index: usize, outcome: AttemptOutcome<T>) -> Option<T> {
+        let (mut health, now) = (lock_health(&self.failover.health), Instant::now());
+        let slot = &mut self.slots[index];
+        slot.sent_at = None;
+        match outcome {
+            AttemptOutcome::Final(result) => {
+                health.record_answer(index, now);
+                return Some(result);
+            }
+            AttemptOutcome::Throttled(retry_after) => {
+                slot.delay_retry(now + retry_after.min(MAX_TIMEOUT));
+                let retry_at = slot.retry_at;
+                for slot in &mut self.slots {
+                    slot.retry_at = slot.retry_at.max(retry_at);
+                }
+                health.record_answer(index, now);
+                health.suspend_hedging(retry_at);
+            }
+            AttemptOutcome::Unavailable(retry_after) => {
+                slot.delay_retry(slot.retry_at.max(now + retry_after.min(MAX_TIMEOUT)));
+                health.record_failure(index, now);
+            }
+            AttemptOutcome::TimedOut => {
+                slot.delay_retry(slot.retry_at.max(now));
+                slot.response_timeout = (slot.response_timeout * 2).min(MAX_TIMEOUT);
+                health.record_failure(index, now);
+            }
+        }
+        None
+    }
+}

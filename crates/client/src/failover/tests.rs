@@ -1,0 +1,160 @@
+//! Failover in virtual time, against modelled gateways.
+
+use futures::{FutureExt, future::join_all};
+use tokio::time::sleep;
+
+use super::*;
+
+const ROUND_TRIP: Duration = Duration::from_millis(2);
+const SIGNING_TIME: Duration = Duration::from_millis(90);
+const SUBMISSION: CallProfile = CallProfile {
+    is_idempotent: true,
+    body_bytes: 0,
+    is_repeated_poll: false,
+};
+
+#[derive(Clone, Copy, PartialEq)]
+enum State {
+    Working,
+    Silent,
+    /// Answers probes with 503, and holds calls.
+    Leaderless,
+    Throttling,
+}
+
+struct Cluster {
+    states: Arc<Mutex<Vec<State>>>,
+    probe_count: Arc<AtomicU64>,
+    failover: Failover,
+}
+
+impl Cluster {
+    fn new() -> Self {
+        let states = Arc::new(Mutex::new(vec![State::Working; 5]));
+        let probe_count = Arc::new(AtomicU64::new(0));
+        let (probed_states, counter) = (states.clone(), probe_count.clone());
+        let failover = Failover::new(5, DEFAULT_RESPONSE_TIMEOUT, move |index| {
+            counter.fetch_add(1, Ordering::Relaxed);
+            let state = probed_states.lock().unwrap()[index];
+            let delay = match state {
+                State::Silent => DEFAULT_RESPONSE_TIMEOUT,
+                _ => ROUND_TRIP,
+            };
+            let is_ready = matches!(state, State::Working | State::Throttling);
+            sleep(delay).map(move |()| is_ready).boxed()
+        });
+        Self {
+            states,
+            probe_count,
+            failover,
+        }
+    }
+
+    async fn create_warm() -> Self {
+        let cluster = Self::new();
+        cluster.measure_added_wait_ms(SUBMISSION).await;
+        cluster
+    }
+
+    fn set_states(&self, indexes: std::ops::Range<usize>, state: State) {
+        self.states.lock().unwrap()[indexes].fill(state);
+    }
+
+    async fn execute_call(&self, profile: CallProfile, duration: Duration) {
+        let get_state = |index: usize| self.states.lock().unwrap()[index];
+        let send = |index, response_timeout| async move {
+            if get_state(index) == State::Throttling {
+                return AttemptOutcome::Throttled(Duration::from_secs(10));
+            }
+            sleep(duration).await;
+            if get_state(index) == State::Working {
+                return AttemptOutcome::Final(());
+            }
+            sleep(response_timeout).await;
+            AttemptOutcome::TimedOut
+        };
+        self.failover.execute(profile, send).await;
+    }
+
+    async fn measure_added_wait_ms(&self, profile: CallProfile) -> u128 {
+        let started_at = Instant::now();
+        self.execute_call(profile, SIGNING_TIME).await;
+        (started_at.elapsed() - SIGNING_TIME).as_millis()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn call_is_hedged_once_past_two_lost_gateways() {
+    for state in [State::Silent, State::Leaderless] {
+        let cluster = Cluster::create_warm().await;
+        cluster.set_states(0..2, state);
+        let added_wait_ms = cluster.measure_added_wait_ms(SUBMISSION).await;
+        assert!((60..90).contains(&added_wait_ms), "{added_wait_ms}");
+        assert_eq!(cluster.measure_added_wait_ms(SUBMISSION).await, 0);
+        assert_eq!(cluster.failover.get_hedge_count(), 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_client_leaves_a_gateway_that_never_answers() {
+    let cluster = Cluster::new();
+    cluster.set_states(0..2, State::Silent);
+    assert_eq!(cluster.measure_added_wait_ms(SUBMISSION).await, 20);
+}
+
+#[tokio::test(start_paused = true)]
+async fn long_wait_at_a_working_gateway_costs_few_probes_and_no_hedge() {
+    let cluster = Cluster::new();
+    cluster
+        .execute_call(SUBMISSION, Duration::from_secs(2))
+        .await;
+    assert!((10..40).contains(&cluster.probe_count.load(Ordering::Relaxed)));
+    assert_eq!(cluster.failover.get_hedge_count(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_body_is_hedged_later_and_a_call_that_is_not_idempotent_never() {
+    let large = CallProfile {
+        body_bytes: 8 << 20,
+        ..SUBMISSION
+    };
+    for (profile, expected_ms) in [(large, 600..800), (CallProfile::default(), 3000..3200)] {
+        let cluster = Cluster::create_warm().await;
+        cluster.set_states(0..1, State::Silent);
+        assert!(expected_ms.contains(&cluster.measure_added_wait_ms(profile).await));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_hedge_while_every_gateway_is_silent() {
+    let cluster = Cluster::create_warm().await;
+    cluster.set_states(0..5, State::Silent);
+    let call = cluster.execute_call(SUBMISSION, SIGNING_TIME);
+    tokio::time::timeout(Duration::from_secs(60), call)
+        .await
+        .unwrap_err();
+    assert_eq!(cluster.failover.get_hedge_count(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_hedge_until_retry_after_has_passed() {
+    let cluster = Cluster::create_warm().await;
+    cluster.set_states(0..1, State::Throttling);
+    assert!(
+        cluster
+            .execute_call(SUBMISSION, SIGNING_TIME)
+            .now_or_never()
+            .is_none()
+    );
+    cluster.set_states(0..1, State::Silent);
+    cluster.execute_call(SUBMISSION, SIGNING_TIME).await;
+    assert_eq!(cluster.failover.get_hedge_count(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn hedges_stay_within_their_budget() {
+    let cluster = Cluster::create_warm().await;
+    cluster.set_states(0..2, State::Silent);
+    join_all((0..2000).map(|_| cluster.execute_call(SUBMISSION, SIGNING_TIME))).await;
+    assert_eq!(cluster.failover.get_hedge_count(), 16 + 2000 / 20);
+}
