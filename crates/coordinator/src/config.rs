@@ -8,6 +8,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use frostproof_node::{LogConfig, deserialize_path, load_config, resolve_path};
+use frostproof_protocol::wire::Credit;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -78,6 +79,7 @@ pub struct SchedulingConfig {
     pub ping_interval_ms: u64,
     /// The most attempts in flight that have not failed or timed out.
     pub max_live_attempts: usize,
+    /// With `max_pending_bytes`, the credit that the gateway leader gets.
     pub max_pending_requests: usize,
     pub max_pending_bytes: usize,
 }
@@ -106,13 +108,20 @@ impl Default for SchedulingConfig {
             doubt_threshold_ms: 2000,
             ping_interval_ms: 30_000,
             max_live_attempts: 1536,
-            max_pending_requests: 200_000,
-            max_pending_bytes: 1 << 30,
+            max_pending_requests: 2048,
+            max_pending_bytes: 64 << 20,
         }
     }
 }
 
 impl SchedulingConfig {
+    pub(crate) fn get_credit(&self) -> Credit {
+        Credit {
+            request_count: self.max_pending_requests as u32,
+            size_bytes: self.max_pending_bytes as u64,
+        }
+    }
+
     pub fn validate(&self) -> anyhow::Result<()> {
         for (name, value, range) in [
             ("pool_size", self.pool_size.into(), 0..=64),

@@ -6,6 +6,7 @@
 
 mod config;
 mod driver;
+mod gateways;
 mod hooks;
 mod job;
 mod machine;

@@ -368,12 +368,16 @@ impl Coordinator {
             && let Some(request) = self.remove_request(request_id)
         {
             self.metrics.signatures.inc();
-            self.send_to_leader(CoordinatorToGateway::Signed {
-                request_id,
-                signature,
-                attempt_count: request.attempt_count,
-                attempts: request.summaries,
-            });
+            self.gateways.send_result(
+                now,
+                &request.dispatch,
+                CoordinatorToGateway::Signed {
+                    request_id,
+                    signature,
+                    attempt_count: request.attempt_count,
+                    attempts: request.summaries,
+                },
+            );
         }
         self.remove_attempt(round_counter);
     }

@@ -134,14 +134,11 @@ impl Coordinator {
     }
 
     pub(super) fn resend_transcripts(&mut self, now: Duration, is_new_link: bool) {
-        let Some(leader) = &self.leader else {
-            return;
-        };
         for (transcript, sent_at) in self.blame.transcripts.values_mut() {
             if is_new_link || now >= *sent_at + RESEND_INTERVAL {
                 *sent_at = now;
                 let message = CoordinatorToGateway::Transcript(Box::new(transcript.clone()));
-                self.outputs.push_back(Output::Gateway(leader.key, message));
+                self.gateways.send_to_leader(message);
             }
         }
     }

@@ -4,25 +4,12 @@ use std::time::Duration;
 
 use frostproof_protocol::{
     PublicKey, Role,
-    wire::{
-        COORDINATOR_HEARTBEAT_INTERVAL_MS, CoordinatorToGateway, GatewayToCoordinator,
-        MAX_SLOW_SIGNER_COUNT, SlowSigner,
-    },
+    wire::{CoordinatorToGateway, GatewayToCoordinator, MAX_SLOW_SIGNER_COUNT, SlowSigner},
 };
 
-use super::{Coordinator, Timer};
-use crate::Output;
+use super::Coordinator;
 
-const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(COORDINATOR_HEARTBEAT_INTERVAL_MS);
-const STATUS_INTERVAL: Duration = Duration::from_secs(1);
-
-pub struct Leader {
-    pub key: PublicKey,
-    term: u64,
-    next_heartbeat_at: Duration,
-    next_status_at: Duration,
-    has_slow_signers: bool,
-}
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Coordinator {
     pub(super) fn handle_gateway_message(
@@ -31,7 +18,7 @@ impl Coordinator {
         key: PublicKey,
         message: GatewayToCoordinator,
     ) {
-        let is_leader = self.leader.as_ref().is_some_and(|leader| leader.key == key);
+        let is_leader = self.gateways.get_leader() == Some(key);
         match message {
             GatewayToCoordinator::Leader { term } => self.handle_leader(now, key, term),
             _ if !is_leader => {}
@@ -68,59 +55,50 @@ impl Coordinator {
 
     /// Holds outlast a leader change: P4's limit still applies, and they expire within a second.
     fn handle_leader(&mut self, now: Duration, key: PublicKey, term: u64) {
-        let is_gateway =
-            (self.manifest.get_peer(&key)).is_some_and(|peer| peer.role == Role::Gateway);
-        if !is_gateway
-            || self
-                .leader
-                .as_ref()
-                .is_some_and(|leader| term < leader.term)
-        {
-            return;
+        if self.is_gateway(&key) && self.gateways.accept_leader(key, term) {
+            self.send_status(now);
+            let mut request_ids = Vec::from_iter(self.request_serials.keys().copied());
+            request_ids.sort_unstable();
+            self.gateways.send_handover(now, request_ids);
+            self.resend_transcripts(now, true);
+            self.next_report_at = now + REPORT_INTERVAL;
         }
-        self.remove_all_requests();
-        self.leader = Some(Leader {
-            key,
-            term,
-            next_heartbeat_at: now,
-            next_status_at: now,
-            has_slow_signers: false,
-        });
-        self.metrics.has_leader.set(1);
-        self.resend_transcripts(now, true);
-        self.handle_heartbeat_timer(now, now);
     }
 
-    pub(super) fn disconnect_gateway(&mut self, key: PublicKey) {
-        if self.leader.take_if(|leader| leader.key == key).is_some() {
-            self.remove_all_requests();
-            self.metrics.has_leader.set(0);
-            self.metrics.pending_requests.set(0);
-        }
+    pub(super) fn is_gateway(&self, key: &PublicKey) -> bool {
+        (self.manifest.get_peer(key)).is_some_and(|peer| peer.role == Role::Gateway)
     }
 
     pub(super) fn send_to_leader(&mut self, message: CoordinatorToGateway) {
-        if let Some(leader) = &self.leader {
-            self.outputs.push_back(Output::Gateway(leader.key, message));
-        }
+        self.gateways.send_to_leader(message);
     }
 
-    pub(super) fn handle_heartbeat_timer(&mut self, now: Duration, deadline: Duration) {
-        let Some(leader) =
-            (self.leader.as_mut()).filter(|leader| leader.next_heartbeat_at == deadline)
-        else {
-            return;
+    pub(super) fn send_status(&mut self, now: Duration) {
+        let get_timeout = |index: usize| {
+            let link = &self.signers[index].link;
+            link.is_ready
+                .then(|| link.get_timeout(now, self.margin.get_margin(now)))
         };
-        leader.next_heartbeat_at = now + HEARTBEAT_INTERVAL;
-        let is_status_due = now >= leader.next_status_at;
-        self.set_timer(now + HEARTBEAT_INTERVAL, Timer::Heartbeat);
-        self.send_to_leader(CoordinatorToGateway::Heartbeat {
-            ready_signer_count: self.ready_signer_count,
-        });
-        if is_status_due {
+        if let Some(index) = self
+            .reachability
+            .select_signer(now, self.signers.len(), get_timeout)
+        {
+            self.send_ping(now, index);
+        }
+        let is_working = !self.reachability.is_isolated(now);
+        self.gateways
+            .send_status(now, self.ready_signer_count * u32::from(is_working));
+        if now >= self.next_report_at {
+            self.next_report_at = now + REPORT_INTERVAL;
             self.send_slow_signers(now);
             self.resend_transcripts(now, false);
+            if self.gateways.is_handover_expired(now) {
+                self.remove_all_requests();
+            }
         }
+        self.metrics
+            .has_leader
+            .set(self.gateways.get_leader().is_some().into());
         let metrics = &self.metrics;
         metrics.pending_requests.set(self.requests.len() as i64);
         metrics.live_attempts.set(self.live_attempt_count as i64);
@@ -148,14 +126,6 @@ impl Coordinator {
                 }
             })
             .collect();
-        let Some(leader) = &mut self.leader else {
-            return;
-        };
-        leader.next_status_at = now + STATUS_INTERVAL;
-        // An empty list is sent once, to clear the last one.
-        let has_slow_signers = !slow_signers.is_empty();
-        if std::mem::replace(&mut leader.has_slow_signers, has_slow_signers) || has_slow_signers {
-            self.send_to_leader(CoordinatorToGateway::SlowSigners(slow_signers));
-        }
+        self.gateways.send_slow_signers(slow_signers);
     }
 }

@@ -26,11 +26,14 @@ use frostproof_protocol::{
 use rand::{Rng, RngExt, SeedableRng, rngs::StdRng};
 
 use self::{
-    attempt::Attempt, blame::Blame, gateway::Leader, package_batch::PackageBatch, queues::Queues,
-    request::Request, scheduler::Budgets, share_checks::ShareChecks,
+    attempt::Attempt, blame::Blame, package_batch::PackageBatch, queues::Queues, request::Request,
+    scheduler::Budgets, share_checks::ShareChecks,
 };
 use crate::{
-    Input, Job, JobResult, Metrics, Output, SchedulingConfig, job::Outcome, signer::SignerState,
+    Input, Job, JobResult, Metrics, Output, SchedulingConfig,
+    gateways::Gateways,
+    job::Outcome,
+    signer::{SignerState, reachability::Reachability},
     timeout_margin::TimeoutMargin,
 };
 
@@ -57,7 +60,9 @@ pub struct Coordinator {
     groups: Vec<GroupState>,
     group_indices: HashMap<Hash, usize>,
 
-    leader: Option<Leader>,
+    gateways: Gateways,
+    reachability: Reachability,
+    next_report_at: Duration,
     is_banned: bool,
     /// By serial number. A request that is dropped and dispatched again gets a new one.
     requests: HashMap<u64, Request>,
@@ -113,7 +118,6 @@ enum Timer {
     Ping { signer_index: usize },
     CommitmentRequest { signer_index: usize },
     Hold { request_id: RequestId },
-    Heartbeat,
 }
 
 impl Coordinator {
@@ -139,7 +143,9 @@ impl Coordinator {
             margin: TimeoutMargin::new(Duration::from_millis(config.timeout_margin_ms)),
             groups: Vec::new(),
             group_indices: HashMap::new(),
-            leader: None,
+            gateways: Gateways::new(config.get_credit()),
+            reachability: Reachability::default(),
+            next_report_at: Duration::ZERO,
             is_banned: false,
             requests: HashMap::new(),
             request_serials: HashMap::new(),
@@ -197,6 +203,8 @@ impl Coordinator {
                 self.disconnect_peer(now, key);
                 if let Some(&signer_index) = self.signer_indices.get(&key) {
                     self.connect_signer(now, signer_index);
+                } else if self.is_gateway(&key) {
+                    self.gateways.connect_gateway(now, key);
                 }
             }
             Input::Disconnected(key) => self.disconnect_peer(now, key),
@@ -247,22 +255,31 @@ impl Coordinator {
                 Timer::Hold { request_id } => {
                     self.remove_holds(request_id, |hold| hold.expires_at <= now);
                 }
-                Timer::Heartbeat => self.handle_heartbeat_timer(now, deadline),
             }
+        }
+        if self.gateways.get_next_status_time() <= now {
+            self.send_status(now);
         }
         self.start_queued_work(now);
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
         let timer_at = self.timers.peek().map(|Reverse((deadline, _))| *deadline);
-        [timer_at, self.refill_at, self.batch.deadline]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            timer_at,
+            Some(self.gateways.get_next_status_time()),
+            self.refill_at,
+            self.batch.deadline,
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.outputs.pop_front()
+        self.outputs
+            .pop_front()
+            .or_else(|| self.gateways.poll_output())
     }
 
     pub fn poll_job(&mut self) -> Option<Job> {
@@ -294,7 +311,7 @@ impl Coordinator {
     fn disconnect_peer(&mut self, now: Duration, key: PublicKey) {
         match self.signer_indices.get(&key) {
             Some(&signer_index) => self.disconnect_signer(now, signer_index),
-            None => self.disconnect_gateway(key),
+            None => self.gateways.disconnect_gateway(now, key),
         }
     }
 

@@ -81,10 +81,16 @@ impl Coordinator {
     pub(super) fn handle_dispatch(&mut self, now: Duration, dispatch: Dispatch) {
         let request_id = dispatch.request_id;
         let request_serial = self.request_serials.get(&request_id);
-        if let Some(request) = request_serial.and_then(|serial| self.requests.get_mut(serial)) {
+        if let Some(request) = request_serial.and_then(|serial| self.requests.get_mut(serial))
+            && request.dispatch.authorization == dispatch.authorization
+        {
             // A policy may have changed. The signed declines stay until their members send shares.
             request.recent_decline_mask = 0;
             request.has_reported_unable = false;
+            return;
+        }
+        self.remove_request(request_id);
+        if self.gateways.resend_result(&dispatch) {
             return;
         }
         let pending_bytes = self.pending_bytes + dispatch.statement.get_size_bytes();

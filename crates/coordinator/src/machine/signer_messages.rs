@@ -69,6 +69,7 @@ impl Coordinator {
         }
         link.last_heard_at = now;
         link.has_timed_out = false;
+        self.reachability.record_message(now);
         let unsolicited_count = match message {
             SignerToCoordinator::Pong { token } => f64::from(!link.latency.handle_pong(now, token)),
             SignerToCoordinator::Commitments {
@@ -268,7 +269,7 @@ impl Coordinator {
         }
     }
 
-    fn send_ping(&mut self, now: Duration, signer_index: usize) {
+    pub(super) fn send_ping(&mut self, now: Duration, signer_index: usize) {
         let latency = &mut self.signers[signer_index].link.latency;
         let max_interval = Duration::from_millis(self.config.ping_interval_ms);
         let token = latency.start_ping(now, max_interval, self.rng.random());

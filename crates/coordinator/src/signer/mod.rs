@@ -3,6 +3,7 @@
 mod demotion;
 mod latency;
 mod pool;
+pub mod reachability;
 
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -130,7 +131,7 @@ impl SignerState {
 impl LinkState {
     /// Returns the time for which the signer could have been paused without this coordinator knowing.
     pub fn get_doubt(&self, now: Duration) -> Duration {
-        (now.saturating_sub(self.last_heard_at) + self.latency.get_round_trip()).min(MAX_DOUBT)
+        (now.saturating_sub(self.last_reply_at) + self.latency.get_round_trip()).min(MAX_DOUBT)
     }
 
     /// Returns the timeout of a package that is not queued behind others.

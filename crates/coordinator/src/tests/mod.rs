@@ -3,6 +3,7 @@
 mod blame;
 mod config;
 mod gateway;
+mod handover;
 mod load;
 mod network;
 mod random_faults;

@@ -38,6 +38,8 @@ pub fn ms(milliseconds: u64) -> Duration {
 pub fn create_single_set_config() -> SchedulingConfig {
     SchedulingConfig {
         extra_sets: ExtraSets::Never,
+        // The scripted gateway does not wait for credit.
+        max_pending_requests: 20_000,
         ..SchedulingConfig::default()
     }
 }
@@ -71,7 +73,12 @@ pub struct Network {
     pub requests: Vec<RequestRecord>,
     pub signed_count: usize,
     pub events: Vec<(Duration, Event)>,
-    /// All but `Signed` and `Heartbeat`.
+    /// The gateway that dispatches. The others lose all messages but `Status`.
+    pub leader_index: usize,
+    /// The last one that each gateway received.
+    pub statuses: HashMap<PublicKey, CoordinatorToGateway>,
+    pub retained_ids: Vec<RequestId>,
+    /// All but `Signed`, `Status` and `Retained`.
     pub gateway_messages: Vec<CoordinatorToGateway>,
     pub closed_links: Vec<PublicKey>,
     /// Requests for commitments, and pings.
@@ -144,6 +151,9 @@ impl Network {
             requests: Vec::new(),
             signed_count: 0,
             events: Vec::new(),
+            leader_index: 0,
+            statuses: HashMap::new(),
+            retained_ids: Vec::new(),
             gateway_messages: Vec::new(),
             closed_links: Vec::new(),
             control_message_count: 0,
@@ -174,6 +184,11 @@ impl Network {
 
     /// Announces a leader, connects all signers and lets the first pings return.
     pub fn start(&mut self) {
+        for gateway in &self.manifest.clone().get_document().gateways {
+            for coordinator_index in 0..self.coordinators.len() {
+                self.deliver_input(coordinator_index, Input::Connected(gateway.key));
+            }
+        }
         self.broadcast_from_gateway(GatewayToCoordinator::Leader { term: 1 });
         for signer_index in 0..self.signers.len() {
             self.connect_signer(signer_index);
@@ -230,7 +245,7 @@ impl Network {
 
     pub fn broadcast_from_gateway(&mut self, message: GatewayToCoordinator) {
         for coordinator_index in 0..self.coordinators.len() {
-            let input = Input::Gateway(self.get_gateway_key(0), message.clone());
+            let input = Input::Gateway(self.get_gateway_key(self.leader_index), message.clone());
             self.deliver_input(coordinator_index, input);
         }
     }
@@ -265,7 +280,7 @@ impl Network {
         let message = GatewayToCoordinator::Dispatch(dispatch);
         self.deliver_input(
             coordinator_index,
-            Input::Gateway(self.get_gateway_key(0), message),
+            Input::Gateway(self.get_gateway_key(self.leader_index), message),
         );
     }
 
@@ -428,6 +443,10 @@ impl Network {
                         self.schedule_delivery(time, coordinator_index, delivery);
                     }
                 }
+                Output::Gateway(key, status @ CoordinatorToGateway::Status { .. }) => {
+                    self.statuses.insert(key, status);
+                }
+                Output::Gateway(key, _) if key != self.get_gateway_key(self.leader_index) => {}
                 Output::Gateway(_, message) => self.handle_gateway_message(message),
                 Output::CloseLink(key) => self.closed_links.push(key),
                 Output::Event(event) => self.events.push((self.now, event)),
@@ -437,7 +456,7 @@ impl Network {
 
     fn handle_gateway_message(&mut self, message: CoordinatorToGateway) {
         match message {
-            CoordinatorToGateway::Heartbeat { .. } => {}
+            CoordinatorToGateway::Retained { request_ids } => self.retained_ids = request_ids,
             CoordinatorToGateway::Signed {
                 request_id,
                 signature,

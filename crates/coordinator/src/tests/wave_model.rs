@@ -191,7 +191,7 @@ fn run_wave(
                 let message = GatewayToCoordinator::Leader { term: 2 };
                 network.deliver_input(
                     coordinator_count,
-                    Input::Gateway(network.get_gateway_key(0), message),
+                    Input::Gateway(network.get_gateway_key(1), message),
                 );
                 for (index, &(group_index, coordinator_index)) in placements.iter().enumerate() {
                     if coordinator_index == coordinator_count

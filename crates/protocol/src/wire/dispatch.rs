@@ -99,8 +99,7 @@ pub enum CoordinatorToGateway {
     /// The heartbeat, which goes to every gateway, and at once on a new link. A coordinator is
     /// working if `ready_signer_count` is not zero.
     Status {
-        /// The signers that have offered commitments and are not silent. It is zero if requests
-        /// time out while nothing arrives from any signer.
+        /// The signers that have offered commitments on their links, or zero while none answers.
         ready_signer_count: u32,
         credit: Credit,
     },

@@ -1,0 +1,50 @@
+//! Notices that this coordinator reaches no signer, although its links are still open.
+//!
+//! One group's silence says nothing about the others, so a pause in all replies starts pings to
+//! one signer after another, and only their silence counts.
+
+use std::time::Duration;
+
+use crate::gateways::STATUS_INTERVAL;
+
+/// A gap in a peer's messages that scheduling delays rarely cause. Gateways allow coordinators the same.
+pub const SILENCE_TIMEOUT: Duration = STATUS_INTERVAL.saturating_mul(3);
+
+#[derive(Default)]
+pub struct Reachability {
+    last_message_at: Duration,
+    /// Since the last message: when the earliest ping, and the next few, will have timed out.
+    ping_deadline: Option<Duration>,
+    last_pinged_index: usize,
+}
+
+impl Reachability {
+    pub fn record_message(&mut self, now: Duration) {
+        self.last_message_at = now;
+        self.ping_deadline = None;
+    }
+
+    pub fn is_isolated(&self, now: Duration) -> bool {
+        self.ping_deadline.is_some_and(|deadline| deadline <= now)
+    }
+
+    /// Returns the index of a signer to ping, if all are quiet. `get_timeout` returns a signer's
+    /// timeout, or `None` if it is not ready.
+    pub fn select_signer(
+        &mut self,
+        now: Duration,
+        signer_count: usize,
+        get_timeout: impl Fn(usize) -> Option<Duration>,
+    ) -> Option<usize> {
+        if now < self.last_message_at + SILENCE_TIMEOUT {
+            return None;
+        }
+        let (index, timeout) = (1..=signer_count)
+            .map(|offset| (self.last_pinged_index + offset) % signer_count)
+            .find_map(|index| Some((index, get_timeout(index)?)))?;
+        let deadline = now + timeout + SILENCE_TIMEOUT;
+        self.ping_deadline = Some(deadline.min(self.ping_deadline.unwrap_or(deadline)));
+        self.last_pinged_index = index;
+        Some(index)
+    }
+}
