@@ -1,22 +1,18 @@
 //! Connects the state machine to links, timers, signals and the thread pool.
 
-use std::{collections::HashMap, num::NonZeroUsize, sync::Arc, time::Duration};
+use std::{num::NonZeroUsize, rc::Rc, sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
-use bytes::Bytes;
 use frostproof_node::{
-    ReloadSignal, VmGeneration, disable_core_dumps, init_logging, lock_data_directory,
-    raise_open_file_limit, serve_metrics, wait_for_shutdown,
+    Dialers, EncodedMessage, LinkTable, PeerEvent, ReloadSignal, VmGeneration, disable_core_dumps,
+    init_logging, lock_data_directory, raise_open_file_limit, serve_metrics, wait_for_shutdown,
 };
 use frostproof_protocol::{
     Manifest, PublicKey, Role, get_public_key,
-    wire::{MAX_FRAME_BYTES, decode_message, encode_message},
+    wire::{CoordinatorToSigner, MAX_FRAME_BYTES, SignBatch, decode_message},
 };
 use frostproof_provision::{load_node_manifest, load_signing_key};
-use frostproof_transport::{
-    Identity, Link, LinkEvent, LinkId, LinkOptions, ListenerGuard, TaskGuard, spawn_dialer,
-    spawn_listener,
-};
+use frostproof_transport::{Identity, LinkEvent, LinkOptions, ListenerGuard, spawn_listener};
 use prometheus_client::registry::Registry;
 use tokio::{
     sync::{mpsc, watch},
@@ -80,28 +76,19 @@ async fn serve(config: Config, hooks: impl Hooks) -> anyhow::Result<()> {
         reload_signal,
         manifest_sender,
     ));
-    let connector = hooks.get_connector();
-    let mut dialers: HashMap<(PublicKey, String), TaskGuard> = HashMap::new();
+    let options = LinkOptions {
+        max_frame_bytes: MAX_FRAME_BYTES,
+        // A restarted gateway may become the leader at once.
+        max_reconnect_backoff: Duration::from_millis(250),
+        // Heartbeats on a link that fails in one direction would hide that from the
+        // leader. There are few of these links, so frequent probes cost nothing.
+        idle_timeout: Duration::from_secs(10),
+        ..LinkOptions::default()
+    };
+    let mut dialers = Dialers::new(identity, options, hooks.get_connector(), gateway_sender);
     let mut update_dialers = |manifest: &Manifest| {
-        let mut old_dialers = std::mem::take(&mut dialers);
-        for gateway in &manifest.get_document().gateways {
-            let target = (gateway.key, gateway.address.clone());
-            let dialer = old_dialers.remove(&target).unwrap_or_else(|| {
-                let options = LinkOptions {
-                    max_frame_bytes: MAX_FRAME_BYTES,
-                    // A restarted gateway may become the leader at once.
-                    max_reconnect_backoff: Duration::from_millis(250),
-                    // Heartbeats on a link that fails in one direction would hide that from the
-                    // leader. There are few of these links, so frequent probes cost nothing.
-                    idle_timeout: Duration::from_secs(10),
-                    ..LinkOptions::default()
-                };
-                let (address, events) = (gateway.address.clone(), gateway_sender.clone());
-                let (identity, connector) = (identity.clone(), connector.clone());
-                spawn_dialer(identity, address, gateway.key.0, options, connector, events)
-            });
-            dialers.insert(target, dialer);
-        }
+        let gateways = manifest.get_document().gateways.iter();
+        dialers.set_targets(gateways.map(|gateway| (gateway.key, &gateway.address)));
     };
     update_dialers(&manifest);
 
@@ -124,8 +111,7 @@ async fn serve(config: Config, hooks: impl Hooks) -> anyhow::Result<()> {
     let mut driver = Driver {
         machine: HookedCoordinator::new(coordinator, hooks),
         started_at: Instant::now(),
-        links: HashMap::new(),
-        link_peers: HashMap::new(),
+        links: LinkTable::default(),
         result_sender,
         vm_generation,
     };
@@ -223,9 +209,7 @@ async fn reload_manifests(
 struct Driver<H> {
     machine: HookedCoordinator<H>,
     started_at: Instant,
-    /// The newest link of each peer.
-    links: HashMap<PublicKey, Link>,
-    link_peers: HashMap<LinkId, PublicKey>,
+    links: LinkTable,
     result_sender: mpsc::UnboundedSender<JobResult>,
     vm_generation: VmGeneration,
 }
@@ -237,90 +221,83 @@ impl<H: Hooks> Driver<H> {
 
     fn handle_event(&mut self, role: Role, event: LinkEvent) {
         let now = self.get_time();
-        match event {
-            LinkEvent::Connected(link) => {
-                let key = PublicKey(link.get_peer_key());
-                if (self.links.get(&key)).is_some_and(|other| other.get_id() > link.get_id()) {
-                    return link.close();
+        self.links.push_event(event);
+        while let Some(event) = self.links.poll_event() {
+            match event {
+                PeerEvent::Connected(key) => self.machine.handle_input(now, Input::Connected(key)),
+                PeerEvent::Disconnected(key) => {
+                    self.machine.handle_input(now, Input::Disconnected(key));
+                    self.flush_outputs();
                 }
-                self.close_link(key);
-                // Outputs for the old link must not reach the new one.
-                self.flush_outputs();
-                self.link_peers.insert(link.get_id(), key);
-                self.links.insert(key, link);
-                self.machine.handle_input(now, Input::Connected(key));
-            }
-            LinkEvent::Disconnected(link_id) => {
-                if let Some(&key) = self.link_peers.get(&link_id) {
-                    self.close_link(key);
-                }
-            }
-            LinkEvent::Frame(link_id, frame) => {
-                let Some(&key) = self.link_peers.get(&link_id) else {
-                    return;
-                };
-                let input = if role == Role::Signer {
-                    decode_message(&frame).map(|message| Input::Signer(key, message))
-                } else {
-                    decode_message(&frame).map(|message| Input::Gateway(key, message))
-                };
-                match input {
-                    Ok(input) => self.machine.handle_input(now, input),
-                    Err(error) => {
-                        tracing::warn!(peer_key = %key, %error, "closing a link");
-                        (self
-                            .machine
-                            .get_coordinator()
-                            .get_metrics()
-                            .malformed_messages)
-                            .inc();
-                        self.close_link(key);
-                    }
-                }
+                PeerEvent::Frame(key, frame) => self.handle_frame(now, role, key, &frame),
             }
         }
     }
 
-    fn close_link(&mut self, key: PublicKey) {
-        if let Some(link) = self.links.remove(&key) {
-            link.close();
-            self.link_peers.remove(&link.get_id());
-            (self.machine).handle_input(self.get_time(), Input::Disconnected(key));
+    fn handle_frame(&mut self, now: Duration, role: Role, key: PublicKey, frame: &[u8]) {
+        let input = if role == Role::Signer {
+            decode_message(frame).map(|message| Input::Signer(key, message))
+        } else {
+            decode_message(frame).map(|message| Input::Gateway(key, message))
+        };
+        match input {
+            Ok(input) => self.machine.handle_input(now, input),
+            Err(error) => {
+                tracing::warn!(peer_key = %key, %error, "closing a link");
+                let metrics = self.machine.get_coordinator().get_metrics();
+                metrics.malformed_messages.inc();
+                self.links.close_link(&key);
+            }
         }
     }
 
-    fn send_frame(&self, key: &PublicKey, frame: Bytes) {
-        // A closed link reports `Disconnected`, and a frame that the peer's limit rejects is
-        // handled like silence.
-        if let Some(Err(error)) = self.links.get(key).map(|link| link.send(frame)) {
-            tracing::debug!(peer_key = %key, %error, "cannot send a frame");
+    /// Sends the packages of one request in one message.
+    fn send_to_signer(
+        &self,
+        mut messages: &[(PublicKey, Rc<EncodedMessage<CoordinatorToSigner>>)],
+    ) {
+        while let Some((key, message)) = messages.first() {
+            match SignBatch::merge_messages(
+                messages.iter().map(|(_, message)| message.get_message()),
+            ) {
+                Some((batch, message_count)) => {
+                    self.links.send_message(key, &EncodedMessage::new(batch));
+                    messages = &messages[message_count..];
+                }
+                None => {
+                    self.links.send_message(key, message);
+                    messages = &messages[1..];
+                }
+            }
         }
     }
 
     fn flush_outputs(&mut self) {
-        let mut signer_frames = Vec::new();
+        let mut signer_messages = Vec::new();
         while let Some(output) = self.machine.poll_output() {
             match output {
                 Output::Signers(keys, message) => {
-                    let frame = encode_message(&message);
-                    signer_frames.extend(keys.into_iter().map(|key| (key, frame.clone())));
+                    let message = Rc::new(EncodedMessage::new(message));
+                    signer_messages.extend(keys.into_iter().map(|key| (key, message.clone())));
                 }
-                Output::Gateway(key, message) => self.send_frame(&key, encode_message(&message)),
+                Output::Gateway(key, message) => {
+                    self.links.send_message(&key, &EncodedMessage::new(message))
+                }
                 Output::CloseLink(key) => {
                     tracing::warn!(peer_key = %key, "closing a link with too many unsolicited messages");
-                    self.close_link(key);
+                    self.links.close_link(&key);
                 }
                 Output::Event(_) => {}
             }
         }
-        if !signer_frames.is_empty() {
+        if !signer_messages.is_empty() {
             // A restored copy would sign other packages under the original's round ids.
             self.vm_generation.restart_if_changed();
         }
         // A link's task starts with its first frame, so the others must follow at once to share the write.
-        signer_frames.sort_by_key(|(key, _)| *key);
-        for (key, frame) in signer_frames {
-            self.send_frame(&key, frame);
+        signer_messages.sort_by_key(|(key, _)| *key);
+        for messages in signer_messages.chunk_by(|first, second| first.0 == second.0) {
+            self.send_to_signer(messages);
         }
         while let Some(job) = self.machine.poll_job() {
             let result_sender = self.result_sender.clone();

@@ -77,6 +77,13 @@ impl<Owner: Clone + Eq + Hash, Item> FairQueue<Owner, Item> {
         self.lanes.get(owner).map_or(0, |lane| lane.items.len())
     }
 
+    /// Counts the items that are among the first `turn_count` of their owners.
+    pub fn count_items_within(&self, turn_count: usize) -> usize {
+        (self.lanes.values())
+            .map(|lane| lane.items.len().min(turn_count))
+            .sum()
+    }
+
     pub fn iter_items(&self, owner: &Owner) -> impl Iterator<Item = &Item> {
         (self.lanes.get(owner).into_iter()).flat_map(|lane| lane.items.iter().map(|(item, _)| item))
     }

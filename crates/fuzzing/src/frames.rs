@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use frostproof_protocol::{
-    Canonical, Signature, Transcript,
+    Canonical, ShareEnvelope, Signature, Transcript,
     wire::{
         CaseAnswer, CoordinatorToGateway, CoordinatorToSigner, Dispatch, GatewayToCoordinator,
         GatewayToSigner, RoundOutcome, SignRequest, SignerToCoordinator, SignerToGateway,
@@ -47,8 +47,10 @@ pub fn check_input(stream: &[u8]) -> bool {
             let harness = harness.get_or_insert_with(create_harness);
             harness.queue_from_coordinator(0, message.clone());
             harness.run_until_idle();
-            if let Some(RoundOutcome::Share(_)) = harness.replies.pop().map(|reply| reply.outcome) {
-                assert_signs_valid_package(message);
+            for reply in harness.replies.drain(..) {
+                if let RoundOutcome::Share(envelope) = reply.outcome {
+                    assert_signs_valid_package(message.clone(), envelope.body);
+                }
             }
         }
     }
@@ -56,15 +58,23 @@ pub fn check_input(stream: &[u8]) -> bool {
 }
 
 /// Packages are compared, because several wire points stand for one commitment.
-fn assert_signs_valid_package(message: CoordinatorToSigner) {
-    let CoordinatorToSigner::Sign(request) = message else {
-        panic!("a share without a request");
+fn assert_signs_valid_package(message: CoordinatorToSigner, envelope: ShareEnvelope) {
+    let requests = match message {
+        CoordinatorToSigner::Sign(request) => vec![*request],
+        CoordinatorToSigner::SignBatch(batch) => batch.into_requests(),
+        _ => panic!("a share without a request"),
     };
-    assert_eq!(
-        PEERS.build_header(&request),
-        PEERS.build_header(&VALID_REQUEST)
+    let expected = PEERS.build_header(&VALID_REQUEST);
+    assert!(
+        requests
+            .iter()
+            .any(|request| PEERS.build_header(request) == expected)
     );
-    assert_eq!(request.authorization, VALID_REQUEST.authorization);
+    assert_eq!(
+        Some(envelope.package_hash),
+        expected.map(|header| header.body.package_hash)
+    );
+    assert_eq!(requests[0].authorization, VALID_REQUEST.authorization);
 }
 
 fn decode_strictly<T: BorshSerialize + BorshDeserialize>(frame: &[u8]) -> Option<T> {

@@ -41,7 +41,9 @@ impl Interceptor<SignerRole> for CrashPoints {
         message: Incoming,
     ) {
         let name = match &message {
-            Incoming::Coordinator(CoordinatorToSigner::Sign(_)) => Some("receive_package"),
+            Incoming::Coordinator(
+                CoordinatorToSigner::Sign(_) | CoordinatorToSigner::SignBatch(_),
+            ) => Some("receive_package"),
             Incoming::Gateway(GatewayToSigner::Case(_)) => Some("receive_case"),
             Incoming::Gateway(GatewayToSigner::Evidence(_)) => Some("receive_evidence"),
             _ => None,

@@ -1,12 +1,14 @@
 //! What the gateway, the coordinator and the signer share as processes: configuration files,
-//! logging, the metrics endpoint, signals, resource and rate limits, and the data directory lock.
+//! links, logging, the metrics endpoint, signals, resource and rate limits, and the data directory lock.
 //!
-//! It knows nothing about signing, and depends on no frostproof crate except the transport.
+//! It knows nothing about signing, and depends on no frostproof crate except the protocol and the transport.
 
 mod bounded_listener;
 mod clock;
 mod config;
 mod data_directory;
+mod dialers;
+mod link_table;
 mod logging;
 mod metrics;
 mod process;
@@ -19,6 +21,8 @@ pub use config::{ConfigError, deserialize_path, load_config, resolve_path};
 pub use data_directory::{
     DataDirectoryLock, create_directory, get_free_disk_bytes, lock_data_directory,
 };
+pub use dialers::Dialers;
+pub use link_table::{EncodedMessage, LinkTable, PeerEvent};
 pub use logging::{LogConfig, LogFormat, LogLevel, init_logging};
 pub use metrics::{METRICS_CONTENT_TYPE, MetricsServer, encode_metrics, serve_metrics};
 pub use process::{ReloadSignal, disable_core_dumps, raise_open_file_limit, wait_for_shutdown};

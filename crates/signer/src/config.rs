@@ -57,7 +57,7 @@ impl Default for Limits {
         Self {
             rounds_per_second: const { NonZeroU32::new(20_000).unwrap() },
             bytes_per_second: 256 << 20,
-            initial_pool_size: const { NonZeroU16::new(16).unwrap() },
+            initial_pool_size: const { NonZeroU16::new(128).unwrap() },
             nonce_lifetime_seconds: const { NonZeroU32::new(600).unwrap() },
         }
     }

@@ -19,6 +19,8 @@ pub use config::{Config, Limits};
 pub use driver::run;
 pub use hooks::{Actions, Hooks, Incoming, NoHooks, Outgoing, SignedRound};
 pub use keyring::{Keyring, KeyringError};
-pub use machine::{BundleOperation, Output, Signer, SignerOptions, Time};
+pub use machine::{
+    BundleOperation, Output, Signer, SignerOptions, Time, VerificationJob, VerificationResult,
+};
 pub use metrics::Metrics;
 pub use policy::{Policy, PolicyHook, PolicyQuery, PolicyRules, PolicyVerdict, RateLimit};

@@ -15,6 +15,7 @@ pub struct Metrics {
     pub share_verifications: Counter,
     pub self_checks: Counter,
     pub shares: Counter,
+    pub authorization_checks: Counter,
     declines: ReasonCounters,
     policy_declines: ReasonCounters,
     pub accusations: Counter,
@@ -55,6 +56,7 @@ impl Metrics {
         register!(
             signer,
             shares: "Signature shares sent",
+            authorization_checks: "Messages with a valid authorization and package",
             declines: "Rounds declined for a transient reason",
             policy_declines: "Rounds declined by this organization's policy",
             accusations: "Accusations of other members",

@@ -52,7 +52,7 @@ pub struct PolicyHook {
     pub program: PathBuf,
     #[serde(default)]
     pub arguments: Vec<String>,
-    /// Includes the wait for one of the `max_processes` slots.
+    /// Limits the process, and apart from it the wait for one of the `max_processes` slots.
     #[serde(default = "get_default_timeout_ms")]
     pub timeout_ms: NonZeroU32,
     #[serde(default = "get_default_max_processes")]

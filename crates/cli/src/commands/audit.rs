@@ -85,7 +85,9 @@ impl Filter {
     fn matches(&self, record: &Record) -> bool {
         let event = &record.event;
         let statement = event.get_statement();
-        let names = statement.map_or(&[][..], |statement| &statement.names);
+        let mut names = statement
+            .into_iter()
+            .flat_map(|item| item.names.iter().chain(&item.digest));
         let unix_ms = record.unix_ms.cast_signed();
         !matches!(event, Event::Segment { .. })
             && is_unset_or_equal(self.group.as_ref(), event.get_group())
@@ -96,7 +98,7 @@ impl Filter {
             && is_unset_or_equal(self.request_id, statement.map(|item| item.request_id))
             && is_unset_or_equal(self.statement_hash, event.get_statement_hash())
             && is_unset_or_equal(self.event.as_deref(), Some(describe_kind(event)))
-            && (self.name.as_ref()).is_none_or(|text| names.iter().any(|name| name.contains(text)))
+            && (self.name.as_ref()).is_none_or(|text| names.any(|name| name.contains(text)))
             && (self.since).is_none_or(|since| unix_ms >= since.as_millisecond())
             && (self.until).is_none_or(|until| unix_ms < until.as_millisecond())
     }
@@ -195,7 +197,8 @@ fn format_row(Entry { record, .. }: &Entry) -> [String; 5] {
 }
 
 fn describe_subjects(statement: &StatementSummary) -> String {
-    format!("{} [{}]", statement.format, statement.names.join(", "))
+    let subjects = (statement.digest.clone()).unwrap_or_else(|| statement.names.join(", "));
+    format!("{} [{subjects}]", statement.format)
 }
 
 fn describe_kind(event: &Event) -> &'static str {

@@ -82,6 +82,7 @@ impl ScriptedSigner {
     ) -> Option<SignerToCoordinator> {
         self.package_count += usize::from(package.is_some());
         match (message, self.behavior) {
+            (CoordinatorToSigner::SignBatch(_), _) => unreachable!("only the driver merges"),
             (_, Behavior::Silent)
             | (CoordinatorToSigner::Sign(_), Behavior::WithholdShares)
             | (CoordinatorToSigner::RequestCommitments { .. }, Behavior::WithholdCommitments) => {

@@ -51,6 +51,7 @@ pub(super) enum NodeEvent {
     SetAuditLogAvailable(bool),
     /// With the number of the last batch that the sync covers.
     AuditLogSynced(u64),
+    StatementVerified(Box<signer::VerificationResult>),
     /// With the term that started the verification.
     Verified(u64, gateway::Verdict),
     ApplyLog,
@@ -244,6 +245,11 @@ impl Simulation {
                     signer.set_audit_log_available(is_available);
                 }
             }
+            NodeEvent::StatementVerified(result) => {
+                if let Process::Signer(signer) = &mut node.process {
+                    signer.handle_verification(time, *result);
+                }
+            }
             NodeEvent::AuditLogSynced(batch_number) => node.finish_audit_sync(time, batch_number),
             NodeEvent::Verified(number, verdict) => node.process.update_term(|term| {
                 if term.number == number {
@@ -375,6 +381,14 @@ impl Simulation {
     }
 
     fn perform_signer_output(&mut self, index: NodeIndex, output: signer::Output) {
+        if let signer::Output::Verify(job) = output {
+            let delay = draw_delay(&mut self.rng, self.plan.max_job_delay);
+            return self.schedule_node_event(
+                delay,
+                index,
+                NodeEvent::StatementVerified(Box::new(job.run())),
+            );
+        }
         if let signer::Output::AppendAuditLog {
             batch_number,
             records,

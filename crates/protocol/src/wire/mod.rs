@@ -1,14 +1,18 @@
 //! The messages on the three kinds of link. Each frame holds one Borsh-encoded message.
 
+mod delivery;
 mod dispatch;
 mod observation;
+mod sign_batch;
 mod signing;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
+pub use delivery::WireMessage;
 pub use dispatch::*;
 pub use observation::*;
+pub use sign_batch::*;
 pub use signing::*;
 
 use crate::{DecodeError, MAX_PAYLOAD_BYTES};

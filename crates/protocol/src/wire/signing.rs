@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::SignBatch;
 use crate::{
     Hash, MemberIndex, PolicyDecline, RequestId, RequesterSignature, RoundId, ScalarBytes,
     ShareEnvelope, Signature, Signed, Statement,
@@ -23,6 +24,8 @@ pub enum CoordinatorToSigner {
     Ping {
         token: u64,
     },
+    /// Equivalent to one `Sign` for each package.
+    SignBatch(Box<SignBatch>),
 }
 
 /// The inputs from which a signer rebuilds the commitment package and the round header.
@@ -52,7 +55,8 @@ pub enum SignerToCoordinator {
         replaces_pool: bool,
     },
     /// Exactly one for each [`SignRequest`]. `replacement` is set when a nonce was consumed, which
-    /// happens for a declined request too.
+    /// happens for a declined request too. In a burst, a share's replacement may instead follow in
+    /// `Commitments`.
     Reply {
         round_counter: u64,
         outcome: RoundOutcome,

@@ -1,7 +1,8 @@
 //! What the audit log records.
 
 use frostproof_protocol::{
-    Format, Hash, Name, PolicyReason, PublicKey, RequestId, RequesterSignature,
+    DigestAlgorithm, Format, Hash, Name, PolicyReason, PublicKey, RequestId, RequesterSignature,
+    Statement,
 };
 use serde::{Deserialize, Serialize};
 
@@ -67,6 +68,9 @@ pub struct StatementSummary {
     /// The first subject names, each truncated. `name_count` counts all of them.
     pub names: Vec<String>,
     pub name_count: usize,
+    /// The file digest of an `sshsig` statement, as `ALGORITHM:HEX`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub digest: Option<String>,
     pub requester: Name,
     /// Proves to a third party that the requester authorized `statement_hash`.
     pub authorization: RequesterSignature,
@@ -76,6 +80,22 @@ pub struct StatementSummary {
 }
 
 impl StatementSummary {
+    pub(crate) fn format_digest(statement: &Statement) -> Option<String> {
+        let Statement::Sshsig {
+            hash_algorithm,
+            digest,
+            ..
+        } = statement
+        else {
+            return None;
+        };
+        let algorithm = match hash_algorithm {
+            DigestAlgorithm::Sha256 => "sha256",
+            DigestAlgorithm::Sha512 => "sha512",
+        };
+        Some(format!("{algorithm}:{}", hex::encode(digest)))
+    }
+
     pub(crate) fn truncate_names(names: &[String]) -> Vec<String> {
         (names.iter().take(MAX_NAME_COUNT))
             .map(|name| name[..name.floor_char_boundary(MAX_NAME_BYTES)].to_owned())

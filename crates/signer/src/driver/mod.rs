@@ -4,7 +4,6 @@
 
 mod bundle_directory;
 mod clock;
-mod links;
 mod policy_hook;
 mod storage;
 
@@ -12,26 +11,24 @@ use std::{pin::pin, sync::Arc, time::Instant};
 
 use anyhow::Context;
 use frostproof_node::{
-    ReloadSignal, VmGeneration, disable_core_dumps, init_logging, lock_data_directory,
-    serve_metrics, wait_for_shutdown,
+    Dialers, EncodedMessage, LinkTable, PeerEvent, ReloadSignal, VmGeneration, disable_core_dumps,
+    init_logging, lock_data_directory, serve_metrics, wait_for_shutdown,
 };
-use frostproof_protocol::{Manifest, PublicKey, get_public_key};
+use frostproof_protocol::{Manifest, PublicKey, get_public_key, wire::decode_message};
 use frostproof_provision::{load_key_shares, load_node_manifest, load_signing_key};
-use frostproof_transport::{Identity, LinkEvent};
+use frostproof_transport::{Identity, LinkEvent, LinkOptions};
 use tokio::{sync::mpsc, task::JoinSet};
 
 use self::{
-    bundle_directory::BundleDirectory, clock::Clock, links::Links, policy_hook::HookRunner,
-    storage::Storage,
+    bundle_directory::BundleDirectory, clock::Clock, policy_hook::HookRunner, storage::Storage,
 };
 use crate::{
-    Config, Hooks, Keyring, Metrics, Output, Policy, PolicyVerdict, Signer, SignerOptions, Time,
+    Config, Hooks, Incoming, Keyring, Metrics, Outgoing, Output, Policy, PolicyVerdict, Signer,
+    SignerOptions, Time, VerificationResult,
 };
 
 /// Also the most events that are handled between two slices of work.
 const EVENT_CHANNEL_CAPACITY: usize = 256;
-/// Bounds the queries of links that have ended; each live link bounds its own.
-const MAX_HOOK_QUERY_COUNT: usize = 1 << 14;
 
 /// Runs a signer until SIGTERM or SIGINT. SIGHUP reloads the manifest, the shares and the policy.
 pub fn run(config: Config, hooks: impl Hooks) -> anyhow::Result<()> {
@@ -74,11 +71,11 @@ async fn serve(config: Config, hooks: Box<dyn Hooks>) -> anyhow::Result<()> {
         .transpose()
         .context("cannot start worker_threads")?;
     let (event_sender, events) = mpsc::channel(EVENT_CHANNEL_CAPACITY);
-    let links = Links::new(
+    let dialers = Dialers::new(
         Identity::new(&keyring.operator_key),
+        LinkOptions::default(),
         hooks.get_connector(),
         event_sender,
-        metrics.malformed_messages.clone(),
     );
     tracing::info!(%operator_key, group_count = keyring.memberships.len(), "signer started");
     let (bundles, stored_evidence_ids) = BundleDirectory::open(&config.data_dir);
@@ -103,7 +100,9 @@ async fn serve(config: Config, hooks: Box<dyn Hooks>) -> anyhow::Result<()> {
         config,
         manifest,
         metrics,
-        links,
+        dialers,
+        links: LinkTable::default(),
+        verifications: JoinSet::new(),
         storage,
         vm_generation,
     };
@@ -149,7 +148,9 @@ struct Driver {
     config: Config,
     manifest: Arc<Manifest>,
     metrics: Metrics,
-    links: Links,
+    dialers: Dialers,
+    links: LinkTable,
+    verifications: JoinSet<VerificationResult>,
     bundles: BundleDirectory,
     storage: Storage,
     vm_generation: VmGeneration,
@@ -164,8 +165,7 @@ impl Driver {
         mut reload_signal: ReloadSignal,
         shutdown: impl Future<Output = ()>,
     ) -> anyhow::Result<()> {
-        let now = self.clock.get_time();
-        (self.links).update_dialers(now, &self.manifest, &mut self.signer);
+        self.update_dialers();
         let mut shutdown = pin!(shutdown);
         let mut timer = pin!(tokio::time::sleep_until(Instant::now().into()));
         let mut reloads = JoinSet::new();
@@ -185,29 +185,33 @@ impl Driver {
                 timer.as_mut().reset(deadline);
             }
             tokio::select! {
-                            biased;
-                            () = &mut shutdown => break,
-                            () = reload_signal.wait_for_reload(), if reloads.is_empty() => {
-                                let (config, manifest) = (self.config.clone(), self.manifest.clone());
-                                let signer_key = self.signer.get_operator_key();
-                                reloads.spawn_blocking(move || load_update(&config, &manifest, &signer_key));
-                            }
-                            Some(update) = reloads.join_next() => self.apply_update(update?),
-                            Some(result) = self.hook_queries.join_next() => {
-                                let (query_id, verdict) = result?;
-                                let now = self.poll_environment();
-                                self.signer.handle_policy_verdict(now, query_id, verdict);
-                            }
-                            batch_number = self.storage.wait_for_sync() => {
-                                self.signer.handle_audit_log_synced(self.clock.get_time(), batch_number);
+                biased;
+                () = &mut shutdown => break,
+                () = reload_signal.wait_for_reload(), if reloads.is_empty() => {
+                    let (config, manifest) = (self.config.clone(), self.manifest.clone());
+                    let signer_key = self.signer.get_operator_key();
+                    reloads.spawn_blocking(move || load_update(&config, &manifest, &signer_key));
+                }
+                Some(update) = reloads.join_next() => self.apply_update(update?),
+                Some(result) = self.hook_queries.join_next() => {
+                    let (query_id, verdict) = result?;
+                    let now = self.poll_environment();
+                    self.signer.handle_policy_verdict(now, query_id, verdict);
+                }
+                batch_number = self.storage.wait_for_sync() => {
+                    self.signer.handle_audit_log_synced(self.clock.get_time(), batch_number);
+                }
+                Some(evidence) = self.bundles.loaded_bundles.recv() => {
+                    self.signer.handle_loaded_bundle(self.clock.get_time(), evidence);
+                }
+                Some(result) = self.verifications.join_next() => {
+                    let now = self.poll_environment();
+                    self.signer.handle_verification(now, result?);
+                }
+                Some(event) = events.recv() => self.handle_event(event),
+                () = async {}, if has_work => {}
+                () = &mut timer, if deadline.is_some() && !has_work => {}
             }
-                            Some(evidence) = self.bundles.loaded_bundles.recv() => {
-                                self.signer.handle_loaded_bundle(self.clock.get_time(), evidence);
-                            }
-                            Some(event) = events.recv() => self.handle_event(event),
-                            () = async {}, if has_work => {}
-                            () = &mut timer, if deadline.is_some() && !has_work => {}
-                        }
             for _ in 0..EVENT_CHANNEL_CAPACITY {
                 let Ok(event) = events.try_recv() else { break };
                 self.handle_event(event);
@@ -232,9 +236,43 @@ impl Driver {
     }
 
     fn handle_event(&mut self, event: LinkEvent) {
-        // Outputs name a peer, so they must reach its link before an event replaces that link.
-        self.perform_outputs();
-        (self.links).handle_event(self.clock.get_time(), event, &mut self.signer);
+        let now = self.clock.get_time();
+        self.links.push_event(event);
+        while let Some(event) = self.links.poll_event() {
+            match event {
+                PeerEvent::Connected(peer) => self.signer.handle_connect(now, peer),
+                PeerEvent::Disconnected(peer) => self.signer.handle_disconnect(now, peer),
+                PeerEvent::Frame(peer, frame) => self.handle_frame(now, peer, &frame),
+            }
+            self.perform_outputs();
+        }
+    }
+
+    fn handle_frame(&mut self, now: Time, peer: PublicKey, frame: &[u8]) {
+        let message = match self.manifest.get_coordinator(&peer) {
+            Some(_) => decode_message(frame).map(Incoming::Coordinator),
+            None => decode_message(frame).map(Incoming::Gateway),
+        };
+        match message {
+            Ok(message) => self.signer.handle_message(now, peer, message),
+            Err(error) => {
+                tracing::warn!(%peer, %error, "closing a link after a malformed frame");
+                self.metrics.malformed_messages.inc();
+                self.links.close_link(&peer);
+            }
+        }
+    }
+
+    fn update_dialers(&mut self) {
+        let document = self.manifest.get_document();
+        let gateways = document
+            .gateways
+            .iter()
+            .map(|node| (node.key, &node.address));
+        let coordinators = (document.coordinators.iter())
+            .filter(|node| !node.retired)
+            .map(|node| (node.key, &node.address));
+        self.dialers.set_targets(gateways.chain(coordinators));
     }
 
     fn perform_outputs(&mut self) {
@@ -243,7 +281,14 @@ impl Driver {
                 Output::Send { peer, message } => {
                     // P5: a restored copy holds nonces that the original may have used.
                     self.vm_generation.restart_if_changed();
-                    self.links.send_message(&peer, &message);
+                    match message {
+                        Outgoing::Coordinator(message) => self
+                            .links
+                            .send_message(&peer, &EncodedMessage::new(message)),
+                        Outgoing::Gateway(message) => self
+                            .links
+                            .send_message(&peer, &EncodedMessage::new(message)),
+                    }
                 }
                 Output::AppendAuditLog {
                     batch_number,
@@ -253,20 +298,14 @@ impl Driver {
                     self.storage.save_evidence(file_name, json);
                 }
                 Output::Bundle(operation) => self.bundles.queue_operation(operation),
-                Output::QueryPolicyHook { query_id, query } => match self.hook_runner.clone() {
-                    Some(runner) if self.hook_queries.len() < MAX_HOOK_QUERY_COUNT => {
-                        (self.hook_queries)
-                            .spawn(async move { (query_id, runner.get_verdict(&query).await) });
-                    }
-                    _ => {
-                        let now = self.clock.get_time();
-                        (self.signer).handle_policy_verdict(
-                            now,
-                            query_id,
-                            PolicyVerdict::Unavailable,
-                        );
-                    }
-                },
+                Output::Verify(job) => {
+                    self.verifications.spawn_blocking(|| job.run());
+                }
+                Output::QueryPolicyHook { query_id, query } => {
+                    let runner = self.hook_runner.clone().expect("the policy has a hook");
+                    (self.hook_queries)
+                        .spawn(async move { (query_id, runner.get_verdict(&query).await) });
+                }
             }
         }
     }
@@ -290,7 +329,7 @@ impl Driver {
         // The state machine queries the new hook for the rounds that were waiting.
         self.hook_queries = JoinSet::new();
         self.signer.handle_reload(now, keyring, policy);
-        (self.links).update_dialers(now, &self.manifest, &mut self.signer);
+        self.update_dialers();
         tracing::info!(serial = self.manifest.get_document().serial, "reloaded");
     }
 }

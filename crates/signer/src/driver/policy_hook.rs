@@ -6,7 +6,6 @@ use anyhow::{Context, bail};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     process::Command,
-    sync::Semaphore,
 };
 
 use crate::{PolicyHook, PolicyQuery, PolicyVerdict};
@@ -15,15 +14,11 @@ const MAX_OUTPUT_BYTES: u64 = 1024;
 
 pub(super) struct HookRunner {
     hook: PolicyHook,
-    process_slots: Semaphore,
 }
 
 impl HookRunner {
     pub fn new(hook: PolicyHook) -> Arc<Self> {
-        Arc::new(Self {
-            process_slots: Semaphore::new(hook.max_processes.get().into()),
-            hook,
-        })
+        Arc::new(Self { hook })
     }
 
     pub async fn get_verdict(&self, query: &PolicyQuery) -> PolicyVerdict {
@@ -41,7 +36,6 @@ impl HookRunner {
 
     /// A denial is permanent, so it needs the word `deny`: a crash also has a non-zero status.
     async fn run_process(&self, query: &PolicyQuery) -> anyhow::Result<PolicyVerdict> {
-        let _slot = self.process_slots.acquire().await?;
         let mut child = Command::new(&self.hook.program)
             .args(&self.hook.arguments)
             .stdin(Stdio::piped())

@@ -4,10 +4,9 @@ use std::{collections::BTreeMap, mem, time::Duration};
 
 use frostproof_protocol::{Hash, Name, PolicyReason};
 
-use super::{Time, recent_map::RecentMap};
+use super::{RECENT_STATEMENT_COUNT, Time, recent_map::RecentMap};
 use crate::audit::{Event, Record, StatementSummary};
 
-const MAX_RECENT_STATEMENT_COUNT: usize = 4096;
 /// This many records are flushed without waiting for the timer.
 const MAX_BUFFERED_RECORD_COUNT: usize = 1024;
 /// An endless replay of one statement adds one record per period.
@@ -31,7 +30,7 @@ impl AuditBuffer {
             records: Vec::new(),
             batch_number: 1,
             synced_batch_number: 0,
-            recent_statements: RecentMap::new(MAX_RECENT_STATEMENT_COUNT),
+            recent_statements: RecentMap::new(RECENT_STATEMENT_COUNT),
             repeat_counts: BTreeMap::new(),
             repeat_deadline: None,
         }
@@ -46,27 +45,34 @@ impl AuditBuffer {
     pub fn record_statement(
         &mut self,
         now: Time,
-        authorization_hash: Hash,
+        key: (Hash, Option<PolicyReason>),
         statement: StatementSummary,
-        decline_reason: Option<PolicyReason>,
+        round_count: usize,
     ) -> u64 {
-        let key = (authorization_hash, decline_reason);
-        let Some(&batch_number) = self.recent_statements.get(&key) else {
+        let (_, decline_reason) = key;
+        let recorded_batch_number = self.recent_statements.get(&key).copied();
+        let repeat_count = round_count - usize::from(recorded_batch_number.is_none());
+        if repeat_count > 0 {
+            let key = (
+                statement.group.clone(),
+                statement.statement_hash,
+                decline_reason,
+            );
+            *self.repeat_counts.entry(key).or_default() += repeat_count as u64;
+            (self.repeat_deadline).get_or_insert(now.monotonic + REPEAT_PERIOD);
+        }
+        if recorded_batch_number.is_none() {
             self.recent_statements.insert(key, self.batch_number);
             let event = match decline_reason {
                 None => Event::Signed { statement },
                 Some(reason) => Event::Declined { reason, statement },
             };
             self.record_event(now, event);
-            return self.batch_number;
-        };
-        let key = (statement.group, statement.statement_hash, decline_reason);
-        *self.repeat_counts.entry(key).or_default() += 1;
-        (self.repeat_deadline).get_or_insert(now.monotonic + REPEAT_PERIOD);
-        if self.repeat_counts.len() > MAX_RECENT_STATEMENT_COUNT {
+        }
+        if self.repeat_counts.len() > RECENT_STATEMENT_COUNT {
             self.record_repeats(now);
         }
-        batch_number
+        recorded_batch_number.unwrap_or(self.batch_number)
     }
 
     pub fn record_repeats(&mut self, now: Time) {

@@ -57,7 +57,7 @@ mod tests {
     use crate::{
         fixture::{Peers, create_statement},
         keyring::Membership,
-        machine::verification::verify_request,
+        machine::{owner_queue::Owner, verification::verify_requests},
     };
 
     /// The fields of `frostproof_frost::Round` are covered in its own crate.
@@ -81,7 +81,12 @@ mod tests {
             let mut keyring = peers.create_keyring(0);
             let nonce = (NonceGenerator::new(&[1; 32]).generate(1, &mut rand::rng())).remove(0);
             let request = peers.create_request(0, 0, nonce.get_commitment(), create_statement("a"));
-            let mut round = verify_request(&keyring, peers.get_coordinator(0), &request).unwrap();
+            let owner = Owner {
+                coordinator: peers.get_coordinator(0),
+                group: request.descriptor_hash,
+            };
+            let verification = verify_requests(&keyring, owner, vec![request.clone()]);
+            let mut round = verification.batch.unwrap().rounds.remove(0);
             let sent_package = round.package.clone();
             let membership = keyring.memberships.get_mut(&request.descriptor_hash);
             inject_fault(&mut round, membership.unwrap());

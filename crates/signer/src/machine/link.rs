@@ -1,46 +1,50 @@
-//! Coordinator links: admission within each link's limits, and round-robin service.
+//! Coordinator links: admission within each link's limits, and the one reply to each round.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    ops::Bound,
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use frostproof_node::TokenBucket;
 use frostproof_protocol::{
-    MemberIndex, PublicKey, ShareEnvelope, Signed,
+    Hash, MAX_MEMBER_COUNT, MemberIndex, PublicKey,
     wire::{
-        CoordinatorToSigner, DeclineReason, MAX_POOL_SIZE, SignRequest, SignerToCoordinator,
-        WireCommitment,
+        CoordinatorToSigner, DeclineReason, MAX_POOL_SIZE, RoundOutcome, SignRequest,
+        SignerToCoordinator, WireCommitment,
     },
 };
 
-use super::{Signer, nonce_pool::NoncePool, shares::ApprovedRound, verification::VerifiedRound};
+use super::{Signer, nonce_pool::NoncePool, owner_queue::Owner};
 use crate::Limits;
 
-/// Each round needs its own nonce, so an honest coordinator stays below this.
-const MAX_PENDING_ROUND_COUNT: usize = 2 * MAX_POOL_SIZE;
-const MAX_PENDING_BYTES: usize = 64 << 20;
-/// The replies of one slice share a write, and wait for each other.
-const SLICE_ROUNDS_PER_THREAD: usize = 8;
-/// Ends a slice early, because hashing dominates the cost of a large statement.
-const SLICE_BYTES_PER_THREAD: usize = 256 << 10;
+/// For one group of one link. The whole link may have twice as much, so that a stuck group leaves
+/// room for the others. Each round needs its own nonce, so an honest coordinator stays below this.
+const MAX_GROUP_USAGE: Usage = Usage {
+    round_count: 2 * MAX_POOL_SIZE,
+    size_bytes: 64 << 20,
+};
+
+/// Rounds between their admission and their reply.
+#[derive(Clone, Copy, Default)]
+struct Usage {
+    round_count: usize,
+    size_bytes: usize,
+}
+
+impl Usage {
+    fn has_room(self, size_bytes: usize, group_count: usize) -> bool {
+        self.round_count < group_count * MAX_GROUP_USAGE.round_count
+            && self.size_bytes + size_bytes <= group_count * MAX_GROUP_USAGE.size_bytes
+    }
+}
 
 pub(super) struct CoordinatorLink {
     pub pool: NoncePool,
-    queue: VecDeque<Box<SignRequest>>,
-    /// Rounds that wait for the policy hook, by query id.
-    waiting_rounds: BTreeMap<u64, VerifiedRound>,
-    pub approved_rounds: Vec<ApprovedRound>,
-    /// Shares that wait for the audit log.
-    pub held_shares: Vec<(ApprovedRound, Signed<ShareEnvelope>)>,
-    /// The size of the requests in all of these.
-    pending_bytes: usize,
+    usage: Usage,
+    /// By descriptor hash.
+    group_usages: BTreeMap<Hash, Usage>,
     round_bucket: TokenBucket,
     byte_bucket: TokenBucket,
 }
 
-fn get_size_bytes(request: &SignRequest) -> usize {
+pub(super) fn get_size_bytes(request: &SignRequest) -> usize {
     let entry_bytes = size_of::<(MemberIndex, WireCommitment)>();
     request.statement.get_size_bytes() + request.commitments.len() * entry_bytes
 }
@@ -50,42 +54,51 @@ impl CoordinatorLink {
         let create_bucket = |rate: u32| TokenBucket::new(rate.into(), rate.into());
         Self {
             pool: NoncePool::new(limits),
-            queue: VecDeque::new(),
-            waiting_rounds: BTreeMap::new(),
-            approved_rounds: Vec::new(),
-            held_shares: Vec::new(),
-            pending_bytes: 0,
+            usage: Usage::default(),
+            group_usages: BTreeMap::new(),
             round_bucket: create_bucket(limits.rounds_per_second.get()),
             byte_bucket: create_bucket(limits.bytes_per_second),
         }
     }
 
-    pub fn insert_waiting_round(&mut self, query_id: u64, round: VerifiedRound) {
-        self.pending_bytes += get_size_bytes(&round.request);
-        self.waiting_rounds.insert(query_id, round);
+    pub fn has_pending_rounds(&self) -> bool {
+        self.usage.round_count > 0
     }
 
-    pub fn remove_waiting_round(&mut self, query_id: u64) -> Option<VerifiedRound> {
-        let round = self.waiting_rounds.remove(&query_id)?;
-        self.pending_bytes -= get_size_bytes(&round.request);
-        Some(round)
-    }
-
-    pub fn insert_approved_round(&mut self, approved: ApprovedRound) {
-        self.pending_bytes += get_size_bytes(&approved.round.request);
-        self.approved_rounds.push(approved);
-    }
-
+    /// Call exactly once for each admitted request.
     pub fn release_request(&mut self, request: &SignRequest) {
-        self.pending_bytes -= get_size_bytes(request);
+        let group_usage = (self.group_usages.get_mut(&request.descriptor_hash))
+            .expect("the request was admitted");
+        for usage in [&mut self.usage, &mut *group_usage] {
+            usage.round_count -= 1;
+            usage.size_bytes -= get_size_bytes(request);
+        }
+        if group_usage.round_count == 0 {
+            self.group_usages.remove(&request.descriptor_hash);
+        }
     }
 
-    fn try_admit(&mut self, now: Duration, size_bytes: usize) -> bool {
-        self.queue.len() + self.waiting_rounds.len() + self.held_shares.len()
-            < MAX_PENDING_ROUND_COUNT
-            && self.pending_bytes + size_bytes <= MAX_PENDING_BYTES
-            && self.round_bucket.try_take(now, 1.0)
-            && self.byte_bucket.try_take(now, size_bytes as f64)
+    fn try_admit(&mut self, now: Duration, limits: &Limits, request: &SignRequest) -> bool {
+        let size_bytes = get_size_bytes(request);
+        let group_usage = self.group_usages.get(&request.descriptor_hash);
+        // A request above the bucket's capacity needs a full bucket, and leaves a deficit.
+        let required_bytes = size_bytes.min(limits.bytes_per_second as usize);
+        let is_admitted = group_usage.is_none_or(|usage| usage.has_room(size_bytes, 1))
+            && self.usage.has_room(size_bytes, 2)
+            && self.byte_bucket.has_tokens(now, required_bytes as f64)
+            && self.round_bucket.try_take(now, 1.0);
+        if is_admitted {
+            self.byte_bucket.add_tokens(now, -(size_bytes as f64));
+            let group_usage = self
+                .group_usages
+                .entry(request.descriptor_hash)
+                .or_default();
+            for usage in [&mut self.usage, group_usage] {
+                usage.round_count += 1;
+                usage.size_bytes += size_bytes;
+            }
+        }
+        is_admitted
     }
 }
 
@@ -105,96 +118,87 @@ impl Signer {
             CoordinatorToSigner::RequestCommitments { count } => {
                 link.pool.request_commitments(count.into());
             }
-            CoordinatorToSigner::Sign(request) => {
-                let size_bytes = get_size_bytes(&request);
-                if self.bans.contains_key(&peer) {
-                    self.decline_round(peer, &request, DeclineReason::BannedCoordinator);
-                } else if link.try_admit(self.now.monotonic, size_bytes) {
-                    link.pending_bytes += size_bytes;
-                    link.queue.push_back(request);
-                } else {
-                    self.decline_round(peer, &request, DeclineReason::RateLimited);
-                }
+            CoordinatorToSigner::Sign(request) => self.admit_requests(peer, vec![*request]),
+            CoordinatorToSigner::SignBatch(batch) => {
+                self.admit_requests(peer, batch.into_requests())
             }
         }
     }
 
-    pub(super) fn has_link_work(&self) -> bool {
-        let is_synced = self.evidence_sync.has_synced();
-        self.links.values().any(|link| {
-            !link.queue.is_empty()
-                || !link.approved_rounds.is_empty()
-                || link.pool.needs_reserve()
-                || is_synced && link.pool.owes_commitments()
-        })
+    /// Drops the link's nonces, and its rounds in every stage.
+    pub(super) fn end_link(&mut self, peer: &PublicKey) {
+        self.links.remove(peer);
+        self.request_queue.remove_coordinator(peer);
+        self.hook_queue.remove_coordinator(peer);
+        if let Some(limiter) = &mut self.rate_limiter {
+            limiter.remove_coordinator(peer);
+        }
+        self.share_queue.remove_coordinator(peer);
     }
 
-    /// Runs one slice. Reserves are filled only by a slice that sends nothing, so replies go first.
-    pub(super) fn serve_links(&mut self) {
-        let now = self.now.monotonic;
-        let mut offers = Vec::new();
-        if self.evidence_sync.has_synced() {
-            for (peer, link) in &mut self.links {
-                if link.pool.owes_commitments() {
-                    offers.push((*peer, link.pool.create_offer(now, &mut self.nonce_source)));
-                }
-            }
-        }
-        // An offer that replaces the pool must precede the replacements in this slice's replies.
-        let has_offered = !offers.is_empty();
-        for (peer, offer) in offers {
-            self.send_to_coordinator(peer, offer);
-            self.update_gauges();
-        }
-        let has_signed = self.sign_approved_rounds();
-        let requests = self.dequeue_slice();
-        if !requests.is_empty() {
-            self.process_rounds(requests);
-        } else if !has_offered
-            && !has_signed
-            && let Some(link) = (self.links.values_mut()).find(|link| link.pool.needs_reserve())
-        {
-            link.pool.fill_reserve(now, &mut self.nonce_source);
-        }
+    /// `peer` must have a round in progress.
+    pub(super) fn get_link(&mut self, peer: &PublicKey) -> &mut CoordinatorLink {
+        self.links
+            .get_mut(peer)
+            .expect("rounds end with their link")
     }
 
-    /// Lets rounds that were checked under the previous manifest and policy start again.
-    pub(super) fn requeue_waiting_rounds(&mut self) {
-        for link in self.links.values_mut() {
-            while let Some((_, round)) = link.waiting_rounds.pop_last() {
-                link.queue.push_front(Box::new(round.request));
-            }
-        }
+    /// Ends an admitted round with a transient decline.
+    pub(super) fn decline_round(
+        &mut self,
+        peer: PublicKey,
+        request: &SignRequest,
+        reason: DeclineReason,
+    ) {
+        self.get_link(&peer).release_request(request);
+        self.reply_without_share(peer, request, RoundOutcome::Decline(reason));
     }
 
-    fn dequeue_slice(&mut self) -> Vec<(PublicKey, Box<SignRequest>)> {
-        let thread_count = (self.thread_pool.as_ref()).map_or(1, |pool| pool.current_num_threads());
-        let mut requests = Vec::new();
-        let mut slice_bytes = 0;
-        while requests.len() < SLICE_ROUNDS_PER_THREAD * thread_count
-            && slice_bytes < SLICE_BYTES_PER_THREAD * thread_count
-            && let Some((peer, request)) = self.dequeue_next_request()
-        {
-            slice_bytes += get_size_bytes(&request);
-            requests.push((peer, request));
+    /// N2: burns the request's nonce. It is searched among all entries, because the signer's own
+    /// entry is unknown in a malformed request or an unknown group.
+    pub(super) fn reply_without_share(
+        &mut self,
+        peer: PublicKey,
+        request: &SignRequest,
+        outcome: RoundOutcome,
+    ) {
+        if let RoundOutcome::Decline(reason) = outcome {
+            tracing::debug!(request_id = %request.request_id, ?reason, "declining a round");
+            self.metrics.count_decline(reason);
         }
-        requests
-    }
-
-    fn dequeue_next_request(&mut self) -> Option<(PublicKey, Box<SignRequest>)> {
-        let after_last = (
-            Bound::Excluded(self.last_served_coordinator),
-            Bound::Unbounded,
+        let mut entries = request.commitments.iter().take(MAX_MEMBER_COUNT);
+        let replacement = self.links.get_mut(&peer).and_then(|link| {
+            entries.find_map(|(_, commitment)| link.pool.take_nonce(commitment))?;
+            link.pool
+                .create_replacement(self.now.monotonic, &mut self.nonce_source)
+        });
+        let round_counter = request.round_id.counter;
+        self.send_to_coordinator(
+            peer,
+            SignerToCoordinator::Reply {
+                round_counter,
+                outcome,
+                replacement,
+            },
         );
-        let (&peer, _) = (self.links.range(after_last).chain(&self.links))
-            .find(|(_, link)| !link.queue.is_empty())?;
-        self.last_served_coordinator = peer;
-        let link = self.links.get_mut(&peer)?;
-        let request = link.queue.pop_front()?;
-        link.pending_bytes -= get_size_bytes(&request);
-        if link.queue.is_empty() {
-            link.queue.shrink_to(SLICE_ROUNDS_PER_THREAD);
+    }
+
+    fn admit_requests(&mut self, coordinator: PublicKey, mut requests: Vec<SignRequest>) {
+        let (now, limits, group) = (self.now.monotonic, self.limits, requests[0].descriptor_hash);
+        requests.retain(|request| {
+            let reason = if self.bans.contains_key(&coordinator) {
+                DeclineReason::BannedCoordinator
+            } else if self.get_link(&coordinator).try_admit(now, &limits, request) {
+                return true;
+            } else {
+                DeclineReason::RateLimited
+            };
+            self.reply_without_share(coordinator, request, RoundOutcome::Decline(reason));
+            false
+        });
+        if !requests.is_empty() {
+            self.request_queue
+                .push_requests(Owner { coordinator, group }, requests);
         }
-        Some((peer, request))
     }
 }

@@ -9,11 +9,15 @@ mod audit_buffer;
 mod envelope;
 mod evidence_sync;
 mod headers;
+mod hook_queue;
 mod link;
 mod nonce_pool;
 mod observer;
+mod owner_queue;
+mod rate_limiter;
 mod recent_map;
 mod rounds;
+mod scheduler;
 mod shares;
 mod stored_bundles;
 mod verification;
@@ -24,7 +28,6 @@ use std::{
     time::Duration,
 };
 
-use frostproof_node::TokenBucket;
 use frostproof_protocol::{
     Accusation, EquivocationProof, Hash, MemberIndex, PublicKey, Role, Signed, get_public_key,
     wire::{SignerToCoordinator, SignerToGateway},
@@ -32,11 +35,15 @@ use frostproof_protocol::{
 use rand::CryptoRng;
 use rayon::ThreadPool;
 
-pub use self::stored_bundles::BundleOperation;
 use self::{
     audit_buffer::AuditBuffer, evidence_sync::EvidenceSync, headers::HeaderHistory,
-    link::CoordinatorLink, nonce_pool::NonceSource, recent_map::RecentMap,
+    hook_queue::HookQueue, link::CoordinatorLink, nonce_pool::NonceSource,
+    rate_limiter::RateLimiter, recent_map::RecentMap, scheduler::RequestQueue, shares::ShareQueue,
     stored_bundles::StoredBundles,
+};
+pub use self::{
+    scheduler::{VerificationJob, VerificationResult},
+    stored_bundles::BundleOperation,
 };
 use crate::{
     Actions, Hooks, Incoming, Keyring, Limits, Metrics, Outgoing, Policy, PolicyQuery,
@@ -45,6 +52,8 @@ use crate::{
 
 /// Header reports share one timer with the audit records that no share waits for.
 const FLUSH_DELAY: Duration = Duration::from_secs(1);
+/// A further attempt of one of this many statements needs no verdict, token or audit record.
+const RECENT_STATEMENT_COUNT: usize = 4096;
 /// A larger step of the wall clock against the monotonic clock drops all nonces.
 const MAX_CLOCK_STEP_MS: u128 = 2000;
 
@@ -62,10 +71,6 @@ impl Time {
 }
 
 #[derive(Debug)]
-#[expect(
-    clippy::large_enum_variant,
-    reason = "the large variant is the common one"
-)]
 pub enum Output {
     Send {
         peer: PublicKey,
@@ -76,6 +81,8 @@ pub enum Output {
         query_id: u64,
         query: Box<PolicyQuery>,
     },
+    /// Run the job on another thread, and call [`Signer::handle_verification`].
+    Verify(VerificationJob),
     /// Append to the audit log, sync it, and call [`Signer::handle_audit_log_synced`] (P10).
     AppendAuditLog {
         batch_number: u64,
@@ -120,12 +127,10 @@ pub struct Signer {
 
     nonce_source: NonceSource,
     links: BTreeMap<PublicKey, CoordinatorLink>,
-    last_served_coordinator: PublicKey,
-    next_query_id: u64,
-    approved_round_count: u64,
-    /// Authorizations that recently passed the policy hook and the rate limit.
-    approvals: RecentMap<Hash, ()>,
-    statement_bucket: Option<TokenBucket>,
+    request_queue: RequestQueue,
+    hook_queue: HookQueue,
+    rate_limiter: Option<RateLimiter>,
+    share_queue: ShareQueue,
     audit_buffer: AuditBuffer,
     is_audit_log_available: bool,
 
@@ -164,11 +169,10 @@ impl Signer {
             now: Time::default(),
             flush_deadline: None,
             links: BTreeMap::new(),
-            last_served_coordinator: PublicKey([0; 32]),
-            next_query_id: 0,
-            approved_round_count: 0,
-            approvals: RecentMap::new(4096),
-            statement_bucket: None,
+            request_queue: RequestQueue::default(),
+            hook_queue: HookQueue::new(),
+            rate_limiter: None,
+            share_queue: ShareQueue::default(),
             audit_buffer: AuditBuffer::new(),
             is_audit_log_available: true,
             gateway_terms: BTreeMap::new(),
@@ -186,7 +190,7 @@ impl Signer {
     /// Starts a link. An earlier link to `peer` ends first.
     pub fn handle_connect(&mut self, now: Time, peer: PublicKey) {
         self.advance_time(now);
-        self.links.remove(&peer);
+        self.end_link(&peer);
         self.gateway_terms.remove(&peer);
         if self.keyring.coordinators.contains_key(&peer) {
             let mut link = CoordinatorLink::new(&self.limits);
@@ -201,7 +205,7 @@ impl Signer {
     /// Ends a link, and with it the link's nonces and queued rounds.
     pub fn handle_disconnect(&mut self, now: Time, peer: PublicKey) {
         self.advance_time(now);
-        self.links.remove(&peer);
+        self.end_link(&peer);
         self.gateway_terms.remove(&peer);
         self.hooks.observe_disconnect(now, peer);
         self.update_gauges();
@@ -246,12 +250,13 @@ impl Signer {
         let added_groups = (keyring.memberships.keys())
             .filter(|hash| !self.keyring.memberships.contains_key(hash));
         self.evidence_sync.retry_rejected(added_groups.copied());
-        self.links
-            .retain(|peer, _| keyring.coordinators.contains_key(peer));
+        let is_retired = |peer: &PublicKey| !keyring.coordinators.contains_key(peer);
+        while let Some(peer) = self.links.keys().copied().find(is_retired) {
+            self.end_link(&peer);
+        }
         self.keyring = Arc::new(keyring);
         self.set_policy(policy);
         self.case_verdicts.clear();
-        self.requeue_waiting_rounds();
         self.fetch_evidence();
         self.update_gauges();
     }
@@ -275,6 +280,9 @@ impl Signer {
         }
         let deadlines = [
             self.flush_deadline,
+            self.rate_limiter
+                .as_ref()
+                .and_then(RateLimiter::get_deadline),
             self.audit_buffer.get_repeat_deadline(),
             self.evidence_sync.get_retry_deadline(),
             self.stored_bundles.get_deadline(),
@@ -299,14 +307,17 @@ impl Signer {
     }
 
     fn set_policy(&mut self, policy: Policy) {
-        if policy.rate_limit != self.policy.rate_limit {
-            self.statement_bucket = policy.rate_limit.map(|limit| {
-                let burst = limit.burst.unwrap_or(limit.statements_per_minute);
-                let rate = f64::from(limit.statements_per_minute.get()) / 60.0;
-                TokenBucket::new(rate, burst.get().into())
-            });
+        // Rounds that were checked under the previous manifest and policy start again.
+        let limited_batches = self
+            .rate_limiter
+            .iter_mut()
+            .flat_map(RateLimiter::take_batches);
+        for batch in limited_batches.chain(self.hook_queue.take_batches()) {
+            self.request_queue.requeue_batch(batch);
         }
-        self.approvals.clear();
+        if policy.rate_limit != self.policy.rate_limit {
+            self.rate_limiter = policy.rate_limit.map(RateLimiter::new);
+        }
         self.policy = policy;
     }
 

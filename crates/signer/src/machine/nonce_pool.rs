@@ -74,7 +74,9 @@ pub(super) struct NoncePool {
     replaced: BTreeMap<WireCommitment, PooledNonce>,
     grace_ends_at: Option<Duration>,
     /// Commitments that are still to be offered.
-    owed_count: usize,
+    pending_count: usize,
+    /// Replacements that wait for the end of a burst.
+    deferred_count: usize,
     offer_count: u64,
     must_replace_pool: bool,
     has_offered: bool,
@@ -84,7 +86,7 @@ pub(super) struct NoncePool {
 impl NoncePool {
     pub fn new(limits: &Limits) -> Self {
         Self {
-            owed_count: limits.initial_pool_size.get().into(),
+            pending_count: limits.initial_pool_size.get().into(),
             ..Self::default()
         }
     }
@@ -107,18 +109,29 @@ impl NoncePool {
 
     pub fn request_commitments(&mut self, count: usize) {
         if !self.is_closed {
-            self.owed_count = (self.owed_count + count).min(MAX_POOL_SIZE);
+            self.pending_count = (self.pending_count + count).min(MAX_POOL_SIZE);
         }
     }
 
-    pub fn owes_commitments(&self) -> bool {
-        self.owed_count > 0
+    pub fn has_offer(&self, has_pending_rounds: bool) -> bool {
+        self.pending_count > 0 || self.deferred_count > 0 && !has_pending_rounds
     }
 
-    /// Generates the next part of the owed commitments.
+    /// Returns whether a reply leaves without a replacement that would need arithmetic first. A burst
+    /// beyond the standing pool needs its replacements to continue.
+    pub fn defer_replacement(&mut self, source: &NonceSource) -> bool {
+        let is_deferred = !self.is_closed
+            && self.reserve.is_empty()
+            && self.deferred_count < source.initial_pool_size;
+        self.deferred_count += usize::from(is_deferred);
+        is_deferred
+    }
+
+    /// Generates the next part of the pending commitments.
     pub fn create_offer(&mut self, now: Duration, source: &mut NonceSource) -> SignerToCoordinator {
-        let count = self.owed_count.min(MAX_OFFER_SIZE);
-        self.owed_count -= count;
+        self.pending_count += mem::take(&mut self.deferred_count);
+        let count = self.pending_count.min(MAX_OFFER_SIZE);
+        self.pending_count -= count;
         self.has_offered = true;
         let nonces = self.generate_nonces(now, count, source);
         SignerToCoordinator::Commitments {
@@ -164,7 +177,7 @@ impl NoncePool {
     pub fn drop_nonces(&mut self, source: &NonceSource) {
         if self.has_offered {
             *self = Self {
-                owed_count: source.initial_pool_size,
+                pending_count: source.initial_pool_size,
                 must_replace_pool: true,
                 has_offered: true,
                 ..Self::default()

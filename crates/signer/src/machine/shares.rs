@@ -3,20 +3,53 @@
 //! Approval emits the record, and the next slice computes the share while the disk syncs. The nonce
 //! stays in its pool until then, so a round that waits holds no secret.
 
+use std::{mem, sync::Arc};
+
 use frostproof_protocol::{
-    ShareEnvelope, Signed,
+    PublicKey, ShareEnvelope, Signed,
     wire::{DeclineReason, RoundOutcome, SignerToCoordinator},
 };
 
-use super::{Signer, Time, envelope::create_envelope, verification::VerifiedRound};
+use super::{
+    Signer, Time,
+    envelope::create_envelope,
+    verification::{AuthorizedStatement, RoundBatch, VerifiedRound},
+};
 use crate::{Outgoing, SignedRound};
 
-pub(super) struct ApprovedRound {
-    pub round: VerifiedRound,
-    /// The audit batch that holds the record of the round's statement.
-    pub batch_number: u64,
-    /// Keeps the replies of all links in the order of service.
-    pub sequence_number: u64,
+struct ApprovedRound {
+    statement: Arc<AuthorizedStatement>,
+    round: VerifiedRound,
+    /// The audit batch that holds the record of `statement`.
+    audit_batch_number: u64,
+}
+
+#[derive(Default)]
+pub(super) struct ShareQueue {
+    approved_rounds: Vec<ApprovedRound>,
+    /// Shares that wait for the audit log.
+    held_shares: Vec<(ApprovedRound, Signed<ShareEnvelope>)>,
+}
+
+impl ShareQueue {
+    pub fn has_approved_rounds(&self) -> bool {
+        !self.approved_rounds.is_empty()
+    }
+
+    pub fn push_batch(&mut self, batch: RoundBatch, audit_batch_number: u64) {
+        self.approved_rounds
+            .extend(batch.rounds.into_iter().map(|round| ApprovedRound {
+                statement: batch.statement.clone(),
+                round,
+                audit_batch_number,
+            }));
+    }
+
+    pub fn remove_coordinator(&mut self, coordinator: &PublicKey) {
+        let is_kept = |approved: &ApprovedRound| approved.round.get_coordinator() != *coordinator;
+        self.approved_rounds.retain(is_kept);
+        self.held_shares.retain(|(approved, _)| is_kept(approved));
+    }
 }
 
 impl Signer {
@@ -36,93 +69,93 @@ impl Signer {
     }
 
     pub(super) fn start_audit_sync(&mut self) {
-        if self
-            .links
-            .values()
-            .any(|link| !link.approved_rounds.is_empty())
-        {
+        if self.share_queue.has_approved_rounds() {
             self.flush_audit_records();
         }
     }
 
-    /// Returns whether there was any round to sign.
-    pub(super) fn sign_approved_rounds(&mut self) -> bool {
-        let mut rounds = Vec::new();
-        for link in self.links.values_mut() {
-            for approved in link.approved_rounds.drain(..) {
-                let round = &approved.round;
-                let commitment = &round.request.commitments[round.commitment_index].1;
-                rounds.push((link.pool.take_nonce(commitment), approved));
-            }
-        }
-        if rounds.is_empty() {
-            return false;
-        }
+    pub(super) fn sign_approved_rounds(&mut self) {
+        let rounds: Vec<_> = (mem::take(&mut self.share_queue.approved_rounds).into_iter())
+            .map(|approved| {
+                let pool = &mut self.get_link(&approved.round.get_coordinator()).pool;
+                (
+                    pool.take_nonce(approved.round.get_own_commitment()),
+                    approved,
+                )
+            })
+            .collect();
         let keyring = &*self.keyring;
         let results = self.map_in_parallel(rounds, |(nonce, approved)| {
             let result = nonce.map(|nonce| create_envelope(keyring, &approved.round, nonce));
             (approved, result)
         });
         for (approved, result) in results {
-            let peer = approved.round.get_coordinator();
-            let link = (self.links.get_mut(&peer)).expect("the round was taken from this link");
             self.metrics.self_checks.inc_by(result.is_some().into());
             match result {
-                Some(Ok(envelope)) => link.held_shares.push((approved, envelope)),
+                Some(Ok(envelope)) => self.share_queue.held_shares.push((approved, envelope)),
                 Some(Err(error)) => {
-                    link.release_request(&approved.round.request);
-                    let group = approved.round.group.get_id();
+                    let group = approved.statement.group.get_id();
                     tracing::error!(%group, %error, "withholding a share; the key share in memory or the hardware may be faulty");
-                    self.send_reply(&approved.round, Err(DeclineReason::SelfCheckFailed));
+                    self.send_reply(approved, Err(DeclineReason::SelfCheckFailed));
                 }
                 None => {
-                    let request = &approved.round.request;
-                    link.release_request(request);
-                    self.decline_round(peer, request, DeclineReason::UnknownCommitment);
+                    let round = approved.round;
+                    self.decline_round(
+                        round.get_coordinator(),
+                        &round.request,
+                        DeclineReason::UnknownCommitment,
+                    );
                 }
             }
         }
         self.release_shares();
-        true
     }
 
     fn release_shares(&mut self) {
         let synced_batch_number = self.audit_buffer.get_synced_batch_number();
-        let is_durable = |approved: &ApprovedRound| approved.batch_number <= synced_batch_number;
-        let mut shares = Vec::new();
-        for link in self.links.values_mut() {
-            let first_index = shares.len();
-            shares.extend(link.held_shares.extract_if(.., |(approved, _)| {
-                is_durable(approved) || !self.is_audit_log_available
-            }));
-            for (approved, _) in &shares[first_index..] {
-                link.release_request(&approved.round.request);
-            }
-        }
-        shares.sort_by_key(|(approved, _)| approved.sequence_number);
-        for (approved, envelope) in shares {
+        let is_durable =
+            |approved: &ApprovedRound| approved.audit_batch_number <= synced_batch_number;
+        let has_failed = !self.is_audit_log_available;
+        let mut shares = mem::take(&mut self.share_queue.held_shares);
+        for (approved, envelope) in
+            shares.extract_if(.., |(approved, _)| has_failed || is_durable(approved))
+        {
             let envelope = is_durable(&approved).then_some(envelope);
-            self.send_reply(
-                &approved.round,
-                envelope.ok_or(DeclineReason::AuditLogUnavailable),
-            );
+            self.send_reply(approved, envelope.ok_or(DeclineReason::AuditLogUnavailable));
         }
+        self.share_queue.held_shares = shares;
     }
 
     /// Replies to a round whose nonce is consumed.
     fn send_reply(
         &mut self,
-        round: &VerifiedRound,
+        approved: ApprovedRound,
         result: Result<Signed<ShareEnvelope>, DeclineReason>,
     ) {
+        let ApprovedRound {
+            statement, round, ..
+        } = approved;
         let peer = round.get_coordinator();
-        let replacement = self.create_replacement(peer);
+        let link = self
+            .links
+            .get_mut(&peer)
+            .expect("rounds end with their link");
+        link.release_request(&round.request);
+        let is_deferred = result.is_ok()
+            && link.has_pending_rounds()
+            && link.pool.defer_replacement(&self.nonce_source);
+        let replacement = match is_deferred {
+            true => None,
+            false => link
+                .pool
+                .create_replacement(self.now.monotonic, &mut self.nonce_source),
+        };
         let (outcome, signed_round) = match result {
             Ok(envelope) => {
                 self.metrics.shares.inc();
                 let signed_round = SignedRound {
-                    group: &round.group,
-                    statement_hash: round.statement_hash,
+                    group: &statement.group,
+                    statement_hash: statement.statement_hash,
                     package: &round.package,
                     header: &round.header,
                     commitment: &round.package.commitments[round.commitment_index],

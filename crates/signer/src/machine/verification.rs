@@ -2,73 +2,131 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use frostproof_formats::{build_message, get_subject_names, validate_statement};
-use frostproof_frost::Round;
+use frostproof_frost::{KeyShare, Round};
 use frostproof_protocol::{
     Authorization, Canonical, CommitmentPackage, Group, Hash, Identifier, Name, PackageCommitment,
     Point, PublicKey, RoundHeader, Signed,
-    wire::{DeclineReason, SignRequest},
+    wire::{DeclineReason, SignRequest, WireCommitment},
 };
 
-use crate::Keyring;
+use super::owner_queue::Owner;
+use crate::{Keyring, keyring::Membership};
 
-/// An authorized statement in a well-formed package that lists this signer, under a header that
-/// the link's coordinator signed.
+/// The authorization hash and the requester's key.
+pub(super) type StatementKey = (Hash, PublicKey);
+
+/// A well-formed statement that a requester of the group authorized (P8).
+pub(super) struct AuthorizedStatement {
+    pub group: Arc<Group>,
+    pub statement_hash: Hash,
+    /// Identifies the group and the statement together.
+    pub authorization_hash: Hash,
+    pub requester: Name,
+    pub requester_key: PublicKey,
+    pub names: Vec<String>,
+}
+
+impl AuthorizedStatement {
+    pub fn get_key(&self) -> StatementKey {
+        (self.authorization_hash, self.requester_key)
+    }
+}
+
+/// A well-formed package that lists this signer, under a header that the link's coordinator signed.
 pub(super) struct VerifiedRound {
     pub request: SignRequest,
-    pub group: Arc<Group>,
     pub round: Round,
     pub package: CommitmentPackage,
     pub header: Signed<RoundHeader>,
     /// This signer's index in the commitment list.
     pub commitment_index: usize,
-    pub statement_hash: Hash,
-    /// Identifies the group and the statement together.
-    pub authorization_hash: Hash,
-    pub requester: Name,
-    pub names: Vec<String>,
 }
 
 impl VerifiedRound {
     pub fn get_coordinator(&self) -> PublicKey {
         self.request.round_id.coordinator_key
     }
+
+    pub fn get_own_commitment(&self) -> &WireCommitment {
+        &self.request.commitments[self.commitment_index].1
+    }
 }
 
-pub(super) fn verify_request(
+/// The rounds of one message. There is at least one.
+pub(super) struct RoundBatch {
+    pub owner: Owner,
+    pub statement: Arc<AuthorizedStatement>,
+    pub rounds: Vec<VerifiedRound>,
+}
+
+pub(super) struct Verification {
+    pub coordinator: PublicKey,
+    pub batch: Option<RoundBatch>,
+    pub rejections: Vec<(SignRequest, DeclineReason)>,
+}
+
+/// `requests` are those of one message, so they differ only in their packages.
+pub(super) fn verify_requests(
     keyring: &Keyring,
-    peer: PublicKey,
-    request: &SignRequest,
-) -> Result<VerifiedRound, DeclineReason> {
-    let membership =
-        (keyring.memberships.get(&request.descriptor_hash)).ok_or(DeclineReason::UnknownGroup)?;
-    let key_share = membership
-        .key_share
-        .as_ref()
-        .ok_or(DeclineReason::UnknownGroup)?;
-    let group = &membership.group;
-    let coordinator = (keyring.coordinators.get(&peer))
-        .filter(|_| request.round_id.coordinator_key == peer)
-        .ok_or(DeclineReason::InvalidHeader)?;
-
-    let commitments = &request.commitments;
-    if commitments.len() != usize::from(group.descriptor.threshold)
-        || !commitments.is_sorted_by(|left, right| left.0 < right.0)
-        || validate_statement(&request.statement).is_err()
-    {
-        return Err(DeclineReason::MalformedPackage);
+    owner: Owner,
+    requests: Vec<SignRequest>,
+) -> Verification {
+    let mut verification = Verification {
+        coordinator: owner.coordinator,
+        batch: None,
+        rejections: Vec::new(),
+    };
+    let statement = match authorize_statement(keyring, &requests[0]) {
+        Ok(statement) => Arc::new(statement),
+        Err(reason) => {
+            verification
+                .rejections
+                .extend(requests.into_iter().map(|request| (request, reason)));
+            return verification;
+        }
+    };
+    let message = build_message(&requests[0].statement);
+    let mut rounds = Vec::with_capacity(requests.len());
+    for request in requests {
+        match verify_package(keyring, owner.coordinator, &request, message.clone()) {
+            Ok((round, package, header, commitment_index)) => {
+                rounds.push(VerifiedRound {
+                    request,
+                    round,
+                    package,
+                    header,
+                    commitment_index,
+                });
+            }
+            Err(reason) => verification.rejections.push((request, reason)),
+        }
     }
-    let commitment_index = (commitments.iter())
-        .position(|(index, _)| *index == membership.member_index)
-        .ok_or(DeclineReason::MalformedPackage)?;
-    let participants = (commitments.iter())
-        .map(|(index, commitment)| {
-            let member = group.descriptor.members.get(usize::from(*index))?;
-            Some((member.identifier.0, *commitment))
-        })
-        .collect::<Option<Vec<_>>>()
-        .ok_or(DeclineReason::MalformedPackage)?;
+    verification.batch = (!rounds.is_empty()).then_some(RoundBatch {
+        owner,
+        statement,
+        rounds,
+    });
+    verification
+}
 
+fn find_key_share<'a>(
+    keyring: &'a Keyring,
+    request: &SignRequest,
+) -> Result<(&'a Membership, &'a KeyShare), DeclineReason> {
+    (keyring.memberships.get(&request.descriptor_hash))
+        .and_then(|membership| Some((membership, membership.key_share.as_ref()?)))
+        .ok_or(DeclineReason::UnknownGroup)
+}
+
+fn authorize_statement(
+    keyring: &Keyring,
+    request: &SignRequest,
+) -> Result<AuthorizedStatement, DeclineReason> {
+    let (membership, _) = find_key_share(keyring, request)?;
+    let group = &membership.group;
+    validate_statement(&request.statement).map_err(|_| DeclineReason::MalformedPackage)?;
     // P8. A stale manifest can fail these checks too, so the decline is transient and unsigned.
     let requester_key = &request.authorization.requester_key;
     let requester = (keyring.requesters.get(requester_key))
@@ -85,7 +143,45 @@ pub(super) fn verify_request(
         return Err(DeclineReason::Unauthorized);
     }
 
-    let message = build_message(&request.statement);
+    Ok(AuthorizedStatement {
+        group: group.clone(),
+        statement_hash,
+        authorization_hash: Hash::digest(&authorization_bytes),
+        requester: requester.name.clone(),
+        requester_key: request.authorization.requester_key,
+        names: get_subject_names(&request.statement),
+    })
+}
+
+fn verify_package(
+    keyring: &Keyring,
+    peer: PublicKey,
+    request: &SignRequest,
+    message: Bytes,
+) -> Result<(Round, CommitmentPackage, Signed<RoundHeader>, usize), DeclineReason> {
+    let (membership, key_share) = find_key_share(keyring, request)?;
+    let group = &membership.group;
+    let coordinator = (keyring.coordinators.get(&peer))
+        .filter(|_| request.round_id.coordinator_key == peer)
+        .ok_or(DeclineReason::InvalidHeader)?;
+
+    let commitments = &request.commitments;
+    if commitments.len() != usize::from(group.descriptor.threshold)
+        || !commitments.is_sorted_by(|left, right| left.0 < right.0)
+    {
+        return Err(DeclineReason::MalformedPackage);
+    }
+    let commitment_index = (commitments.iter())
+        .position(|(index, _)| *index == membership.member_index)
+        .ok_or(DeclineReason::MalformedPackage)?;
+    let participants = (commitments.iter())
+        .map(|(index, commitment)| {
+            let member = group.descriptor.members.get(usize::from(*index))?;
+            Some((member.identifier.0, *commitment))
+        })
+        .collect::<Option<Vec<_>>>()
+        .ok_or(DeclineReason::MalformedPackage)?;
+
     let round = Round::from_wire_for_signer(key_share, &message, &participants)
         .ok()
         .filter(|round| round.get_challenge() == request.challenge.0)
@@ -114,16 +210,5 @@ pub(super) fn verify_request(
     if !(coordinator.verifier).verify(&header.body.to_canonical_bytes(), &header.signature.0) {
         return Err(DeclineReason::InvalidHeader);
     }
-    Ok(VerifiedRound {
-        request: request.clone(),
-        group: group.clone(),
-        round,
-        package,
-        header,
-        commitment_index,
-        statement_hash,
-        authorization_hash: Hash::digest(&authorization_bytes),
-        requester: requester.name.clone(),
-        names: get_subject_names(&request.statement),
-    })
+    Ok((round, package, header, commitment_index))
 }

@@ -1,7 +1,9 @@
 //! The state machine, driven in memory.
 
 mod audit;
+mod bursts;
 mod hooks;
+mod isolation;
 mod leader_changes;
 mod nonces;
 mod observer;
@@ -29,8 +31,19 @@ fn create_peers(group_count: usize) -> Arc<Peers> {
     }))
 }
 
+/// Its pools start with 16 nonces.
 fn start_signer() -> Harness {
-    Harness::start(create_peers(2), SignerOptions::default())
+    let mut options = SignerOptions::default();
+    options.limits.initial_pool_size = 16.try_into().unwrap();
+    Harness::start(create_peers(2), options)
+}
+
+fn start_with_policy(policy: &str) -> Harness {
+    let options = SignerOptions {
+        policy: toml::from_str(policy).unwrap(),
+        ..SignerOptions::default()
+    };
+    Harness::start(create_peers(2), options)
 }
 
 /// Sends a valid request for `file_name` from the coordinator with `coordinator_index`.

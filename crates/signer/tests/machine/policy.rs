@@ -12,14 +12,6 @@ use super::*;
 
 const HOOK_POLICY: &str = "hook.program = 'unused'";
 
-fn start_with_policy(policy: &str) -> Harness {
-    let options = SignerOptions {
-        policy: toml::from_str(policy).unwrap(),
-        ..SignerOptions::default()
-    };
-    Harness::start(create_peers(2), options)
-}
-
 fn request_statement(harness: &mut Harness, group_index: usize, statement: Statement) -> Reply {
     let commitment = harness.get_pool(0).pop_front().unwrap();
     let request = (harness.peers).create_request(0, group_index, commitment, statement);
@@ -160,6 +152,31 @@ fn pending_hook_query_blocks_no_other_round() {
         finish_hook_query(&mut harness, slow, PolicyVerdict::Allow),
         None
     );
+}
+
+#[test]
+fn hook_verdict_does_not_apply_to_another_requester() {
+    let mut harness = start_with_policy(HOOK_POLICY);
+    let (_, query_id) = start_hook_query(&mut harness, "a");
+    expect_share(&finish_hook_query(&mut harness, query_id, PolicyVerdict::Allow).unwrap());
+    let mut request = harness.create_request(0, "a");
+    Peers::authorize_request(&mut request, &harness.peers.deployment.gateway_keys[0]);
+    harness.queue_request(0, &request);
+    harness.run_until_idle();
+    assert_eq!((harness.replies.len(), harness.hook_queries.len()), (0, 1));
+}
+
+#[test]
+fn logs_the_digest_of_an_sshsig_statement() {
+    let mut harness = start_signer();
+    let statement = Statement::Sshsig {
+        namespace: "file".to_owned(),
+        hash_algorithm: frostproof_protocol::DigestAlgorithm::Sha256,
+        digest: vec![0xab; 32].into(),
+    };
+    expect_share(&request_statement(&mut harness, 0, statement));
+    let record = serde_json::to_value(&harness.audit_events[0]).unwrap();
+    assert_eq!(record["digest"], format!("sha256:{}", "ab".repeat(32)));
 }
 
 #[test]

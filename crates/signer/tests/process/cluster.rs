@@ -21,6 +21,7 @@ use frostproof_provision::{
     save_key_shares, save_manifest, save_signing_key,
 };
 use frostproof_signer::{
+    Limits,
     audit::{AUDIT_DIRECTORY, read_log},
     fixture::{Peers, create_statement},
 };
@@ -200,7 +201,9 @@ impl Cluster {
     pub async fn accept_pool(&mut self) {
         self.coordinator.accept_link().await;
         self.pool.clear();
-        assert_eq!(self.receive_message().await, None);
+        while self.pool.len() < Limits::default().initial_pool_size.get().into() {
+            assert_eq!(self.receive_message().await, None);
+        }
     }
 
     pub fn get_pid(&self) -> Pid {

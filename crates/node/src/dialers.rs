@@ -1,0 +1,51 @@
+//! One dialer for each node that the manifest tells this node to connect to.
+
+use std::{collections::HashMap, mem, sync::Arc};
+
+use frostproof_protocol::PublicKey;
+use frostproof_transport::{Connector, Identity, LinkEvent, LinkOptions, TaskGuard, spawn_dialer};
+use tokio::sync::mpsc;
+
+pub struct Dialers {
+    identity: Identity,
+    options: LinkOptions,
+    connector: Arc<dyn Connector>,
+    events: mpsc::Sender<LinkEvent>,
+    tasks: HashMap<(PublicKey, String), TaskGuard>,
+}
+
+impl Dialers {
+    pub fn new(
+        identity: Identity,
+        options: LinkOptions,
+        connector: Arc<dyn Connector>,
+        events: mpsc::Sender<LinkEvent>,
+    ) -> Self {
+        Self {
+            identity,
+            options,
+            connector,
+            events,
+            tasks: HashMap::new(),
+        }
+    }
+
+    /// Dials exactly these keys and addresses. The link to an unchanged target stays up.
+    pub fn set_targets<'a>(&mut self, targets: impl Iterator<Item = (PublicKey, &'a String)>) {
+        let mut obsolete_tasks = mem::take(&mut self.tasks);
+        for (key, address) in targets {
+            let target = (key, address.clone());
+            let task = obsolete_tasks.remove(&target).unwrap_or_else(|| {
+                spawn_dialer(
+                    self.identity.clone(),
+                    address.clone(),
+                    key.0,
+                    self.options.clone(),
+                    self.connector.clone(),
+                    self.events.clone(),
+                )
+            });
+            self.tasks.insert(target, task);
+        }
+    }
+}

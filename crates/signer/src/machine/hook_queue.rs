@@ -1,0 +1,147 @@
+//! Shares the policy hook's processes among coordinators and groups (P9).
+
+use std::{collections::BTreeMap, iter, mem, time::Duration};
+
+use frostproof_flow::ROUND_COST;
+use frostproof_protocol::PublicKey;
+
+use super::{
+    RECENT_STATEMENT_COUNT,
+    owner_queue::{Owner, OwnerQueue},
+    recent_map::RecentMap,
+    verification::{RoundBatch, StatementKey},
+};
+use crate::{PolicyHook, PolicyQuery, PolicyVerdict};
+
+/// A coordinator may run this many processes for each free slot, and each of its groups half as
+/// many. So nobody fills all slots: the dynamic threshold of Choudhury and Hahne (1998).
+const PROCESSES_PER_FREE_SLOT: usize = 4;
+
+struct RunningQuery {
+    owner: Owner,
+    key: StatementKey,
+    batches: Vec<RoundBatch>,
+}
+
+pub(super) enum HookEvent {
+    Query(u64, Box<PolicyQuery>),
+    Allowed(RoundBatch),
+    TimedOut(RoundBatch),
+}
+
+pub(super) struct HookQueue {
+    allowed: RecentMap<StatementKey, ()>,
+    /// Each with the time of its arrival.
+    queue: OwnerQueue<(Duration, RoundBatch)>,
+    running: BTreeMap<u64, RunningQuery>,
+    next_query_id: u64,
+}
+
+impl HookQueue {
+    pub fn new() -> Self {
+        Self {
+            allowed: RecentMap::new(RECENT_STATEMENT_COUNT),
+            queue: OwnerQueue::default(),
+            running: BTreeMap::new(),
+            next_query_id: 0,
+        }
+    }
+
+    pub fn is_allowed(&self, batch: &RoundBatch) -> bool {
+        self.allowed.get(&batch.statement.get_key()).is_some()
+    }
+
+    pub fn push_batch(&mut self, now: Duration, batch: RoundBatch) {
+        self.queue.push_item(batch.owner, (now, batch), ROUND_COST);
+    }
+
+    pub fn poll_event(&mut self, now: Duration, hook: &PolicyHook) -> Option<HookEvent> {
+        let free_count = usize::from(hook.max_processes.get()) - self.running.len();
+        let limit = PROCESSES_PER_FREE_SLOT * free_count;
+        let timeout = Duration::from_millis(hook.timeout_ms.get().into());
+        loop {
+            let (owner, (arrived_at, batch)) = self.queue.pop_item(|owner, (arrived_at, _)| {
+                let owners = || self.running.values().map(|query| query.owner);
+                *arrived_at + timeout <= now
+                    || owners()
+                        .filter(|other| other.coordinator == owner.coordinator)
+                        .count()
+                        < limit
+                        && owners().filter(|other| *other == owner).count() < limit / 2
+            })?;
+            if self.is_allowed(&batch) {
+                return Some(HookEvent::Allowed(batch));
+            }
+            if arrived_at + timeout <= now {
+                return Some(HookEvent::TimedOut(batch));
+            }
+            let key = batch.statement.get_key();
+            if let Some(query) = self.running.values_mut().find(|query| query.key == key) {
+                query.batches.push(batch);
+                continue;
+            }
+            let query = Box::new(create_query(&batch));
+            self.next_query_id += 1;
+            self.running.insert(
+                self.next_query_id,
+                RunningQuery {
+                    owner,
+                    key,
+                    batches: vec![batch],
+                },
+            );
+            return Some(HookEvent::Query(self.next_query_id, query));
+        }
+    }
+
+    /// Returns the batches that waited for the verdict.
+    pub fn finish_query(&mut self, query_id: u64, verdict: PolicyVerdict) -> Vec<RoundBatch> {
+        let Some(query) = self.running.remove(&query_id) else {
+            return Vec::new();
+        };
+        if verdict == PolicyVerdict::Allow {
+            self.allowed.insert(query.key, ());
+        }
+        query.batches
+    }
+
+    /// The coordinator's processes go on counting against it, so reconnecting gains no slot.
+    pub fn remove_coordinator(&mut self, coordinator: &PublicKey) {
+        self.queue.remove_coordinator(coordinator);
+        for query in self.running.values_mut() {
+            query
+                .batches
+                .retain(|batch| batch.owner.coordinator != *coordinator);
+        }
+    }
+
+    /// Forgets all verdicts and queries, and returns the batches that were waiting.
+    pub fn take_batches(&mut self) -> Vec<RoundBatch> {
+        self.allowed.clear();
+        let running = mem::take(&mut self.running).into_values();
+        let queued =
+            iter::from_fn(|| self.queue.pop_item(|_, _| true)).map(|(_, (_, batch))| batch);
+        running
+            .flat_map(|query| query.batches)
+            .chain(queued)
+            .collect()
+    }
+}
+
+fn create_query(
+    RoundBatch {
+        statement, rounds, ..
+    }: &RoundBatch,
+) -> PolicyQuery {
+    let request = &rounds[0].request;
+    PolicyQuery {
+        version: 1,
+        group: statement.group.get_id().clone(),
+        requester: statement.requester.clone(),
+        requester_key: statement.requester_key,
+        request_id: request.request_id,
+        statement_hash: statement.statement_hash,
+        names: statement.names.clone(),
+        statement: request.statement.clone(),
+    }
+}

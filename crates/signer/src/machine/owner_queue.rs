@@ -1,0 +1,88 @@
+//! Shares a resource equally among coordinators, and each coordinator's part among its groups.
+
+use std::collections::BTreeMap;
+
+use frostproof_flow::{Cost, FairQueue};
+use frostproof_protocol::{Hash, PublicKey};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Owner {
+    pub coordinator: PublicKey,
+    /// The descriptor hash.
+    pub group: Hash,
+}
+
+pub(super) struct OwnerQueue<T> {
+    /// Holds the cost of each item of `groups`. It selects only the coordinator.
+    coordinators: FairQueue<PublicKey, ()>,
+    groups: BTreeMap<PublicKey, FairQueue<Hash, T>>,
+}
+
+impl<T> Default for OwnerQueue<T> {
+    fn default() -> Self {
+        Self {
+            coordinators: FairQueue::default(),
+            groups: BTreeMap::new(),
+        }
+    }
+}
+
+impl<T> OwnerQueue<T> {
+    pub fn is_empty(&self) -> bool {
+        self.coordinators.is_empty()
+    }
+
+    /// Returns the number of items of `owner`'s coordinator, and of `owner` alone.
+    pub fn count_items(&self, owner: Owner) -> (usize, usize) {
+        (self.groups.get(&owner.coordinator)).map_or((0, 0), |groups| {
+            (groups.len(), groups.count_items(&owner.group))
+        })
+    }
+
+    /// Returns how many items would leave before one that `owner` pushes now, at equal costs.
+    pub fn count_preceding_items(&self, owner: Owner) -> usize {
+        let count = self.groups.get(&owner.coordinator).map_or(0, |groups| {
+            groups.count_items_within(groups.count_items(&owner.group) + 1)
+        });
+        let other_counts = (self.groups.iter())
+            .filter(|(coordinator, _)| **coordinator != owner.coordinator)
+            .map(|(_, groups)| groups.len().min(count + 1));
+        count + other_counts.sum::<usize>()
+    }
+
+    pub fn push_item(&mut self, owner: Owner, item: T, cost: Cost) {
+        self.coordinators.push_back(owner.coordinator, (), cost);
+        (self.groups.entry(owner.coordinator).or_default()).push_back(owner.group, item, cost);
+    }
+
+    /// Skips the owners whose first item is not eligible.
+    pub fn pop_item(&mut self, is_eligible: impl Fn(Owner, &T) -> bool) -> Option<(Owner, T)> {
+        let mut result = None;
+        while result.is_none()
+            && let Some((&coordinator, ())) = self.coordinators.peek()
+        {
+            let groups = (self.groups.get_mut(&coordinator)).expect("each cost has an item");
+            while let Some((&group, item)) = groups.peek()
+                && !is_eligible(Owner { coordinator, group }, item)
+            {
+                groups.pause_owner(&group);
+            }
+            result = groups
+                .pop()
+                .map(|(group, item)| (Owner { coordinator, group }, item));
+            groups.resume_all_owners();
+            if result.is_some() {
+                self.coordinators.pop();
+            } else {
+                self.coordinators.pause_owner(&coordinator);
+            }
+        }
+        self.coordinators.resume_all_owners();
+        result
+    }
+
+    pub fn remove_coordinator(&mut self, coordinator: &PublicKey) {
+        self.coordinators.remove_items(coordinator, |()| true);
+        self.groups.remove(coordinator);
+    }
+}

@@ -1,0 +1,136 @@
+//! Shares the organization's `rate_limit` among coordinators and groups (P9).
+//!
+//! A statement keeps its position in the queue when its round is declined. So the members of a
+//! group spend their tokens on the same statements, whenever the retries arrive.
+
+use std::{collections::HashMap, iter, time::Duration};
+
+use frostproof_flow::ROUND_COST;
+use frostproof_node::TokenBucket;
+use frostproof_protocol::{Hash, PublicKey};
+
+use super::{
+    RECENT_STATEMENT_COUNT, owner_queue::OwnerQueue, recent_map::RecentMap,
+    verification::RoundBatch,
+};
+use crate::RateLimit;
+
+/// A round that would wait this long for its token is declined, so that other members are asked.
+const MAX_WAIT: Duration = Duration::from_secs(1);
+/// Exceeds the backoff of retries: a statement that is not requested for this long needs no token.
+const RESERVATION_TIMEOUT: Duration = Duration::from_secs(10);
+/// For one coordinator. One group may have half of them.
+const MAX_RESERVATION_COUNT: usize = 2048;
+
+struct Reservation {
+    requested_at: Duration,
+    batches: Vec<RoundBatch>,
+}
+
+pub(super) enum Admission {
+    Admitted(RoundBatch),
+    Queued,
+    Declined(RoundBatch),
+}
+
+pub(super) struct RateLimiter {
+    bucket: TokenBucket,
+    token_interval: Duration,
+    /// The authorization hashes that have had their token.
+    admitted: RecentMap<Hash, ()>,
+    /// The keys of `reservations`.
+    queue: OwnerQueue<Hash>,
+    reservations: HashMap<(PublicKey, Hash), Reservation>,
+}
+
+impl RateLimiter {
+    pub fn new(limit: RateLimit) -> Self {
+        let per_minute = limit.statements_per_minute;
+        let burst = limit.burst.unwrap_or(per_minute);
+        Self {
+            bucket: TokenBucket::new(f64::from(per_minute.get()) / 60.0, burst.get().into()),
+            token_interval: Duration::from_secs(60) / per_minute.get(),
+            admitted: RecentMap::new(RECENT_STATEMENT_COUNT),
+            queue: OwnerQueue::default(),
+            reservations: HashMap::new(),
+        }
+    }
+
+    pub fn admit_batch(&mut self, now: Duration, batch: RoundBatch) -> Admission {
+        let (owner, hash) = (batch.owner, batch.statement.authorization_hash);
+        if self.admitted.get(&hash).is_some()
+            || self.queue.is_empty() && self.bucket.try_take(now, 1.0)
+        {
+            self.admitted.insert(hash, ());
+            return Admission::Admitted(batch);
+        }
+        let key = (owner.coordinator, hash);
+        let (reservation, is_queued) = if let Some(reservation) = self.reservations.get_mut(&key) {
+            reservation.requested_at = now;
+            let is_queued = !reservation.batches.is_empty();
+            (reservation, is_queued)
+        } else {
+            let (coordinator_count, group_count) = self.queue.count_items(owner);
+            if coordinator_count + group_count >= MAX_RESERVATION_COUNT {
+                return Admission::Declined(batch);
+            }
+            let wait = self.token_interval * (self.queue.count_preceding_items(owner) as u32 + 1);
+            self.queue.push_item(owner, hash, ROUND_COST);
+            let reservation = Reservation {
+                requested_at: now,
+                batches: Vec::new(),
+            };
+            (
+                self.reservations.entry(key).or_insert(reservation),
+                wait < MAX_WAIT,
+            )
+        };
+        if !is_queued {
+            return Admission::Declined(batch);
+        }
+        reservation.batches.push(batch);
+        Admission::Queued
+    }
+
+    pub fn get_deadline(&self) -> Option<Duration> {
+        (!self.queue.is_empty()).then(|| self.bucket.get_refill_time(1.0))
+    }
+
+    /// Spends the available tokens, and returns the batches that waited for them.
+    pub fn take_admitted_batches(&mut self, now: Duration) -> Vec<RoundBatch> {
+        let mut batches = Vec::new();
+        while self.bucket.has_tokens(now, 1.0)
+            && let Some((hash, mut reservation)) = self.pop_reservation()
+        {
+            let is_needed = !reservation.batches.is_empty()
+                || now < reservation.requested_at + RESERVATION_TIMEOUT;
+            if is_needed && self.admitted.insert(hash, ()) {
+                self.bucket.add_tokens(now, -1.0);
+            }
+            batches.append(&mut reservation.batches);
+        }
+        batches
+    }
+
+    pub fn remove_coordinator(&mut self, coordinator: &PublicKey) {
+        self.queue.remove_coordinator(coordinator);
+        self.reservations
+            .retain(|(other, _), _| other != coordinator);
+    }
+
+    /// Forgets all reservations, and returns the batches that were waiting.
+    pub fn take_batches(&mut self) -> Vec<RoundBatch> {
+        iter::from_fn(|| self.pop_reservation())
+            .flat_map(|(_, reservation)| reservation.batches)
+            .collect()
+    }
+
+    fn pop_reservation(&mut self) -> Option<(Hash, Reservation)> {
+        let (owner, hash) = self.queue.pop_item(|_, _| true)?;
+        let reservation = self.reservations.remove(&(owner.coordinator, hash));
+        Some((
+            hash,
+            reservation.expect("each queued hash has a reservation"),
+        ))
+    }
+}

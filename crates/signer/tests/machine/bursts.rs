@@ -1,0 +1,97 @@
+//! Several packages in one message, and the standing pool.
+
+use std::collections::BTreeSet;
+
+use frostproof_protocol::wire::{CoordinatorToSigner, SignBatch, SignRequest, WireMessage};
+
+use super::*;
+
+fn merge_requests(requests: &[SignRequest]) -> Option<(CoordinatorToSigner, usize)> {
+    let messages = requests
+        .iter()
+        .cloned()
+        .map(Box::new)
+        .map(CoordinatorToSigner::Sign);
+    let messages = Vec::from_iter(messages);
+    let (batch, message_count) = SignBatch::merge_messages(messages.iter())?;
+    assert_eq!(batch.downgrade_message(), messages[..message_count]);
+    Some((batch, message_count))
+}
+
+#[test]
+fn merges_at_most_three_packages_of_one_statement() {
+    let mut harness = start_signer();
+    let requests = ["a", "a", "a", "a", "b"].map(|name| harness.create_request(0, name));
+    let counts = [0, 2, 3].map(|index| merge_requests(&requests[index..]).map(|(_, count)| count));
+    assert_eq!(counts, [Some(3), Some(2), None]);
+}
+
+#[test]
+fn batch_has_one_authorization_check_verdict_token_and_sync() {
+    let mut harness =
+        start_with_policy("hook.program = 'unused'\nrate_limit.statements_per_minute = 1");
+    harness.unsynced_batches = Some(Vec::new());
+    let requests = ["a"; 3].map(|name| harness.create_request(0, name));
+    harness.queue_from_coordinator(0, merge_requests(&requests).unwrap().0);
+    harness.run_until_idle();
+    let [(query_id, _)] = harness.hook_queries[..] else {
+        panic!("expected one query");
+    };
+    (harness.signer).handle_policy_verdict(
+        harness.now,
+        query_id,
+        frostproof_signer::PolicyVerdict::Allow,
+    );
+    harness.run_until_idle();
+    assert_eq!(harness.unsynced_batches, Some(vec![1]));
+    harness.signer.handle_audit_log_synced(harness.now, 1);
+    harness.run_until_idle();
+    assert_eq!(harness.metrics.authorization_checks.get(), 1);
+    let package_hashes = harness
+        .replies
+        .iter()
+        .map(|reply| expect_share(reply).body.package_hash);
+    assert!(package_hashes.eq(requests.map(|request| {
+        harness
+            .peers
+            .build_header(&request)
+            .unwrap()
+            .body
+            .package_hash
+    })));
+}
+
+#[test]
+fn batch_declines_a_repeated_commitment_and_a_forged_header_by_themselves() {
+    let mut harness = start_signer();
+    let mut requests = ["a"; 3].map(|name| harness.create_request(0, name));
+    requests[0].header_signature.0[0] ^= 1;
+    requests[2].commitments = requests[1].commitments.clone();
+    harness.peers.complete_request(&mut requests[2]);
+    harness.queue_from_coordinator(0, merge_requests(&requests).unwrap().0);
+    harness.run_until_idle();
+    assert_declined(&harness.replies[0], DeclineReason::InvalidHeader);
+    assert_declined(&harness.replies[1], DeclineReason::UnknownCommitment);
+    expect_share(&harness.replies[2]);
+}
+
+#[test]
+fn burst_uses_the_standing_pool_and_its_replacements_follow_the_replies() {
+    let mut harness = start_with_policy("");
+    for index in 0..128 {
+        let request = harness.create_request(0, &index.to_string());
+        harness.queue_request(0, &request);
+    }
+    harness.run_until_idle();
+    assert_eq!(harness.metrics.shares.get(), 128);
+    // The reserve of 8, and the last reply.
+    assert_eq!(
+        harness
+            .replies
+            .iter()
+            .filter_map(|reply| reply.replacement)
+            .count(),
+        9
+    );
+    assert_eq!(BTreeSet::from_iter(harness.get_pool(0)).len(), 128);
+}

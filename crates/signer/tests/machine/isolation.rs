@@ -1,0 +1,185 @@
+//! P9: no coordinator or group takes the signer's time, hook or rate limit from another.
+
+use std::{collections::BTreeMap, mem, ops::Range, time::Duration};
+
+use frostproof_protocol::{Statement, wire::SignRequest};
+use frostproof_signer::{PolicyVerdict, fixture::create_statement};
+use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
+
+use super::*;
+
+/// A coordinator index and a group index.
+type Owner = (usize, usize);
+
+fn queue_statement(harness: &mut Harness, owner: Owner, statement: Statement) -> SignRequest {
+    let commitment = harness.get_pool(owner.0).pop_front().unwrap();
+    let request = harness
+        .peers
+        .create_request(owner.0, owner.1, commitment, statement);
+    harness.queue_request(owner.0, &request);
+    request
+}
+
+/// Queues one statement for each file number, and returns the round counters.
+fn queue_files(harness: &mut Harness, owner: Owner, numbers: Range<usize>) -> Vec<u64> {
+    let statements = numbers.map(|number| create_statement(&number.to_string()));
+    statements
+        .map(|statement| queue_statement(harness, owner, statement).round_id.counter)
+        .collect()
+}
+
+fn find_share_index(harness: &Harness, round_counter: u64) -> Option<usize> {
+    harness.replies.iter().position(|reply| {
+        reply.round_counter == round_counter && matches!(reply.outcome, RoundOutcome::Share(_))
+    })
+}
+
+#[test]
+fn groups_of_one_coordinator_take_turns() {
+    let mut harness = start_with_policy("");
+    queue_files(&mut harness, (0, 0), 0..100);
+    let counters = queue_files(&mut harness, (0, 1), 0..1);
+    harness.run_until_idle();
+    assert_eq!(find_share_index(&harness, counters[0]), Some(1));
+}
+
+fn queue_large_statement(harness: &mut Harness) -> SignRequest {
+    let statement = Statement::Dsse {
+        payload_type: "text/plain".to_owned(),
+        payload: vec![1; 1 << 20].into(),
+    };
+    let request = queue_statement(harness, (0, 0), statement);
+    harness.run_until_idle();
+    request
+}
+
+fn finish_only_job(harness: &mut Harness) {
+    let [job] = mem::take(harness.held_jobs.as_mut().unwrap())
+        .try_into()
+        .unwrap();
+    harness.signer.handle_verification(harness.now, job.run());
+    harness.run_until_idle();
+}
+
+#[test]
+fn small_statement_does_not_wait_for_the_hashing_of_large_ones() {
+    let mut harness = start_signer();
+    harness.held_jobs = Some(Vec::new());
+    let requests = [(); 2].map(|()| queue_large_statement(&mut harness));
+    let counters = queue_files(&mut harness, (0, 1), 0..1);
+    harness.run_until_idle();
+    assert_eq!(find_share_index(&harness, counters[0]), Some(0));
+    for request in requests {
+        finish_only_job(&mut harness);
+        assert!(find_share_index(&harness, request.round_id.counter).is_some());
+    }
+}
+
+#[test]
+fn verification_ends_with_its_link_and_is_repeated_after_a_reload() {
+    let mut harness = start_signer();
+    harness.held_jobs = Some(Vec::new());
+    queue_large_statement(&mut harness);
+    harness.reconnect_coordinator(0);
+    queue_large_statement(&mut harness);
+    finish_only_job(&mut harness);
+    (harness.signer).handle_reload(
+        harness.now,
+        harness.peers.create_keyring(0),
+        Default::default(),
+    );
+    finish_only_job(&mut harness);
+    assert_eq!(harness.replies, []);
+    finish_only_job(&mut harness);
+    expect_share(&harness.replies[0]);
+}
+
+#[test]
+fn replaying_coordinator_leaves_another_its_part_of_the_rate_limit() {
+    let mut harness = start_with_policy("rate_limit = { statements_per_minute = 600, burst = 10 }");
+    for step in 1..=50 {
+        queue_files(&mut harness, (0, step % 2), 100 * step..100 * step + 40);
+        harness.run_until_idle();
+        let counters = queue_files(&mut harness, (1, 0), step..step + 1);
+        harness.run_until_idle();
+        harness.advance_time(Duration::from_millis(250));
+        assert!(
+            find_share_index(&harness, counters[0]).is_some(),
+            "step {step}"
+        );
+    }
+    // The burst, and 12.5 s at 10 statements a second.
+    assert!(harness.metrics.shares.get() <= 135);
+}
+
+/// Members whose retries arrive in different orders still agree, so the group signs at the limit.
+#[test]
+fn tokens_go_to_the_oldest_statements_in_any_order_of_retries() {
+    let mut harness = start_with_policy("rate_limit = { statements_per_minute = 600, burst = 10 }");
+    let mut pending_numbers = Vec::from_iter(0..100);
+    let mut rng = StdRng::seed_from_u64(1);
+    let mut numbers_by_counter = BTreeMap::new();
+    for second in 1..=8 {
+        for &number in &pending_numbers {
+            numbers_by_counter.insert(
+                queue_files(&mut harness, (0, 0), number..number + 1)[0],
+                number,
+            );
+        }
+        harness.run_until_idle();
+        for (counter, number) in &numbers_by_counter {
+            if find_share_index(&harness, *counter).is_some() {
+                pending_numbers.retain(|other| other != number);
+            }
+        }
+        pending_numbers.sort_unstable();
+        assert_eq!(pending_numbers, Vec::from_iter(10 * second..100));
+        pending_numbers.shuffle(&mut rng);
+        harness.advance_time(Duration::from_secs(1));
+    }
+}
+
+#[test]
+fn statement_that_is_not_requested_again_uses_no_token() {
+    let mut harness = start_with_policy("rate_limit.statements_per_minute = 1");
+    queue_files(&mut harness, (0, 0), 0..5);
+    harness.run_until_idle();
+    harness.advance_time(Duration::from_secs(61));
+    expect_share(&request_share(&mut harness, 0, "a"));
+}
+
+#[test]
+fn hung_hook_queries_leave_slots_for_other_groups_and_coordinators() {
+    let mut harness = start_with_policy("hook.program = 'unused'");
+    for (owner, numbers, expected_query_count) in [
+        ((0, 0), 0..50, 11),
+        ((0, 1), 0..50, 13),
+        ((1, 0), 49..50, 14),
+    ] {
+        queue_files(&mut harness, owner, numbers);
+        harness.run_until_idle();
+        assert_eq!(harness.hook_queries.len(), expected_query_count);
+    }
+    harness.advance_time(Duration::from_secs(5));
+    for (query_id, _) in mem::take(&mut harness.hook_queries) {
+        (harness.signer).handle_policy_verdict(harness.now, query_id, PolicyVerdict::Unavailable);
+    }
+    harness.run_until_idle();
+    assert_eq!(
+        (harness.replies.len(), harness.hook_queries.len()),
+        (101, 0)
+    );
+}
+
+#[test]
+fn full_group_leaves_room_for_another_on_the_same_link() {
+    let mut harness = start_signer();
+    let mut request = harness.create_request(0, "a");
+    request.commitments.clear();
+    for _ in 0..5000 {
+        harness.queue_request(0, &request);
+    }
+    let counters = queue_files(&mut harness, (0, 1), 0..1);
+    harness.run_until_idle();
+    assert!(find_share_index(&harness, counters[0]).is_some());
+}
