@@ -295,6 +295,8 @@ impl Applier {
 /// so that no view pins old versions of the state between transfers.
 pub(crate) type SnapshotData = Option<Box<dyn SnapshotSink>>;
 
+pub(crate) type Raft = openraft::Raft<TypeConfig, RaftApplier>;
+
 #[derive(Clone)]
 pub(crate) struct RaftApplier {
     pub applier: Applier,

@@ -6,7 +6,8 @@ use openraft::LogIdOptionExt;
 use openraft::async_runtime::WatchReceiver;
 
 use crate::Error;
-use crate::node::{Node, Raft};
+use crate::applier::Raft;
+use crate::node::Node;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 

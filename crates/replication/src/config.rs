@@ -13,6 +13,13 @@ use crate::Error;
 
 const MIN_SEGMENT_BYTES: u64 = 16 << 10;
 
+/// A silent link is dialed again after this long, since TCP's retransmissions back off without limit.
+const LINK_TIMEOUT: Duration = Duration::from_secs(3);
+/// A write that takes this long counts as blocked. A saturated store stalls for a tenth of it.
+pub(crate) const DISK_TIMEOUT: Duration = Duration::from_secs(3);
+/// After this long without a Raft message, the status names no leader, whatever the heartbeats say.
+pub(crate) const LEADER_TIMEOUT: Duration = Duration::from_millis(1500);
+
 /// One replica of the cluster.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Peer {
@@ -39,8 +46,13 @@ pub struct ReplicaConfig {
 /// The defaults suit replicas with round trips of up to 100 ms between them.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ReplicaSettings {
-    /// A follower campaigns after 1.67 to 2 times this long without contact from the leader.
-    /// The heartbeat interval and the link timeouts are derived from it.
+    /// A peer that sends no heartbeat for this long, plus its round trip, counts as failed.
+    pub min_failure_timeout: Duration,
+    /// The failure timeout grows up to this value while a peer's heartbeats are irregular. Setting
+    /// both alike fixes it, which suits only dedicated machines (`journal/failure-detection.md`).
+    pub max_failure_timeout: Duration,
+    /// Raft's own timer starts a pre-vote after 1.67 to 2 times this long without contact from the
+    /// leader. It covers peers that send no heartbeats, and a leader whose Raft task is blocked.
     pub leader_lease: Duration,
     /// How long a proposal or read barrier is retried.
     pub request_timeout: Duration,
@@ -55,6 +67,8 @@ pub struct ReplicaSettings {
 impl Default for ReplicaSettings {
     fn default() -> Self {
         Self {
+            min_failure_timeout: Duration::from_millis(50),
+            max_failure_timeout: Duration::from_millis(500),
             leader_lease: Duration::from_millis(375),
             request_timeout: Duration::from_secs(5),
             retained_log_bytes: 128 << 20,
@@ -65,21 +79,11 @@ impl Default for ReplicaSettings {
 }
 
 impl ReplicaSettings {
-    /// After this long without contact, the status names no leader.
-    pub(crate) fn get_leader_timeout(&self) -> Duration {
-        self.leader_lease * 4
-    }
-
-    /// A write that takes this long counts as blocked.
-    pub(crate) fn get_disk_timeout(&self) -> Duration {
-        self.leader_lease * 8
-    }
-
     pub(crate) fn build_link_options(&self) -> LinkOptions {
         LinkOptions {
             max_frame_bytes: 16 << 20,
-            idle_timeout: self.leader_lease * 8,
-            handshake_timeout: self.leader_lease * 8,
+            idle_timeout: LINK_TIMEOUT,
+            handshake_timeout: LINK_TIMEOUT,
             min_reconnect_backoff: Duration::from_millis(20),
             max_reconnect_backoff: Duration::from_millis(200),
             ..LinkOptions::default()
@@ -94,8 +98,6 @@ impl ReplicaSettings {
             election_timeout_max: lease_ms,
             heartbeat_interval: lease_ms / 8,
             enable_pre_vote: Some(true),
-            // A leader without a majority falls silent, so that the followers it still reaches can vote.
-            quorum_loss_probe_interval: Some(lease_ms * 2),
             // The boot gate makes a reverted log safe. A restarted leader has no claim to lead.
             allow_log_reversion: Some(true),
             enable_leader_restore: Some(false),
@@ -147,6 +149,12 @@ impl ReplicaConfig {
             return reject(format!(
                 "segment_bytes is {}, expected at least {MIN_SEGMENT_BYTES}",
                 settings.segment_bytes
+            ));
+        }
+        if settings.max_failure_timeout < settings.min_failure_timeout {
+            return reject(format!(
+                "max_failure_timeout is {:?}, expected at least min_failure_timeout ({:?})",
+                settings.max_failure_timeout, settings.min_failure_timeout
             ));
         }
         if settings.max_log_bytes < settings.retained_log_bytes {

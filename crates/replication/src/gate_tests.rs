@@ -1,5 +1,6 @@
 //! Rules G1 to G3 against scripted peers, whose timing real replicas cannot be made to reproduce.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use ed25519_dalek::SigningKey;
@@ -47,11 +48,11 @@ async fn spawn_scripted_peer(node_index: u32, script: &'static [(u128, u64)]) ->
     tokio::spawn(async move {
         let _listener = listener;
         let mut steps = script.iter().chain(script.last().into_iter().cycle());
-        let mut link = None;
+        let mut links = HashMap::new();
         while let Some(event) = events.recv().await {
             match event {
-                LinkEvent::Connected(connected) => link = Some(connected),
-                LinkEvent::Frame(_, frame) => {
+                LinkEvent::Connected(link) => drop(links.insert(link.get_id(), link)),
+                LinkEvent::Frame(link_id, frame) => {
                     let Ok((request_id, Request::Probe)) = decode_frame(&frame) else {
                         continue;
                     };
@@ -68,10 +69,7 @@ async fn spawn_scripted_peer(node_index: u32, script: &'static [(u128, u64)]) ->
                         }),
                         last_log_id: None,
                     });
-                    let _ = link
-                        .as_ref()
-                        .unwrap()
-                        .send(encode_frame(request_id, &response));
+                    let _ = links[&link_id].send(encode_frame(request_id, &response));
                 }
                 LinkEvent::Disconnected(_) => {}
             }

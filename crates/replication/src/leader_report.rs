@@ -1,8 +1,5 @@
 //! Passes the leader's latest report to the followers, outside the log and without a guarantee.
 
-use futures::future::join_all;
-use tokio::time::timeout;
-
 use crate::node::Node;
 use crate::rpc::Request;
 
@@ -14,9 +11,9 @@ pub(crate) async fn broadcast_reports(node: &Node) {
             continue;
         }
         let report = reports.borrow_and_update().clone();
-        let peers = node.network.0.values();
-        let sends = peers.map(|peer| peer.send_notification(Request::LeaderReport(report.clone())));
-        // A peer that misses this report gets the next one.
-        let _ = timeout(node.config.settings.leader_lease, join_all(sends)).await;
+        for peer in node.network.0.values() {
+            peer.data
+                .try_send_notification(&Request::LeaderReport(report.clone()));
+        }
     }
 }

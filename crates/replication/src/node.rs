@@ -1,33 +1,29 @@
 //! The state that a replica's tasks share, and their life cycle.
 
-use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use frostproof_transport::{Connector, LinkEvent};
 use futures::FutureExt;
-use openraft::async_runtime::WatchReceiver;
-use tokio::sync::{Mutex, Notify, mpsc, watch};
+use tokio::sync::{Mutex, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use crate::applier::RaftApplier;
+use crate::applier::{Raft, RaftApplier};
 use crate::compaction::compact_log;
-use crate::failover::monitor_leader_link;
+use crate::config::LEADER_TIMEOUT;
+use crate::failover::{FailoverDriver, FailoverHandle, HandoverCause};
 use crate::gate::pass_gate;
 use crate::leader_report::broadcast_reports;
 use crate::proposals::{Proposal, commit_proposals};
 use crate::read_barrier::{BarrierSender, serve_barriers, wait_for_barrier};
 use crate::rpc::{CallError, PeerClient, RaftNetwork, serve_requests};
-use crate::status::publish_status;
+use crate::status::StatusPublisher;
 use crate::storage::Storage;
-use crate::types::TypeConfig;
 use crate::{Error, GateState, ReplicaConfig, Status};
 
 const LEADER_RETRY_DELAY: Duration = Duration::from_millis(10);
-
-pub(crate) type Raft = openraft::Raft<TypeConfig, RaftApplier>;
 
 pub(crate) struct Node {
     pub config: ReplicaConfig,
@@ -41,15 +37,12 @@ pub(crate) struct Node {
     pub proposals: mpsc::WeakSender<Proposal>,
     /// Set after rules G1 to G4 of the boot gate.
     pub raft: OnceLock<Raft>,
-    pub status: watch::Sender<Status>,
+    pub status: StatusPublisher,
     /// The last report that this replica published or received.
     pub leader_report: watch::Sender<Bytes>,
     /// Held while a snapshot from the leader is downloaded and installed.
     pub snapshot_installation: Mutex<()>,
-    /// Makes a leader transfer its leadership. Ignored during a transfer.
-    pub transfer_request: Arc<Notify>,
-    /// Counts vote requests, other than pre-votes, before Raft receives them.
-    pub vote_request_count: AtomicU64,
+    pub failover: Arc<FailoverHandle>,
 }
 
 pub(crate) enum StopMode {
@@ -86,17 +79,18 @@ impl Node {
         Self {
             network: RaftNetwork(clients.collect()),
             addresses,
+            status: StatusPublisher::new(
+                config.peers.iter().map(|peer| peer.name.clone()).collect(),
+            ),
+            failover: Arc::new(FailoverHandle::new(&config)),
             config,
             boot_id: rand::random(),
             storage,
             connector,
             proposals,
             raft: OnceLock::new(),
-            status: watch::Sender::default(),
             leader_report: watch::Sender::default(),
             snapshot_installation: Mutex::default(),
-            transfer_request: Arc::default(),
-            vote_request_count: AtomicU64::default(),
         }
     }
 
@@ -129,12 +123,6 @@ impl Node {
             None
         });
         self.spawn_task(&mut tasks, |node| async move {
-            loop {
-                node.transfer_request.notified().await;
-                node.transfer_leadership().await;
-            }
-        });
-        self.spawn_task(&mut tasks, |node| async move {
             broadcast_reports(&node).await;
             None
         });
@@ -152,7 +140,7 @@ impl Node {
         }
         tasks.shutdown().await;
         self.status
-            .send_modify(|status| (status.leader_index, status.leading_term) = (None, None));
+            .update(|status| (status.leader_index, status.leading_term) = (None, None));
         if let Some(raft) = self.raft.get() {
             let _ = raft.shutdown().await;
         }
@@ -189,11 +177,17 @@ impl Node {
                 tokio::time::sleep(LEADER_RETRY_DELAY).await;
             }
             self.set_gate_state(GateState::Open);
-            monitor_leader_link(self, raft).await;
             std::future::pending().await
         };
+        let failover = FailoverDriver {
+            handle: &self.failover,
+            raft,
+            network: &self.network,
+            storage: &self.storage,
+            status: &self.status,
+        };
         tokio::select! {
-            error = publish_status(self, raft) => Err(error),
+            error = failover.run() => Err(error),
             never = open_gate => never,
         }
     }
@@ -249,46 +243,22 @@ impl Node {
         }
     }
 
-    /// If this replica leads, makes the peer with the most recent response the leader.
+    pub fn set_gate_state(&self, gate: GateState) {
+        self.status.update(|status| status.gate = gate);
+    }
+
+    /// If this replica leads, waits until a peer has taken over.
     async fn transfer_leadership(&self) {
-        let Some(raft) = self.raft.get() else { return };
         let own_index = self.config.node_index;
-        let successor = {
-            let metrics = raft.metrics();
-            let metrics = metrics.borrow_watched();
-            let (Some(matched), Some(heartbeats)) = (&metrics.replication, &metrics.heartbeat)
-            else {
-                return;
-            };
-            // The longest log first: a peer that is behind would lose the election.
-            let peers = matched
-                .iter()
-                .filter(|(node_id, _)| **node_id != own_index as u64);
-            let get_last_response = |node_id| {
-                heartbeats
-                    .get(node_id)
-                    .and_then(|instant| instant.as_deref().copied())
-            };
-            peers
-                .max_by_key(|(node_id, log_id)| (**log_id, get_last_response(*node_id)))
-                .map(|(node_id, _)| *node_id)
-        };
-        let Some(successor) = successor else { return };
-        let transfer = async {
-            if raft.trigger().transfer_leader(successor).await.is_ok() {
-                let has_new_leader =
-                    |status: &Status| status.leader_index.is_some_and(|index| index != own_index);
-                let _ = self.status.subscribe().wait_for(has_new_leader).await;
-            }
-        };
-        if timeout(self.config.settings.get_leader_timeout(), transfer)
-            .await
-            .is_err()
-        {
-            tracing::warn!(
-                successor = self.config.peers[successor as usize].name,
-                "leadership transfer timed out"
-            );
+        self.failover.request_handover(HandoverCause::Shutdown);
+        if self.status.borrow().leader_index != Some(own_index) || self.network.0.is_empty() {
+            return;
+        }
+        let mut status = self.status.subscribe();
+        let succession =
+            status.wait_for(|status| status.leader_index.is_some_and(|index| index != own_index));
+        if timeout(LEADER_TIMEOUT, succession).await.is_err() {
+            tracing::warn!("leadership transfer timed out");
         }
     }
 }

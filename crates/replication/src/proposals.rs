@@ -11,9 +11,10 @@ use openraft::errors::{ClientWriteError, RaftError};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
+use crate::applier::Raft;
 use crate::cpu_contention::ContentionMonitor;
 use crate::log::ENTRY_BATCH_BYTES;
-use crate::node::{Node, Raft};
+use crate::node::Node;
 use crate::pacer::Pacer;
 use crate::replica::{STOPPED_CAUSE, describe_send_error};
 use crate::rpc::{AppliedBatch, CallError, Request, Response};
@@ -65,7 +66,8 @@ pub(crate) async fn commit_forwarded_batch(
 }
 
 fn is_leader(node: &Node) -> bool {
-    node.status.borrow().leader_index == Some(node.config.node_index)
+    // Not from the status: followers learn of a new leader before their acknowledgements reach it.
+    node.raft.get().is_some_and(Raft::is_leader)
 }
 
 /// Returns when `queue` is closed and every proposal has its result.
@@ -163,7 +165,7 @@ async fn commit_at(
     let Some(leader) = node.network.0.get(&leader_index) else {
         return commit_locally(raft, batch).await;
     };
-    match leader.send_request(Request::Propose(batch)).await? {
+    match leader.data.send_request(Request::Propose(batch)).await? {
         Response::Applied(applied) => Ok(applied),
         _ => Err(CallError::from_unexpected_response()),
     }

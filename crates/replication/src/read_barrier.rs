@@ -5,7 +5,8 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 
 use crate::ReadBarrierError;
-use crate::node::{Node, Raft};
+use crate::applier::Raft;
+use crate::node::Node;
 use crate::rpc::{CallError, Request, Response};
 
 pub(crate) const MAX_QUEUED_BARRIERS: usize = 65_536;
@@ -44,7 +45,7 @@ async fn get_read_index(node: &Node, raft: &Raft, leader_index: usize) -> Result
     let Some(leader) = node.network.0.get(&leader_index) else {
         return get_local_read_index(raft).await;
     };
-    match leader.send_request(Request::ReadIndex).await? {
+    match leader.control.send_request(Request::ReadIndex).await? {
         Response::ReadIndex(index) => Ok(index),
         _ => Err(CallError::from_unexpected_response()),
     }

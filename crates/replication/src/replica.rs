@@ -8,8 +8,9 @@ use frostproof_transport::{
     Acceptor, Connector, Identity, TcpAcceptor, TcpConnector, spawn_listener_with_acceptor,
 };
 use tokio::sync::mpsc::error::TrySendError;
-use tokio::sync::{Notify, mpsc, oneshot, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 
+use crate::failover::{FailoverHandle, HandoverCause};
 use crate::node::{Node, NodeInputs, StopMode};
 use crate::proposals::{MAX_QUEUED_PROPOSALS, Proposal, submit_proposal};
 use crate::read_barrier::{BarrierSender, MAX_QUEUED_BARRIERS};
@@ -34,7 +35,7 @@ pub struct Replica {
     /// Closed when the replica has stopped.
     running: watch::Receiver<()>,
     request_timeout: Duration,
-    transfer_request: Arc<Notify>,
+    failover: Arc<FailoverHandle>,
     peer_addresses: Arc<[watch::Sender<String>]>,
 }
 
@@ -139,7 +140,7 @@ impl Replica {
             failure,
             running,
             request_timeout: node.config.settings.request_timeout,
-            transfer_request: node.transfer_request.clone(),
+            failover: node.failover.clone(),
             peer_addresses: node.addresses.clone(),
         };
         tokio::spawn(async move {
@@ -208,9 +209,23 @@ impl Replica {
         }
     }
 
-    /// Starts a transfer of leadership to a peer, if this replica leads.
-    pub fn request_leadership_transfer(&self) {
-        self.transfer_request.notify_waiters();
+    /// If this replica leads, hands over to the peer at `successor_index`, or to a fast peer.
+    ///
+    /// Ignored if that peer cannot lead, and within a second of a handover to this replica.
+    pub fn request_leadership_transfer(&self, successor_index: Option<usize>) {
+        self.failover
+            .request_handover(HandoverCause::Requested(successor_index));
+    }
+
+    /// Sends `report` to the leader with every heartbeat from now on, so keep it under 1 KiB.
+    pub fn publish_follower_report(&self, report: Bytes) {
+        self.failover.set_follower_report(report);
+    }
+
+    /// On the leader, returns the node index and the report of each follower that could take over.
+    /// Fast followers come first.
+    pub fn get_follower_reports(&self) -> Vec<(usize, Bytes)> {
+        self.failover.list_follower_reports()
     }
 
     /// Sends `report` to the followers if this replica leads. It is not stored, and may be lost.

@@ -1,6 +1,6 @@
 //! Streams a snapshot from one replica to another.
 //!
-//! The receiver always pulls, over a link of its own, so a transfer delays no heartbeat. It fills
+//! The receiver always pulls, over a link of its own, so a transfer delays no commit. It fills
 //! a sink before it tells openraft, because openraft treats a failed installation as fatal.
 
 use std::io::{self, BufWriter, Read, Write};
@@ -10,10 +10,10 @@ use futures::StreamExt;
 use openraft::{Snapshot, SnapshotMeta};
 use tokio::sync::{Mutex, mpsc, oneshot};
 
-use crate::applier::{AppliedState, Applier};
+use crate::applier::{AppliedState, Applier, Raft};
 use crate::blocking::run_blocking;
-use crate::node::{Node, Raft};
-use crate::rpc::{CallError, PeerClient, Request, Response};
+use crate::node::Node;
+use crate::rpc::{CallError, PeerConnection, Request, Response};
 use crate::state_machine::{SnapshotSink, SnapshotSource};
 use crate::types::{LogId, Vote};
 
@@ -102,7 +102,7 @@ pub(crate) async fn download_snapshot(
     peer_index: usize,
 ) -> Result<(AppliedState, Box<dyn SnapshotSink>), CallError> {
     let address = node.addresses[peer_index].subscribe();
-    let client = PeerClient::connect(&node.config, peer_index, address, node.connector.clone());
+    let client = PeerConnection::connect(&node.config, peer_index, address, node.connector.clone());
     client
         .wait_for_link(node.config.settings.build_link_options().handshake_timeout)
         .await;
@@ -140,7 +140,7 @@ pub(crate) async fn download_snapshot(
 
 /// Returns the number of bytes, after the empty last chunk or once the receiver stops reading.
 async fn forward_chunks(
-    client: &PeerClient,
+    client: &PeerConnection,
     chunks: mpsc::Sender<Bytes>,
 ) -> Result<u64, CallError> {
     let mut responses = futures::stream::repeat_with(|| client.call(Request::ReadSnapshot))

@@ -1,14 +1,8 @@
-//! The status that a replica publishes, derived from the boot gate and from Raft's metrics.
+//! The status that a replica publishes, derived from the boot gate, Raft and the heartbeats.
 
 use std::fmt;
 
-use openraft::async_runtime::WatchReceiver;
-use openraft::{Instant, RaftMetrics};
-
-use crate::node::{Node, Raft};
-use crate::storage::Storage;
-use crate::types::TypeConfig;
-use crate::{Error, FEATURE_VERSION, ReplicaConfig};
+use tokio::sync::watch;
 
 /// The progress of the boot gate. `peer` is a peer's name.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -74,96 +68,53 @@ pub struct Status {
     pub gate: GateState,
     /// A write to the log or to the state machine has been outstanding for seconds.
     pub is_disk_blocked: bool,
+    /// This follower's links, disk or CPU have become much slower than those of the other replicas.
+    pub is_slow: bool,
+    /// The leader changes that this replica has seen since its start, handovers included.
+    pub election_count: u64,
     /// The lowest [`FEATURE_VERSION`] of all replicas. One that is not connected counts as 1.
     pub common_feature_version: u32,
 }
 
 impl Status {
     pub fn is_ready(&self) -> bool {
-        self.gate.is_open() && self.leader_index.is_some() && !self.is_disk_blocked
+        self.gate.is_open() && self.leader_index.is_some() && !self.is_disk_blocked && !self.is_slow
     }
 }
 
-impl Node {
-    pub fn set_gate_state(&self, gate: GateState) {
-        self.update_status(|status| status.gate = gate);
+pub(crate) struct StatusPublisher {
+    sender: watch::Sender<Status>,
+    peer_names: Vec<String>,
+}
+
+impl StatusPublisher {
+    pub fn new(peer_names: Vec<String>) -> Self {
+        Self {
+            sender: watch::Sender::default(),
+            peer_names,
+        }
     }
 
-    fn update_status(&self, update: impl FnOnce(&mut Status)) {
-        self.status.send_if_modified(|status| {
+    pub fn subscribe(&self) -> watch::Receiver<Status> {
+        self.sender.subscribe()
+    }
+
+    pub fn borrow(&self) -> watch::Ref<'_, Status> {
+        self.sender.borrow()
+    }
+
+    /// Notifies the subscribers only of a change.
+    pub fn update(&self, update: impl FnOnce(&mut Status)) {
+        self.sender.send_if_modified(|status| {
             let previous = status.clone();
             update(status);
             let is_modified = *status != previous;
             if is_modified {
-                let leader = status.leader_index.and_then(|index| self.config.peers.get(index)).map(|peer| &peer.name);
-                tracing::info!(gate = %status.gate, leader, term = status.term, is_disk_blocked = status.is_disk_blocked, "replication status changed");
+                let Status { gate, leader_index, term, is_disk_blocked, is_slow, .. } = &status;
+                let leader = leader_index.and_then(|index| self.peer_names.get(index));
+                tracing::info!(%gate, leader, term, is_disk_blocked, is_slow, "replication status changed");
             }
             is_modified
         });
     }
-}
-
-/// Keeps the status current until Raft fails.
-pub(crate) async fn publish_status(node: &Node, raft: &Raft) -> Error {
-    let mut metrics = raft.metrics();
-    let mut status_changes = node.status.subscribe();
-    // A loss of contact changes no metric.
-    let mut ticker = tokio::time::interval(node.config.settings.leader_lease / 2);
-    loop {
-        {
-            let metrics = metrics.borrow_and_update();
-            if let Err(error) = &metrics.running_state {
-                return Error::from_fatal(error);
-            }
-            let Storage { log, applier } = &node.storage;
-            let stall_time = log.get_stall_time().max(applier.get_stall_time());
-            let is_disk_blocked = stall_time >= node.config.settings.get_disk_timeout();
-            node.update_status(|status| {
-                copy_metrics(&metrics, &node.config, status);
-                status.is_disk_blocked = is_disk_blocked;
-                status.common_feature_version = (node.network.0.values())
-                    .map(|peer| peer.get_feature_version())
-                    .fold(FEATURE_VERSION, u32::min);
-            });
-            // Its heartbeats would otherwise prevent the replacement of a leader that applies nothing.
-            if is_disk_blocked {
-                node.transfer_request.notify_waiters();
-            }
-        }
-        tokio::select! {
-            result = metrics.changed() => if result.is_err() {
-                let cause = metrics.borrow_watched().running_state.clone().err();
-                return cause.map_or_else(|| Error::from_fatal("the Raft task ended"), Error::from_fatal);
-            },
-            _ = status_changes.changed() => {}
-            _ = ticker.tick() => {}
-        }
-    }
-}
-
-fn copy_metrics(metrics: &RaftMetrics<TypeConfig>, config: &ReplicaConfig, status: &mut Status) {
-    let ballot = metrics.vote.leader_id;
-    let is_leader = metrics.state.is_leader();
-    let last_contact = if is_leader {
-        &metrics.last_quorum_acked
-    } else {
-        &metrics.last_leader_contact
-    };
-    let has_contact = config.peers.len() == 1
-        || last_contact
-            .as_ref()
-            .is_some_and(|instant| instant.elapsed() < config.settings.get_leader_timeout());
-    let has_applied_own_entry = metrics
-        .last_applied
-        .is_some_and(|log_id| log_id.leader_id == ballot);
-
-    // openraft orders ballots by (term, node id), and two of them may win in one term.
-    status.term = ballot.term * config.peers.len() as u64 + ballot.node_id;
-    status.leader_index = metrics
-        .current_leader
-        .filter(|_| has_contact)
-        .map(|node_id| node_id as usize);
-    status.leading_term =
-        (is_leader && has_contact && has_applied_own_entry && status.gate.is_open())
-            .then_some(status.term);
 }

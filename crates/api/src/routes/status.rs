@@ -172,7 +172,8 @@ pub(super) async fn get_readiness(State(api): State<Arc<Api>>) -> Result<&'stati
 fn check_readiness(log: &frostproof_replication::Status) -> Result<(), Problem> {
     let detail = match (log.gate.is_open(), log.leader_index) {
         _ if log.is_ready() => return Ok(()),
-        (true, Some(_)) => "this gateway's disk is blocked".to_owned(),
+        _ if log.is_disk_blocked => "this gateway's disk is blocked".to_owned(),
+        (true, Some(_)) => "this gateway is much slower than the others".to_owned(),
         (true, None) => "this gateway knows no leader".to_owned(),
         (false, _) => format!("this gateway has not joined the cluster: {}", log.gate),
     };

@@ -150,7 +150,7 @@ impl<H: Hooks> LeaderDriver<H> {
             tracing::warn!(
                 "requests are pending and no coordinator responds; transferring leadership"
             );
-            self.replica.request_leadership_transfer();
+            self.replica.request_leadership_transfer(None);
         }
     }
 

@@ -1,4 +1,4 @@
-//! Gauges that are read from the gateway's state at each scrape.
+//! Metrics that are read from the gateway's state at each scrape.
 
 use std::{fmt, path::PathBuf, sync::Arc};
 
@@ -6,7 +6,11 @@ use frostproof_node::{get_free_disk_bytes, get_unix_ms};
 use frostproof_protocol::Manifest;
 use frostproof_replication::Status;
 use frostproof_store::{ClusterView, StoreReader};
-use prometheus_client::{collector::Collector, encoding::DescriptorEncoder, metrics::MetricType};
+use prometheus_client::{
+    collector::Collector,
+    encoding::{DescriptorEncoder, NoLabelSet},
+    metrics::MetricType,
+};
 use tokio::sync::watch;
 
 /// The values of the label `spare_members`. A group with -1 or fewer cannot sign.
@@ -70,6 +74,7 @@ impl Collector for StateCollector {
             ("gateway_has_leader", "1 while this gateway knows a leader", status.leader_index.is_some().into()),
             ("gateway_ready", "1 while /readyz answers 200", status.is_ready().into()),
             ("gateway_is_leader", "1 while this gateway leads", status.leading_term.is_some().into()),
+            ("gateway_is_slow", "1 while this follower is much slower than the other gateways", status.is_slow.into()),
             ("gateway_manifest_serial", "Serial number of the loaded manifest", manifest.get_document().serial),
             ("gateway_connected_signers", "Signers with a link to the leader", view.connected_signer_count.into()),
             ("gateway_connected_coordinators", "Coordinators with a link to the leader", coordinator_count as u64),
@@ -81,6 +86,15 @@ impl Collector for StateCollector {
                 .encode_descriptor(&format!("frostproof_{name}"), help, None, MetricType::Gauge)?
                 .encode_gauge(&(value as f64))?;
         }
+
+        let help = "Leader changes that this gateway has seen, handovers included";
+        (encoder.encode_descriptor(
+            "frostproof_gateway_elections",
+            help,
+            None,
+            MetricType::Counter,
+        )?)
+        .encode_counter::<NoLabelSet, _, u64>(&status.election_count, None)?;
 
         let mut family = encoder.encode_descriptor(
             "frostproof_gateway_groups",

@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::applier::AppliedState;
+use crate::heartbeat::Heartbeat;
 use crate::types::{CommandBatch, Entry, LogId, Vote};
 
 const PROTOCOL_VERSION: u8 = 1;
@@ -61,6 +62,8 @@ pub(crate) enum Request {
     ReadIndex,
     /// A notification.
     LeaderReport(Bytes),
+    /// A notification, from feature version 2.
+    Heartbeat(Heartbeat),
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

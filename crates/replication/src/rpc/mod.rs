@@ -1,12 +1,14 @@
-//! Requests between replicas. Each replica dials every other one, and multiplexes its requests
-//! over that link.
+//! Requests between replicas. Each replica dials every other one twice, and multiplexes its
+//! requests over those links.
 
 mod client;
+mod connection;
 pub(crate) mod messages;
 mod raft_network;
 mod server;
 
-pub(crate) use client::{CallError, PeerClient};
+pub(crate) use client::PeerClient;
+pub(crate) use connection::{CallError, PeerConnection};
 pub(crate) use messages::{AppliedBatch, FetchResponse, ProbeResponse, Request, Response};
 pub(crate) use raft_network::RaftNetwork;
 pub(crate) use server::serve_requests;

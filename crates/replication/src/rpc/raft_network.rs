@@ -14,7 +14,7 @@ use openraft::raft::{
 use openraft::type_config::alias::{SnapshotOf, VoteOf};
 use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 
-use super::{CallError, PeerClient, Request, Response};
+use super::{CallError, PeerClient, PeerConnection, Request, Response};
 use crate::applier::SnapshotData;
 use crate::types::TypeConfig;
 
@@ -30,11 +30,24 @@ impl RaftNetworkFactory<TypeConfig> for RaftNetwork {
     type Network = RaftPeer;
 
     async fn new_client(&mut self, target: u64, _node: &EmptyNode) -> RaftPeer {
-        RaftPeer(self.0[&(target as usize)].clone())
+        RaftPeer {
+            client: self.0[&(target as usize)].clone(),
+            is_for_heartbeats: false,
+        }
+    }
+
+    async fn new_heartbeat_client(&mut self, target: u64, node: &EmptyNode) -> RaftPeer {
+        RaftPeer {
+            is_for_heartbeats: true,
+            ..self.new_client(target, node).await
+        }
     }
 }
 
-pub(crate) struct RaftPeer(Arc<PeerClient>);
+pub(crate) struct RaftPeer {
+    client: Arc<PeerClient>,
+    is_for_heartbeats: bool,
+}
 
 /// `Unreachable` is the one error after which openraft backs off.
 impl From<CallError> for RPCError<TypeConfig> {
@@ -55,11 +68,18 @@ impl From<AppendEntriesRequest<TypeConfig>> for Request {
 }
 
 impl RaftPeer {
+    fn get_append_connection(&self) -> &PeerConnection {
+        match self.is_for_heartbeats {
+            true => &self.client.control,
+            false => &self.client.data,
+        }
+    }
+
     async fn send_append(
         &self,
         request: AppendEntriesRequest<TypeConfig>,
     ) -> RpcResult<AppendResult<TypeConfig>> {
-        match self.0.call(request.into()).await? {
+        match self.get_append_connection().call(request.into()).await? {
             Response::Appended(log_id) => Ok(Ok(log_id.map(Into::into))),
             Response::Conflict { log_id, hint } => Ok(Err(AppendError::Conflict {
                 log_id: log_id.into(),
@@ -87,7 +107,7 @@ impl RaftPeer {
             vote,
             is_granted,
             last_log_id,
-        } = self.0.call(request).await?
+        } = self.client.control.call(request).await?
         else {
             return Err(CallError::from_unexpected_response().into());
         };
@@ -126,7 +146,7 @@ impl RaftNetworkV2<TypeConfig> for RaftPeer {
         let send_request = move |(position, request): (usize, AppendEntriesRequest<TypeConfig>)| async move {
             if position > 0 && request.entries.is_empty() {
                 return peer
-                    .0
+                    .get_append_connection()
                     .send_notification(request.into())
                     .await
                     .err()
@@ -171,7 +191,7 @@ impl RaftNetworkV2<TypeConfig> for RaftPeer {
         };
         // No response timeout: the duration grows with the size of the state.
         let result = tokio::select! {
-            result = self.0.send_request(request) => result,
+            result = self.client.data.send_request(request) => result,
             closed = cancel => return Err(closed.into()),
         };
         let error = match result {
@@ -192,7 +212,7 @@ impl RaftNetworkV2<TypeConfig> for RaftPeer {
             node_id: *request.to_node_id(),
             last_log_id: request.last_log_id().copied().map(Into::into),
         };
-        match self.0.call(request).await? {
+        match self.client.control.call(request).await? {
             Response::TransferAccepted => Ok(Ok(())),
             _ => Err(CallError::from_unexpected_response().into()),
         }

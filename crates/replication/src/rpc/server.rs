@@ -2,7 +2,6 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use frostproof_transport::{Link, LinkEvent, SendError};
 use futures::StreamExt;
@@ -11,10 +10,11 @@ use openraft::raft::{AppendEntriesRequest, AppendError, TransferLeaderRequest, V
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
-use super::client::RESPONSE_TIMEOUT;
+use super::connection::RESPONSE_TIMEOUT;
 use super::messages::{NOTIFICATION_ID, decode_frame, encode_frame, encode_version_announcement};
 use super::{CallError, Request, Response};
-use crate::node::{Node, Raft};
+use crate::applier::Raft;
+use crate::node::Node;
 use crate::snapshot_transfer::{SnapshotExport, install_leader_snapshot};
 use crate::types::TypeConfig;
 use crate::{Error, catch_up, gate, proposals, read_barrier};
@@ -92,12 +92,6 @@ async fn answer_request(
     request_id: u64,
     request: Request,
 ) -> Result<(), Error> {
-    if let Request::Vote {
-        is_pre_vote: false, ..
-    } = request
-    {
-        node.vote_request_count.fetch_add(1, Ordering::Relaxed);
-    }
     let result = match request {
         Request::Probe => Ok(Response::Probe(gate::answer_probe(node))),
         Request::Fetch {
@@ -112,6 +106,11 @@ async fn answer_request(
             if node.status.borrow().leader_index == Some(session.peer_index) {
                 node.leader_report.send_replace(report);
             }
+            return Ok(());
+        }
+        Request::Heartbeat(heartbeat) => {
+            node.failover
+                .handle_heartbeat(session.peer_index, heartbeat);
             return Ok(());
         }
         request => match (node.raft.get(), request) {
@@ -191,12 +190,15 @@ async fn handle_raft_request(
             is_pre_vote,
             vote,
             last_log_id,
-            transfer_from,
+            transfer_from: _,
         } => {
+            // A candidate has had a majority's pre-votes or a handover, so openraft's lease could
+            // only delay it. Naming this replica's own vote as the source of a transfer lifts it.
+            let own_vote = node.storage.log.lock_index().metadata.vote;
             let request = VoteRequest::<TypeConfig> {
                 vote: vote.into(),
                 last_log_id: last_log_id.map(Into::into),
-                leadership_transfer_from: transfer_from.map(Into::into),
+                leadership_transfer_from: own_vote.map(Into::into),
             };
             let result = if is_pre_vote {
                 raft.pre_vote(request).await
@@ -215,6 +217,9 @@ async fn handle_raft_request(
             node_id,
             last_log_id,
         } => {
+            if node_id == *raft.node_id() {
+                node.failover.handle_succession();
+            }
             let request =
                 TransferLeaderRequest::new(vote.into(), node_id, last_log_id.map(Into::into));
             raft.handle_transfer_leader(request)
@@ -234,6 +239,7 @@ async fn handle_raft_request(
         | Request::OpenSnapshot
         | Request::ReadSnapshot
         | Request::LeaderReport(_)
+        | Request::Heartbeat(_)
         | Request::InstallSnapshot { .. } => unreachable!("answer_request handles these requests"),
     }
 }

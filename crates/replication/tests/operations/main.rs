@@ -2,6 +2,7 @@
 
 mod cluster;
 mod disks;
+mod handover;
 mod initialization;
 mod service;
 #[path = "../support/mod.rs"]

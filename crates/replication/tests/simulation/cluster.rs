@@ -20,7 +20,8 @@ use crate::support::{
 };
 
 const PORT: u16 = 7000;
-const COMMAND_BYTES: usize = 4000;
+/// Fills the log quickly, so that a replica that falls behind needs a snapshot.
+const LARGE_COMMAND_BYTES: usize = 4000;
 
 /// Ends a test that hangs. It is real time, because a snapshot is read by a real thread.
 const TEST_TIMEOUT: Duration = Duration::from_secs(120);
@@ -50,12 +51,29 @@ impl Acceptor for SimulatedAcceptor {
 #[derive(Default)]
 struct History {
     next_id: u64,
+    has_large_commands: bool,
+    is_paused: bool,
     /// The sequence number of each acknowledged command.
     acknowledged: BTreeMap<u64, u64>,
     not_accepted: BTreeSet<u64>,
     /// By node index: successful commits, each followed by a successful check of the state.
     round_counts: BTreeMap<usize, usize>,
+    /// By node index: the longest proposal or read barrier, in simulated time.
+    longest_waits: BTreeMap<usize, Duration>,
     nodes: BTreeMap<usize, (Replica, TestMachine)>,
+}
+
+async fn record_wait<T>(
+    node_index: usize,
+    history: &RefCell<History>,
+    call: impl Future<Output = T>,
+) -> T {
+    let started_at = tokio::time::Instant::now();
+    let result = call.await;
+    let mut history = history.borrow_mut();
+    let longest_wait = history.longest_waits.entry(node_index).or_default();
+    *longest_wait = started_at.elapsed().max(*longest_wait);
+    result
 }
 
 /// Alternates between a proposal and a read that must show all earlier acknowledged commands.
@@ -67,9 +85,21 @@ async fn run_client(
 ) -> ! {
     loop {
         tokio::time::sleep(Duration::from_millis(20)).await;
+        if history.borrow().is_paused {
+            continue;
+        }
+        let length = match history.borrow().has_large_commands {
+            true => LARGE_COMMAND_BYTES,
+            false => size_of::<u64>(),
+        };
         history.borrow_mut().next_id += 1;
         let id = history.borrow().next_id;
-        let result = replica.propose(build_command(id, COMMAND_BYTES)).await;
+        let result = record_wait(
+            node_index,
+            history,
+            replica.propose(build_command(id, length)),
+        )
+        .await;
         match &result {
             Ok(response) => drop(
                 history
@@ -82,7 +112,10 @@ async fn run_client(
         }
 
         let acknowledged = history.borrow().acknowledged.clone();
-        if replica.read_barrier().await.is_err() {
+        if record_wait(node_index, history, replica.read_barrier())
+            .await
+            .is_err()
+        {
             continue;
         }
         let applied = machine.state.lock().get_sequence_numbers();
@@ -137,6 +170,24 @@ pub struct Cluster {
 impl Cluster {
     /// Returns once every replica has committed a command. `seed` sets the network's delays.
     pub fn launch(replica_count: usize, seed: u64) -> Self {
+        let mut cluster = Self::new(replica_count, seed);
+        cluster.history.borrow_mut().has_large_commands = true;
+        cluster.assert_all_replicas_serve();
+        cluster
+    }
+
+    /// Like `launch`, but each message takes `latency`, and the failure timeouts have settled.
+    pub fn launch_with_latency(replica_count: usize, seed: u64, latency: Duration) -> Self {
+        let mut cluster = Self::new(replica_count, seed);
+        (0..replica_count).for_each(|index| cluster.set_latency(index, latency));
+        cluster.history.borrow_mut().is_paused = true;
+        cluster.run_for(Duration::from_secs(12));
+        cluster.history.borrow_mut().is_paused = false;
+        cluster.assert_all_replicas_serve();
+        cluster
+    }
+
+    pub fn new(replica_count: usize, seed: u64) -> Self {
         enable_logging();
         let directory = TempDir::new().unwrap();
         let addresses: Vec<_> = (0..replica_count)
@@ -158,14 +209,12 @@ impl Cluster {
                 run_host(config.clone(), history.clone())
             });
         }
-        let mut cluster = Self {
+        Self {
             sim,
             configs,
             history,
             directory,
-        };
-        cluster.assert_all_replicas_serve();
-        cluster
+        }
     }
 
     pub fn run_until(&mut self, description: &str, is_done: impl Fn(&Self) -> bool) {
@@ -263,6 +312,23 @@ impl Cluster {
     pub fn block_traffic(&self, source: usize, destination: usize) {
         self.sim
             .partition_oneway(get_node_name(source), get_node_name(destination));
+    }
+
+    /// Sets the one-way latency between replica `index` and each other one.
+    pub fn set_latency(&self, index: usize, latency: Duration) {
+        for other in (0..self.configs.len()).filter(|other| *other != index) {
+            (self.sim).set_link_latency(get_node_name(index), get_node_name(other), latency);
+        }
+    }
+
+    /// Returns the longest call that ended on one of `indexes` since the last call of this method.
+    pub fn take_longest_wait(&self, indexes: &[usize]) -> Duration {
+        let waits = std::mem::take(&mut self.history.borrow_mut().longest_waits);
+        indexes.iter().map(|index| waits[index]).max().unwrap()
+    }
+
+    pub fn get_replica(&self, index: usize) -> Replica {
+        self.history.borrow().nodes[&index].0.clone()
     }
 
     pub fn isolate_node(&self, index: usize) {

@@ -3,6 +3,7 @@
 //! no command reported as not accepted is applied.
 
 mod cluster;
+mod failover;
 mod partitions;
 #[path = "../support/mod.rs"]
 mod support;

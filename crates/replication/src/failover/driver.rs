@@ -1,0 +1,192 @@
+//! Connects the [`ClusterMonitor`] to Raft, the links and the clock, and keeps the status current.
+
+use std::pin::pin;
+
+use openraft::async_runtime::WatchReceiver;
+use openraft::{Instant as _, LogIdOptionExt, RaftMetrics};
+use tokio::time::{Instant, sleep_until};
+
+use super::handle::FailoverHandle;
+use super::monitor::{Action, ClusterMonitor, LocalState};
+use super::peer_monitor::LinkState;
+use super::storage_monitor::StorageSample;
+use crate::applier::Raft;
+use crate::config::{DISK_TIMEOUT, LEADER_TIMEOUT};
+use crate::error::Error;
+use crate::heartbeat::HEARTBEAT_INTERVAL;
+use crate::rpc::messages::FEATURE_VERSION;
+use crate::rpc::{PeerClient, RaftNetwork, Request};
+use crate::status::{Status, StatusPublisher};
+use crate::storage::Storage;
+use crate::types::{TypeConfig, get_next_index};
+
+pub(crate) struct FailoverDriver<'a> {
+    pub handle: &'a FailoverHandle,
+    pub raft: &'a Raft,
+    pub network: &'a RaftNetwork,
+    pub storage: &'a Storage,
+    pub status: &'a StatusPublisher,
+}
+
+impl FailoverDriver<'_> {
+    /// Runs until Raft fails.
+    pub async fn run(self) -> Error {
+        let mut metrics = self.raft.metrics();
+        let mut votes = self.raft.watch_vote_progress();
+        let mut status = self.status.subscribe();
+        let mut timer = pin!(sleep_until(Instant::now()));
+        let mut counted_term = None;
+        let mut is_settled = false;
+        loop {
+            // Raft's metrics change several times per commit, and matter only around an election.
+            let is_tick = tokio::select! {
+                biased;
+                () = &mut timer => true,
+                result = votes.changed() => match result {
+                    Ok(()) => false,
+                    Err(_) => break,
+                },
+                Ok(()) = metrics.changed(), if !is_settled => false,
+                Ok(()) = status.changed(), if !is_settled => false,
+                () = self.handle.poll_request.notified() => false,
+            };
+            let action = {
+                let metrics = metrics.borrow_and_update();
+                if metrics.running_state.is_err() {
+                    break;
+                }
+                let local = self.read_local_state(&metrics);
+                let mut monitor = self.handle.monitor.lock();
+                let action = match is_tick {
+                    true => self.handle_tick(&mut monitor, &local),
+                    false => monitor.poll_action(self.handle.get_now(), &local),
+                };
+                self.status.update(|status| {
+                    self.update_status(status, &metrics, &monitor);
+                    status.is_disk_blocked = local.storage.is_blocked;
+                    let has_leader = status.leader_index.is_some();
+                    if has_leader
+                        && counted_term
+                            .replace(status.term)
+                            .is_some_and(|term| term != status.term)
+                    {
+                        status.election_count += 1;
+                    }
+                    is_settled = has_leader && local.is_leader == status.leading_term.is_some();
+                });
+                action
+            };
+            if let Some(action) = action {
+                self.perform_action(action).await;
+            }
+            if is_tick {
+                // The interval starts after the links have written, as `PeerMonitor` assumes.
+                tokio::task::yield_now().await;
+                timer.as_mut().reset(Instant::now() + HEARTBEAT_INTERVAL);
+            }
+        }
+        let cause = metrics.borrow_watched().running_state.clone().err();
+        cause.map_or_else(
+            || Error::from_fatal("the Raft task ended"),
+            Error::from_fatal,
+        )
+    }
+
+    fn read_local_state<'m>(&self, metrics: &'m RaftMetrics<TypeConfig>) -> LocalState<'m> {
+        let Storage { log, applier, .. } = self.storage;
+        let write_age = log.get_stall_time();
+        LocalState {
+            vote: metrics.vote.into(),
+            is_leader: metrics.state.is_leader(),
+            last_log_id: log.lock_index().get_last_log_id(),
+            committed_end_index: metrics.cluster_committed.next_index(),
+            voter_sets: metrics.membership_config.get_joint_config(),
+            storage: StorageSample {
+                applied_end_index: get_next_index(applier.get_applied_log_id()),
+                write_age,
+                is_blocked: write_age.max(applier.get_stall_time()) >= DISK_TIMEOUT,
+            },
+        }
+    }
+
+    fn handle_tick(&self, monitor: &mut ClusterMonitor, local: &LocalState) -> Option<Action> {
+        let now = self.handle.get_now();
+        let peers = &self.network.0;
+        let links: Vec<_> = (peers.iter())
+            .map(|(index, peer)| (*index, get_link_state(peer)))
+            .collect();
+        monitor.handle_tick(now, local, &links);
+        let action = monitor.poll_action(now, local);
+        for (index, peer) in peers {
+            if get_link_state(peer) == LinkState::Monitored
+                && let Some(heartbeat) = monitor.build_heartbeat(now, *index)
+            {
+                peer.control
+                    .try_send_notification(&Request::Heartbeat(heartbeat));
+            }
+        }
+        action
+    }
+
+    /// Ignores errors: they mean that Raft has stopped, which `run` reports with the cause.
+    async fn perform_action(&self, action: Action) {
+        let _ = match action {
+            Action::Campaign => {
+                tracing::info!("a majority has no leader; starting an election");
+                self.raft.trigger().elect(false).await
+            }
+            Action::HandOver { successor, cause } => {
+                tracing::info!(
+                    successor_index = successor,
+                    ?cause,
+                    "handing the leadership over"
+                );
+                self.raft.trigger().transfer_leader(successor as u64).await
+            }
+        };
+    }
+
+    fn update_status(
+        &self,
+        status: &mut Status,
+        metrics: &RaftMetrics<TypeConfig>,
+        monitor: &ClusterMonitor,
+    ) {
+        let ballot = metrics.vote.leader_id;
+        let is_leader = metrics.state.is_leader();
+        let last_contact = match is_leader {
+            true => &metrics.last_quorum_acked,
+            false => &metrics.last_leader_contact,
+        };
+        let is_sole_voter = metrics.membership_config.voter_ids().eq([metrics.id]);
+        let has_contact = is_sole_voter
+            || last_contact
+                .as_ref()
+                .is_some_and(|instant| instant.elapsed() < LEADER_TIMEOUT);
+        let has_leader = has_contact && monitor.has_leader();
+        let has_applied_own_entry =
+            (metrics.last_applied).is_some_and(|log_id| log_id.leader_id == ballot);
+
+        // openraft orders ballots by (term, node id), and two of them may win in one term.
+        status.term = ballot.term * (self.network.0.len() as u64 + 1) + ballot.node_id;
+        status.leader_index = has_leader.then_some(ballot.node_id as usize);
+        status.leading_term =
+            (is_leader && has_leader && has_applied_own_entry && status.gate.is_open())
+                .then_some(status.term);
+        // Every call passes through the leader, so avoiding it would gain nothing.
+        status.is_slow = monitor.has_turned_slow() && !is_leader;
+        status.common_feature_version = (self.network.0.values())
+            .map(|peer| peer.get_feature_version())
+            .fold(FEATURE_VERSION, u32::min);
+    }
+}
+
+fn get_link_state(peer: &PeerClient) -> LinkState {
+    if !peer.data.is_connected() || !peer.control.is_connected() {
+        LinkState::Disconnected
+    } else if peer.control.get_feature_version() < 2 {
+        LinkState::Unmonitored
+    } else {
+        LinkState::Monitored
+    }
+}

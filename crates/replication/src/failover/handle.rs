@@ -1,0 +1,65 @@
+//! The inputs that other tasks and threads give to the [`ClusterMonitor`].
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+use super::handover::HandoverCause;
+use super::monitor::ClusterMonitor;
+use crate::config::ReplicaConfig;
+use crate::heartbeat::Heartbeat;
+
+pub(crate) struct FailoverHandle {
+    pub(super) monitor: Mutex<ClusterMonitor>,
+    /// Makes the driver poll the monitor before its next tick.
+    pub(super) poll_request: Notify,
+    started_at: Instant,
+}
+
+impl FailoverHandle {
+    pub fn new(config: &ReplicaConfig) -> Self {
+        let settings = &config.settings;
+        let timeout_range = settings.min_failure_timeout..=settings.max_failure_timeout;
+        Self {
+            monitor: Mutex::new(ClusterMonitor::new(config.node_index, timeout_range)),
+            poll_request: Notify::new(),
+            started_at: Instant::now(),
+        }
+    }
+
+    pub(super) fn get_now(&self) -> Duration {
+        self.started_at.elapsed()
+    }
+
+    pub fn handle_heartbeat(&self, peer_index: usize, heartbeat: Heartbeat) {
+        if (self.monitor.lock()).handle_heartbeat(self.get_now(), peer_index, heartbeat) {
+            self.poll_request.notify_one();
+        }
+    }
+
+    pub fn handle_succession(&self) {
+        self.monitor.lock().handle_succession(self.get_now());
+    }
+
+    pub fn request_handover(&self, cause: HandoverCause) {
+        self.monitor.lock().request_handover(cause);
+        self.poll_request.notify_one();
+    }
+
+    pub fn set_follower_report(&self, report: Bytes) {
+        self.monitor.lock().follower_report = report;
+    }
+
+    pub fn list_follower_reports(&self) -> Vec<(usize, Bytes)> {
+        self.monitor.lock().list_follower_reports()
+    }
+}
+
+impl std::fmt::Debug for FailoverHandle {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("FailoverHandle")
+    }
+}

@@ -1,0 +1,354 @@
+//! One replica's view of all replicas. A state machine without a clock or a socket.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use bytes::Bytes;
+use frostproof_flow::compute_outlier_threshold;
+
+use super::election::ElectionTimer;
+use super::handover::{Handover, HandoverCause};
+use super::peer_monitor::{LinkState, PeerMonitor};
+use super::storage_monitor::{StorageMonitor, StorageSample};
+use crate::heartbeat::{HEARTBEAT_INTERVAL, Heartbeat, ReplicaState};
+use crate::types::{LogId, Vote};
+
+/// The delays are sampled once per heartbeat, so a smaller difference can be a rounding error.
+const OUTLIER_MARGIN: Duration = HEARTBEAT_INTERVAL.saturating_mul(2);
+/// When all replicas slow down together, the first to notice is an outlier until the others'
+/// measurements arrive.
+const MIN_OUTLIER_DURATION: Duration = Duration::from_millis(200);
+
+/// An outlier also has twice the fastest delay, since delays vary widely when all are long.
+fn is_outlier(delay: Option<Duration>, others: &[Duration]) -> bool {
+    let fastest = others.iter().copied().min().unwrap_or_default();
+    let threshold = compute_outlier_threshold(others.iter().copied(), fastest + OUTLIER_MARGIN);
+    (delay.zip(threshold)).is_some_and(|(delay, threshold)| delay > threshold)
+}
+
+/// What Raft and the storage of this replica report.
+#[derive(Clone)]
+pub(super) struct LocalState<'a> {
+    pub vote: Vote,
+    pub is_leader: bool,
+    pub last_log_id: Option<LogId>,
+    pub committed_end_index: u64,
+    /// A quorum is a majority of each set.
+    pub voter_sets: &'a [BTreeSet<u64>],
+    pub storage: StorageSample,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Action {
+    Campaign,
+    HandOver {
+        successor: usize,
+        cause: HandoverCause,
+    },
+}
+
+/// The driver calls `handle_tick`, `poll_action` and `build_heartbeat` once per heartbeat interval,
+/// and `poll_action` also when the vote changes or `handle_heartbeat` asks for it.
+pub(super) struct ClusterMonitor {
+    node_index: usize,
+    timeout_range: RangeInclusive<Duration>,
+    peers: BTreeMap<usize, PeerMonitor>,
+    storage: StorageMonitor,
+    election: ElectionTimer,
+    handover: Handover,
+    handover_request: Option<HandoverCause>,
+    delay: Option<Duration>,
+    lowest_delay: Option<Duration>,
+    outlier_since: Option<Duration>,
+    /// As of the last `poll_action`.
+    state: Option<ReplicaState>,
+    pub follower_report: Bytes,
+}
+
+impl ClusterMonitor {
+    pub fn new(node_index: usize, timeout_range: RangeInclusive<Duration>) -> Self {
+        Self {
+            node_index,
+            timeout_range,
+            peers: BTreeMap::new(),
+            storage: StorageMonitor::default(),
+            election: ElectionTimer::default(),
+            handover: Handover::default(),
+            handover_request: None,
+            delay: None,
+            lowest_delay: None,
+            outlier_since: None,
+            state: None,
+            follower_report: Bytes::new(),
+        }
+    }
+
+    /// Returns whether the heartbeat may complete a pre-vote.
+    pub fn handle_heartbeat(
+        &mut self,
+        now: Duration,
+        peer_index: usize,
+        heartbeat: Heartbeat,
+    ) -> bool {
+        let is_pre_vote = !heartbeat.state.has_leader;
+        if let Some(peer) = self.peers.get_mut(&peer_index) {
+            peer.handle_heartbeat(now, heartbeat);
+        }
+        is_pre_vote && !self.has_leader()
+    }
+
+    /// The leader has named this replica as its successor.
+    pub fn handle_succession(&mut self, now: Duration) {
+        self.handover.record_succession(now);
+    }
+
+    /// The next `poll_action` serves the request or drops it. `Shutdown` is permanent.
+    pub fn request_handover(&mut self, cause: HandoverCause) {
+        if !self.is_stopping() {
+            self.handover_request = Some(cause);
+        }
+    }
+
+    fn is_stopping(&self) -> bool {
+        self.handover_request == Some(HandoverCause::Shutdown)
+    }
+
+    pub fn handle_tick(&mut self, now: Duration, local: &LocalState, links: &[(usize, LinkState)]) {
+        (self.peers).retain(|index, _| links.iter().any(|(linked, _)| linked == index));
+        for &(peer_index, link_state) in links {
+            (self.peers.entry(peer_index))
+                .or_insert_with(|| PeerMonitor::new(now, self.timeout_range.clone()))
+                .handle_tick(now, link_state);
+        }
+        let committed_end_index = (self.iter_peer_states())
+            .map(|(_, state)| state.committed_end_index)
+            .fold(local.committed_end_index, u64::max);
+        (self.storage).record_sample(now, local.storage, committed_end_index);
+        self.delay = (self
+            .compute_quorum_delay(local)
+            .zip(self.storage.get_delay()))
+        .map(|(network_delay, storage_delay)| network_delay + storage_delay);
+        self.lowest_delay = self.lowest_delay.into_iter().chain(self.delay).min();
+        self.outlier_since = is_outlier(self.delay, &self.list_peer_delays())
+            .then(|| self.outlier_since.unwrap_or(now));
+    }
+
+    /// Returns the delay of the link that completes the fastest quorum.
+    fn compute_quorum_delay(&self, local: &LocalState) -> Option<Duration> {
+        let delays: BTreeMap<_, _> = (self.peers.iter())
+            .filter_map(|(index, peer)| Some((*index, peer.get_delay()?)))
+            .collect();
+        let completes_quorum = |limit: &Duration| {
+            self.has_quorum(local, |index| {
+                delays.get(&index).is_some_and(|delay| delay <= limit)
+            })
+        };
+        delays.values().copied().filter(completes_quorum).min()
+    }
+
+    /// Returns whether this replica and the peers that `is_included` selects form a quorum.
+    fn has_quorum(&self, local: &LocalState, is_included: impl Fn(usize) -> bool) -> bool {
+        local.voter_sets.iter().all(|voters| {
+            let indexes = voters.iter().map(|node_id| *node_id as usize);
+            let included = indexes.filter(|index| *index == self.node_index || is_included(*index));
+            included.count() * 2 > voters.len()
+        })
+    }
+
+    fn is_reachable(&self, peer_index: usize) -> bool {
+        self.peers
+            .get(&peer_index)
+            .is_some_and(PeerMonitor::is_reachable)
+    }
+
+    fn get_peer_state(&self, peer_index: usize) -> Option<&ReplicaState> {
+        Some(&self.peers.get(&peer_index)?.get_heartbeat()?.state)
+    }
+
+    fn iter_peer_states(&self) -> impl Iterator<Item = (usize, &ReplicaState)> {
+        (self.peers.keys()).filter_map(|index| Some((*index, self.get_peer_state(*index)?)))
+    }
+
+    /// An election takes a round trip and three writes.
+    fn get_election_duration(&self) -> Duration {
+        let delay = self
+            .list_peer_delays()
+            .into_iter()
+            .min()
+            .unwrap_or_default();
+        (*self.timeout_range.start() + delay * 3).min(*self.timeout_range.end())
+    }
+
+    fn list_peer_delays(&self) -> Vec<Duration> {
+        self.iter_peer_states()
+            .filter_map(|(_, state)| state.get_delay())
+            .collect()
+    }
+
+    pub fn poll_action(&mut self, now: Duration, local: &LocalState) -> Option<Action> {
+        let state = self.compute_state(now, local);
+        self.state = Some(state);
+        let highest_ballot = (self.iter_peer_states())
+            .map(|(_, peer)| peer.vote.ballot)
+            .fold(state.vote.ballot, Ord::max);
+        (self.election).record_ballot(now, highest_ballot, state.has_leader);
+        self.handover.record_speed(now, state.is_slow);
+        let request = self.handover_request;
+        (self.handover_request).take_if(|cause| *cause != HandoverCause::Shutdown);
+
+        let rank = self.compute_candidate_rank(local, &state);
+        if self.election.poll(now, rank, self.get_election_duration()) {
+            return Some(Action::Campaign);
+        }
+        if !local.is_leader
+            || self
+                .handover
+                .get_resignation_time(state.vote.ballot)
+                .is_some()
+        {
+            return None;
+        }
+        let causes = [
+            request,
+            local
+                .storage
+                .is_blocked
+                .then_some(HandoverCause::DiskBlocked),
+            state.is_slow.then_some(HandoverCause::Slow),
+        ];
+        let (successor, cause) = (causes.into_iter().flatten())
+            .filter(|cause| self.handover.is_allowed(now, *cause))
+            .find_map(|cause| Some((self.select_successor(cause)?, cause)))?;
+        self.handover.record_resignation(now, state.vote.ballot);
+        Some(Action::HandOver { successor, cause })
+    }
+
+    fn compute_state(&self, now: Duration, local: &LocalState) -> ReplicaState {
+        let vote = local.vote;
+        let has_quorum = self.has_quorum(local, |index| self.is_reachable(index));
+        let resigned_at = self.handover.get_resignation_time(vote.ballot);
+        let is_leader_working = if local.is_leader {
+            // Raft sends no handover while the disk blocks it. The followers then hold an election.
+            has_quorum && resigned_at.is_none_or(|at| now < at + self.get_election_duration())
+        } else {
+            let leader_index = vote.ballot.node_id as usize;
+            // A heartbeat with a lower vote precedes the election.
+            let is_leading = |leader: &ReplicaState| {
+                leader.vote < vote || (leader.vote == vote && leader.has_leader)
+            };
+            self.is_reachable(leader_index)
+                && self.get_peer_state(leader_index).is_none_or(is_leading)
+        };
+        let is_superseded =
+            (self.iter_peer_states()).any(|(_, peer)| peer.has_leader && peer.vote > vote);
+        // A voter of only one half of a joint membership must not campaign.
+        let node_id = self.node_index as u64;
+        let is_voter = local
+            .voter_sets
+            .iter()
+            .all(|voters| voters.contains(&node_id));
+        let is_leaving = resigned_at.is_some() || self.is_stopping();
+        ReplicaState {
+            vote,
+            last_log_id: local.last_log_id,
+            committed_end_index: local.committed_end_index,
+            has_leader: vote.is_committed && is_leader_working && !is_superseded,
+            can_lead: is_voter && has_quorum && !local.storage.is_blocked && !is_leaving,
+            delay_us: self.delay.map(|delay| delay.as_micros() as u64),
+            is_slow: (self.outlier_since).is_some_and(|since| now >= since + MIN_OUTLIER_DURATION),
+        }
+    }
+
+    /// Returns the number of better candidates, if a quorum would vote for this replica.
+    fn compute_candidate_rank(&self, local: &LocalState, state: &ReplicaState) -> Option<u32> {
+        // The running write may be the vote of an election that is under way.
+        let is_writing = local.storage.write_age > HEARTBEAT_INTERVAL;
+        if state.has_leader || !state.can_lead || local.is_leader || is_writing {
+            return None;
+        }
+        let would_vote = |index| {
+            (self.get_peer_state(index))
+                .is_some_and(|peer| !peer.has_leader && peer.last_log_id <= state.last_log_id)
+        };
+        // Of two ballots of one term, Raft prefers the higher node index too.
+        let get_priority = |index, state: &ReplicaState| (!state.is_slow, state.last_log_id, index);
+        let priority = get_priority(self.node_index, state);
+        let better_candidates = (self.iter_peer_states())
+            .filter(|(index, peer)| peer.can_lead && get_priority(*index, peer) > priority);
+        self.has_quorum(local, would_vote)
+            .then(|| better_candidates.count() as u32)
+    }
+
+    /// Lists the peers that can lead: fast ones first, and in rotation among equals.
+    fn list_successors(&self) -> Vec<(usize, &Heartbeat)> {
+        let mut successors: Vec<_> = (self.peers.iter())
+            .filter_map(|(index, peer)| Some((*index, peer.get_heartbeat()?)))
+            .filter(|(_, heartbeat)| heartbeat.state.can_lead)
+            .collect();
+        successors.sort_by_key(|(index, Heartbeat { state, .. })| {
+            (
+                state.is_slow,
+                state.delay_us.is_none(),
+                *index < self.node_index,
+            )
+        });
+        successors
+    }
+
+    fn select_successor(&self, cause: HandoverCause) -> Option<usize> {
+        let is_suitable = |(index, heartbeat): &(usize, &Heartbeat)| match cause {
+            HandoverCause::Requested(Some(target)) => *index == target,
+            HandoverCause::Slow => is_outlier(self.delay, heartbeat.state.get_delay().as_slice()),
+            HandoverCause::Requested(None)
+            | HandoverCause::Shutdown
+            | HandoverCause::DiskBlocked => true,
+        };
+        if let Some((index, _)) = self.list_successors().into_iter().find(is_suitable) {
+            return Some(index);
+        }
+        let accepts_any = !matches!(
+            cause,
+            HandoverCause::Slow | HandoverCause::Requested(Some(_))
+        );
+        let is_unmonitored =
+            |index: &usize| self.is_reachable(*index) && self.get_peer_state(*index).is_none();
+        self.peers
+            .keys()
+            .copied()
+            .find(is_unmonitored)
+            .filter(|_| accepts_any)
+    }
+
+    pub fn list_follower_reports(&self) -> Vec<(usize, Bytes)> {
+        (self.list_successors().into_iter())
+            .map(|(index, heartbeat)| (index, heartbeat.follower_report.clone()))
+            .filter(|(_, report)| !report.is_empty())
+            .collect()
+    }
+
+    pub fn build_heartbeat(&self, now: Duration, peer_index: usize) -> Option<Heartbeat> {
+        let (peer, state) = (self.peers.get(&peer_index)?, self.state?);
+        let is_for_leader = state.vote.ballot.node_id == peer_index as u64;
+        Some(Heartbeat {
+            sent_at_us: now.as_micros() as u64,
+            echo_us: peer.get_echo_us(now),
+            loss_count: peer.get_loss_count(),
+            state,
+            follower_report: match is_for_leader {
+                true => self.follower_report.clone(),
+                false => Bytes::new(),
+            },
+        })
+    }
+
+    pub fn has_leader(&self) -> bool {
+        self.state.is_some_and(|state| state.has_leader)
+    }
+
+    /// A replica that was always far from the others has not turned slow.
+    pub fn has_turned_slow(&self) -> bool {
+        self.state.is_some_and(|state| state.is_slow)
+            && is_outlier(self.delay, self.lowest_delay.as_slice())
+    }
+}

@@ -1,0 +1,30 @@
+//! The latest samples of a quantity that is measured once per heartbeat.
+
+use std::collections::VecDeque;
+
+/// One second of heartbeats. A percentile of them ignores a short disturbance of any size.
+pub(super) const WINDOW_SIZE: usize = 100;
+
+#[derive(Default)]
+pub(super) struct SampleWindow<T>(VecDeque<T>);
+
+impl<T: Copy + Ord> SampleWindow<T> {
+    pub fn push(&mut self, sample: T) {
+        if self.0.len() == WINDOW_SIZE {
+            self.0.pop_front();
+        }
+        self.0.push_back(sample);
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = T> {
+        self.0.iter().copied()
+    }
+
+    /// Returns `None` until the window is full.
+    pub fn get_percentile(&self, percent: usize) -> Option<T> {
+        (self.0.len() == WINDOW_SIZE).then(|| {
+            let mut samples: [T; WINDOW_SIZE] = std::array::from_fn(|index| self.0[index]);
+            *samples.select_nth_unstable(WINDOW_SIZE * percent / 100).1
+        })
+    }
+}

@@ -1,0 +1,44 @@
+//! Measures this replica's log and state machine from outside, so that a blocked one shows too.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::sample_window::{SampleWindow, WINDOW_SIZE};
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct StorageSample {
+    /// Entries below this index are applied.
+    pub applied_end_index: u64,
+    /// The age of the running write to the log, or zero.
+    pub write_age: Duration,
+    pub is_blocked: bool,
+}
+
+#[derive(Default)]
+pub(super) struct StorageMonitor {
+    /// Commit indexes that are not applied yet, each with the time at which it became known.
+    unapplied_commits: VecDeque<(u64, Duration)>,
+    delays: SampleWindow<Duration>,
+}
+
+impl StorageMonitor {
+    /// `committed_end_index` is the highest of all replicas, so the delay includes the time that
+    /// entries take to get here.
+    pub fn record_sample(
+        &mut self,
+        now: Duration,
+        sample: StorageSample,
+        committed_end_index: u64,
+    ) {
+        if self.unapplied_commits.len() < WINDOW_SIZE {
+            self.unapplied_commits.push_back((committed_end_index, now));
+        }
+        (self.unapplied_commits).retain(|(end_index, _)| *end_index > sample.applied_end_index);
+        let oldest_at = self.unapplied_commits.front().map_or(now, |(_, at)| *at);
+        self.delays.push((now - oldest_at).max(sample.write_age));
+    }
+
+    pub fn get_delay(&self) -> Option<Duration> {
+        self.delays.get_percentile(50)
+    }
+}

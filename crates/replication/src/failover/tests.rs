@@ -1,0 +1,180 @@
+//! The monitors against scripted heartbeats. `tests/simulation` runs them with Raft.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::handover::HandoverCause;
+use super::monitor::{Action, ClusterMonitor, LocalState};
+use super::peer_monitor::LinkState;
+use super::storage_monitor::StorageSample;
+use crate::heartbeat::{HEARTBEAT_INTERVAL, Heartbeat, ReplicaState};
+use crate::types::{Ballot, Vote};
+
+const VOTE: Vote = Vote {
+    ballot: Ballot {
+        term: 1,
+        node_id: 0,
+    },
+    is_committed: true,
+};
+const SECOND: Duration = Duration::from_secs(1);
+const SLOW_HANDOVER: Option<Action> = Some(Action::HandOver {
+    successor: 1,
+    cause: HandoverCause::Slow,
+});
+
+/// The leader of three replicas, whose followers are fast.
+struct Leader {
+    monitor: ClusterMonitor,
+    now: Duration,
+    storage: StorageSample,
+    link_state: LinkState,
+}
+
+impl Leader {
+    fn start() -> Self {
+        let mut leader = Self {
+            monitor: ClusterMonitor::new(0, SECOND / 20..=SECOND / 2),
+            now: Duration::ZERO,
+            storage: StorageSample::default(),
+            link_state: LinkState::Monitored,
+        };
+        assert_eq!(leader.run_for(SECOND * 12), None);
+        leader
+    }
+
+    /// Ticks, and then receives `heartbeat_count` heartbeats from each follower.
+    fn run_tick(&mut self, heartbeat_count: usize) -> Option<Action> {
+        self.now += HEARTBEAT_INTERVAL;
+        let local = LocalState {
+            vote: VOTE,
+            is_leader: true,
+            last_log_id: None,
+            committed_end_index: 0,
+            voter_sets: &[BTreeSet::from([0, 1, 2])],
+            storage: self.storage,
+        };
+        let links = [1, 2].map(|index| (index, self.link_state));
+        self.monitor.handle_tick(self.now, &local, &links);
+        let action = self.monitor.poll_action(self.now, &local);
+        for peer_index in [1, 2].repeat(heartbeat_count) {
+            let heartbeat = Heartbeat {
+                sent_at_us: 0,
+                echo_us: Some(self.now.as_micros() as u64),
+                loss_count: 0,
+                state: ReplicaState {
+                    vote: VOTE,
+                    last_log_id: None,
+                    committed_end_index: 0,
+                    has_leader: true,
+                    can_lead: true,
+                    delay_us: Some(0),
+                    is_slow: false,
+                },
+                follower_report: Bytes::new(),
+            };
+            self.monitor
+                .handle_heartbeat(self.now, peer_index, heartbeat);
+        }
+        action
+    }
+
+    /// Stops at the first action.
+    fn run_for(&mut self, duration: Duration) -> Option<Action> {
+        (0..duration.as_millis() / HEARTBEAT_INTERVAL.as_millis()).find_map(|_| self.run_tick(1))
+    }
+
+    fn interrupt_heartbeats(&mut self, tick_count: usize) {
+        (1..tick_count).for_each(|_| assert_eq!(self.run_tick(0), None));
+        assert_eq!(self.run_for(SECOND / 10), None);
+    }
+
+    /// Causes an outage, and returns the time in milliseconds until the leader noticed it.
+    fn measure_timeout_ms(&mut self) -> u128 {
+        let started_at = self.now;
+        while self.monitor.has_leader() {
+            self.run_tick(0);
+        }
+        let timeout = self.now - started_at;
+        self.interrupt_heartbeats(60);
+        timeout.as_millis()
+    }
+}
+
+#[test]
+fn timeout_follows_recurring_gaps_but_not_outages() {
+    let mut leader = Leader::start();
+    assert_eq!([(); 2].map(|()| leader.measure_timeout_ms()), [50, 50]);
+    leader.interrupt_heartbeats(30);
+    assert_eq!(leader.measure_timeout_ms(), 100);
+    (0..3).for_each(|_| leader.interrupt_heartbeats(30));
+    assert_eq!(leader.measure_timeout_ms(), 500);
+    leader.run_for(SECOND * 60);
+    assert_eq!(leader.measure_timeout_ms(), 50);
+}
+
+#[test]
+fn own_stall_is_not_charged_to_peers() {
+    let mut leader = Leader::start();
+    for _ in 0..20 {
+        leader.now += SECOND;
+        assert_eq!(leader.run_tick(2), None);
+        assert!(leader.monitor.has_leader());
+    }
+}
+
+#[test]
+fn leader_hands_over_at_five_percent_loss_but_not_at_one() {
+    for (loss_period, expected) in [(100, None), (20, SLOW_HANDOVER)] {
+        let mut leader = Leader::start();
+        // A lost heartbeat arrives with the next one.
+        let action = (0..100)
+            .find_map(|tick| leader.run_tick([0, 2].get(tick % loss_period).copied().unwrap_or(1)));
+        assert_eq!(action, expected);
+    }
+}
+
+#[test]
+fn leader_hands_over_for_a_slow_disk_but_not_for_one_slow_write() {
+    let mut leader = Leader::start();
+    leader.storage.write_age = SECOND / 10;
+    assert_eq!(leader.run_for(SECOND * 4 / 10), None);
+    leader.storage.write_age = Duration::ZERO;
+    assert_eq!(leader.run_for(SECOND), None);
+    leader.storage.write_age = SECOND / 10;
+    assert_eq!(leader.run_for(SECOND), SLOW_HANDOVER);
+    // Raft has not performed the handover, so the followers are told to hold an election.
+    assert_eq!(leader.run_for(SECOND / 10), None);
+    assert!(!leader.monitor.has_leader());
+}
+
+#[test]
+fn successor_that_is_slow_from_the_start_keeps_the_leadership() {
+    let mut leader = Leader::start();
+    leader.monitor.handle_succession(leader.now);
+    leader.storage.write_age = SECOND / 10;
+    assert_eq!(leader.run_for(SECOND * 60), None);
+    leader.storage.write_age = Duration::ZERO;
+    assert_eq!(leader.run_for(SECOND * 6), None);
+    leader.storage.write_age = SECOND / 10;
+    assert_eq!(leader.run_for(SECOND), SLOW_HANDOVER);
+}
+
+#[test]
+fn followers_of_version_1_form_a_majority_and_take_over_at_a_shutdown() {
+    let mut leader = Leader::start();
+    leader.link_state = LinkState::Unmonitored;
+    assert_eq!((0..200).find_map(|_| leader.run_tick(0)), None);
+    assert!(leader.monitor.has_leader());
+    let cause = HandoverCause::Shutdown;
+    leader.monitor.request_handover(cause);
+    assert_eq!(
+        leader.run_tick(0),
+        Some(Action::HandOver {
+            successor: 1,
+            cause
+        })
+    );
+}

@@ -1,0 +1,48 @@
+//! What every replica tells every other one, apart from Raft.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::types::{LogId, Vote};
+
+/// A fifth of the default `min_failure_timeout`, so that one late heartbeat means nothing.
+pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(10);
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Heartbeat {
+    /// By the sender's monotonic clock.
+    pub sent_at_us: u64,
+    /// The receiver's latest `sent_at_us`, plus the time since it arrived. `None` if the sender
+    /// does not hear the receiver.
+    pub echo_us: Option<u64>,
+    /// How many of the receiver's recent heartbeats needed a retransmission.
+    pub loss_count: u32,
+    pub state: ReplicaState,
+    /// Empty unless the receiver is the sender's leader.
+    pub follower_report: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ReplicaState {
+    pub vote: Vote,
+    pub last_log_id: Option<LogId>,
+    /// Entries below this index are committed.
+    pub committed_end_index: u64,
+    /// The replica leads a majority, or reaches a leader that does. `false` counts as a pre-vote
+    /// for every replica whose log is at least as new.
+    pub has_leader: bool,
+    /// The replica is a voter that reaches a majority, and its disk is not blocked.
+    pub can_lead: bool,
+    /// What the replica's links and disk add to a commit. `None` until enough samples exist.
+    pub delay_us: Option<u64>,
+    /// `delay_us` is an outlier among the replicas.
+    pub is_slow: bool,
+}
+
+impl ReplicaState {
+    pub fn get_delay(&self) -> Option<Duration> {
+        self.delay_us.map(Duration::from_micros)
+    }
+}

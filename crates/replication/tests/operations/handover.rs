@@ -1,0 +1,27 @@
+//! A leader whose storage is stuck.
+
+use crate::cluster::{Cluster, wait_until};
+
+#[tokio::test]
+async fn leader_with_a_stuck_state_machine_is_replaced() {
+    let cluster = Cluster::launch(3).await;
+    let (leader, followers) = cluster.wait_for_leader().await;
+    let load = cluster.start_load(followers[0], 100);
+    let state = cluster.get_machine(leader).state.clone();
+    let (release, released) = std::sync::mpsc::channel::<()>();
+    let blocker = std::thread::spawn(move || {
+        let _guard = state.lock();
+        let _ = released.recv();
+    });
+    wait_until("loss of readiness", || {
+        !cluster.get_status(leader).is_ready()
+    })
+    .await;
+    cluster.wait_for_commits(100).await;
+    assert_ne!(cluster.get_status(followers[0]).leader_index, Some(leader));
+    drop(release);
+    blocker.join().unwrap();
+    load.stop().await;
+    wait_until("readiness", || cluster.get_status(leader).is_ready()).await;
+    cluster.assert_nothing_lost().await;
+}

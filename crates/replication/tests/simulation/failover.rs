@@ -1,0 +1,189 @@
+//! How soon a failed or slow leader is replaced, and that a working one is not. All times are
+//! simulated, and writes take none.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::cluster::Cluster;
+
+/// One way.
+const SITE_LATENCY: Duration = Duration::from_millis(1);
+const REGION_LATENCY: Duration = Duration::from_millis(30);
+const SLOW_LATENCY: Duration = Duration::from_millis(50);
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Applies `fault` to the leader and `follower_count` followers. Expects one election, and returns
+/// the longest call on the other replicas.
+fn measure_failover(
+    mut cluster: Cluster,
+    follower_count: usize,
+    fault: fn(&mut Cluster, usize),
+) -> Duration {
+    let (leader, followers) = cluster.wait_for_leader();
+    let (failed, remaining) = followers.split_at(follower_count);
+    let replica_count = followers.len() as u64 + 1;
+    let raft_term = cluster.get_status(leader).term / replica_count;
+    cluster.take_longest_wait(remaining);
+    (failed.iter().chain([&leader])).for_each(|index| fault(&mut cluster, *index));
+    cluster.run_for(SECOND);
+    cluster.assert_replicas_serve_within(remaining, SECOND * 5);
+    assert_eq!(
+        cluster.get_status(remaining[0]).term / replica_count,
+        raft_term + 1
+    );
+    let wait = cluster.take_longest_wait(remaining);
+    println!("longest wait with {replica_count} replicas: {wait:?}");
+    wait
+}
+
+fn isolate_node(cluster: &mut Cluster, index: usize) {
+    cluster.isolate_node(index);
+}
+
+/// Raises the latency in steps that no failure timeout notices.
+fn slow_down_nodes(cluster: &mut Cluster, indexes: &[usize]) {
+    for step in 1..=5 {
+        (indexes.iter()).for_each(|index| cluster.set_latency(*index, SLOW_LATENCY * step / 5));
+        cluster.run_for(Duration::from_millis(20));
+    }
+}
+
+#[test]
+fn crashed_leader_is_replaced_without_a_timeout() {
+    let cluster = Cluster::launch_with_latency(3, 0, SITE_LATENCY);
+    assert!(measure_failover(cluster, 0, Cluster::crash_node) < Duration::from_millis(50));
+}
+
+#[test]
+fn silent_leader_is_replaced_by_one_election() {
+    for replica_count in [3, 5] {
+        let cluster = Cluster::launch_with_latency(replica_count, 1, SITE_LATENCY);
+        assert!(measure_failover(cluster, 0, isolate_node) < Duration::from_millis(110));
+    }
+}
+
+#[test]
+fn silent_zone_is_replaced_by_one_election() {
+    let cluster = Cluster::launch_with_latency(5, 2, SITE_LATENCY);
+    assert!(measure_failover(cluster, 1, isolate_node) < Duration::from_millis(110));
+}
+
+#[test]
+fn distant_replicas_keep_their_leader_until_it_fails() {
+    let mut cluster = Cluster::launch_with_latency(5, 3, REGION_LATENCY);
+    let term = cluster.get_status(0).term;
+    cluster.run_for(SECOND * 10);
+    for status in (0..5).map(|index| cluster.get_status(index)) {
+        assert_eq!((status.term, status.is_ready()), (term, true));
+    }
+    assert!(measure_failover(cluster, 1, isolate_node) < REGION_LATENCY * 20);
+}
+
+#[test]
+fn silent_followers_delay_no_call_and_are_not_ready() {
+    let mut cluster = Cluster::launch_with_latency(5, 4, SITE_LATENCY);
+    let (leader, followers) = cluster.wait_for_leader();
+    let remaining = [leader, followers[2], followers[3]];
+    cluster.take_longest_wait(&remaining);
+    cluster.run_for(SECOND * 2);
+    let usual_wait = cluster.take_longest_wait(&remaining);
+    followers[..2]
+        .iter()
+        .for_each(|index| cluster.isolate_node(*index));
+    cluster.run_for(Duration::from_millis(80));
+    assert!(!cluster.get_status(followers[0]).is_ready());
+    cluster.run_for(SECOND * 5);
+    assert!(cluster.take_longest_wait(&remaining) <= usual_wait * 2);
+    cluster.assert_replicas_serve_within(&remaining, SECOND);
+}
+
+#[test]
+fn slow_leader_hands_over_and_is_ready_again_when_it_recovers() {
+    for replica_count in [3, 5] {
+        let mut cluster = Cluster::launch_with_latency(replica_count, 5, SITE_LATENCY);
+        let (leader, followers) = cluster.wait_for_leader();
+        let election_count = cluster.get_status(followers[0]).election_count;
+        slow_down_nodes(&mut cluster, &[leader]);
+        cluster.run_for(Duration::from_millis(900));
+        cluster.take_longest_wait(&followers);
+        cluster.run_for(SECOND * 3);
+        assert!(cluster.take_longest_wait(&followers) < SLOW_LATENCY);
+        let status = cluster.get_status(leader);
+        assert!(status.is_slow && !status.is_ready());
+        assert!(
+            followers
+                .iter()
+                .all(|index| cluster.get_status(*index).is_ready())
+        );
+
+        cluster.set_latency(leader, SITE_LATENCY);
+        cluster.run_for(SECOND * 2);
+        assert!(cluster.get_status(leader).is_ready());
+        assert_eq!(
+            cluster.get_status(followers[0]).election_count,
+            election_count + 1
+        );
+    }
+}
+
+#[test]
+fn leader_stays_when_all_replicas_turn_slow() {
+    let mut cluster = Cluster::launch_with_latency(5, 6, SITE_LATENCY);
+    let term = cluster.get_status(0).term;
+    for is_slow in [true, false] {
+        match is_slow {
+            true => slow_down_nodes(&mut cluster, &[0, 1, 2, 3, 4]),
+            false => (0..5).for_each(|index| cluster.set_latency(index, SITE_LATENCY)),
+        }
+        for _ in 0..300 {
+            cluster.run_for(Duration::from_millis(10));
+            for status in (0..5).map(|index| cluster.get_status(index)) {
+                assert_eq!((status.term, status.is_ready()), (term, true));
+            }
+        }
+    }
+}
+
+#[test]
+fn replica_that_was_always_distant_is_ready_but_does_not_lead() {
+    let mut cluster = Cluster::new(3, 7);
+    cluster.set_latency(0, REGION_LATENCY);
+    cluster.run_for(SECOND * 5);
+    let status = cluster.get_status(0);
+    assert!(status.is_ready());
+    assert_ne!(status.leader_index, Some(0));
+}
+
+#[test]
+fn leader_reads_follower_reports_and_hands_over_on_request() {
+    let mut cluster = Cluster::launch_with_latency(5, 8, SITE_LATENCY);
+    let (leader, followers) = cluster.wait_for_leader();
+    let (successor, report) = (followers[0], Bytes::from_static(b"report"));
+    for index in &followers[..2] {
+        cluster
+            .get_replica(*index)
+            .publish_follower_report(report.clone());
+    }
+    cluster.run_for(SECOND / 10);
+    cluster.isolate_node(followers[1]);
+    cluster.run_for(SECOND / 10);
+    assert_eq!(
+        cluster.get_replica(leader).get_follower_reports(),
+        [(successor, report)]
+    );
+
+    // The first target is unreachable, and the third request is over the rate limit.
+    for (source, target, expected) in [
+        (leader, followers[1], leader),
+        (leader, successor, successor),
+        (successor, leader, successor),
+        (successor, leader, leader),
+    ] {
+        cluster
+            .get_replica(source)
+            .request_leadership_transfer(Some(target));
+        cluster.run_for(Duration::from_millis(600));
+        assert_eq!(cluster.wait_for_leader().0, expected);
+    }
+}
