@@ -56,6 +56,9 @@ key = "$(frostproof keys generate --key-file pipeline.key)"
 EOF
 frostproof manifest build registry/registry.toml --previous registry/edition-4/manifest.json \
   --output-directory registry/edition-5
+for signer in beta gamma delta; do
+  frostproof manifest approve --config $signer/config.toml --manifest registry/edition-5/signers/$signer.json --yes
+done
 reload 5 beta gamma delta coordinator-1 gateway-0 gateway-1 gateway-2
 echo authorized > authorized.tgz
 frostproof sign --group is-odd --requester-key pipeline.key --manifest gateway-0/manifest.json authorized.tgz

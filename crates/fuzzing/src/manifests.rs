@@ -35,7 +35,12 @@ pub fn check_input(bytes: &[u8]) -> bool {
     }
     // Either result is right, as long as there is one.
     let key = PEERS.deployment.signer_keys[0].clone();
-    drop(Keyring::new(manifest, key, &PEERS.deployment.shares[0]));
+    drop(Keyring::new(
+        manifest,
+        key,
+        &PEERS.deployment.shares[0],
+        &PEERS.create_approvals(0),
+    ));
     true
 }
 

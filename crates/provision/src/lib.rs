@@ -3,6 +3,7 @@
 //! This crate owns every file that a node is given before it starts. Of the frostproof crates it
 //! depends only on `protocol`. Its functions block, and leave no thread behind.
 
+pub mod approvals;
 pub mod dealer;
 pub mod edition;
 mod enrollment;

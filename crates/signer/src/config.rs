@@ -9,6 +9,7 @@ use std::{
 use anyhow::{Context, ensure};
 use frostproof_node::{LogConfig, deserialize_path, load_config, resolve_path};
 use frostproof_protocol::wire::{MAX_FRAME_BYTES, MAX_POOL_SIZE};
+use frostproof_provision::approvals::Approvals;
 use serde::{Deserialize, Serialize};
 
 use crate::Policy;
@@ -22,6 +23,8 @@ pub struct Config {
     pub key_file: PathBuf,
     #[serde(deserialize_with = "deserialize_path")]
     pub shares_file: PathBuf,
+    /// See [`Config::get_approvals_path`].
+    pub approvals_file: Option<PathBuf>,
     #[serde(deserialize_with = "deserialize_path")]
     pub data_dir: PathBuf,
     pub metrics_listen: Option<SocketAddr>,
@@ -79,6 +82,7 @@ impl Config {
             manifest,
             key_file,
             shares_file,
+            approvals_file: None,
             data_dir,
             metrics_listen: None,
             worker_threads: None,
@@ -106,6 +110,7 @@ impl Config {
         for setting in paths
             .into_iter()
             .chain(hook_program)
+            .chain(&mut config.approvals_file)
             .chain(&mut config.vmclock_device)
         {
             *setting = resolve_path(&absolute_path, setting);
@@ -115,6 +120,11 @@ impl Config {
             .with_context(|| path.display().to_string())?;
         config.source_path = Some(absolute_path);
         Ok(config)
+    }
+
+    /// Returns `approvals_file`, or else the default beside `key_file`.
+    pub fn get_approvals_path(&self) -> PathBuf {
+        (self.approvals_file.clone()).unwrap_or_else(|| Approvals::get_default_path(&self.key_file))
     }
 
     pub(crate) fn validate(&self) -> anyhow::Result<()> {

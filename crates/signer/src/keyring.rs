@@ -1,4 +1,4 @@
-//! One edition of the manifest, joined with this signer's keys.
+//! One edition of the manifest, joined with this signer's keys and approvals.
 
 use std::{
     collections::{BTreeMap, HashMap, hash_map::Entry},
@@ -10,7 +10,10 @@ use frostproof_protocol::{
     Canonical, Group, Hash, Identifier, Manifest, MemberIndex, Name, PublicKey, Signature, Signed,
     SigningKey, get_public_key,
 };
-use frostproof_provision::SecretShare;
+use frostproof_provision::{
+    SecretShare,
+    approvals::{Approvals, Requester, Terms},
+};
 
 #[derive(Debug, thiserror::Error)]
 pub enum KeyringError {
@@ -35,6 +38,8 @@ pub(crate) struct Membership {
     /// `None` if the group or the signer is retired, or the share is missing. The signer then only
     /// observes.
     pub key_share: Option<KeyShare>,
+    /// What both the manifest and the approvals list (P8).
+    pub terms: Terms,
 }
 
 /// A requester or a coordinator, with its decompressed key.
@@ -52,6 +57,7 @@ pub struct Keyring {
     pub(crate) requesters: HashMap<PublicKey, Principal>,
     /// Those that are not retired.
     pub(crate) coordinators: HashMap<PublicKey, Principal>,
+    pub(crate) unapproved_group_count: usize,
 }
 
 impl Keyring {
@@ -60,6 +66,7 @@ impl Keyring {
         manifest: Arc<Manifest>,
         operator_key: SigningKey,
         shares: &[SecretShare],
+        approvals: &Approvals,
     ) -> Result<Self, KeyringError> {
         let public_key = get_public_key(&operator_key);
         let signer = (manifest.get_signer(&public_key))
@@ -69,17 +76,18 @@ impl Keyring {
         }
         let document = manifest.get_document();
         let shares: HashMap<_, _> = shares.iter().map(|item| (item.group_key, item)).collect();
-        let requester_names: HashMap<_, _> = (document.requesters.iter())
-            .filter(|requester| !requester.retired)
-            .map(|requester| (requester.key, &requester.name))
-            .collect();
 
         let mut memberships = BTreeMap::new();
         let mut requesters = HashMap::new();
-        for group in manifest.get_groups().values() {
-            let Some((member_index, member)) = group.descriptor.find_operator(&public_key) else {
-                continue;
-            };
+        let mut unapproved_group_count = 0;
+        for review in approvals.review_terms(&manifest, &public_key) {
+            let group = &review.group;
+            let (member_index, member) = (group.descriptor.find_operator(&public_key))
+                .expect("only the signer's own groups are reviewed");
+            if !review.added.is_empty() {
+                unapproved_group_count += 1;
+                tracing::warn!(group = %group.get_id(), "declining the requesters or formats that are not approved; run `frostproof manifest approve`");
+            }
             let group_key = group.descriptor.group_key;
             let key_share = match shares.get(&group_key) {
                 _ if group.retired || signer.retired => None,
@@ -99,9 +107,9 @@ impl Keyring {
                     cause,
                 })?,
             };
-            for key in &group.requester_keys {
+            for Requester { name, key } in &review.honoured.requesters {
                 if let Entry::Vacant(entry) = requesters.entry(*key) {
-                    entry.insert(Principal::new(requester_names[key], key)?);
+                    entry.insert(Principal::new(name, key)?);
                 }
             }
             let membership = Membership {
@@ -109,6 +117,7 @@ impl Keyring {
                 member_index,
                 identifier: member.identifier,
                 key_share,
+                terms: review.honoured,
             };
             memberships.insert(group.descriptor_hash, membership);
         }
@@ -123,6 +132,7 @@ impl Keyring {
             memberships,
             requesters,
             coordinators,
+            unapproved_group_count,
         })
     }
 

@@ -11,6 +11,7 @@ use frostproof_node::deserialize_path;
 use frostproof_protocol::{
     Format, Hash, Manifest, Name, PolicyReason, PublicKey, RequestId, Statement,
 };
+use frostproof_provision::approvals::Approvals;
 use serde::{Deserialize, Serialize};
 use wildmatch::WildMatch;
 
@@ -90,11 +91,16 @@ pub enum PolicyVerdict {
 }
 
 impl Policy {
-    /// Refuses a name that `manifest` lacks: a misspelled group would silently get the defaults.
-    pub(crate) fn check_names(&self, manifest: &Manifest) -> anyhow::Result<()> {
+    /// Refuses an unknown name: a misspelled group would silently get the defaults. An approved
+    /// name is known, so a rule blocks no edition that removes its requester, and may precede its group.
+    pub(crate) fn check_names(
+        &self,
+        manifest: &Manifest,
+        approvals: &Approvals,
+    ) -> anyhow::Result<()> {
         for group in self.groups.keys() {
             ensure!(
-                manifest.get_group(group).is_some(),
+                manifest.get_group(group).is_some() || approvals.has_group(group),
                 "policy.groups names {group}, but the manifest has no such group"
             );
         }
@@ -102,7 +108,8 @@ impl Policy {
         let all_rules = self.groups.values().chain([&self.default]);
         for name in all_rules.flat_map(|rules| rules.requesters.iter().flatten()) {
             ensure!(
-                listed.iter().any(|requester| requester.name == *name),
+                listed.iter().any(|requester| requester.name == *name)
+                    || approvals.has_requester(name),
                 "policy allows requester {name}, but the manifest has no such requester"
             );
         }

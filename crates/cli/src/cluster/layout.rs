@@ -8,12 +8,14 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use frostproof_protocol::{Hash, Manifest};
+use frostproof_protocol::{Hash, Manifest, get_public_key};
 use frostproof_provision::{
     Extractor, LOADED_EDITION_FILE_NAME,
+    approvals::Approvals,
     dealer::{Addresses, DealerOptions, Deployment},
     files::{Access, replace_file},
-    map_in_parallel, save_key_shares, save_manifest, save_signing_key,
+    load_signing_key, map_in_parallel, read_manifest, save_key_shares, save_manifest,
+    save_signing_key,
 };
 use toml::{Table, Value};
 
@@ -115,6 +117,19 @@ impl Cluster {
         }
         cluster.save()?;
         Ok(cluster)
+    }
+
+    /// Performs the upgrade step of each signer on this machine that release 0.1 created.
+    pub(super) fn create_missing_approvals(&self) -> Result<()> {
+        for node in &self.nodes {
+            let path = Approvals::get_default_path(&node.key_file);
+            if node.role == NodeRole::Signer && !path.exists() && node.key_file.exists() {
+                let manifest = read_manifest(&node.config.with_file_name("manifest.json"))?;
+                let operator_key = get_public_key(&load_signing_key(&node.key_file)?);
+                Approvals::approve_all(&manifest, &operator_key).save(&path)?;
+            }
+        }
+        Ok(())
     }
 }
 
@@ -246,6 +261,9 @@ impl NodePlan {
                 });
                 let extract = extractor.extract_for_signer(*index);
                 save_manifest(node.config.with_file_name("manifest.json"), &extract)?;
+                let operator_key = deployment.document.signers[*index].key;
+                Approvals::approve_all(&Manifest::new(extract)?, &operator_key)
+                    .save(&Approvals::get_default_path(&node.key_file))?;
                 let shares = &deployment.shares[*index];
                 save_key_shares(node.config.with_file_name("shares.json"), shares)?;
                 &deployment.signer_keys

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! DIRECTORY/cluster.json   manifest.json   client-0.key
-//!           nodes/NAME/    config.toml, node.key; for a signer also shares.json and manifest.json
+//!           nodes/NAME/    config.toml, node.key; for a signer also its shares, approvals and extract
 //!           data/NAME/     the node's data_dir
 //!           logs/NAME.log
 //! ```

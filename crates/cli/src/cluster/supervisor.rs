@@ -34,6 +34,7 @@ pub struct Supervisor {
 
 impl Supervisor {
     pub fn new(cluster: Cluster) -> Result<Self> {
+        cluster.create_missing_approvals()?;
         Ok(Self {
             cluster,
             children: BTreeMap::new(),

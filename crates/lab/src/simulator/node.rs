@@ -15,7 +15,7 @@ use frostproof_protocol::{
     Name, PublicKey, Role, SigningKey, get_public_key,
     wire::{RoundOutcome, SignerToCoordinator, decode_message, encode_message},
 };
-use frostproof_provision::dealer::Deployment;
+use frostproof_provision::{approvals::Approvals, dealer::Deployment};
 use frostproof_signer::{self as signer, Incoming, Keyring, Outgoing, Signer, SignerOptions, Time};
 use frostproof_transport::TcpConnector;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
@@ -467,7 +467,14 @@ impl Simulation {
         let hooks = Chain::for_signer(self.create_hook_context(index));
         let node = &self.nodes[index];
         let shares = &self.deployment.shares[node.role_index];
-        let keyring = Keyring::new(self.manifest.clone(), node.signing_key.clone(), shares);
+        let operator_key = frostproof_protocol::get_public_key(&node.signing_key);
+        let approvals = Approvals::approve_all(&self.manifest, &operator_key);
+        let keyring = Keyring::new(
+            self.manifest.clone(),
+            node.signing_key.clone(),
+            shares,
+            &approvals,
+        );
         let mut options = SignerOptions {
             metrics: node.signer_metrics.clone(),
             ..SignerOptions::default()

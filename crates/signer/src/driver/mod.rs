@@ -15,7 +15,9 @@ use frostproof_node::{
     init_logging, lock_data_directory, serve_metrics, wait_for_shutdown,
 };
 use frostproof_protocol::{Manifest, PublicKey, get_public_key, wire::decode_message};
-use frostproof_provision::{load_key_shares, load_node_manifest, load_signing_key};
+use frostproof_provision::{
+    approvals::Approvals, load_key_shares, load_node_manifest, load_signing_key,
+};
 use frostproof_transport::{Identity, LinkEvent, LinkOptions};
 use tokio::{sync::mpsc, task::JoinSet};
 
@@ -30,7 +32,7 @@ use crate::{
 /// Also the most events that are handled between two slices of work.
 const EVENT_CHANNEL_CAPACITY: usize = 256;
 
-/// Runs a signer until SIGTERM or SIGINT. SIGHUP reloads the manifest, the shares and the policy.
+/// Runs a signer until SIGTERM or SIGINT. SIGHUP reloads the manifest, shares, approvals and policy.
 pub fn run(config: Config, hooks: impl Hooks) -> anyhow::Result<()> {
     init_logging(&config.log);
     config.validate()?;
@@ -115,10 +117,11 @@ fn load_keyring(
     current: Option<&Manifest>,
 ) -> anyhow::Result<Keyring> {
     load_node_manifest(&config.manifest, &config.data_dir, current, |manifest| {
-        policy.check_names(&manifest)?;
+        let approvals = Approvals::load(&config.get_approvals_path())?;
+        policy.check_names(&manifest, &approvals)?;
         let operator_key = load_signing_key(&config.key_file)?;
         let shares = load_key_shares(&config.shares_file)?;
-        Keyring::new(manifest, operator_key, &shares).with_context(|| {
+        Keyring::new(manifest, operator_key, &shares, &approvals).with_context(|| {
             let (manifest, shares_file) = (config.manifest.display(), config.shares_file.display());
             format!("key_file or shares_file {shares_file} does not match manifest {manifest}")
         })

@@ -127,19 +127,20 @@ fn authorize_statement(
     let (membership, _) = find_key_share(keyring, request)?;
     let group = &membership.group;
     validate_statement(&request.statement).map_err(|_| DeclineReason::MalformedPackage)?;
-    // P8. A stale manifest can fail these checks too, so the decline is transient and unsigned.
-    let requester_key = &request.authorization.requester_key;
-    let requester = (keyring.requesters.get(requester_key))
-        .filter(|_| group.requester_keys.contains(requester_key))
-        .filter(|_| group.formats.contains(&request.statement.get_format()))
+    // P8. A later manifest or approval can pass these checks, so the decline is transient and unsigned.
+    let terms = &membership.terms;
+    let requester = (terms.requesters.iter())
+        .find(|requester| requester.key == request.authorization.requester_key)
+        .filter(|_| terms.formats.contains(&request.statement.get_format()))
         .ok_or(DeclineReason::Unauthorized)?;
+    let verifier = &keyring.requesters[&requester.key].verifier;
     let statement_hash = request.statement.compute_hash();
     let authorization_bytes = Authorization {
         descriptor_hash: group.descriptor_hash,
         statement_hash,
     }
     .to_canonical_bytes();
-    if !(requester.verifier).verify(&authorization_bytes, &request.authorization.signature.0) {
+    if !verifier.verify(&authorization_bytes, &request.authorization.signature.0) {
         return Err(DeclineReason::Unauthorized);
     }
 

@@ -223,7 +223,13 @@ fn refuses_to_load_corrupt_share() {
     let mut shares = peers.deployment.shares[0].clone();
     shares[1].secret[0] ^= 1;
     let key = peers.deployment.signer_keys[0].clone();
-    let error = Keyring::new(peers.manifest.clone(), key, &shares).err();
+    let error = Keyring::new(
+        peers.manifest.clone(),
+        key,
+        &shares,
+        &peers.create_approvals(0),
+    )
+    .err();
     assert!(
         matches!(error, Some(KeyringError::InvalidShare { group, .. }) if &*group == "group-1")
     );
@@ -239,7 +245,13 @@ fn reload_applies_missing_shares_and_requester_lists_per_group() {
         .retain(|name| &**name != "client-0");
     let manifest = Arc::new(frostproof_protocol::Manifest::new(document).unwrap());
     let key = peers.deployment.signer_keys[0].clone();
-    let keyring = Keyring::new(manifest, key, &peers.deployment.shares[0][..2]).unwrap();
+    let keyring = Keyring::new(
+        manifest,
+        key,
+        &peers.deployment.shares[0][..2],
+        &peers.create_approvals(0),
+    )
+    .unwrap();
     (harness.signer).handle_reload(harness.now, keyring, Policy::default());
 
     let [first, second, third] = [0, 1, 2].map(|group_index| {

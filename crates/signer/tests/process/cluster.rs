@@ -137,6 +137,10 @@ impl Cluster {
         save_manifest(cluster.get_path("manifest.json"), &deployment.document).unwrap();
         save_signing_key(cluster.get_path("key.json"), &deployment.signer_keys[0]).unwrap();
         save_key_shares(cluster.get_path("shares.json"), &deployment.shares[0]).unwrap();
+        let approvals = cluster.peers.create_approvals(0);
+        approvals
+            .save(&cluster.get_path("key.approvals.json"))
+            .unwrap();
         cluster.write_config(settings);
         cluster
     }

@@ -1,5 +1,8 @@
 //! `frostproof manifest`.
 
+mod approve;
+mod consent;
+
 use std::{
     path::{Path, PathBuf},
     process::ExitCode,
@@ -9,20 +12,24 @@ use anyhow::{Context, Result, ensure};
 use frostproof_node::load_config;
 use frostproof_protocol::{Manifest, get_public_key};
 use frostproof_provision::{
+    approvals::{Approvals, Terms},
     check_enrollments, check_manifest_update, check_own_shares, create_enrollment,
     edition::{Plan, build_manifest, read_submissions, save_signer_extracts},
     load_key_shares, load_manifest, load_signing_key, read_manifest, save_manifest,
 };
 use serde::de::DeserializeOwned;
 
+use self::consent::{Consent, print_review};
 use super::keys::{SignerSecrets, write_public_output};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Merge the registry's plan with the signers' public shares and enrollments
     Build(BuildArguments),
-    /// Check a signer's shares against a manifest or an extract, and sign its enrollment
+    /// Check a signer's shares against a manifest or an extract, approve its terms, and sign its enrollment
     Enroll(EnrollArguments),
+    /// Show the requesters and formats that a signer's operator has not approved, and approve them
+    Approve(approve::Arguments),
     /// Validate a manifest, or with --key-file a signer's extract
     Check(CheckArguments),
 }
@@ -58,6 +65,11 @@ pub struct EnrollArguments {
     organization: String,
     #[command(flatten)]
     secrets: SignerSecrets,
+    /// The signer's approvals [default: node.approvals.json beside node.key]
+    #[arg(long, value_name = "FILE")]
+    approvals_file: Option<PathBuf>,
+    #[command(flatten)]
+    consent: Consent,
     /// Receives the enrollment, for the registry
     #[arg(long, value_name = "FILE", default_value = "enrollment.json")]
     output: PathBuf,
@@ -70,12 +82,15 @@ pub struct CheckArguments {
     /// Also check that a node that runs with this edition would accept the update
     #[arg(long, value_name = "FILE")]
     previous: Option<PathBuf>,
-    /// Check this signer's secret shares instead of everyone's enrollments
+    /// Check this signer's secret shares and approvals instead of everyone's enrollments
     #[arg(long, value_name = "FILE", requires = "shares_file")]
     key_file: Option<PathBuf>,
     /// The secret shares of that signer
     #[arg(long, value_name = "FILE", requires = "key_file")]
     shares_file: Option<PathBuf>,
+    /// The approvals of that signer [default: node.approvals.json beside node.key]
+    #[arg(long, value_name = "FILE", requires = "key_file")]
+    approvals_file: Option<PathBuf>,
 }
 
 impl Command {
@@ -83,6 +98,7 @@ impl Command {
         match self {
             Self::Build(arguments) => build_edition(&arguments)?,
             Self::Enroll(arguments) => enroll_signer(&arguments)?,
+            Self::Approve(arguments) => arguments.run()?,
             Self::Check(arguments) => check_edition(&arguments)?,
         }
         Ok(ExitCode::SUCCESS)
@@ -133,6 +149,31 @@ fn enroll_signer(arguments: &EnrollArguments) -> Result<()> {
     let shares = load_key_shares(&arguments.secrets.shares_file)?;
     let file = create_enrollment(&manifest, &arguments.organization, &key, &shares)
         .with_context(|| arguments.manifest.display().to_string())?;
+    let path = (arguments.approvals_file.clone())
+        .unwrap_or_else(|| Approvals::get_default_path(&arguments.secrets.key_file));
+    let mut approvals = Approvals::load(&path)?;
+    let mut reviews = approvals.review_terms(&manifest, &get_public_key(&key));
+    // The signer may still run an earlier edition, which needs its approvals.
+    for review in &mut reviews {
+        review.withdrawn = Terms::default();
+    }
+    let changes = arguments.consent.show_changes(reviews);
+    if arguments.consent.is_unattended() {
+        // Running this command accepts the new groups, but not a change to any other.
+        for review in changes {
+            if review.is_new_group {
+                approvals.apply_review(review);
+            } else {
+                let id = review.group.get_id();
+                println!(
+                    "The change to {id} is NOT approved: pass --yes, or run `manifest approve`."
+                );
+            }
+        }
+    } else {
+        arguments.consent.confirm_changes(changes, &mut approvals)?;
+    }
+    approvals.save(&path)?;
     write_public_output(&arguments.output, &file)?;
     println!(
         "Enrolled in {} group(s). Send {} to the registry.",
@@ -153,6 +194,16 @@ fn check_edition(arguments: &CheckArguments) -> Result<()> {
             let key = get_public_key(&load_signing_key(key_file)?);
             let shares = load_key_shares(shares_file)?;
             let (signer, _) = check_own_shares(&manifest, &key, &shares).with_context(get_path)?;
+            let path = (arguments.approvals_file.clone())
+                .unwrap_or_else(|| Approvals::get_default_path(key_file));
+            let mut reviews = Approvals::load(&path)?.review_terms(&manifest, &key);
+            reviews.retain(|review| !review.added.is_empty());
+            reviews.iter().for_each(print_review);
+            ensure!(
+                reviews.is_empty(),
+                "{} lacks the terms above, so the signer declines them; see `manifest approve`",
+                path.display()
+            );
             format!("the shares of {} match", signer.name)
         }
         _ => {

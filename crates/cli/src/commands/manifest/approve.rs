@@ -1,0 +1,71 @@
+//! `frostproof manifest approve`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use frostproof_protocol::{Name, get_public_key};
+use frostproof_provision::{
+    approvals::{Approvals, Terms},
+    load_manifest, load_signing_key,
+};
+use frostproof_signer::Config;
+
+use super::consent::Consent;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The signer's TOML configuration
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Add the terms of an edition that is not installed yet, and withdraw none
+    #[arg(long, value_name = "FILE")]
+    manifest: Option<PathBuf>,
+    /// Change only this group; may be repeated
+    #[arg(long = "group", value_name = "ID")]
+    groups: Vec<Name>,
+    #[command(flatten)]
+    consent: Consent,
+}
+
+impl Arguments {
+    pub fn run(self) -> Result<()> {
+        let config = Config::load(&self.config)?;
+        let manifest_path = self.manifest.as_ref().unwrap_or(&config.manifest);
+        let manifest = load_manifest(manifest_path)?;
+        let operator_key = get_public_key(&load_signing_key(&config.key_file)?);
+        (manifest.get_signer(&operator_key))
+            .with_context(|| format!("the manifest lists no signer with the key {operator_key}"))?;
+        let path = config.get_approvals_path();
+        let mut approvals = Approvals::load(&path)?;
+
+        let mut reviews = approvals.review_terms(&manifest, &operator_key);
+        for id in &self.groups {
+            ensure!(
+                reviews.iter().any(|review| review.group.get_id() == id),
+                "--group is {id}, but the manifest lists this signer in no such group"
+            );
+        }
+        reviews
+            .retain(|review| self.groups.is_empty() || self.groups.contains(review.group.get_id()));
+        if self.manifest.is_some() {
+            for review in &mut reviews {
+                review.withdrawn = Terms::default();
+            }
+        }
+        let changes = self.consent.show_changes(reviews);
+        if changes.is_empty() {
+            println!(
+                "The terms of serial {} are already approved.",
+                manifest.get_document().serial
+            );
+            return Ok(());
+        }
+        self.consent.confirm_changes(changes, &mut approvals)?;
+        approvals.save(&path)?;
+        println!(
+            "Wrote {}. A running signer reads it on SIGHUP.",
+            path.display()
+        );
+        Ok(())
+    }
+}

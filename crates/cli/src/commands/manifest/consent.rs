@@ -1,0 +1,112 @@
+//! Shows changes to a signer's approvals in plain words, and asks its operator to confirm them.
+
+use std::io::{self, IsTerminal, Write};
+
+use anyhow::{Result, ensure};
+use frostproof_formats::compute_key_id;
+use frostproof_protocol::Format;
+use frostproof_provision::approvals::{Approvals, Requester, Review};
+
+#[derive(clap::Args)]
+pub struct Consent {
+    /// Approve the terms that are shown without asking
+    #[arg(long)]
+    yes: bool,
+    /// In groups that serve bearer tokens, approve the registry's present and future gateways
+    #[arg(long)]
+    registry_gateways: bool,
+}
+
+impl Consent {
+    /// Returns whether nobody is there to confirm a change.
+    pub fn is_unattended(&self) -> bool {
+        !self.yes && !io::stdin().is_terminal()
+    }
+
+    /// Prints and returns those of `reviews` that would change the approvals.
+    pub fn show_changes(&self, mut reviews: Vec<Review>) -> Vec<Review> {
+        if self.registry_gateways {
+            reviews.iter_mut().for_each(Review::add_registry_gateways);
+        }
+        reviews.retain(Review::has_changes);
+        reviews.iter().for_each(print_review);
+        reviews
+    }
+
+    /// Applies `changes` to `approvals`, or fails if the operator does not confirm them.
+    pub fn confirm_changes(&self, changes: Vec<Review>, approvals: &mut Approvals) -> Result<()> {
+        if !self.yes && !changes.is_empty() {
+            print!("Apply these changes to {} group(s)? [y/N] ", changes.len());
+            io::stdout().flush()?;
+            let mut answer = String::new();
+            io::stdin().read_line(&mut answer)?;
+            ensure!(
+                ["y", "yes"].contains(&&*answer.trim().to_lowercase()),
+                "nothing was approved; answer yes, or pass --yes"
+            );
+        }
+        for review in changes {
+            approvals.apply_review(review);
+        }
+        Ok(())
+    }
+}
+
+pub fn print_review(review: &Review) {
+    let descriptor = &review.group.descriptor;
+    println!(
+        "Group {} ({}):",
+        descriptor.group_id,
+        compute_key_id(&descriptor.group_key)
+    );
+    if review.is_redefined {
+        println!(
+            "  WARNING: you approved this group key under another id, threshold or member list."
+        );
+    }
+    if review.is_new_group || review.is_redefined {
+        println!("  Any {} of these members can sign:", descriptor.threshold);
+        for member in &descriptor.members {
+            // Debug formatting escapes characters that reorder or hide text.
+            println!(
+                "    {} {:?}",
+                compute_key_id(&member.operator_key),
+                member.organization
+            );
+        }
+    }
+    for format in &review.added.formats {
+        let remark = match format {
+            Format::Raw => ": any bytes, which can pass as any other format",
+            _ => "",
+        };
+        println!("  + Sign in the format {format}{remark}.");
+    }
+    for requester @ Requester { name, key } in &review.added.requesters {
+        let remark = match review.gateways.contains(requester) {
+            true => " It is a gateway, and acts for anyone to whom the registry gives a token.",
+            false => "",
+        };
+        println!(
+            "  + Sign whatever {name} ({}) authorizes.{remark}",
+            compute_key_id(key)
+        );
+    }
+    if review.added.registry_gateways {
+        println!(
+            "  + Sign whatever the registry's gateways authorize. The registry chooses their keys, now and later, so it can authorize anything in this group."
+        );
+    }
+    for format in &review.withdrawn.formats {
+        println!("  - Withdraw the format {format}, which the manifest does not list.");
+    }
+    for Requester { name, key } in &review.withdrawn.requesters {
+        println!(
+            "  - Withdraw {name} ({}), which the manifest does not list.",
+            compute_key_id(key)
+        );
+    }
+    if review.withdrawn.registry_gateways {
+        println!("  - Withdraw the registry's gateways, none of which the manifest lists here.");
+    }
+}

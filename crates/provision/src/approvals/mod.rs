@@ -1,0 +1,166 @@
+//! The requesters and formats that a signer's operator has approved for each group (P8).
+//!
+//! A signer honours only the terms that both its manifest and its approvals list, so whoever
+//! delivers the manifest can narrow the terms and never widen them.
+
+mod review;
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    path::{Path, PathBuf},
+};
+
+use frostproof_protocol::{Format, Hash, Manifest, Name, PublicKey, Role};
+use serde::{Deserialize, Serialize};
+
+pub use self::review::Review;
+use crate::{
+    Result,
+    files::{Access, FILE_VERSION, read_optional_json, write_json},
+};
+
+const MAX_APPROVALS_BYTES: u64 = 256 << 20;
+
+/// The name is approved with the key, because a signer's policy refers to requesters by name.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Requester {
+    pub name: Name,
+    pub key: PublicKey,
+}
+
+/// Who may request signatures in one group, and in which formats.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Terms {
+    pub formats: BTreeSet<Format>,
+    pub requesters: BTreeSet<Requester>,
+    /// Includes every gateway that any edition lists as a requester of the group.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub registry_gateways: bool,
+}
+
+impl Terms {
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct GroupApproval {
+    id: Name,
+    descriptor_hash: Hash,
+    terms: Terms,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Approvals {
+    version: u32,
+    /// By group key, so that a second descriptor for one key cannot pass as a new group.
+    groups: BTreeMap<PublicKey, GroupApproval>,
+}
+
+impl Default for Approvals {
+    fn default() -> Self {
+        Self {
+            version: FILE_VERSION,
+            groups: BTreeMap::new(),
+        }
+    }
+}
+
+impl Approvals {
+    /// Returns `node.approvals.json` for `node.key`. It is outside the data directory, so an empty
+    /// or old disk changes nothing.
+    pub fn get_default_path(key_file: &Path) -> PathBuf {
+        key_file.with_extension("approvals.json")
+    }
+
+    /// A missing file approves nothing.
+    pub fn load(path: &Path) -> Result<Self> {
+        Ok(read_optional_json(path, MAX_APPROVALS_BYTES)?.unwrap_or_default())
+    }
+
+    pub fn save(&self, path: &Path) -> Result<()> {
+        write_json(path, Access::Public, self)
+    }
+
+    /// Approves all terms of `manifest` unseen, for a deployment whose keys one dealer holds.
+    pub fn approve_all(manifest: &Manifest, operator_key: &PublicKey) -> Self {
+        let mut approvals = Self::default();
+        for review in approvals.review_terms(manifest, operator_key) {
+            approvals.apply_review(review);
+        }
+        approvals
+    }
+
+    /// Compares the approvals with the terms of each group that has `operator_key` as a member.
+    pub fn review_terms(&self, manifest: &Manifest, operator_key: &PublicKey) -> Vec<Review> {
+        let document = manifest.get_document();
+        let requester_keys: HashMap<_, _> = (document.requesters.iter())
+            .filter(|entry| !entry.retired)
+            .map(|entry| (&entry.name, entry.key))
+            .collect();
+        let is_gateway = |requester: &Requester| {
+            (manifest.get_peer(&requester.key))
+                .is_some_and(|peer| peer.role == Role::Gateway && peer.name == requester.name)
+        };
+        let mut reviews = Vec::new();
+        for entry in &document.groups {
+            let group = &manifest.get_groups()[&entry.id];
+            if group.descriptor.find_operator(operator_key).is_none() {
+                continue;
+            }
+            let mut listed = Terms::default();
+            if !entry.retired {
+                listed.formats.extend(&entry.formats);
+                listed
+                    .requesters
+                    .extend(entry.requesters.iter().filter_map(|name| {
+                        let (name, key) = (name.clone(), *requester_keys.get(name)?);
+                        Some(Requester { name, key })
+                    }));
+            }
+            let approval = self.groups.get(&entry.group_key);
+            reviews.push(Review::new(group.clone(), listed, approval, is_gateway));
+        }
+        reviews
+    }
+
+    /// Adds `review.added` and removes `review.withdrawn`.
+    pub fn apply_review(&mut self, review: Review) {
+        let Review {
+            group,
+            added,
+            withdrawn,
+            ..
+        } = review;
+        let mut terms = (self.groups.remove(&group.descriptor.group_key))
+            .filter(|approval| approval.descriptor_hash == group.descriptor_hash)
+            .map_or_else(Terms::default, |approval| approval.terms);
+        terms.formats = &(&terms.formats | &added.formats) - &withdrawn.formats;
+        terms.requesters = &(&terms.requesters | &added.requesters) - &withdrawn.requesters;
+        terms.registry_gateways |= added.registry_gateways;
+        terms.registry_gateways &= !withdrawn.registry_gateways;
+        let approval = GroupApproval {
+            id: group.get_id().clone(),
+            descriptor_hash: group.descriptor_hash,
+            terms,
+        };
+        self.groups.insert(group.descriptor.group_key, approval);
+    }
+
+    pub fn has_group(&self, id: &Name) -> bool {
+        self.groups.values().any(|approval| approval.id == *id)
+    }
+
+    pub fn has_requester(&self, name: &Name) -> bool {
+        (self
+            .groups
+            .values()
+            .flat_map(|approval| &approval.terms.requesters))
+        .any(|requester| requester.name == *name)
+    }
+}

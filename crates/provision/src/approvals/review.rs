@@ -1,0 +1,80 @@
+//! The difference between one group's terms in a manifest and its approval.
+
+use std::sync::Arc;
+
+use frostproof_protocol::Group;
+
+use super::{GroupApproval, Requester, Terms};
+
+#[derive(Clone, Debug)]
+pub struct Review {
+    pub group: Arc<Group>,
+    /// Nothing was ever approved for this group key.
+    pub is_new_group: bool,
+    /// This group key was approved with another descriptor, so that approval does not apply.
+    pub is_redefined: bool,
+    /// Listed and approved.
+    pub honoured: Terms,
+    /// Listed and not approved.
+    pub added: Terms,
+    /// Approved and not listed.
+    pub withdrawn: Terms,
+    /// The listed requesters that are gateways.
+    pub gateways: Vec<Requester>,
+}
+
+impl Review {
+    pub(super) fn new(
+        group: Arc<Group>,
+        listed: Terms,
+        approval: Option<&GroupApproval>,
+        is_gateway: impl Fn(&Requester) -> bool,
+    ) -> Self {
+        let no_terms = Terms::default();
+        let matching =
+            approval.filter(|approval| approval.descriptor_hash == group.descriptor_hash);
+        let approved = matching.map_or(&no_terms, |approval| &approval.terms);
+        let gateways: Vec<_> = (listed.requesters.iter())
+            .filter(|requester| is_gateway(requester))
+            .cloned()
+            .collect();
+        let withdrawn = Terms {
+            formats: &approved.formats - &listed.formats,
+            requesters: &approved.requesters - &listed.requesters,
+            registry_gateways: approved.registry_gateways && gateways.is_empty(),
+        };
+        let (honoured_requesters, added_requesters) =
+            listed.requesters.into_iter().partition(|requester| {
+                approved.requesters.contains(requester)
+                    || approved.registry_gateways && gateways.contains(requester)
+            });
+        Self {
+            is_new_group: approval.is_none(),
+            is_redefined: approval.is_some() && matching.is_none(),
+            honoured: Terms {
+                formats: &listed.formats & &approved.formats,
+                requesters: honoured_requesters,
+                registry_gateways: approved.registry_gateways && !gateways.is_empty(),
+            },
+            added: Terms {
+                formats: &listed.formats - &approved.formats,
+                requesters: added_requesters,
+                registry_gateways: false,
+            },
+            withdrawn,
+            gateways,
+            group,
+        }
+    }
+
+    /// Proposes the registry's gateways instead of single gateway keys, if the group lists one.
+    pub fn add_registry_gateways(&mut self) {
+        self.added.registry_gateways =
+            !self.gateways.is_empty() && !self.honoured.registry_gateways;
+        (self.added.requesters).retain(|requester| !self.gateways.contains(requester));
+    }
+
+    pub fn has_changes(&self) -> bool {
+        !self.added.is_empty() || !self.withdrawn.is_empty()
+    }
+}
