@@ -53,14 +53,7 @@ impl Caller {
     }
 
     pub fn check_access(&self, group: &Name) -> Result<(), Problem> {
-        if self.can_access(group) {
-            return Ok(());
-        }
-        let detail = format!(
-            "the scope of token {} does not include group {group}",
-            self.token.id
-        );
-        Err(Problem::new(ErrorCode::Forbidden, detail))
+        check_scope(&self.token, group)
     }
 
     pub fn get_accessible_group(&self, api: &Api, id: &str) -> Result<Arc<Group>, Problem> {
@@ -68,6 +61,17 @@ impl Caller {
         self.check_access(group.get_id())?;
         Ok(group)
     }
+}
+
+pub(crate) fn check_scope(token: &TokenRecord, group: &Name) -> Result<(), Problem> {
+    if token.scope.includes(group) {
+        return Ok(());
+    }
+    let detail = format!(
+        "the scope of token {} does not include group {group}",
+        token.id
+    );
+    Err(Problem::new(ErrorCode::Forbidden, detail))
 }
 
 impl FromRequestParts<Arc<Api>> for Caller {

@@ -111,7 +111,7 @@ mod tests {
     struct PairingLog(Barrier);
 
     impl CommandLog for PairingLog {
-        fn propose(&self, _: Bytes) -> BoxFuture<'_, Result<Bytes, LogError>> {
+        fn propose(&self, _: Vec<Bytes>) -> BoxFuture<'_, Result<Vec<Bytes>, LogError>> {
             std::future::pending().boxed()
         }
 

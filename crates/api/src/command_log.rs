@@ -11,8 +11,8 @@ pub struct LogError(pub String);
 
 /// Implemented by [`Replica`], and by modelled logs in tests. The API applies its own timeouts.
 pub trait CommandLog: Send + Sync + 'static {
-    /// Returns the state machine's response once `command` is durable on a majority (D1).
-    fn propose(&self, command: Bytes) -> BoxFuture<'_, Result<Bytes, LogError>>;
+    /// Returns the state machine's responses once `commands` are durable on a majority (D1).
+    fn propose(&self, commands: Vec<Bytes>) -> BoxFuture<'_, Result<Vec<Bytes>, LogError>>;
 
     /// Returns once the local state contains every command that was committed before the call.
     fn read_barrier(&self) -> BoxFuture<'_, Result<(), LogError>>;
@@ -21,9 +21,9 @@ pub trait CommandLog: Send + Sync + 'static {
 }
 
 impl CommandLog for Replica {
-    fn propose(&self, command: Bytes) -> BoxFuture<'_, Result<Bytes, LogError>> {
+    fn propose(&self, commands: Vec<Bytes>) -> BoxFuture<'_, Result<Vec<Bytes>, LogError>> {
         Box::pin(async {
-            self.propose(command)
+            self.propose_all(commands)
                 .await
                 .map_err(|error| LogError(error.to_string()))
         })

@@ -73,8 +73,6 @@ pub struct AdmissionLimits {
     pub max_pending_bytes_per_group: usize,
     /// New requests get 503 while the data directory's file system has less space than this.
     pub min_free_disk_bytes: u64,
-    /// The rate at which this gateway commits one group's batch items while other groups have traffic.
-    pub batch_items_per_second: NonZeroU32,
 }
 
 impl Default for AdmissionLimits {
@@ -87,7 +85,6 @@ impl Default for AdmissionLimits {
             max_pending_bytes_per_group: 128 << 20,
             // The log can grow by 1 GiB for a lagging peer, and compaction needs space too.
             min_free_disk_bytes: 2 << 30,
-            batch_items_per_second: NonZeroU32::new(2000).expect("the value is not zero"),
         }
     }
 }

@@ -1,20 +1,29 @@
 //! The state that all handlers share.
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    path::PathBuf,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use axum::Router;
-use frostproof_frost::MessageSigner;
-use frostproof_protocol::{Group, Manifest, SigningKey};
-use frostproof_store::{ClusterView, Command, Response, StoreReader};
+use bytes::Bytes;
+use frostproof_protocol::{Group, Manifest, Name, RequestId, SigningKey};
+use frostproof_store::{ClusterView, Command, RequestStatus, Response, StoreReader};
 use prometheus_client::registry::Registry;
-use tokio::sync::watch;
+use tokio::{
+    runtime::Handle,
+    sync::{Semaphore, watch},
+    time::Instant,
+};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
     ApiMetrics, CommandLog, HttpOptions,
-    admission::Admission,
+    acceptance::{Acceptor, Authorizer, CallSize},
+    acceptance_driver::AnswerSender,
     barrier::ReadBarrier,
-    batch_pacer::BatchPacer,
+    disk_space::DiskMonitor,
     group_binding::resolve_group,
     isolation::{ISOLATED_CAUSE, IsolationMonitor},
     memory_budget::MemoryBudget,
@@ -43,11 +52,14 @@ pub struct ApiContext {
 
 pub(crate) struct Api {
     pub context: ApiContext,
-    /// Signs with `context.node_key`.
-    pub authorization_signer: MessageSigner,
-    pub admission: Arc<Admission>,
+    pub authorizer: Authorizer,
+    pub acceptor: Mutex<Acceptor<AnswerSender>>,
+    pub disk_monitor: DiskMonitor,
+    /// How many jobs of large calls run at once. The other half of the threads' cores stays free
+    /// for small calls, replication and dispatch.
+    pub max_job_count: usize,
+    job_permits: Arc<Semaphore>,
     pub barrier: Arc<ReadBarrier>,
-    pub batch_pacer: BatchPacer,
     pub isolation: Arc<IsolationMonitor>,
     pub request_budget: Arc<MemoryBudget>,
     pub response_budget: Arc<MemoryBudget>,
@@ -59,14 +71,16 @@ pub(crate) struct Api {
 impl Api {
     pub fn new(context: ApiContext, options: &HttpOptions) -> Arc<Self> {
         let isolation = IsolationMonitor::start(context.replica.clone());
+        let max_job_count = Handle::current().metrics().num_workers().div_ceil(2);
         Arc::new(Self {
-            authorization_signer: MessageSigner::new(context.node_key.as_bytes()),
-            admission: Admission::new(
-                options.admission,
-                context.reader.clone(),
+            authorizer: Authorizer::new(&context.node_key),
+            acceptor: Mutex::new(Acceptor::new(options.admission, context.reader.clone())),
+            disk_monitor: DiskMonitor::new(
                 context.data_dir.clone(),
+                options.admission.min_free_disk_bytes,
             ),
-            batch_pacer: BatchPacer::new(options.admission.batch_items_per_second),
+            max_job_count,
+            job_permits: Arc::new(Semaphore::new(max_job_count)),
             barrier: ReadBarrier::new(context.replica.clone(), isolation.clone()),
             isolation,
             calls: TaskTracker::new(),
@@ -85,12 +99,45 @@ impl Api {
         resolve_group(&self.get_manifest(), &self.context.reader, id)
     }
 
+    /// Returns the request as it was at some time after `instant`, if `is_visible` accepts its group.
+    pub async fn load_request(
+        self: &Arc<Self>,
+        id: RequestId,
+        instant: Instant,
+        is_visible: impl Fn(&Name) -> bool,
+    ) -> Result<Option<RequestStatus>, Problem> {
+        let read_request = || self.run_blocking(move |api| api.context.reader.get_request(&id));
+        let is_visible = |stored: &RequestStatus| is_visible(&stored.header.group);
+        let stored = read_request().await?.filter(is_visible);
+        // A finished request is immutable.
+        if stored
+            .as_ref()
+            .is_some_and(|stored| stored.outcome.is_some())
+        {
+            return Ok(stored);
+        }
+        self.barrier.synchronize(instant).await?;
+        Ok(read_request().await?.filter(is_visible))
+    }
+
     pub async fn propose_command(&self, command: &Command) -> Result<Response, Problem> {
-        let proposal = self.context.replica.propose(command.encode());
+        Ok(self.propose_commands(vec![command.encode()]).await?[0])
+    }
+
+    /// Returns one response for each command.
+    pub async fn propose_commands(&self, commands: Vec<Bytes>) -> Result<Vec<Response>, Problem> {
+        let command_count = commands.len();
+        let proposal = self.context.replica.propose(commands);
         let isolation = self.isolation.get_token();
         let proposal = isolation.run_until_cancelled(proposal);
         let cause = match tokio::time::timeout(LOG_TIMEOUT, proposal).await {
-            Ok(Some(Ok(response))) => return Ok(Response::decode(&response)?),
+            Ok(Some(Ok(responses))) if responses.len() == command_count => {
+                return responses
+                    .iter()
+                    .map(|response| Ok(Response::decode(response)?))
+                    .collect();
+            }
+            Ok(Some(Ok(_))) => "the leader returned another number of responses".to_owned(),
             Ok(Some(Err(error))) => error.to_string(),
             Ok(None) => ISOLATED_CAUSE.to_owned(),
             Err(_) => format!("no majority of gateways confirmed it within {LOG_TIMEOUT:?}"),
@@ -99,14 +146,34 @@ impl Api {
         Err(Problem::new(ErrorCode::Unavailable, detail))
     }
 
-    /// Runs disk reads or long computations off the runtime's worker threads.
+    /// Runs `work`, which may read the disk, off the threads that serve connections.
     pub async fn run_blocking<T: Send + 'static>(
         self: &Arc<Self>,
-        work: impl FnOnce(&Self) -> Result<T, Problem> + Send + 'static,
-    ) -> Result<T, Problem> {
+        work: impl FnOnce(&Arc<Self>) -> T + Send + 'static,
+    ) -> T {
         let api = self.clone();
-        tokio::task::spawn_blocking(move || work(&api))
-            .await
-            .map_err(|error| Problem::new(ErrorCode::Unavailable, error.to_string()))?
+        match tokio::task::spawn_blocking(move || work(&api)).await {
+            Ok(value) => value,
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            // The runtime is shutting down, and drops this task too.
+            Err(_) => std::future::pending().await,
+        }
+    }
+
+    /// Runs a computation on this thread for a small call, and in its turn elsewhere for a large one.
+    pub async fn run_job<T: Send + 'static>(
+        self: &Arc<Self>,
+        call_size: CallSize,
+        work: impl FnOnce(&Arc<Self>) -> T + Send + 'static,
+    ) -> T {
+        if call_size == CallSize::Small {
+            return work(self);
+        }
+        let permit = self.job_permits.clone().acquire_owned().await;
+        self.run_blocking(move |api| {
+            let _permit = permit;
+            work(api)
+        })
+        .await
     }
 }

@@ -59,7 +59,7 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Query<T> {
     }
 }
 
-#[derive(Deserialize, IntoParams)]
+#[derive(Clone, Copy, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub(crate) struct WaitQuery {
@@ -67,9 +67,16 @@ pub(crate) struct WaitQuery {
     #[serde(default)]
     #[param(minimum = 0, default = 0)]
     wait: f64,
+    /// If false, a signed request omits `envelope`, which repeats the payload, and `signature_file`.
+    #[param(default = true)]
+    envelope: Option<bool>,
 }
 
 impl WaitQuery {
+    pub fn needs_statement(&self) -> bool {
+        self.envelope != Some(false)
+    }
+
     pub fn compute_deadline(&self, received_at: Instant) -> Result<Instant, Problem> {
         if self.wait >= 0.0 {
             return Ok(received_at + Duration::from_secs_f64(self.wait.min(MAX_WAIT_SECONDS)));

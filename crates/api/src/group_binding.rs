@@ -16,12 +16,17 @@ pub(crate) fn resolve_group(
     if let Some(binding) = reader.get_group_binding(id) {
         return find_bound_group(manifest, id, binding);
     }
-    manifest.get_group(id).cloned().ok_or_else(|| {
-        Problem::new(
-            ErrorCode::GroupNotFound,
-            format_args!("group {id:?} is not in the manifest"),
-        )
-    })
+    manifest
+        .get_group(id)
+        .cloned()
+        .ok_or_else(|| create_unknown_group_problem(id))
+}
+
+pub(crate) fn create_unknown_group_problem(id: &str) -> Problem {
+    Problem::new(
+        ErrorCode::GroupNotFound,
+        format_args!("group {id:?} is not in the manifest"),
+    )
 }
 
 /// Returns the group whose key signs `request`.

@@ -3,14 +3,15 @@
 //! Every gateway answers every call. It proposes commands to the replicated log and reads its own
 //! applied state. This crate does not dispatch requests, and never depends on the gateway crate.
 
-mod admission;
+pub mod acceptance;
+mod acceptance_driver;
 mod authentication;
 mod barrier;
-mod batch_pacer;
 mod body;
 mod command_log;
 mod config;
 mod context;
+mod disk_space;
 mod executor;
 mod extract;
 mod group_binding;
@@ -25,7 +26,6 @@ mod request_view;
 mod response_meter;
 mod routes;
 mod server;
-mod submission;
 mod tls;
 
 pub use authentication::{create_admin_token_command, generate_token};
@@ -33,6 +33,8 @@ pub use command_log::{CommandLog, LogError};
 pub use config::{AdmissionLimits, HttpConfig, HttpOptions, TlsFiles};
 pub use context::ApiContext;
 pub use metrics::ApiMetrics;
+pub use problem::Problem;
+pub use request_body::NewRequest;
 pub use server::{ApiServer, ServeError};
 
 /// Binds `config.listen` and serves in background tasks.

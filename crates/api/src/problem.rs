@@ -68,7 +68,7 @@ impl ErrorCode {
 
 /// An RFC 9457 problem document. It has no `id`, so it acknowledges nothing.
 #[derive(Clone, Debug, Serialize, ToSchema)]
-pub(crate) struct Problem {
+pub struct Problem {
     /// Always `about:blank`; `code` identifies the problem.
     #[serde(rename = "type")]
     problem_type: &'static str,
@@ -85,7 +85,7 @@ pub(crate) struct Problem {
 }
 
 impl Problem {
-    pub fn new(code: ErrorCode, detail: impl Display) -> Self {
+    pub(crate) fn new(code: ErrorCode, detail: impl Display) -> Self {
         let status = code.get_status();
         let retryable = matches!(
             status,
@@ -109,10 +109,6 @@ impl Problem {
     pub fn get_retry_after_header(&self) -> Option<[(HeaderName, u32); 1]> {
         self.retry_after_seconds
             .map(|seconds| [(header::RETRY_AFTER, seconds)])
-    }
-
-    pub fn is_unavailable(&self) -> bool {
-        self.code == ErrorCode::Unavailable
     }
 
     pub fn from_malformed(detail: impl Display) -> Self {

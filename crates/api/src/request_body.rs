@@ -45,7 +45,8 @@ struct RequestBody {
 struct Base64Bytes(#[serde(with = "base64_bytes")] Bytes);
 
 /// A well-formed request, not yet checked against the manifest or the caller.
-pub(crate) struct NewRequest {
+#[derive(Clone)]
+pub struct NewRequest {
     pub group: String,
     pub idempotency_key: Option<String>,
     pub statement: Statement,
@@ -56,7 +57,7 @@ pub(crate) struct NewRequest {
 }
 
 impl NewRequest {
-    pub fn parse_single(
+    pub(crate) fn parse_single(
         bytes: &[u8],
         group: String,
         idempotency_key: Option<String>,
@@ -75,7 +76,7 @@ impl NewRequest {
         .validate()
     }
 
-    pub fn parse_batch_item(bytes: &[u8]) -> Result<Self, Problem> {
+    pub(crate) fn parse_batch_item(bytes: &[u8]) -> Result<Self, Problem> {
         parse_body::<RequestBody>(bytes)?.validate()
     }
 }
@@ -174,29 +175,32 @@ pub(crate) fn validate_label(field: &str, label: &str) -> Result<(), Problem> {
 }
 
 /// Splits a batch into the JSON of its items, so that a malformed item fails alone.
-pub(crate) fn split_batch(bytes: &[u8]) -> Result<Vec<Box<RawValue>>, Problem> {
+pub(crate) fn split_batch(bytes: &Bytes) -> Result<Vec<Bytes>, Problem> {
     #[derive(Deserialize)]
     #[serde(deny_unknown_fields, expecting = "a JSON object")]
-    struct BatchBody {
-        #[serde(deserialize_with = "deserialize_items")]
-        requests: Vec<Box<RawValue>>,
+    struct BatchBody<'a> {
+        #[serde(borrow, deserialize_with = "deserialize_items")]
+        requests: Vec<&'a RawValue>,
     }
     let BatchBody { requests } = parse_body(bytes)?;
     if requests.len() > MAX_BATCH_REQUEST_COUNT {
         let detail = format!("requests has more than {MAX_BATCH_REQUEST_COUNT} items");
         return Err(Problem::new(ErrorCode::PayloadTooLarge, detail));
     }
-    Ok(requests)
+    Ok(requests
+        .iter()
+        .map(|item| bytes.slice_ref(item.get().as_bytes()))
+        .collect())
 }
 
 /// Keeps at most one item over the limit: 64 MiB of JSON can hold 32 million items.
 fn deserialize_items<'de, D: Deserializer<'de>>(
     deserializer: D,
-) -> Result<Vec<Box<RawValue>>, D::Error> {
+) -> Result<Vec<&'de RawValue>, D::Error> {
     struct ItemsVisitor;
 
     impl<'de> de::Visitor<'de> for ItemsVisitor {
-        type Value = Vec<Box<RawValue>>;
+        type Value = Vec<&'de RawValue>;
 
         fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
             formatter.write_str("an array of requests")
@@ -206,7 +210,7 @@ fn deserialize_items<'de, D: Deserializer<'de>>(
             let mut items = Vec::new();
             while let Some(item) = array.next_element::<&RawValue>()? {
                 if items.len() <= MAX_BATCH_REQUEST_COUNT {
-                    items.push(item.to_owned());
+                    items.push(item);
                 }
             }
             Ok(items)

@@ -14,7 +14,7 @@ use frostproof_store::RequestResult;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{problem::PROBLEM_CONTENT_TYPE, submission::Acknowledged};
+use crate::{acceptance::Acknowledged, problem::PROBLEM_CONTENT_TYPE};
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -65,7 +65,7 @@ struct SignedFields {
     key_id: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     attempt_count: Option<u32>,
-    /// The DSSE envelope, for format `dsse`. Omitted in lists.
+    /// The DSSE envelope, for format `dsse`. Omitted in lists and with `envelope=false`.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
     envelope: Option<DsseEnvelope>,
@@ -101,14 +101,14 @@ impl RequestState {
     }
 }
 
-impl From<Acknowledged> for RequestView {
-    fn from(request: Acknowledged) -> Self {
+impl RequestView {
+    /// Without `statement`, the view omits the fields that are built from it.
+    pub fn new(request: Acknowledged, statement: Option<Statement>) -> Self {
         let Acknowledged {
             header,
             origin,
             outcome,
             group,
-            statement,
             is_replayed,
         } = request;
         let finished_at_unix_ms = outcome.as_ref().map(|outcome| outcome.finished_at_unix_ms);

@@ -101,13 +101,14 @@ impl StoreReader {
             summary.oldest_pending_unix_ms = Some(oldest.accepted_at_unix_ms);
             summary.max_wait_ms = Some(now_unix_ms.saturating_sub(oldest.accepted_at_unix_ms));
         }
-        for (_, load) in working_set
-            .group_loads
+        for (_, loads) in working_set
+            .loads
+            .groups
             .iter()
             .filter(|(id, _)| is_visible(id))
         {
-            summary.pending.request_count += load.request_count;
-            summary.pending.size_bytes += load.size_bytes;
+            summary.pending.request_count += loads.all.request_count;
+            summary.pending.size_bytes += loads.all.size_bytes;
         }
         for (_, group) in groups.iter().filter(|(id, _)| is_visible(id)) {
             summary.signed_count += group.signed_count;

@@ -9,8 +9,8 @@ use frostproof_protocol::{Evidence, Hash, Name, RequestId, Statement};
 use tokio::sync::watch;
 
 use crate::{
-    BanRecord, ExclusionRecord, GroupBinding, PendingLoad, RequestStatus, Subscription,
-    TokenRecord, Totals, backend::Backend, keys::Table, records::StoredHeader,
+    BanRecord, ExclusionRecord, GroupBinding, Outcome, PendingLoad, PriorityLoads, RequestStatus,
+    Subscription, TokenRecord, Totals, backend::Backend, keys::Table, records::StoredHeader,
     working_set::WorkingSet,
 };
 
@@ -65,39 +65,18 @@ impl StoreReader {
             .read(&Table::Statement.build_sequence_key(sequence))
     }
 
-    /// Returns once the request is not pending, or `None` if it is not stored. Cancel-safe.
-    pub async fn wait_for_request(&self, id: &RequestId) -> io::Result<Option<RequestStatus>> {
-        loop {
-            let subscription = self.lock().pending.get_mut(id).map(|pending| {
-                let sender = pending
-                    .outcome_sender
-                    .get_or_insert_with(|| watch::Sender::new(None));
-                (
-                    pending.sequence,
-                    pending.request.clone(),
-                    pending.origin.clone(),
-                    sender.subscribe(),
-                )
-            });
-            let Some((sequence, request, origin, mut receiver)) = subscription else {
-                match self.get_request(id)? {
-                    // The write is committed and its event is about to reach the working set.
-                    Some(RequestStatus { outcome: None, .. }) => tokio::task::yield_now().await,
-                    status => return Ok(status),
-                }
-                continue;
-            };
-            // An error means that a snapshot replaced the working set.
-            if let Ok(outcome) = receiver.wait_for(Option::is_some).await {
-                let outcome = outcome.as_deref().cloned();
-                return Ok(Some(RequestStatus {
-                    sequence,
-                    header: request.header.clone(),
-                    origin,
-                    outcome,
-                }));
-            }
-        }
+    pub fn is_pending(&self, id: &RequestId) -> bool {
+        self.lock().pending.contains_key(id)
+    }
+
+    /// Returns `None` if the request is not pending in the local state, or a snapshot replaces that
+    /// state. Cancel-safe.
+    pub async fn wait_for_outcome(&self, id: &RequestId) -> Option<Outcome> {
+        let mut receiver = (self.lock().pending.get_mut(id)?.outcome_sender)
+            .get_or_insert_with(|| watch::Sender::new(None))
+            .subscribe();
+        let outcome = receiver.wait_for(Option::is_some).await.ok()?;
+        outcome.as_deref().cloned()
     }
 
     /// Returns `None` until the group's first request.
@@ -106,20 +85,12 @@ impl StoreReader {
     }
 
     /// Returns the load of all groups together, and that of `group`.
-    pub fn get_pending_loads(&self, group: &Name) -> (PendingLoad, PendingLoad) {
-        let working_set = self.lock();
-        (
-            working_set.total_load,
-            working_set
-                .group_loads
-                .get(group)
-                .copied()
-                .unwrap_or_default(),
-        )
+    pub fn get_pending_loads(&self, group: &Name) -> (PriorityLoads, PriorityLoads) {
+        self.lock().loads.get_loads(group)
     }
 
     pub fn get_total_pending_load(&self) -> PendingLoad {
-        self.lock().total_load
+        self.lock().loads.total.all
     }
 
     pub fn get_oldest_pending_unix_ms(&self) -> Option<u64> {

@@ -117,6 +117,13 @@ impl<B: Backend> Store<B> {
         events
             .into_iter()
             .for_each(|event| working_set.handle_event(event));
+        let finished = std::mem::take(&mut working_set.finished);
+        drop(working_set);
+        for (request, outcome) in finished {
+            if let Some(sender) = request.outcome_sender {
+                sender.send_replace(Some(outcome));
+            }
+        }
         Ok(responses)
     }
 

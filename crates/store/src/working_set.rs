@@ -11,8 +11,8 @@ use frostproof_protocol::{Hash, Name, RequestId};
 use tokio::sync::{mpsc, watch};
 
 use crate::{
-    BanRecord, CaseKey, CaseRecord, ExclusionRecord, GroupBinding, Outcome, Request, RequestOrigin,
-    TokenRecord, Totals,
+    BanRecord, CaseKey, CaseRecord, ExclusionRecord, GroupBinding, LoadTable, Outcome, Request,
+    RequestOrigin, TokenRecord, Totals,
     activity::Activity,
     backend::{Backend, Order},
     group_binding::load_group_bindings,
@@ -50,12 +50,6 @@ pub struct Subscription {
     pub events: mpsc::UnboundedReceiver<StoreEvent>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct PendingLoad {
-    pub request_count: usize,
-    pub size_bytes: usize,
-}
-
 pub(crate) struct PendingRequest {
     pub(crate) sequence: u64,
     pub(crate) request: Arc<Request>,
@@ -70,8 +64,7 @@ pub(crate) struct WorkingSet {
     pub(crate) command_version: u32,
     pub(crate) pending: HashMap<RequestId, PendingRequest>,
     pub(crate) pending_order: BTreeMap<u64, RequestId>,
-    pub(crate) total_load: PendingLoad,
-    pub(crate) group_loads: HashMap<Name, PendingLoad>,
+    pub(crate) loads: LoadTable,
     pub(crate) group_bindings: HashMap<Name, GroupBinding>,
     pub(crate) cases: BTreeMap<CaseKey, Arc<CaseRecord>>,
     pub(crate) exclusions: Vec<ExclusionRecord>,
@@ -79,6 +72,8 @@ pub(crate) struct WorkingSet {
     pub(crate) bans: Vec<BanRecord>,
     pub(crate) tokens: HashMap<Hash, Arc<TokenRecord>>,
     pub(crate) activity: Activity,
+    /// The writer takes these, and wakes their waiters and frees their payloads outside the lock.
+    pub(crate) finished: Vec<(PendingRequest, Arc<Outcome>)>,
     subscriber: Option<mpsc::UnboundedSender<StoreEvent>>,
 }
 
@@ -172,7 +167,9 @@ impl WorkingSet {
                 if origin.is_some() {
                     *bound = binding;
                 }
-                self.update_loads(&request, |total, amount| total + amount);
+                let Request { header, statement } = &*request;
+                self.loads
+                    .add_request(&header.group, header.priority, statement.get_size_bytes());
                 self.pending_order.insert(sequence, request.header.id);
                 self.pending.insert(
                     request.header.id,
@@ -193,12 +190,15 @@ impl WorkingSet {
                     .remove(&request_id)
                     .expect("only a pending request finishes");
                 self.pending_order.remove(&pending.sequence);
-                self.update_loads(&pending.request, |total, amount| total - amount);
+                let Request { header, statement } = &*pending.request;
+                self.loads.remove_request(
+                    &header.group,
+                    header.priority,
+                    statement.get_size_bytes(),
+                );
                 self.activity
                     .record_outcome(&pending.request.header, &outcome);
-                if let Some(sender) = pending.outcome_sender {
-                    sender.send_replace(Some(outcome));
-                }
+                self.finished.push((pending, outcome));
             }
             StoreEvent::CaseOpened(record) => {
                 self.cases.insert(record.key, record);
@@ -229,16 +229,5 @@ impl WorkingSet {
             .next()
             .copied()
             .unwrap_or(self.totals.accepted_count)
-    }
-
-    fn update_loads(&mut self, request: &Request, combine: fn(usize, usize) -> usize) {
-        let group_load = self
-            .group_loads
-            .entry(request.header.group.clone())
-            .or_default();
-        for load in [&mut self.total_load, group_load] {
-            load.request_count = combine(load.request_count, 1);
-            load.size_bytes = combine(load.size_bytes, request.statement.get_size_bytes());
-        }
     }
 }

@@ -352,16 +352,9 @@ async fn waiter_receives_the_outcome() {
     let request = create_request("g", "k", b"");
     apply(&mut store, &[Command::Submit(request.clone())]);
     let reader = store.get_reader();
-    let (status, _) = tokio::join!(biased; reader.wait_for_request(&request.header.id), async { apply(&mut store, &[create_finish(&request, 9)]) });
-    assert_eq!(
-        status
-            .unwrap()
-            .unwrap()
-            .outcome
-            .unwrap()
-            .finished_at_unix_ms,
-        9
-    );
+    let (outcome, _) = tokio::join!(biased; reader.wait_for_outcome(&request.header.id), async { apply(&mut store, &[create_finish(&request, 9)]) });
+    assert_eq!(outcome.unwrap().finished_at_unix_ms, 9);
+    assert_eq!(reader.wait_for_outcome(&request.header.id).await, None);
 }
 
 #[test]

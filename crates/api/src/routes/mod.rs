@@ -1,5 +1,6 @@
 //! The route table. The OpenAPI document is generated from the same table.
 
+mod batches;
 mod evidence;
 mod groups;
 mod requests;
@@ -31,8 +32,9 @@ use crate::{
 pub(crate) fn build_router(api: Arc<Api>) -> Router {
     let (router, document) = OpenApiRouter::with_openapi(openapi::create_base_document())
         .routes(routes!(submit::submit_request))
-        .routes(routes!(submit::submit_batch))
+        .routes(routes!(batches::submit_batch))
         .routes(routes!(requests::get_request))
+        .routes(routes!(requests::cancel_request))
         .routes(routes!(requests::list_attempts))
         .routes(routes!(requests::list_requests))
         .routes(routes!(groups::list_groups))

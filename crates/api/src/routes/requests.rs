@@ -2,21 +2,29 @@
 
 use std::{ops::RangeInclusive, sync::Arc};
 
-use axum::{Json, extract::State};
-use frostproof_protocol::{Group, RequestId};
-use frostproof_store::{RequestFilter, RequestResult, RequestStatus};
+use axum::{
+    Json,
+    extract::State,
+    response::{IntoResponse, Response},
+};
+use frostproof_node::get_unix_ms;
+use frostproof_protocol::RequestId;
+use frostproof_store::{
+    Command, Outcome, RefusalCode, RequestFilter, RequestResult, RequestStatus,
+};
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 use utoipa::{IntoParams, ToSchema};
 
 use super::Page;
 use crate::{
+    acceptance::{Acknowledged, CallSize},
     authentication::Caller,
     context::Api,
     extract::{Path, Query, WaitQuery, validate_page_size},
     group_binding::resolve_request_group,
     problem::{ErrorCode, Problem},
     request_view::{RequestState, RequestView},
-    submission::Acknowledged,
 };
 
 fn create_not_found(id: &str) -> Problem {
@@ -26,27 +34,13 @@ fn create_not_found(id: &str) -> Problem {
     )
 }
 
-async fn load_request(
-    api: &Api,
-    caller: &Caller,
-    id: &str,
-) -> Result<(RequestStatus, Arc<Group>), Problem> {
+async fn load_request(api: &Arc<Api>, caller: &Caller, id: &str) -> Result<RequestStatus, Problem> {
     let request_id: RequestId = id.parse().map_err(|_| create_not_found(id))?;
     // An id is derived from the idempotency key, so a 403 would confirm another group's key.
-    let get_visible_request = || {
-        let stored = api.context.reader.get_request(&request_id)?;
-        Ok::<_, Problem>(stored.filter(|stored| caller.can_access(&stored.header.group)))
-    };
-    let stored = match get_visible_request()? {
-        // A finished request is immutable.
-        Some(stored) if stored.outcome.is_some() => stored,
-        _ => {
-            api.barrier.synchronize(caller.received_at).await?;
-            get_visible_request()?.ok_or_else(|| create_not_found(id))?
-        }
-    };
-    let group = resolve_request_group(&api.get_manifest(), &stored)?;
-    Ok((stored, group))
+    let stored = api.load_request(request_id, caller.received_at, |group| {
+        caller.can_access(group)
+    });
+    stored.await?.ok_or_else(|| create_not_found(id))
 }
 
 /// Get a request
@@ -64,32 +58,78 @@ pub(super) async fn get_request(
     caller: Caller,
     Path(id): Path<String>,
     Query(query): Query<WaitQuery>,
-) -> Result<RequestView, Problem> {
+) -> Result<Response, Problem> {
     let deadline = query.compute_deadline(caller.received_at)?;
-    let (
-        RequestStatus {
-            sequence,
-            header,
-            origin,
-            outcome,
-        },
-        group,
-    ) = load_request(&api, &caller, &id).await?;
-    let mut request = Acknowledged {
-        header,
-        origin,
-        outcome,
-        group,
-        statement: None,
-        is_replayed: false,
+    let stored = load_request(&api, &caller, &id).await?;
+    let sequence = query.needs_statement().then_some(stored.sequence);
+    let mut request = Acknowledged::from_stored(stored, &api.get_manifest())?;
+    api.wait_for_outcomes(vec![&mut request], deadline).await;
+    build_response(&api, request, sequence).await
+}
+
+/// Reads the statement at `sequence`. That comes last, so that waiting calls hold no payloads.
+async fn build_response(
+    api: &Arc<Api>,
+    request: Acknowledged,
+    sequence: Option<u64>,
+) -> Result<Response, Problem> {
+    let Some(sequence) = sequence.filter(|_| request.outcome.is_some()) else {
+        return Ok(RequestView::new(request, None).into_response());
     };
-    api.wait_for_outcome(&mut request, deadline).await;
-    // Read after the wait, so that waiting calls hold no payloads.
-    if request.outcome.is_some() {
-        let statement = api.context.reader.get_statement(sequence)?;
-        request.statement = Some(statement.ok_or_else(|| create_not_found(&id))?);
+    api.run_job(CallSize::Large, move |api| {
+        let statement = (api.context.reader.get_statement(sequence)?)
+            .ok_or_else(|| create_not_found(&request.header.id.to_string()))?;
+        Ok(RequestView::new(request, Some(statement)).into_response())
+    })
+    .await
+}
+
+/// Cancel a request
+///
+/// A pending request is refused with the code `cancelled`, and a finished one is returned unchanged.
+#[utoipa::path(
+    post, path = "/v1/requests/{id}/cancel", tag = "requests", params(("id" = String, Path)),
+    responses(
+        (status = 200, description = "Signed before the cancellation", body = RequestView),
+        (status = 409, description = "Refused", body = RequestView, content_type = "application/problem+json"),
+        (status = 403), (status = 404),
+    ),
+)]
+pub(super) async fn cancel_request(
+    State(api): State<Arc<Api>>,
+    mut caller: Caller,
+    Path(id): Path<String>,
+) -> Result<Response, Problem> {
+    let mut stored = load_request(&api, &caller, &id).await?;
+    if stored.outcome.is_none() {
+        if api.context.reader.get_command_version() < 2 {
+            let detail = "cancellation is available once all gateways are upgraded";
+            return Err(Problem::new(ErrorCode::Unavailable, detail));
+        }
+        let result = RequestResult::Refused {
+            code: RefusalCode::Cancelled,
+            detail: format!("token {} cancelled the request", caller.token.id),
+        };
+        let outcome = Outcome {
+            finished_at_unix_ms: get_unix_ms(),
+            result,
+        };
+        api.propose_command(&Command::Finish {
+            request_id: stored.header.id,
+            outcome,
+        })
+        .await?;
+        // The first committed outcome wins, and this gateway may not have applied it.
+        caller.received_at = Instant::now();
+        stored = load_request(&api, &caller, &id).await?;
     }
-    Ok(request.into())
+    let sequence = stored.sequence;
+    build_response(
+        &api,
+        Acknowledged::from_stored(stored, &api.get_manifest())?,
+        Some(sequence),
+    )
+    .await
 }
 
 /// The coordinator's account of how a request was signed. It is not evidence.
@@ -123,7 +163,8 @@ pub(super) async fn list_attempts(
     caller: Caller,
     Path(id): Path<String>,
 ) -> Result<Json<Attempts>, Problem> {
-    let (stored, group) = load_request(&api, &caller, &id).await?;
+    let stored = load_request(&api, &caller, &id).await?;
+    let group = resolve_request_group(&api.get_manifest(), &stored)?;
     let Some(RequestResult::Signed {
         coordinator,
         attempts,
@@ -220,8 +261,13 @@ pub(super) async fn list_requests(
             page_size,
             &caller.token.scope,
         )?;
-        let items =
-            (page.items.into_iter()).map(|status| Ok(api.acknowledge_stored(status)?.into()));
+        let manifest = api.get_manifest();
+        let items = (page.items.into_iter()).map(|status| {
+            Ok(RequestView::new(
+                Acknowledged::from_stored(status, &manifest)?,
+                None,
+            ))
+        });
         Ok(Json(Page {
             items: items.collect::<Result<_, Problem>>()?,
             next_cursor: page.next_cursor.map(|cursor| cursor.to_string()),

@@ -1,7 +1,4 @@
-use std::{
-    num::NonZeroU32,
-    time::{Duration, Instant},
-};
+use std::time::Duration;
 
 use frostproof_api::{AdmissionLimits, HttpOptions};
 use reqwest::Method;
@@ -198,29 +195,4 @@ async fn unread_responses_count_against_a_budget_until_they_are_dropped() {
     drop(unread_response);
     let wait_for_release = async { while client.get(&path).await.status != 200 {} };
     (timeout(TEST_TIMEOUT, wait_for_release).await).expect("the budget is released");
-}
-
-#[tokio::test]
-async fn paced_batch_is_acknowledged_whatever_the_configured_rate() {
-    let (_cluster, leader, _) = start_cluster(AdmissionLimits {
-        batch_items_per_second: NonZeroU32::MIN,
-        ..Default::default()
-    })
-    .await;
-    // Items of two groups are each other's traffic. At the configured rate they need 300 s.
-    let create_item = |index: usize| {
-        let mut item = create_dsse_body("release");
-        item["group"] = format!("group-{}", index % 2).into();
-        item
-    };
-    let batch = json!({"requests": (0..600).map(create_item).collect::<Vec<_>>()});
-    let started_at = Instant::now();
-    let reply = timeout(TEST_TIMEOUT, leader.client.post("/v1/batches", batch)).await;
-    let body = reply.unwrap().json;
-    assert!(started_at.elapsed() > Duration::from_millis(900));
-    let results = body["results"].as_array().unwrap();
-    assert_eq!(
-        results.iter().filter(|item| item["status"] == 202).count(),
-        600
-    );
 }

@@ -2,7 +2,7 @@
 
 use std::{
     sync::{
-        Arc, Mutex, OnceLock,
+        Arc, Mutex,
         atomic::{AtomicBool, Ordering},
     },
     time::Duration,
@@ -23,7 +23,7 @@ use futures::future::BoxFuture;
 use prometheus_client::registry::Registry;
 use reqwest::{Method, RequestBuilder, header::HeaderMap};
 use serde_json::{Value, json};
-use tokio::{runtime::Handle, sync::watch};
+use tokio::sync::watch;
 
 pub const ADMIN_TOKEN: &str = "admin-token";
 pub const SIGNATURE: Signature = Signature([7; 64]);
@@ -65,11 +65,27 @@ pub struct ModelReplica {
     pub is_duplicating: AtomicBool,
     /// Commits each request first as the equal request of another call.
     pub is_racing: AtomicBool,
-    /// The runtime of the HTTP connection that made the first proposal.
-    pub first_caller_runtime: OnceLock<Handle>,
 }
 
 impl ModelReplica {
+    fn commit_command(&self, command: Bytes) -> Bytes {
+        let command: Command = borsh::from_slice(&command).unwrap();
+        let mut log = self.log.lock().unwrap();
+        if self.is_racing.load(Ordering::Relaxed)
+            && let Command::Accept {
+                request,
+                mut origin,
+            } = command.clone()
+        {
+            origin.call_id ^= 1;
+            log.commit_command(Command::Accept { request, origin });
+        }
+        if self.is_duplicating.load(Ordering::Relaxed) {
+            log.commit_command(command.clone());
+        }
+        borsh::to_vec(&log.commit_command(command)).unwrap().into()
+    }
+
     async fn reach_leader(&self) -> Result<(), LogError> {
         tokio::task::yield_now().await;
         if self.is_partitioned.load(Ordering::Relaxed) {
@@ -83,25 +99,13 @@ impl ModelReplica {
 }
 
 impl CommandLog for ModelReplica {
-    fn propose(&self, command: Bytes) -> BoxFuture<'_, Result<Bytes, LogError>> {
+    fn propose(&self, commands: Vec<Bytes>) -> BoxFuture<'_, Result<Vec<Bytes>, LogError>> {
         Box::pin(async move {
-            self.first_caller_runtime.get_or_init(Handle::current);
             self.reach_leader().await?;
-            let command: Command = borsh::from_slice(&command).unwrap();
-            let mut log = self.log.lock().unwrap();
-            if self.is_racing.load(Ordering::Relaxed)
-                && let Command::Accept {
-                    request,
-                    mut origin,
-                } = command.clone()
-            {
-                origin.call_id ^= 1;
-                log.commit_command(Command::Accept { request, origin });
-            }
-            if self.is_duplicating.load(Ordering::Relaxed) {
-                log.commit_command(command.clone());
-            }
-            Ok(borsh::to_vec(&log.commit_command(command)).unwrap().into())
+            Ok(commands
+                .into_iter()
+                .map(|command| self.commit_command(command))
+                .collect())
         })
     }
 
@@ -269,7 +273,6 @@ pub struct Gateway {
     pub server: ApiServer,
     pub client: Client,
     pub replica: Arc<ModelReplica>,
-    pub registry: Arc<Registry>,
 }
 
 impl Cluster {
@@ -346,7 +349,6 @@ impl Cluster {
             is_blocking: false.into(),
             is_duplicating: false.into(),
             is_racing: false.into(),
-            first_caller_runtime: OnceLock::new(),
         });
         let mut registry = Registry::default();
         let context = ApiContext {
@@ -362,7 +364,6 @@ impl Cluster {
             data_dir: env!("CARGO_TARGET_TMPDIR").into(),
             extra_routes: Default::default(),
         };
-        let registry = context.registry.clone();
         let server = serve(config, context).await?;
         let http = create_client_builder().build().unwrap();
         let url = format!("http://{}", server.get_local_address());
@@ -374,7 +375,6 @@ impl Cluster {
                 token: ADMIN_TOKEN.into(),
             },
             replica,
-            registry,
         })
     }
 

@@ -2,7 +2,7 @@
 
 mod access;
 mod admission;
-mod batch_yield;
+mod cancellation;
 mod cluster;
 mod evidence;
 mod paging;

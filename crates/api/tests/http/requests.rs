@@ -414,3 +414,32 @@ async fn accepts_largest_batch_into_one_group_and_lists_it() {
     expected_ids.sort();
     assert!(listed_ids == expected_ids);
 }
+
+#[tokio::test]
+async fn omits_the_envelope_on_request() {
+    let (cluster, leader, _) = Cluster::start(Default::default()).await;
+    let (client, body) = (&leader.client, create_dsse_body(vec![0; 100_000]));
+    let request = client.submit_request("group-0", "key", &body, 0).await.json;
+    cluster.sign_request(get_id(&request));
+    let mut expected = client.get_request(&request).await.json;
+    expected
+        .as_object_mut()
+        .unwrap()
+        .remove("envelope")
+        .unwrap();
+    let path = format!("/v1/requests/{}?envelope=false", get_id(&request));
+    assert_eq!(client.get(&path).await.json, expected);
+
+    expected["replayed"] = true.into();
+    let call = client.build_call(
+        reqwest::Method::POST,
+        &format!("{SUBMIT_PATH}?envelope=false"),
+    );
+    let reply = Reply::fetch(call.header("Idempotency-Key", "key").body(body.to_string())).await;
+    assert_eq!(reply.json, expected);
+    let item = merge_fields(body, json!({"group": "group-0", "idempotency_key": "key"}));
+    let reply = client
+        .post("/v1/batches?envelope=false", json!({"requests": [item]}))
+        .await;
+    assert_eq!(reply.json["results"], json!([expected]));
+}

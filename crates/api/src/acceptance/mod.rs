@@ -1,0 +1,235 @@
+//! The state machine that accepts requests: idempotency (P7), admission and the order of proposals.
+//!
+//! The driver passes each [`Submission`] to the [`Acceptor`], and after any input drains
+//! `poll_output`. It commits each [`Proposal`] and reports the result, in any order. For a
+//! [`LookUp`] it passes a read barrier, runs it, and reports its end. Each call gets exactly one
+//! answer, and none is acknowledged before its commit (D1). Signatures and disk reads happen in
+//! `Submission::new`, proposals and look-ups, which any thread can run.
+
+mod admission;
+mod look_up;
+mod proposal;
+mod submission;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    collections::{HashMap, VecDeque},
+    mem,
+    sync::Arc,
+};
+
+use frostproof_protocol::{Group, RequestId};
+use frostproof_store::{LoadTable, Outcome, RequestHeader, RequestOrigin, Response, StoreReader};
+
+pub use self::{
+    look_up::LookUp,
+    proposal::{AuthorizedProposal, CallSize, Proposal},
+    submission::{Authorizer, Submission},
+};
+use self::{
+    look_up::WaitingCall,
+    proposal::{ProposalQueue, ProposedRequest},
+    submission::ValidRequest,
+};
+use crate::{AdmissionLimits, group_binding::create_mismatch_problem, problem::Problem};
+
+/// A request that is durable (D1).
+#[derive(Debug)]
+pub struct Acknowledged {
+    pub header: RequestHeader,
+    pub origin: Option<RequestOrigin>,
+    pub outcome: Option<Outcome>,
+    pub group: Arc<Group>,
+    /// Whether another call submitted it.
+    pub is_replayed: bool,
+}
+
+pub type Answer = Result<Box<Acknowledged>, Problem>;
+
+pub enum Output<Call> {
+    Answer(Call, Answer),
+    Propose(Proposal),
+    LookUp(LookUp<Call>),
+}
+
+/// One for each gateway. `Call` is whatever the driver needs to deliver an answer.
+pub struct Acceptor<Call> {
+    limits: AdmissionLimits,
+    reader: StoreReader,
+    /// The requests that are queued or proposed, each with the call that submitted it and the
+    /// calls that repeated its idempotency key.
+    uncommitted: HashMap<RequestId, (WaitingCall<Call>, Vec<WaitingCall<Call>>)>,
+    uncommitted_loads: LoadTable,
+    /// Indexed by `CallSize`.
+    queues: [ProposalQueue; 2],
+    /// The calls that arrive during one look-up share the next one, and its read barrier.
+    next_look_up: Vec<WaitingCall<Call>>,
+    is_look_up_running: bool,
+    answers: VecDeque<(Call, Answer)>,
+}
+
+impl<Call> Acceptor<Call> {
+    pub fn new(limits: AdmissionLimits, reader: StoreReader) -> Self {
+        Self {
+            limits,
+            reader,
+            uncommitted: HashMap::new(),
+            uncommitted_loads: LoadTable::default(),
+            queues: [CallSize::Small, CallSize::Large].map(ProposalQueue::new),
+            next_look_up: Vec::new(),
+            is_look_up_running: false,
+            answers: VecDeque::new(),
+        }
+    }
+
+    pub fn handle_submission(&mut self, call: Call, call_size: CallSize, submission: Submission) {
+        let Submission {
+            id,
+            statement_hash,
+            has_idempotency_key,
+            request,
+        } = submission;
+        let mut waiting = WaitingCall {
+            call,
+            id,
+            statement_hash,
+            rejection: None,
+            proposed: None,
+        };
+        if let Some((_, repeated_calls)) = self.uncommitted.get_mut(&id) {
+            return repeated_calls.push(waiting);
+        }
+        if self.reader.is_pending(&id) {
+            return self.next_look_up.push(waiting);
+        }
+        match request.and_then(|request| self.admit_request(request)) {
+            Ok(request) => {
+                self.uncommitted.insert(id, (waiting, Vec::new()));
+                self.queues[call_size as usize].push_request(request);
+            }
+            // Neither load nor a changed manifest may fail the retry of a stored request.
+            Err(problem) if has_idempotency_key => {
+                waiting.rejection = Some(problem);
+                self.next_look_up.push(waiting);
+            }
+            Err(problem) => self.answers.push_back((waiting.call, Err(problem))),
+        }
+    }
+
+    /// `result` has one response for each command, or the reason why the outcome is unknown.
+    pub fn handle_commit(
+        &mut self,
+        proposal: AuthorizedProposal,
+        result: Result<Vec<Response>, Problem>,
+    ) {
+        self.queues[proposal.call_size as usize].release_window(&proposal);
+        for (index, proposed) in proposal.requests.into_iter().enumerate() {
+            let request = proposed.request.clone();
+            let (header, size_bytes) = (&request.header, request.statement.get_size_bytes());
+            self.uncommitted_loads
+                .remove_request(&header.group, header.priority, size_bytes);
+            match &result {
+                Ok(responses) => self.handle_response(proposed, responses[index]),
+                Err(problem) => self.fail_calls(header.id, problem),
+            }
+        }
+        // Otherwise the queued requests would wait for one timeout for each window of them.
+        if let Err(problem) = &result {
+            while let Some(request) = self.queues.iter_mut().find_map(ProposalQueue::pop_request) {
+                let ValidRequest {
+                    id, group, fields, ..
+                } = request;
+                self.uncommitted_loads.remove_request(
+                    group.get_id(),
+                    fields.priority,
+                    fields.statement.get_size_bytes(),
+                );
+                self.fail_calls(id, problem);
+            }
+        }
+    }
+
+    pub fn handle_look_up_end(&mut self) {
+        assert!(
+            mem::take(&mut self.is_look_up_running),
+            "no look-up is running"
+        );
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output<Call>> {
+        if let Some((call, answer)) = self.answers.pop_front() {
+            return Some(Output::Answer(call, answer));
+        }
+        if let Some(proposal) = self
+            .queues
+            .iter_mut()
+            .find_map(ProposalQueue::poll_proposal)
+        {
+            return Some(Output::Propose(proposal));
+        }
+        if self.is_look_up_running || self.next_look_up.is_empty() {
+            return None;
+        }
+        self.is_look_up_running = true;
+        Some(Output::LookUp(LookUp(mem::take(&mut self.next_look_up))))
+    }
+
+    /// A request is pending in the store before it leaves `uncommitted_loads`, unless this gateway lags.
+    fn admit_request(&mut self, request: ValidRequest) -> Result<ValidRequest, Problem> {
+        let (group, priority) = (request.group.get_id(), request.fields.priority);
+        let size_bytes = request.fields.statement.get_size_bytes();
+        let (pending_total, pending_group) = self.reader.get_pending_loads(group);
+        let (uncommitted_total, uncommitted_group) = self.uncommitted_loads.get_loads(group);
+        let loads = (
+            pending_total + uncommitted_total,
+            pending_group + uncommitted_group,
+        );
+        self.limits.check_request(priority, size_bytes, loads)?;
+        self.uncommitted_loads
+            .add_request(group, priority, size_bytes);
+        Ok(request)
+    }
+
+    fn handle_response(&mut self, proposed: ProposedRequest, response: Response) {
+        let ProposedRequest {
+            request,
+            origin,
+            group,
+            ..
+        } = proposed;
+        let header = request.header.clone();
+        let (mut first_call, repeated_calls) = self.take_calls(header.id);
+        // The result may already be known elsewhere when a repeated call arrives.
+        self.next_look_up.extend(repeated_calls);
+        let answer = match response {
+            Response::Applied => Ok(Box::new(Acknowledged {
+                header,
+                origin,
+                outcome: None,
+                group,
+                is_replayed: false,
+            })),
+            Response::Unchanged | Response::Conflict => {
+                first_call.rejection = (response == Response::Conflict)
+                    .then(|| create_mismatch_problem(&header.group));
+                first_call.proposed = Some(Box::new((header, origin)));
+                return self.next_look_up.push(first_call);
+            }
+        };
+        self.answers.push_back((first_call.call, answer));
+    }
+
+    fn fail_calls(&mut self, id: RequestId, problem: &Problem) {
+        let (first_call, repeated_calls) = self.take_calls(id);
+        let calls = [first_call].into_iter().chain(repeated_calls);
+        self.answers
+            .extend(calls.map(|waiting| (waiting.call, Err(problem.clone()))));
+    }
+
+    fn take_calls(&mut self, id: RequestId) -> (WaitingCall<Call>, Vec<WaitingCall<Call>>) {
+        self.uncommitted
+            .remove(&id)
+            .expect("a queued or proposed request has its calls")
+    }
+}

@@ -1,0 +1,191 @@
+//! Checks a request against its token and the manifest.
+
+use std::sync::Arc;
+
+use frostproof_frost::MessageSigner;
+use frostproof_protocol::{
+    Authorization, Canonical, Group, Hash, Manifest, PublicKey, RequestId, RequesterSignature,
+    Signature, SigningKey, get_public_key, verify_signature,
+};
+use frostproof_store::{StoreReader, TokenRecord, derive_request_id};
+use rand::{Rng, RngExt};
+
+use super::{Answer, look_up::acknowledge_replay};
+use crate::{
+    authentication::check_scope,
+    group_binding::{create_unknown_group_problem, resolve_group},
+    problem::{ErrorCode, Problem},
+    request_body::NewRequest,
+};
+
+/// A request in a group that its token may use.
+pub struct Submission {
+    pub(super) id: RequestId,
+    pub(super) statement_hash: Hash,
+    pub(super) has_idempotency_key: bool,
+    /// An error applies only if the request is new.
+    pub(super) request: Result<ValidRequest, Problem>,
+}
+
+pub(super) struct ValidRequest {
+    pub id: RequestId,
+    pub group: Arc<Group>,
+    pub fields: NewRequest,
+    pub statement_hash: Hash,
+    pub token: Arc<TokenRecord>,
+    pub call_id: u64,
+    pub accepted_at_unix_ms: u64,
+}
+
+/// Authorizes the statements of clients that have no requester key, with the node key (P8).
+pub struct Authorizer {
+    signer: MessageSigner,
+    requester_key: PublicKey,
+}
+
+impl Submission {
+    pub fn new(
+        fields: NewRequest,
+        token: &Arc<TokenRecord>,
+        manifest: &Manifest,
+        reader: &StoreReader,
+        authorizer: &Authorizer,
+        unix_ms: u64,
+        rng: &mut impl Rng,
+    ) -> Result<Self, Problem> {
+        let group_id =
+            (fields.group.parse()).map_err(|_| create_unknown_group_problem(&fields.group))?;
+        let group = resolve_group(manifest, reader, &fields.group);
+        if let Err(problem) = check_scope(token, &group_id) {
+            return group.and(Err(problem));
+        }
+        let statement_hash = fields.statement.compute_hash();
+        let derived_id =
+            (fields.idempotency_key.as_deref()).map(|key| derive_request_id(&group_id, key));
+        let id = derived_id.unwrap_or_else(|| RequestId(rng.random()));
+        let request = group.and_then(|group| {
+            check_group_settings(&group, &fields)?;
+            authorizer.check_authorization(&group, statement_hash, fields.authorization)?;
+            Ok(ValidRequest {
+                id,
+                group,
+                fields,
+                statement_hash,
+                token: token.clone(),
+                call_id: rng.random(),
+                accepted_at_unix_ms: unix_ms,
+            })
+        });
+        Ok(Self {
+            id,
+            statement_hash,
+            has_idempotency_key: derived_id.is_some(),
+            request,
+        })
+    }
+
+    /// Rejects the request if it is new.
+    pub(crate) fn reject_request(&mut self, problem: &Problem) {
+        if self.request.is_ok() {
+            self.request = Err(problem.clone());
+        }
+    }
+
+    /// Reads the disk. Without this check, the retry of a finished request passes through the log.
+    pub(crate) fn find_finished_request(
+        &self,
+        reader: &StoreReader,
+        manifest: &Manifest,
+    ) -> Option<Answer> {
+        let stored = reader.get_request(&self.id).ok()??;
+        (stored.outcome.is_some())
+            .then(|| acknowledge_replay(stored, self.statement_hash, manifest))
+    }
+}
+
+fn check_group_settings(group: &Group, request: &NewRequest) -> Result<(), Problem> {
+    let group_id = group.get_id();
+    if group.retired {
+        return Err(Problem::new(
+            ErrorCode::GroupRetired,
+            format!("group {group_id} is retired"),
+        ));
+    }
+    let format = request.statement.get_format();
+    if !group.formats.contains(&format) {
+        let allowed: Vec<_> = group.formats.iter().map(ToString::to_string).collect();
+        let detail = format!(
+            "format is {format}, but group {group_id} allows only {}",
+            allowed.join(", ")
+        );
+        return Err(Problem::new(ErrorCode::FormatNotAllowed, detail));
+    }
+    Ok(())
+}
+
+impl Authorizer {
+    pub fn new(node_key: &SigningKey) -> Self {
+        Self {
+            signer: MessageSigner::new(node_key.as_bytes()),
+            requester_key: get_public_key(node_key),
+        }
+    }
+
+    pub(super) fn sign_authorization(
+        &self,
+        group: &Group,
+        statement_hash: Hash,
+    ) -> RequesterSignature {
+        RequesterSignature {
+            requester_key: self.requester_key,
+            signature: Signature(
+                self.signer
+                    .sign(&encode_authorization(group, statement_hash)),
+            ),
+        }
+    }
+
+    /// Verifies the client's authorization, or checks that this gateway may create one.
+    fn check_authorization(
+        &self,
+        group: &Group,
+        statement_hash: Hash,
+        supplied: Option<RequesterSignature>,
+    ) -> Result<(), Problem> {
+        let group_id = group.get_id();
+        let Some(RequesterSignature {
+            requester_key: key,
+            signature,
+        }) = supplied
+        else {
+            if group.requester_keys.contains(&self.requester_key) {
+                return Ok(());
+            }
+            let detail = format!(
+                "group {group_id} does not list this gateway as a requester, so the request needs the field `authorization`"
+            );
+            return Err(Problem::new(ErrorCode::AuthorizationRequired, detail));
+        };
+        let message = encode_authorization(group, statement_hash);
+        let detail = if !group.requester_keys.contains(&key) {
+            format!("authorization.requester_key {key} is not a requester of group {group_id}")
+        } else if verify_signature(&key, &message, &signature).is_err() {
+            format!(
+                "authorization.signature does not verify for descriptor hash {} and statement hash {statement_hash}",
+                group.descriptor_hash
+            )
+        } else {
+            return Ok(());
+        };
+        Err(Problem::new(ErrorCode::InvalidAuthorization, detail))
+    }
+}
+
+fn encode_authorization(group: &Group, statement_hash: Hash) -> Vec<u8> {
+    let descriptor_hash = group.descriptor_hash;
+    Authorization {
+        descriptor_hash,
+        statement_hash,
+    }
+    .to_canonical_bytes()
+}

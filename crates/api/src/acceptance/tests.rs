@@ -1,0 +1,232 @@
+use frostproof_evidence::fixture::{Fixture, derive_node_key};
+use frostproof_protocol::{Format, Manifest, Priority, RequesterEntry, Statement, get_public_key};
+use frostproof_replication::AppliedPosition;
+use frostproof_store::{Command, MemoryBackend, Store};
+
+use super::{proposal::WINDOW_BYTES, *};
+use crate::{NewRequest, create_admin_token_command, problem::ErrorCode};
+
+/// A call is identified by its number.
+struct Harness {
+    acceptor: Acceptor<usize>,
+    store: Store<MemoryBackend>,
+    manifest: Manifest,
+    authorizer: Authorizer,
+    applied_index: u64,
+    proposals: VecDeque<AuthorizedProposal>,
+    look_up: Option<LookUp<usize>>,
+    look_up_count: usize,
+    answers: Vec<Option<Answer>>,
+}
+
+impl Harness {
+    fn new(limits: AdmissionLimits) -> Self {
+        let node_key = derive_node_key("requester");
+        let mut document = Fixture::new(4, 3, 2, 3).manifest.get_document().clone();
+        let name = "requester".parse().unwrap();
+        document.requesters = vec![RequesterEntry {
+            name,
+            key: get_public_key(&node_key),
+            retired: false,
+        }];
+        for group in &mut document.groups {
+            group.formats = vec![Format::Raw];
+            group.requesters = vec![document.requesters[0].name.clone()];
+        }
+        let store = Store::create_in_memory();
+        let mut harness = Self {
+            acceptor: Acceptor::new(limits, store.get_reader()),
+            store,
+            manifest: Manifest::new(document).unwrap(),
+            authorizer: Authorizer::new(&node_key),
+            applied_index: 0,
+            proposals: VecDeque::new(),
+            look_up: None,
+            look_up_count: 0,
+            answers: Vec::new(),
+        };
+        harness.apply_commands(vec![create_admin_token_command("token")]);
+        harness
+    }
+
+    fn submit_request(
+        &mut self,
+        call_size: CallSize,
+        group_index: usize,
+        key: impl ToString,
+        payload_bytes: usize,
+    ) {
+        let request = NewRequest {
+            group: format!("group-{group_index}"),
+            idempotency_key: Some(key.to_string()),
+            statement: Statement::Raw {
+                payload: vec![0; payload_bytes].into(),
+            },
+            authorization: None,
+            deadline_seconds: 1,
+            priority: Priority::Normal,
+            release: None,
+        };
+        let reader = self.store.get_reader();
+        let token = &reader.list_tokens()[0];
+        let submission = Submission::new(
+            request,
+            token,
+            &self.manifest,
+            &reader,
+            &self.authorizer,
+            0,
+            &mut rand::rng(),
+        );
+        self.acceptor
+            .handle_submission(self.answers.len(), call_size, submission.unwrap());
+        self.answers.push(None);
+        self.collect_outputs();
+    }
+
+    fn apply_commands(&mut self, commands: Vec<Command>) -> Vec<Response> {
+        self.applied_index += 1;
+        let position = AppliedPosition {
+            index: self.applied_index,
+            metadata: Vec::new(),
+        };
+        self.store.apply_commands(commands, position).unwrap()
+    }
+
+    fn collect_outputs(&mut self) {
+        while let Some(output) = self.acceptor.poll_output() {
+            match output {
+                Output::Answer(call, answer) => {
+                    assert!(self.answers[call].replace(answer).is_none())
+                }
+                Output::Propose(proposal) => self
+                    .proposals
+                    .push_back(proposal.authorize_requests(&self.authorizer, 2)),
+                Output::LookUp(look_up) => assert!(self.look_up.replace(look_up).is_none()),
+            }
+        }
+    }
+
+    /// Commits and looks up until nothing is left, and returns the groups of the commands in log order.
+    fn run_until_idle(&mut self) -> Vec<String> {
+        let mut groups = Vec::new();
+        loop {
+            if let Some(proposal) = self.proposals.pop_front() {
+                groups.extend(
+                    proposal
+                        .requests
+                        .iter()
+                        .map(|proposed| proposed.group.get_id().to_string()),
+                );
+                let responses = self.apply_commands(proposal.create_commands().collect());
+                self.acceptor.handle_commit(proposal, Ok(responses));
+            } else if let Some(look_up) = self.look_up.take() {
+                self.look_up_count += 1;
+                for (call, answer) in look_up.run(Ok(self.store.get_reader()), &self.manifest) {
+                    assert!(self.answers[call].replace(answer).is_none());
+                }
+                self.acceptor.handle_look_up_end();
+            } else {
+                return groups;
+            }
+            self.collect_outputs();
+        }
+    }
+
+    /// Returns for each call whether it was a replay, or the status of its rejection.
+    fn summarize_answers(&self) -> Vec<Result<bool, u16>> {
+        let answers = self
+            .answers
+            .iter()
+            .map(|answer| answer.as_ref().unwrap().as_ref());
+        answers
+            .map(|answer| {
+                answer
+                    .map(|request| request.is_replayed)
+                    .map_err(Problem::get_status)
+            })
+            .collect()
+    }
+}
+
+fn create_group_limit(max_pending_requests_per_group: usize) -> AdmissionLimits {
+    AdmissionLimits {
+        max_pending_requests_per_group,
+        ..AdmissionLimits::default()
+    }
+}
+
+#[test]
+fn repeated_calls_join_the_proposal_in_flight_and_count_once() {
+    let mut harness = Harness::new(create_group_limit(2));
+    for (key, payload_bytes) in [("a", 1), ("a", 1), ("a", 2), ("b", 1), ("c", 1), ("b", 1)] {
+        harness.submit_request(CallSize::Small, 0, key, payload_bytes);
+    }
+    assert!(harness.answers.iter().all(Option::is_none));
+    assert_eq!(harness.run_until_idle().len(), 2);
+    harness.submit_request(CallSize::Small, 0, "a", 1);
+    assert_eq!(harness.run_until_idle().len(), 0);
+    let expected = [
+        Ok(false),
+        Ok(true),
+        Err(422),
+        Ok(false),
+        Err(429),
+        Ok(true),
+        Ok(true),
+    ];
+    assert_eq!(harness.summarize_answers(), expected);
+}
+
+#[test]
+fn rejections_share_read_barriers_and_reach_no_log() {
+    let mut harness = Harness::new(create_group_limit(0));
+    (0..1000).for_each(|key| harness.submit_request(CallSize::Small, 0, key, 1));
+    assert_eq!(
+        (harness.run_until_idle().len(), harness.look_up_count),
+        (0, 2)
+    );
+    assert_eq!(harness.summarize_answers(), [Err(429); 1000]);
+}
+
+#[test]
+fn batches_of_large_payloads_put_one_of_them_ahead_of_other_groups() {
+    let mut harness = Harness::new(AdmissionLimits::default());
+    for (group_index, key) in
+        (0..3).flat_map(|group_index| (0..45).map(move |key| (group_index, key)))
+    {
+        harness.submit_request(CallSize::Large, group_index, key, 1 << 20);
+    }
+    harness.submit_request(CallSize::Small, 3, "single", 2000);
+    assert_eq!(harness.proposals.len(), 2);
+    (0..20).for_each(|key| harness.submit_request(CallSize::Large, 3, key, 2000));
+    let groups = harness.run_until_idle();
+    assert_eq!(groups[1..22], ["group-3"; 21]);
+    assert_eq!(harness.summarize_answers(), [Ok(false); 156]);
+}
+
+#[test]
+fn failed_commit_fails_the_queued_requests_and_frees_their_capacity() {
+    let mut harness = Harness::new(create_group_limit(3));
+    let submit_all = |harness: &mut Harness| {
+        for key in ["a", "b", "c", "c"] {
+            harness.submit_request(CallSize::Large, 0, key, WINDOW_BYTES);
+        }
+    };
+    submit_all(&mut harness);
+    // The outcome is unknown: this proposal is committed all the same.
+    let proposal = harness.proposals.pop_front().unwrap();
+    harness.apply_commands(proposal.create_commands().collect());
+    harness.acceptor.handle_commit(
+        proposal,
+        Err(Problem::new(ErrorCode::Unavailable, "timeout")),
+    );
+    harness.collect_outputs();
+    assert_eq!(harness.summarize_answers(), [Err(503); 4]);
+    submit_all(&mut harness);
+    harness.run_until_idle();
+    assert_eq!(
+        harness.summarize_answers()[4..],
+        [Ok(true), Ok(false), Ok(false), Ok(true)]
+    );
+}

@@ -1,0 +1,162 @@
+//! Runs the [`Acceptor`] on the thread of whichever call has an input for it.
+//!
+//! Proposals and look-ups are tasks of their own, so they end even if their clients disconnect.
+
+use std::sync::Arc;
+
+use frostproof_node::get_unix_ms;
+use frostproof_protocol::RequestId;
+use frostproof_store::Outcome;
+use futures::{FutureExt, future::join_all};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, timeout_at},
+};
+
+use crate::{
+    acceptance::{Acceptor, Acknowledged, Answer, CallSize, LookUp, Output, Proposal, Submission},
+    authentication::Caller,
+    context::Api,
+    problem::{ErrorCode, Problem},
+    request_body::NewRequest,
+};
+
+pub(crate) type AnswerSender = oneshot::Sender<Answer>;
+
+impl Api {
+    /// Starts the submissions, and returns a future for their answers, in order. With
+    /// `CallSize::Large` it reads the disk.
+    pub fn submit_requests(
+        self: &Arc<Self>,
+        caller: &Caller,
+        call_size: CallSize,
+        requests: Vec<Result<NewRequest, Problem>>,
+    ) -> impl Future<Output = Vec<Answer>> + use<> {
+        let (manifest, reader) = (self.get_manifest(), &self.context.reader);
+        let disk_check = self.disk_monitor.check_disk_space();
+        let mut submissions = Vec::with_capacity(requests.len());
+        let answers = join_all(requests.into_iter().map(|request| {
+            let (sender, receiver) = oneshot::channel();
+            let submission = request.and_then(|request| {
+                Submission::new(
+                    request,
+                    &caller.token,
+                    &manifest,
+                    reader,
+                    &self.authorizer,
+                    get_unix_ms(),
+                    &mut rand::rng(),
+                )
+            });
+            match submission {
+                Err(problem) => drop(sender.send(Err(problem))),
+                Ok(submission)
+                    if call_size == CallSize::Large
+                        && let Some(answer) =
+                            submission.find_finished_request(reader, &manifest) =>
+                {
+                    drop(sender.send(answer))
+                }
+                Ok(mut submission) => {
+                    if let Err(problem) = &disk_check {
+                        submission.reject_request(problem);
+                    }
+                    submissions.push((sender, submission));
+                }
+            }
+            receiver.map(|answer| {
+                answer
+                    .map_err(|_| Problem::new(ErrorCode::Unavailable, "this gateway is stopping"))?
+            })
+        }));
+        self.update_acceptor(|acceptor| {
+            for (sender, submission) in submissions {
+                acceptor.handle_submission(sender, call_size, submission);
+            }
+        });
+        answers
+    }
+
+    /// Fills in the outcomes that arrive before `deadline`, shutdown and isolation. This cannot
+    /// fail: the requests are durable, and each was pending at some time during the call.
+    pub async fn wait_for_outcomes(
+        self: &Arc<Self>,
+        mut requests: Vec<&mut Acknowledged>,
+        deadline: Instant,
+    ) {
+        requests.retain(|request| request.outcome.is_none());
+        if requests.is_empty() || deadline <= Instant::now() {
+            return;
+        }
+        let waits = requests.into_iter().map(|request| async {
+            request.outcome = self.wait_for_outcome(request.header.id).await;
+        });
+        let isolation = self.isolation.get_token();
+        tokio::select! {
+            biased;
+            _ = timeout_at(deadline, join_all(waits)) => {}
+            () = isolation.cancelled() => {}
+            () = self.shutdown.cancelled() => {}
+        }
+    }
+
+    async fn wait_for_outcome(self: &Arc<Self>, id: RequestId) -> Option<Outcome> {
+        loop {
+            if let Some(outcome) = self.context.reader.wait_for_outcome(&id).await {
+                return Some(outcome);
+            }
+            // The request has finished, or this gateway has not applied it yet.
+            let stored = self
+                .load_request(id, Instant::now(), |_| true)
+                .await
+                .ok()??;
+            if stored.outcome.is_some() {
+                return stored.outcome;
+            }
+        }
+    }
+
+    fn update_acceptor(self: &Arc<Self>, update: impl FnOnce(&mut Acceptor<AnswerSender>)) {
+        let mut acceptor = self.acceptor.lock().expect("acceptor lock is poisoned");
+        update(&mut acceptor);
+        let outputs = Vec::from_iter(std::iter::from_fn(|| acceptor.poll_output()));
+        drop(acceptor);
+        for output in outputs {
+            match output {
+                Output::Answer(sender, answer) => drop(sender.send(answer)),
+                Output::Propose(proposal) => {
+                    drop(tokio::spawn(self.clone().commit_proposal(proposal)))
+                }
+                Output::LookUp(look_up) => drop(tokio::spawn(self.clone().run_look_up(look_up))),
+            }
+        }
+    }
+
+    async fn commit_proposal(self: Arc<Self>, proposal: Proposal) {
+        let (proposal, commands) = self
+            .run_job(proposal.call_size, |api| {
+                let proposal = proposal
+                    .authorize_requests(&api.authorizer, api.context.reader.get_command_version());
+                let commands = proposal
+                    .create_commands()
+                    .map(|command| command.encode())
+                    .collect();
+                (proposal, commands)
+            })
+            .await;
+        let result = self.propose_commands(commands).await;
+        self.update_acceptor(|acceptor| acceptor.handle_commit(proposal, result));
+    }
+
+    async fn run_look_up(self: Arc<Self>, look_up: LookUp<AnswerSender>) {
+        let barrier = self.barrier.synchronize(Instant::now()).await;
+        let answers = self.run_blocking(|api| {
+            let reader = barrier.map(|()| api.context.reader.clone());
+            Vec::from_iter(look_up.run(reader, &api.get_manifest()))
+        });
+        for (sender, answer) in answers.await {
+            drop(sender.send(answer));
+        }
+        self.update_acceptor(Acceptor::handle_look_up_end);
+    }
+}

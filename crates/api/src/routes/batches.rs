@@ -1,0 +1,193 @@
+//! Submitting a batch. Its chunks are parsed, committed, awaited and encoded independently, so the
+//! first requests are signed while the last are parsed, and the response is ready with the last result.
+
+use std::{convert::Infallible, sync::Arc};
+
+use axum::{
+    body::{Body, Bytes},
+    extract::State,
+    http::{HeaderName, header},
+    response::{IntoResponse, Response},
+};
+use futures::{future::join_all, stream};
+use serde::Serialize;
+use tokio::{sync::Semaphore, time::Instant};
+use utoipa::ToSchema;
+
+use crate::{
+    acceptance::CallSize,
+    authentication::Caller,
+    body::SMALL_BODY_BYTES,
+    context::Api,
+    extract::{Query, WaitQuery},
+    openapi,
+    problem::Problem,
+    request_body::{NewRequest, split_batch},
+    request_view::RequestView,
+};
+
+const MAX_BATCH_BODY_BYTES: usize = 64 << 20;
+
+#[derive(ToSchema)]
+#[expect(
+    dead_code,
+    reason = "it describes the response, which is encoded in chunks"
+)]
+struct BatchResults {
+    /// One result for each item, in order: the body that the single call would return.
+    results: Vec<BatchResult>,
+}
+
+#[derive(Serialize, ToSchema)]
+#[serde(untagged)]
+enum BatchResult {
+    Acknowledged(Box<RequestView>),
+    Rejected(Problem),
+}
+
+struct BatchCall {
+    api: Arc<Api>,
+    caller: Caller,
+    query: WaitQuery,
+    deadline: Instant,
+    call_size: CallSize,
+    /// Keeps this call from queueing all of its jobs ahead of other calls' jobs.
+    job_permits: Semaphore,
+}
+
+struct EncodedChunk {
+    /// The results, separated by commas.
+    json: Bytes,
+    retry_after: Option<[(HeaderName, u32); 1]>,
+}
+
+/// Submit up to 10,000 requests
+///
+/// Items succeed or fail independently. `wait` applies to the whole batch.
+#[utoipa::path(
+    post, path = "/v1/batches", tag = "requests", params(WaitQuery), request_body = openapi::Batch,
+    responses((status = 200, description = "One result for each item", body = BatchResults), (status = 413)),
+)]
+pub(super) async fn submit_batch(
+    State(api): State<Arc<Api>>,
+    caller: Caller,
+    Query(query): Query<WaitQuery>,
+    body: Body,
+) -> Result<Response, Problem> {
+    let deadline = query.compute_deadline(caller.received_at)?;
+    let (bytes, _body_permit) = api.read_body(&caller, body, MAX_BATCH_BODY_BYTES).await?;
+    let call_size = CallSize::from_body_bytes(bytes.len());
+    let chunks = api
+        .run_job(call_size, move |_| {
+            split_batch(&bytes).map(group_into_chunks)
+        })
+        .await?;
+    let call = BatchCall {
+        job_permits: Semaphore::new(api.max_job_count),
+        api,
+        caller,
+        query,
+        deadline,
+        call_size,
+    };
+    let chunks = join_all(chunks.into_iter().map(|items| call.process_chunk(items))).await;
+    Ok(build_response(chunks))
+}
+
+/// No chunk is empty.
+fn group_into_chunks(items: Vec<Bytes>) -> Vec<Vec<Bytes>> {
+    let mut chunk_bytes = 0;
+    let is_same_chunk = |item: &Bytes, _next: &Bytes| {
+        chunk_bytes += item.len();
+        let has_room = chunk_bytes < SMALL_BODY_BYTES;
+        if !has_room {
+            chunk_bytes = 0;
+        }
+        has_room
+    };
+    items.chunk_by(is_same_chunk).map(<[_]>::to_vec).collect()
+}
+
+impl BatchCall {
+    async fn process_chunk(&self, items: Vec<Bytes>) -> EncodedChunk {
+        let (caller, needs_statement) = (self.caller.clone(), self.query.needs_statement());
+        let call_size = self.call_size;
+        let (statements, answers) = self
+            .run_job(move |api| {
+                let requests =
+                    Vec::from_iter(items.iter().map(|item| NewRequest::parse_batch_item(item)));
+                let statements = Vec::from_iter(requests.iter().map(|request| {
+                    Some(
+                        request
+                            .as_ref()
+                            .ok()
+                            .filter(|_| needs_statement)?
+                            .statement
+                            .clone(),
+                    )
+                }));
+                (
+                    statements,
+                    api.submit_requests(&caller, call_size, requests),
+                )
+            })
+            .await;
+        let mut answers = answers.await;
+        let requests = answers.iter_mut().flatten().map(Box::as_mut).collect();
+        self.api.wait_for_outcomes(requests, self.deadline).await;
+
+        self.run_job(move |api| {
+            let mut retry_after = None;
+            let results = answers.into_iter().zip(statements).map(|item| match item {
+                (Ok(request), statement) => {
+                    BatchResult::Acknowledged(Box::new(RequestView::new(*request, statement)))
+                }
+                (Err(problem), _) => {
+                    api.context.metrics.record_rejection(&problem);
+                    retry_after = problem.get_retry_after_header().or(retry_after.take());
+                    BatchResult::Rejected(problem)
+                }
+            });
+            let array = serde_json::to_vec(&Vec::from_iter(results)).expect("all keys are strings");
+            let array = Bytes::from(array.into_boxed_slice());
+            EncodedChunk {
+                json: array.slice(1..array.len() - 1),
+                retry_after,
+            }
+        })
+        .await
+    }
+
+    async fn run_job<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Arc<Api>) -> T + Send + 'static,
+    ) -> T {
+        let _permit = self.job_permits.acquire().await;
+        self.api.run_job(self.call_size, work).await
+    }
+}
+
+fn build_response(chunks: Vec<EncodedChunk>) -> Response {
+    let retry_after = chunks.iter().find_map(|chunk| chunk.retry_after.clone());
+    let results = chunks
+        .into_iter()
+        .flat_map(|chunk| [",".into(), chunk.json])
+        .skip(1);
+    let parts: Vec<Bytes> = [r#"{"results":["#.into()]
+        .into_iter()
+        .chain(results)
+        .chain(["]}".into()])
+        .collect();
+    let content_length = [(
+        header::CONTENT_LENGTH,
+        parts.iter().map(Bytes::len).sum::<usize>(),
+    )];
+    let body = Body::from_stream(stream::iter(parts.into_iter().map(Ok::<_, Infallible>)));
+    (
+        retry_after,
+        content_length,
+        [(header::CONTENT_TYPE, "application/json")],
+        body,
+    )
+        .into_response()
+}

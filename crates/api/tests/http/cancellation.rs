@@ -1,0 +1,58 @@
+use serde_json::json;
+
+use crate::cluster::*;
+
+/// Returns the path that cancels the new request, and its id.
+async fn submit_request(client: &Client, key: &str) -> (String, String) {
+    let reply = client
+        .submit_request("group-0", key, &create_dsse_body("release"), 0)
+        .await;
+    let id = get_id(&reply.expect_status(202)).to_owned();
+    (format!("/v1/requests/{id}/cancel"), id)
+}
+
+#[tokio::test]
+async fn cancellation_refuses_a_pending_request_for_good_and_leaves_a_signed_one() {
+    let (cluster, leader, follower) = Cluster::start(Default::default()).await;
+    let (path, id) = submit_request(&leader.client, "pending").await;
+    let token = leader.client.issue_token(json!(["group-1"])).await;
+    let outsider = leader.client.with_token(token["token"].as_str().unwrap());
+    outsider
+        .post(&path, "")
+        .await
+        .expect_problem(404, "request_not_found");
+
+    let wait_path = format!("/v1/requests/{id}?wait=300");
+    let (long_poll, first) = tokio::join!(
+        leader.client.get(&wait_path),
+        follower.client.post(&path, "")
+    );
+    let replay = leader
+        .client
+        .submit_request("group-0", "pending", &create_dsse_body("release"), 0)
+        .await;
+    let second = leader.client.post(&path, "").await;
+    assert_eq!(first.json, second.json);
+    for reply in [long_poll, first, replay] {
+        reply.expect_problem(409, "cancelled");
+    }
+
+    let (path, id) = submit_request(&leader.client, "signed").await;
+    cluster.sign_request(&id);
+    let signed = follower.client.post(&path, "").await.expect_status(200);
+    assert_eq!(leader.client.get_request(&signed).await.json, signed);
+}
+
+#[tokio::test]
+async fn cancellation_waits_until_all_gateways_know_its_refusal_code() {
+    let (cluster, leader, _) = Cluster::with_command_version(1)
+        .start_gateways(Default::default())
+        .await;
+    let (path, _) = submit_request(&leader.client, "key").await;
+    leader
+        .client
+        .post(&path, "")
+        .await
+        .expect_problem(503, "unavailable");
+    assert_eq!(cluster.reader.get_totals().refused_count, 0);
+}
