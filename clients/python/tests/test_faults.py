@@ -78,6 +78,17 @@ def test_timed_out_request_is_resumed_and_expired_request_is_refused(exclusive_c
     assert client.sign_request(request).id == timeout.value.request_id
 
 
+def test_cancellation_refuses_only_a_pending_request(exclusive_cluster):
+    client = exclusive_cluster.create_client()
+    signed_request, pending_request = create_requests(2)
+    signed_id = client.sign_request(signed_request, TIMEOUT_SECONDS).id
+    assert client.cancel_request(signed_id).state == "signed"
+    with exclusive_cluster.pause_signers():
+        assert client.cancel_request(client.submit_request(pending_request)).state == "refused"
+    with pytest.raises(RefusedError, match="cancelled"):
+        client.sign_request(pending_request, TIMEOUT_SECONDS)
+
+
 def test_https_needs_the_ca_file(exclusive_cluster, tmp_path):
     authority = trustme.CA()
     certificate = authority.issue_cert("127.0.0.1")

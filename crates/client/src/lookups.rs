@@ -78,6 +78,15 @@ impl Client {
             .parse_body()
     }
 
+    /// Refuses the request with the code `cancelled` unless it has finished, and returns its final
+    /// state. Its idempotency key stays used.
+    pub async fn cancel_request(&self, id: &RequestId) -> Result<RequestStatus, Error> {
+        let call = Call::new(Method::POST, &["requests", &id.to_string(), "cancel"]);
+        self.execute_lookup(call.mark_idempotent())
+            .await?
+            .parse_body()
+    }
+
     /// Returns one page, with unverified signatures.
     pub async fn list_requests(
         &self,

@@ -83,7 +83,7 @@ def _exchange_chunk(
         ["batches"],
         body=body,
         is_long_poll=is_long_poll,
-        has_idempotency_keys=True,
+        is_idempotent=True,
         is_repeated_poll=all(item.acknowledged_id for item in chunk),
     )
     response = gateways.execute_call(call, deadline)

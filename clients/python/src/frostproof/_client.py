@@ -143,6 +143,11 @@ class Client:
     def get_request(self, request_id: str) -> RequestStatus:
         return parse_body(RequestStatus, self._fetch_content("requests", request_id))
 
+    def cancel_request(self, request_id: str) -> RequestStatus:
+        """Refuse the request as `cancelled` unless it has finished, and return its final state."""
+        call = Call("POST", ["requests", request_id, "cancel"], is_idempotent=True)
+        return parse_body(RequestStatus, self._execute_call(call))
+
     def get_evidence_bundle(self, evidence_id: str) -> bytes:
         return self._fetch_content("evidence", evidence_id)
 

@@ -32,7 +32,7 @@ class Call:
     query: Mapping[str, str | int | None] = field(default_factory=dict)
     body: object = None
     is_long_poll: bool = False
-    has_idempotency_keys: bool = False
+    is_idempotent: bool = False
     is_repeated_poll: bool = False
 
 
@@ -100,7 +100,7 @@ class Gateways:
         profile = CallProfile(
             gateway_count=len(self._urls),
             response_timeout_seconds=self._response_timeout_seconds,
-            is_idempotent=call.method == "GET" or call.has_idempotency_keys,
+            is_idempotent=call.method == "GET" or call.is_idempotent,
             body_bytes=len(body),
             is_repeated_poll=call.is_repeated_poll,
         )

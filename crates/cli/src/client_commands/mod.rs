@@ -1,5 +1,6 @@
 //! The commands that call the HTTP API or verify its results, one file each.
 
+mod cancel;
 mod connection;
 mod evidence;
 mod exclusions;
@@ -38,6 +39,8 @@ pub enum Command {
     Groups(groups::Arguments),
     /// List requests, or show one
     Requests(requests::Arguments),
+    /// Cancel pending requests, by id or by release
+    Cancel(cancel::Arguments),
     /// List excluded members and banned coordinators
     Exclusions(exclusions::Arguments),
     /// Export evidence for an outside checker
@@ -62,6 +65,7 @@ impl Command {
                 Self::Status(arguments) => arguments.run().await,
                 Self::Groups(arguments) => arguments.run().await,
                 Self::Requests(arguments) => arguments.run().await,
+                Self::Cancel(arguments) => arguments.run().await,
                 Self::Exclusions(arguments) => arguments.run().await,
                 Self::Evidence(command) => command.run().await,
                 Self::Tokens(command) => command.run().await,

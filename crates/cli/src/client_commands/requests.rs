@@ -57,10 +57,7 @@ impl Arguments {
         requests.truncate(self.limit);
         self.output.print_result(
             &json!({"items": requests, "truncated": is_truncated}),
-            || {
-                let headings = ["ID", "GROUP", "STATE", "ACCEPTED", "RELEASE"];
-                format_table(headings, requests.iter().map(format_row))
-            },
+            || format_requests(&requests),
         )?;
         if is_truncated {
             eprintln!(
@@ -70,6 +67,11 @@ impl Arguments {
         }
         Ok(())
     }
+}
+
+pub(super) fn format_requests(requests: &[RequestStatus]) -> String {
+    let headings = ["ID", "GROUP", "STATE", "ACCEPTED", "RELEASE"];
+    format_table(headings, requests.iter().map(format_row))
 }
 
 fn format_row(request: &RequestStatus) -> [String; 5] {

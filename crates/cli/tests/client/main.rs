@@ -1,6 +1,7 @@
 //! The client library and the client commands, against clusters of real processes.
 
 mod audit;
+mod cancellation;
 mod evidence;
 mod harness;
 mod library;
