@@ -68,6 +68,9 @@ pub struct Placement {
     /// Parent of the nodes' data directories [default: DIR/data]
     #[arg(long, value_name = "DIR")]
     pub data_root: Option<PathBuf>,
+    /// The same for the signers only, such as a RAM disk that stands in for their own disks
+    #[arg(long, value_name = "DIR")]
+    pub signer_data_root: Option<PathBuf>,
 }
 
 /// Configuration tables by role or by node name.
@@ -100,6 +103,7 @@ pub fn create_cluster(
         hosts,
         base_port: placement.base_port,
         only_host: placement.host.clone(),
+        signer_data_root: placement.signer_data_root.clone(),
         data_root: placement.data_root.clone(),
         settings,
     };

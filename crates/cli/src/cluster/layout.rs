@@ -38,6 +38,8 @@ pub struct ClusterOptions {
     pub only_host: Option<String>,
     /// The parent of each `data_dir`. The default is `data` in the cluster's directory.
     pub data_root: Option<PathBuf>,
+    /// Replaces `data_root` for the signers.
+    pub signer_data_root: Option<PathBuf>,
     /// Settings to merge into the configuration, by role (`signer`) or by node name (`signer-3`).
     pub settings: BTreeMap<String, Table>,
 }
@@ -177,6 +179,10 @@ fn plan_nodes(directory: &Path, options: &ClusterOptions) -> Result<Vec<NodePlan
 
     let mut plans = Vec::new();
     for (role, count) in node_counts {
+        let data_root = match &options.signer_data_root {
+            Some(path) if role == NodeRole::Signer => std::path::absolute(path)?,
+            _ => data_root.clone(),
+        };
         for index in 0..count {
             let name = format!("{}-{index}", role.as_str());
             let host = match options.hosts.get(&name) {
