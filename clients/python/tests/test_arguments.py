@@ -20,7 +20,7 @@ URL = "https://127.0.0.1"
         (lambda: Client([]), "gateway_urls is empty"),
         (lambda: Client("127.0.0.1:80"), "gateway URL '127.0.0.1:80'"),
         (lambda: Client(URL, "a\nb"), "token"),
-        (lambda: RawStatement(bytes(2**20 + 1)), "payload has 1048577 bytes"),
+        (lambda: RawStatement(bytes(2**23 + 1)), "payload has 8388609 bytes"),
         (lambda: SshsigStatement(bytes(32)), "digest has 32 bytes"),
         (lambda: SignRequest("group-0", RawStatement(b""), None), "idempotency_key is None"),
         (lambda: parse_public_key("abcd"), "not a public key"),

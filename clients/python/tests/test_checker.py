@@ -101,7 +101,7 @@ def test_both_checkers_agree_on_each_variation(tmp_path, bundle_name, varied_inp
 @pytest.mark.parametrize(
     ("content", "expected_cause"),
     [
-        (b" " * (2**23 + 1), "exceeds 8388608 bytes"),
+        (b" " * (2**24 + 1), "exceeds 16777216 bytes"),
         (b"[" * 10**6, "recursion"),
         (b"\xff", "utf-8"),
     ],

@@ -77,6 +77,24 @@ fn build_names_what_is_missing_or_inconsistent() {
 }
 
 #[test]
+fn new_group_gets_the_payload_limit_that_all_its_members_support() {
+    let mut shell = import_group();
+    let build_limits = format!(
+        "rm -rf edition; {BUILD} --draft > /dev/null; grep -o 'max_payload_bytes[^,]*' edition/signers/s0.json || true"
+    );
+    assert!(shell.run(&build_limits).contains("8388608"));
+    shell.run("sed -i s/8388608/1048576/ public/s3.json");
+    assert!(!shell.run(&build_limits).contains("max_payload_bytes"));
+    shell.run("sed -i 's/id = \"g\",/& max_payload_bytes = 2000000,/' plan.toml");
+    assert!(shell.run(&build_limits).contains("2000000"));
+    shell.run("sed -i 's/= 2000000/= 9000000/' plan.toml");
+    shell.assert_failure(
+        BUILD,
+        "max_payload_bytes is 9000000: expected 1024 to 8388608",
+    );
+}
+
+#[test]
 fn signer_enrolls_only_under_its_own_name_and_shares() {
     let mut shell = import_group();
     shell.run(&format!("{BUILD} --draft; cd s0"));

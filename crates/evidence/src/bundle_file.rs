@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 pub const BUNDLE_VERSION: u32 = 1;
 
 /// More than five times the file of the largest message and group.
-pub const MAX_BUNDLE_BYTES: usize = 8 << 20;
+pub const MAX_BUNDLE_BYTES: usize = 16 << 20;
 
 #[derive(Debug, thiserror::Error)]
 pub enum BundleFileError {

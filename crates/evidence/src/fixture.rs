@@ -103,6 +103,7 @@ impl Fixture {
                     multiply_base(evaluate_polynomial(&id, threshold, Scalar::ZERO)).0,
                 ),
                 formats: vec![Format::Dsse],
+                max_payload_bytes: Default::default(),
                 requesters: Vec::new(),
                 members: (0..member_count).map(create_member).collect(),
                 retired: false,

@@ -10,6 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use ed25519_dalek::VerifyingKey;
 use frostproof::cluster::{Cluster, ClusterOptions};
 use frostproof_client::{Client, ClientOptions};
+use frostproof_protocol::PayloadLimit;
 use frostproof_provision::{
     dealer::DealerOptions,
     files::{Access, replace_file},
@@ -39,6 +40,9 @@ pub struct Topology {
     /// Put signer-0 in this many groups
     #[arg(long, default_value_t = Self::default().hub_groups)]
     pub hub_groups: usize,
+    /// The payload limit of each group. Signers of release 0.1.0 need 1048576
+    #[arg(long, default_value_t = Self::default().payload_limit)]
+    pub payload_limit: usize,
 }
 
 impl Default for Topology {
@@ -49,6 +53,7 @@ impl Default for Topology {
             coordinators: 2,
             gateways: 3,
             hub_groups: 0,
+            payload_limit: PayloadLimit::MAX.0,
         }
     }
 }
@@ -97,6 +102,7 @@ pub fn create_cluster(
             coordinator_count: topology.coordinators,
             gateway_count: topology.gateways,
             hub_group_count: topology.hub_groups,
+            max_payload_bytes: PayloadLimit(topology.payload_limit),
             seed,
             ..DealerOptions::default()
         },

@@ -8,7 +8,32 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Canonical, Hash, PublicKey, RequestId, Signature, json::base64_bytes};
 
-pub const MAX_PAYLOAD_BYTES: usize = 1 << 20;
+pub const MAX_PAYLOAD_BYTES: usize = 8 << 20;
+
+/// The largest payload of a group, or of a member's release, in bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct PayloadLimit(pub usize);
+
+/// The limit of release 0.1.0, whose files have no such field and which rejects a file with one.
+impl Default for PayloadLimit {
+    fn default() -> Self {
+        Self(1 << 20)
+    }
+}
+
+impl PayloadLimit {
+    pub const MAX: Self = Self(MAX_PAYLOAD_BYTES);
+
+    pub fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
+
+    /// Holds one payload with a package, a header and the signatures of the largest group.
+    pub const fn get_frame_bytes(self) -> usize {
+        self.0 + (64 << 10)
+    }
+}
 
 #[derive(
     Clone,
@@ -93,6 +118,14 @@ impl Statement {
             Self::Dsse { .. } => Format::Dsse,
             Self::Sshsig { .. } => Format::Sshsig,
             Self::Raw { .. } => Format::Raw,
+        }
+    }
+
+    /// Returns the length that a [`PayloadLimit`] applies to.
+    pub fn get_payload_bytes(&self) -> usize {
+        match self {
+            Self::Dsse { payload, .. } => payload.len(),
+            _ => self.get_size_bytes(),
         }
     }
 

@@ -3,8 +3,8 @@
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use frostproof_protocol::{
     CoordinatorEntry, Format, GatewayEntry, GroupEntry, Hash, Identifier, MANIFEST_VERSION,
-    MAX_MEMBER_COUNT, Manifest, ManifestDocument, MemberEntry, Name, Point, PublicKey,
-    RequesterEntry, SignerEntry, SigningKey, get_public_key,
+    MAX_MEMBER_COUNT, Manifest, ManifestDocument, MemberEntry, Name, PayloadLimit, Point,
+    PublicKey, RequesterEntry, SignerEntry, SigningKey, get_public_key,
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::index};
 use zeroize::Zeroizing;
@@ -33,6 +33,7 @@ pub struct DealerOptions {
     pub hub_group_count: usize,
     pub seed: u64,
     pub formats: Vec<Format>,
+    pub max_payload_bytes: PayloadLimit,
     pub addresses: Addresses,
 }
 
@@ -48,6 +49,7 @@ impl Default for DealerOptions {
             hub_group_count: 0,
             seed: 0,
             formats: vec![Format::Dsse, Format::Sshsig],
+            max_payload_bytes: PayloadLimit::MAX,
             addresses: Addresses::default(),
         }
     }
@@ -286,6 +288,7 @@ fn deal_group(
         threshold: options.threshold,
         group_key,
         formats: options.formats.clone(),
+        max_payload_bytes: options.max_payload_bytes,
         requesters: requesters.map(|entry| entry.name.clone()).collect(),
         members,
         retired: false,

@@ -6,7 +6,7 @@ use std::{
 };
 
 use frost_ed25519::keys::KeyPackage;
-use frostproof_protocol::{Identifier, Name, Point, PublicKey};
+use frostproof_protocol::{Identifier, Name, PayloadLimit, Point, PublicKey};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
@@ -37,6 +37,9 @@ pub struct PublicShare {
     pub group_key: PublicKey,
     pub identifier: Identifier,
     pub verifying_share: Point,
+    /// The most that the member's release supports.
+    #[serde(default, skip_serializing_if = "PayloadLimit::is_default")]
+    pub max_payload_bytes: PayloadLimit,
 }
 
 /// Adds the secret share of each `GROUP_ID.json` in `directory` to `shares_file`.
@@ -112,6 +115,7 @@ fn read_key_package(path: &Path) -> Result<(PublicShare, SecretShare)> {
         group_key: PublicKey(convert(group_key)),
         identifier: Identifier(convert(package.identifier().serialize())),
         verifying_share: Point(convert(verifying_share)),
+        max_payload_bytes: PayloadLimit::MAX,
     };
     let secret_share = SecretShare {
         group_key: public_share.group_key,

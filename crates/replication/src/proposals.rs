@@ -21,7 +21,7 @@ use crate::rpc::{AppliedBatch, CallError, Request, Response};
 use crate::types::CommandBatch;
 
 /// The largest command that `Replica::propose` accepts.
-pub const MAX_COMMAND_BYTES: usize = 4 << 20;
+pub const MAX_COMMAND_BYTES: usize = 9 << 20;
 
 pub(crate) const MAX_QUEUED_PROPOSALS: usize = 65_536;
 

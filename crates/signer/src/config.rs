@@ -8,11 +8,14 @@ use std::{
 
 use anyhow::{Context, ensure};
 use frostproof_node::{LogConfig, deserialize_path, load_config, resolve_path};
-use frostproof_protocol::wire::{MAX_FRAME_BYTES, MAX_POOL_SIZE};
+use frostproof_protocol::wire::MAX_POOL_SIZE;
 use frostproof_provision::approvals::Approvals;
 use serde::{Deserialize, Serialize};
 
 use crate::Policy;
+
+/// At this rate, the largest request uses up a link for 8 s.
+const MIN_BYTES_PER_SECOND: u32 = 1 << 20;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -138,8 +141,8 @@ impl Config {
             "limits.initial_pool_size is {initial_pool_size}, expected at most {MAX_POOL_SIZE}"
         );
         ensure!(
-            bytes_per_second as usize >= MAX_FRAME_BYTES,
-            "limits.bytes_per_second is {bytes_per_second}, expected at least {MAX_FRAME_BYTES}, the size of the largest request"
+            bytes_per_second >= MIN_BYTES_PER_SECOND,
+            "limits.bytes_per_second is {bytes_per_second}, expected at least {MIN_BYTES_PER_SECOND}"
         );
         Ok(())
     }

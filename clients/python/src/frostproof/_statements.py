@@ -13,7 +13,7 @@ from typing import Literal
 from .checker._curve import compute_fingerprint, is_valid_signature
 from .checker._encoding import encode_body, encode_bytes
 
-MAX_PAYLOAD_BYTES = 2**20
+MAX_PAYLOAD_BYTES = 8 * 2**20
 _READ_BLOCK_BYTES = 2**20
 
 

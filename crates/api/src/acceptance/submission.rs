@@ -111,6 +111,16 @@ fn check_group_settings(group: &Group, request: &NewRequest) -> Result<(), Probl
             format!("group {group_id} is retired"),
         ));
     }
+    let (payload_bytes, max_bytes) = (
+        request.statement.get_payload_bytes(),
+        group.max_payload_bytes.0,
+    );
+    if payload_bytes > max_bytes {
+        let detail = format!(
+            "payload has {payload_bytes} bytes, but max_payload_bytes of group {group_id} is {max_bytes}"
+        );
+        return Err(Problem::new(ErrorCode::PayloadTooLarge, detail));
+    }
     let format = request.statement.get_format();
     if !group.formats.contains(&format) {
         let allowed: Vec<_> = group.formats.iter().map(ToString::to_string).collect();

@@ -121,7 +121,7 @@ async fn one_http2_connection_serves_more_streams_than_its_thread_takes() {
 #[tokio::test]
 async fn client_that_writes_whole_body_first_receives_413() {
     let (_cluster, leader, _) = Cluster::start(Default::default()).await;
-    let body = vec![b' '; 16 << 20];
+    let body = vec![b' '; 40 << 20];
     for framing in [
         format!("Content-Length: {}\r\n", body.len()),
         format!("Transfer-Encoding: chunked\r\n\r\n{:x}", body.len()),

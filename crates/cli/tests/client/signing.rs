@@ -62,7 +62,7 @@ fn signs_and_verifies_files_in_both_formats() {
 fn raw_signature_verifies_only_when_that_format_is_requested() {
     let harness = Harness::start_with(|options| options.dealer.formats = vec![Format::Raw]);
     harness.write_files("note", 1);
-    fs::write(harness.get_path("large"), vec![0; (1 << 20) + 1]).unwrap();
+    fs::write(harness.get_path("large"), vec![0; (8 << 20) + 1]).unwrap();
     let output = harness.run_command("sign --group group-0 --format raw note-0 large", 1);
     assert_contains(
         &output.stderr,

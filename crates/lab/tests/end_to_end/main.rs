@@ -4,6 +4,7 @@ mod adversaries;
 mod blame;
 mod commands;
 mod faults;
+mod large_payloads;
 mod operations;
 mod releases;
 mod resource_limits;

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Enrollment, Format, Identifier, Name, Point, PublicKey, Signed};
+use crate::{Enrollment, Format, Identifier, Name, PayloadLimit, Point, PublicKey, Signed};
 
 pub const MANIFEST_VERSION: u32 = 1;
 
@@ -72,6 +72,8 @@ pub struct GroupEntry {
     pub threshold: u8,
     pub group_key: PublicKey,
     pub formats: Vec<Format>,
+    #[serde(default, skip_serializing_if = "PayloadLimit::is_default")]
+    pub max_payload_bytes: PayloadLimit,
     /// Names of the requesters that may authorize statements in this group.
     pub requesters: Vec<Name>,
     /// In any order.

@@ -3,7 +3,10 @@
 use std::collections::{HashMap, HashSet};
 
 use super::{GroupEntry, RequesterEntry, SignerEntry};
-use crate::{Canonical, Format, GroupDescriptor, Hash, MAX_MEMBER_COUNT, Member, Name, PublicKey};
+use crate::{
+    Canonical, Format, GroupDescriptor, Hash, MAX_MEMBER_COUNT, MAX_PAYLOAD_BYTES, Member, Name,
+    PayloadLimit, PublicKey,
+};
 
 #[derive(Debug)]
 pub struct Group {
@@ -12,6 +15,7 @@ pub struct Group {
     /// The signer name of each member, by member index.
     pub member_names: Vec<Name>,
     pub formats: Vec<Format>,
+    pub max_payload_bytes: PayloadLimit,
     /// The keys of the group's requesters that are not retired.
     pub requester_keys: Vec<PublicKey>,
     pub retired: bool,
@@ -29,6 +33,12 @@ impl Group {
         requesters: &HashMap<&Name, &RequesterEntry>,
     ) -> Result<Self, String> {
         check_size(usize::from(entry.threshold), entry.members.len())?;
+        let PayloadLimit(max_payload_bytes) = entry.max_payload_bytes;
+        if !(1024..=MAX_PAYLOAD_BYTES).contains(&max_payload_bytes) {
+            return Err(format!(
+                "max_payload_bytes is {max_payload_bytes}: expected 1024 to {MAX_PAYLOAD_BYTES}"
+            ));
+        }
         if entry.formats.is_empty() {
             return Err("formats is empty".to_owned());
         }
@@ -90,6 +100,7 @@ impl Group {
             descriptor,
             member_names,
             formats: entry.formats.clone(),
+            max_payload_bytes: entry.max_payload_bytes,
             requester_keys,
             retired: entry.retired,
         })

@@ -15,10 +15,9 @@ pub use observation::*;
 pub use sign_batch::*;
 pub use signing::*;
 
-use crate::{DecodeError, MAX_PAYLOAD_BYTES};
+use crate::{DecodeError, PayloadLimit};
 
-/// Holds one payload with a package, a header and the signatures of the largest group.
-pub const MAX_FRAME_BYTES: usize = MAX_PAYLOAD_BYTES + (64 << 10);
+pub const MAX_FRAME_BYTES: usize = PayloadLimit::MAX.get_frame_bytes();
 
 /// Makes one allocation of the exact size. `borsh::to_vec` starts at 1 KiB and doubles, and `Bytes`
 /// needs a second allocation for a vector with spare capacity.

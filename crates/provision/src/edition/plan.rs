@@ -1,7 +1,7 @@
 //! The registry's own description of an edition: everything but public shares and enrollments.
 
 use frostproof_protocol::{
-    CoordinatorEntry, Format, GatewayEntry, Name, PublicKey, RequesterEntry,
+    CoordinatorEntry, Format, GatewayEntry, Name, PayloadLimit, PublicKey, RequesterEntry,
 };
 use serde::Deserialize;
 
@@ -37,6 +37,8 @@ pub struct SignerPlan {
 pub struct GroupDefaults {
     pub threshold: u8,
     pub formats: Vec<Format>,
+    /// The default is the most that all of a group's members support.
+    pub max_payload_bytes: Option<PayloadLimit>,
     pub requesters: Vec<Name>,
 }
 
@@ -45,6 +47,7 @@ impl Default for GroupDefaults {
         Self {
             threshold: 10,
             formats: vec![Format::Dsse],
+            max_payload_bytes: None,
             requesters: Vec::new(),
         }
     }
@@ -58,6 +61,7 @@ pub struct GroupPlan {
     pub members: Vec<Name>,
     pub threshold: Option<u8>,
     pub formats: Option<Vec<Format>>,
+    pub max_payload_bytes: Option<PayloadLimit>,
     pub requesters: Option<Vec<Name>>,
     #[serde(default)]
     pub retired: bool,

@@ -32,14 +32,21 @@ impl<'a> ShareTable<'a> {
                     group_key: group.descriptor.group_key,
                     identifier: member.identifier,
                     verifying_share: member.verifying_share,
+                    max_payload_bytes: group.max_payload_bytes,
                 };
                 shares.insert((member.operator_key, id), share);
             }
         }
         for file in public_shares {
             for (id, share) in &file.shares {
+                let known_share = *shares.entry((file.operator_key, id)).or_insert(*share);
+                let max_payload_bytes = known_share.max_payload_bytes;
                 ensure!(
-                    shares.entry((file.operator_key, id)).or_insert(*share) == share,
+                    known_share
+                        == PublicShare {
+                            max_payload_bytes,
+                            ..*share
+                        },
                     format_args!("group {id}"),
                     "the signer with the key {} has two different public shares, in the files or the previous edition",
                     file.operator_key
@@ -127,6 +134,9 @@ impl<'a> ShareTable<'a> {
             threshold,
             group_key,
             formats: group.formats.as_ref().unwrap_or(&defaults.formats).clone(),
+            max_payload_bytes: (group.max_payload_bytes.or(defaults.max_payload_bytes))
+                .or(shares.iter().map(|share| share.max_payload_bytes).min())
+                .unwrap_or_default(),
             requesters: requesters.clone(),
             members,
             retired: group.retired,

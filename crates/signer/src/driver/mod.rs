@@ -14,7 +14,10 @@ use frostproof_node::{
     Dialers, EncodedMessage, LinkTable, PeerEvent, ReloadSignal, VmGeneration, disable_core_dumps,
     init_logging, lock_data_directory, serve_metrics, wait_for_shutdown,
 };
-use frostproof_protocol::{Manifest, PublicKey, get_public_key, wire::decode_message};
+use frostproof_protocol::{
+    Manifest, PublicKey, get_public_key,
+    wire::{MAX_FRAME_BYTES, decode_message},
+};
 use frostproof_provision::{
     approvals::Approvals, load_key_shares, load_node_manifest, load_signing_key,
 };
@@ -75,7 +78,10 @@ async fn serve(config: Config, hooks: Box<dyn Hooks>) -> anyhow::Result<()> {
     let (event_sender, events) = mpsc::channel(EVENT_CHANNEL_CAPACITY);
     let dialers = Dialers::new(
         Identity::new(&keyring.operator_key),
-        LinkOptions::default(),
+        LinkOptions {
+            max_frame_bytes: MAX_FRAME_BYTES,
+            ..LinkOptions::default()
+        },
         hooks.get_connector(),
         event_sender,
     );

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, mem, time::Duration};
 
 use frostproof_protocol::{Hash, wire::MAX_EVIDENCE_FETCH_COUNT};
 
-/// Bundles hold up to 1 MiB each, and this many fit in a gateway's send queue.
+/// Keeps the link busy across a round trip.
 const MAX_REQUESTED_COUNT: usize = 4 * MAX_EVIDENCE_FETCH_COUNT;
 const MAX_REJECTED_COUNT: usize = 1 << 16;
 const RETRY_DELAY: Duration = Duration::from_secs(5);

@@ -10,7 +10,7 @@ from typing import Annotated, Generic, Literal, TypeVar
 
 from pydantic import BaseModel, BeforeValidator, ConfigDict, Field, ValidationError, model_validator
 
-MAX_BUNDLE_BYTES = 8 * 2**20
+MAX_BUNDLE_BYTES = 16 * 2**20
 MAX_MANIFEST_BYTES = 512 * 2**20
 MAX_MEMBER_COUNT = 64
 
@@ -179,6 +179,7 @@ class Group(Model):
     threshold: Annotated[int, Field(ge=0, lt=2**8)]
     group_key: Hex32
     formats: Annotated[list[Literal["dsse", "sshsig", "raw"]], Field(min_length=1)]
+    max_payload_bytes: Annotated[int, Field(ge=2**10, le=2**23)] = 2**20
     requesters: list[Name]
     members: Annotated[list[Member], Field(max_length=MAX_MEMBER_COUNT)]
     retired: bool = False
