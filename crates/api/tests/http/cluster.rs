@@ -283,6 +283,9 @@ impl Cluster {
     pub fn with_command_version(version: u32) -> Self {
         let fixture = Fixture::new(3, 15, 10, 15);
         let mut document = fixture.manifest.get_document().clone();
+        for group in &mut document.groups {
+            group.max_payload_bytes = frostproof_protocol::PayloadLimit::MAX;
+        }
         for name in ["client", "gateway-0", "gateway-1"] {
             let key = get_public_key(&derive_node_key(name));
             document.requesters.push(RequesterEntry {
