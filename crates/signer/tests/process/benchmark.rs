@@ -1,13 +1,16 @@
-//! The cost of a round in one signer process. Linux only; `docs/signer.md` has the command.
+//! The cost of a round in one signer process. Linux only; `journal/signer-cpu.md` has the command.
+//!
+//! `FROSTPROOF_SIGNER_PROGRAMS` lists executables to compare, as in `PATH`. They take turns after
+//! each burst, so that a drifting host affects them alike.
 
 use std::{
     collections::BTreeMap,
-    fs,
+    env, fs,
     path::PathBuf,
     time::{Duration, Instant},
 };
 
-use frostproof_protocol::wire::{CoordinatorToSigner, MAX_POOL_SIZE, RoundOutcome, encode_message};
+use frostproof_protocol::wire::RoundOutcome;
 
 use crate::cluster::Cluster;
 
@@ -27,73 +30,78 @@ fn read_thread_totals(cluster: &Cluster) -> BTreeMap<PathBuf, (Duration, u64)> {
         .collect()
 }
 
+/// Returns the time from the first request to the last share.
+async fn sign_burst(cluster: &mut Cluster, burst_size: usize, label: &str) -> Duration {
+    let pool_size = cluster.pool.len();
+    let requests: Vec<_> = (0..burst_size)
+        .map(|index| cluster.create_request(index % 24, &format!("{label}-{index}")))
+        .collect();
+    let started_at = Instant::now();
+    (requests.into_iter()).for_each(|request| cluster.send_request(request));
+    let mut share_count = 0;
+    while share_count < burst_size {
+        if let Some(outcome) = cluster.receive_message().await {
+            assert!(matches!(outcome, RoundOutcome::Share(_)));
+            share_count += 1;
+        }
+    }
+    let elapsed = started_at.elapsed();
+    while cluster.pool.len() < pool_size {
+        cluster.receive_message().await;
+    }
+    elapsed
+}
+
 async fn measure_rounds(
-    cluster: &mut Cluster,
+    clusters: &mut [Cluster],
     burst_size: usize,
     burst_count: usize,
     gap: Duration,
 ) {
-    let start_totals = read_thread_totals(cluster);
-    let mut service_time = Duration::ZERO;
+    let start_totals: Vec<_> = clusters.iter().map(read_thread_totals).collect();
+    let mut durations = vec![Vec::new(); clusters.len()];
     for burst_index in 0..burst_count {
-        let requests: Vec<_> = (0..burst_size)
-            .map(|index| {
-                cluster.create_request(
-                    index % 24,
-                    &format!("{gap:?}-{burst_size}-{burst_index}-{index}"),
-                )
-            })
-            .collect();
         tokio::time::sleep(gap).await;
-        let started_at = Instant::now();
-        requests
-            .into_iter()
-            .for_each(|request| cluster.send_request(request));
-        for _ in 0..burst_size {
-            assert!(matches!(
-                cluster.receive_message().await,
-                Some(RoundOutcome::Share(_))
-            ));
+        let label = format!("{gap:?}-{burst_size}-{burst_index}");
+        for index in
+            (burst_index..burst_index + clusters.len()).map(|index| index % start_totals.len())
+        {
+            durations[index].push(sign_burst(&mut clusters[index], burst_size, &label).await);
         }
-        service_time += started_at.elapsed();
     }
-    let (cpu_times, run_counts): (Vec<_>, Vec<_>) = (read_thread_totals(cluster).iter())
-        .map(|(path, end)| (end.0 - start_totals[path].0, end.1 - start_totals[path].1))
-        .unzip();
+    println!("bursts of {burst_size}, gap {gap:?}");
     let round_count = (burst_size * burst_count) as u32;
-    let status = fs::read_to_string(format!("/proc/{}/status", cluster.get_pid())).unwrap();
-    let memory_lines = status
-        .lines()
-        .filter(|line| line.starts_with("VmRSS") || line.starts_with("RssAnon"));
-    println!(
-        "  bursts of {burst_size}, gap {gap:?}; per round: CPU {:?}, in the busiest thread {:?}, elapsed {:?}, {:.2} wake-ups; {}",
-        cpu_times.iter().sum::<Duration>() / round_count,
-        *cpu_times.iter().max().unwrap() / round_count,
-        service_time / round_count,
-        run_counts.iter().sum::<u64>() as f64 / f64::from(round_count),
-        memory_lines
-            .flat_map(str::split_whitespace)
-            .collect::<Vec<_>>()
-            .join(" "),
-    );
+    for ((cluster, start_totals), mut durations) in clusters.iter().zip(start_totals).zip(durations)
+    {
+        let (cpu_times, run_counts): (Vec<_>, Vec<_>) = (read_thread_totals(cluster).iter())
+            .map(|(path, end)| (end.0 - start_totals[path].0, end.1 - start_totals[path].1))
+            .unzip();
+        let status = fs::read_to_string(format!("/proc/{}/status", cluster.get_pid())).unwrap();
+        let memory_lines = (status.lines())
+            .filter(|line| line.starts_with("VmRSS") || line.starts_with("RssAnon"));
+        durations.sort_unstable();
+        println!(
+            "  {}: per round CPU {:.0?}, {:.2} wake-ups; median burst {:.2?}; {}",
+            cluster.program.display(),
+            cpu_times.iter().sum::<Duration>() / round_count,
+            run_counts.iter().sum::<u64>() as f64 / f64::from(round_count),
+            durations[burst_count / 2],
+            Vec::from_iter(memory_lines.flat_map(str::split_whitespace)).join(" "),
+        );
+    }
 }
 
 #[tokio::test]
 #[ignore = "a benchmark"]
 async fn measure_cost_per_round() {
-    for thread_count in [1, 8] {
-        println!("worker_threads = {thread_count}");
-        let settings =
-            format!("worker_threads = {thread_count}\nlimits.rounds_per_second = 1000000");
-        let mut cluster = Cluster::start(&settings).await;
-        measure_rounds(&mut cluster, 1, 24, Duration::from_millis(250)).await;
-        measure_rounds(&mut cluster, 1, 2000, Duration::from_millis(1)).await;
-        let count = (MAX_POOL_SIZE - cluster.pool.len()) as u16;
-        let message = CoordinatorToSigner::RequestCommitments { count };
-        cluster.coordinator.send_frame(encode_message(&message));
-        while cluster.pool.len() < MAX_POOL_SIZE {
-            cluster.receive_message().await;
-        }
-        measure_rounds(&mut cluster, MAX_POOL_SIZE, 20, Duration::ZERO).await;
+    let programs = env::var_os("FROSTPROOF_SIGNER_PROGRAMS")
+        .unwrap_or(env!("CARGO_BIN_EXE_frostproof-signer").into());
+    let mut clusters = Vec::new();
+    for program in env::split_paths(&programs) {
+        let cluster = clusters.push_mut(Cluster::create("limits.initial_pool_size = 128"));
+        cluster.program = program;
+        cluster.start_signer().await;
     }
+    measure_rounds(&mut clusters, 1, 500, Duration::from_millis(25)).await;
+    measure_rounds(&mut clusters, 128, 30, Duration::ZERO).await;
 }

@@ -103,6 +103,7 @@ pub struct Cluster {
     pub coordinator: Listener,
     pub gateway: Listener,
     pub pool: VecDeque<WireCommitment>,
+    pub program: PathBuf,
     process: Option<(Child, mpsc::UnboundedReceiver<String>)>,
     directory: TempDir,
 }
@@ -130,6 +131,7 @@ impl Cluster {
             gateway: Listener::start(&peers.deployment.gateway_keys[0], gateway),
             peers,
             pool: VecDeque::new(),
+            program: env!("CARGO_BIN_EXE_frostproof-signer").into(),
             process: None,
             directory: tempfile::tempdir().unwrap(),
         };
@@ -168,7 +170,8 @@ impl Cluster {
         // With SIGXFSZ ignored, a write over the file size limit fails as on a full disk.
         let mut child = Command::new("sh")
             .args(["-c", "trap '' XFSZ; exec \"$@\"", "sh"])
-            .args([env!("CARGO_BIN_EXE_frostproof-signer"), "--config"])
+            .arg(&self.program)
+            .arg("--config")
             .arg(self.get_path("signer.toml"))
             .env_remove("RUST_LOG")
             .stdout(Stdio::null())
