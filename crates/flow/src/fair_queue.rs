@@ -102,6 +102,19 @@ impl<Owner: Clone + Eq + Hash, Item> FairQueue<Owner, Item> {
         items.insert(index, (item, cost));
     }
 
+    /// Removes an item that [`Self::push_sorted`] added, if it is still queued.
+    pub fn remove_sorted(&mut self, owner: &Owner, item: &Item)
+    where
+        Item: Ord,
+    {
+        if let Some(lane) = self.lanes.get_mut(owner)
+            && let Ok(index) = lane.items.binary_search_by(|(other, _)| other.cmp(item))
+            && let Some((_, cost)) = lane.items.remove(index)
+        {
+            self.refund_lane(owner, 1, cost);
+        }
+    }
+
     /// Returns what `pop` would return, without charging its owner.
     pub fn peek(&mut self) -> Option<(&Owner, &Item)> {
         self.advance_rotation();

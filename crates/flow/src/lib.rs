@@ -2,10 +2,14 @@
 //!
 //! Nothing here performs I/O or reads a clock, and the crate depends on no other.
 
+mod circuit_breaker;
 mod cost;
 mod fair_queue;
 mod latency;
+mod timers;
 
+pub use circuit_breaker::CircuitBreaker;
 pub use cost::{Cost, ROUND_COST, compute_cost};
 pub use fair_queue::FairQueue;
 pub use latency::{LatencyEstimator, compute_outlier_threshold};
+pub use timers::Timers;

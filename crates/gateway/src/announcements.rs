@@ -1,36 +1,72 @@
-//! Tells signers and coordinators about committed exclusions and bans.
+//! Tells signers and coordinators about a new term, and about committed exclusions and bans.
 
-use std::collections::HashMap;
+use std::{
+    collections::{BTreeSet, HashMap},
+    time::Duration,
+};
 
 use frostproof_protocol::{
     Hash, PublicKey,
     wire::{GatewayToCoordinator, GatewayToSigner, MAX_EVIDENCE_FETCH_COUNT},
 };
-use frostproof_store::{BanRecord, ExclusionRecord, StoreReader};
+use frostproof_store::{BanRecord, ExclusionRecord};
 
-use crate::context::{Context, Output};
+use crate::{
+    Document,
+    context::{Context, Output},
+};
 
 /// How often a signer may fetch each announced bundle on one link.
 const FETCHES_PER_BUNDLE: usize = 4;
 
+/// Each announcement of a term wakes a signer, which then resends its headers. Spread out, thousands
+/// of them leave the machine's cores to the new leader's first commits.
+const ANNOUNCEMENTS_PER_MILLISECOND: usize = 16;
+
+#[derive(Default)]
 pub(crate) struct Announcements {
-    reader: StoreReader,
+    /// Connected signers that have not been told of this term.
+    unannounced_signers: BTreeSet<PublicKey>,
+    next_announcement_at: Duration,
     bans: Vec<BanRecord>,
     exclusions: Vec<ExclusionRecord>,
-    /// The exclusions of each signer's groups.
-    evidence_ids_by_signer: HashMap<PublicKey, Vec<Hash>>,
+    /// The exclusions of each signer's groups, as indexes into `exclusions`.
+    exclusions_by_signer: HashMap<PublicKey, Vec<usize>>,
     remaining_fetch_counts: HashMap<PublicKey, usize>,
 }
 
 impl Announcements {
-    pub(crate) fn new(reader: StoreReader) -> Self {
-        Self {
-            reader,
-            bans: Vec::new(),
-            exclusions: Vec::new(),
-            evidence_ids_by_signer: HashMap::new(),
-            remaining_fetch_counts: HashMap::new(),
+    pub(crate) fn start_term(&mut self, context: &Context) {
+        self.unannounced_signers = context.connected_signers.clone();
+    }
+
+    pub(crate) fn get_next_timeout(&self) -> Option<Duration> {
+        (!self.unannounced_signers.is_empty()).then_some(self.next_announcement_at)
+    }
+
+    pub(crate) fn handle_timeout(&mut self, context: &mut Context, term: u64) {
+        if context.now.monotonic < self.next_announcement_at {
+            return;
         }
+        self.next_announcement_at = context.now.monotonic + Duration::from_millis(1);
+        for _ in 0..ANNOUNCEMENTS_PER_MILLISECOND {
+            if let Some(&key) = self.unannounced_signers.first() {
+                context
+                    .outputs
+                    .push_back(self.announce_to_signer(key, term));
+            }
+        }
+    }
+
+    /// Returns an announcement that must precede `output`, so that its answer comes to this leader.
+    pub(crate) fn announce_before(&mut self, output: &Output, term: u64) -> Option<Output> {
+        let Output::SendDocument(keys, Document::Case(_)) = output else {
+            return None;
+        };
+        let key = keys
+            .iter()
+            .find(|key| self.unannounced_signers.contains(key))?;
+        Some(self.announce_to_signer(*key, term))
     }
 
     pub(crate) fn add_exclusion(&mut self, context: &mut Context, record: ExclusionRecord) {
@@ -39,13 +75,17 @@ impl Announcements {
             .manifest
             .get_group_by_hash(&record.key.descriptor_hash)
         {
-            self.send_evidence(
-                context,
+            context.send_document(
                 context.list_connected_members(group, 0),
-                &record.evidence_id,
+                name_exclusion(&record),
             );
         }
-        index_exclusion(&mut self.evidence_ids_by_signer, context, &record);
+        index_exclusion(
+            &mut self.exclusions_by_signer,
+            context,
+            self.exclusions.len(),
+            &record,
+        );
         self.exclusions.push(record);
     }
 
@@ -53,18 +93,17 @@ impl Announcements {
         context.send_to_all_coordinators(&GatewayToCoordinator::Banned {
             coordinator_key: record.coordinator_key,
         });
-        self.send_evidence(
-            context,
+        context.send_document(
             context.connected_signers.iter().copied().collect(),
-            &record.evidence_id,
+            name_ban(&record),
         );
         self.bans.push(record);
     }
 
     pub(crate) fn rebuild_index(&mut self, context: &Context) {
-        self.evidence_ids_by_signer.clear();
-        for record in &self.exclusions {
-            index_exclusion(&mut self.evidence_ids_by_signer, context, record);
+        self.exclusions_by_signer.clear();
+        for (index, record) in self.exclusions.iter().enumerate() {
+            index_exclusion(&mut self.exclusions_by_signer, context, index, record);
         }
     }
 
@@ -82,11 +121,18 @@ impl Announcements {
         }
     }
 
-    pub(crate) fn announce_to_signer(&mut self, context: &mut Context, key: PublicKey, term: u64) {
-        let evidence_ids: Vec<Hash> = self.iter_evidence_ids(&key).collect();
+    pub(crate) fn announce_to_signer(&mut self, key: PublicKey, term: u64) -> Output {
+        self.unannounced_signers.remove(&key);
+        let exclusion_ids = self.iter_exclusions(&key).map(|record| record.evidence_id);
+        let evidence_ids = Vec::from_iter(
+            self.bans
+                .iter()
+                .map(|ban| ban.evidence_id)
+                .chain(exclusion_ids),
+        );
         self.remaining_fetch_counts
             .insert(key, evidence_ids.len() * FETCHES_PER_BUNDLE);
-        context.send_to_signers(vec![key], GatewayToSigner::Leader { term, evidence_ids });
+        Output::SendToSigner(key, GatewayToSigner::Leader { term, evidence_ids })
     }
 
     /// A signer that has used up its fetches is disconnected, and gets new ones with its next link.
@@ -96,6 +142,10 @@ impl Announcements {
         signer: PublicKey,
         evidence_ids: &[Hash],
     ) {
+        // The fetch was meant for an earlier term, and the announcement will cause another.
+        if self.unannounced_signers.contains(&signer) {
+            return;
+        }
         for evidence_id in evidence_ids.iter().take(MAX_EVIDENCE_FETCH_COUNT) {
             let Some(remaining_count) = self
                 .remaining_fetch_counts
@@ -106,57 +156,53 @@ impl Announcements {
             };
             *remaining_count -= 1;
             // A bundle contains the message, which only the group's members may read.
-            if self
-                .iter_evidence_ids(&signer)
-                .any(|permitted| permitted == *evidence_id)
-            {
-                self.send_evidence(context, vec![signer], evidence_id);
+            let exclusion = self
+                .iter_exclusions(&signer)
+                .find(|record| record.evidence_id == *evidence_id);
+            let ban = self
+                .bans
+                .iter()
+                .find(|record| record.evidence_id == *evidence_id);
+            if let Some(document) = exclusion.map(name_exclusion).or(ban.map(name_ban)) {
+                context.send_document(vec![signer], document);
             }
         }
     }
 
-    fn iter_evidence_ids(&self, signer: &PublicKey) -> impl Iterator<Item = Hash> {
-        let exclusions = self
-            .evidence_ids_by_signer
-            .get(signer)
-            .into_iter()
-            .flatten()
-            .copied();
-        self.bans
-            .iter()
-            .map(|ban| ban.evidence_id)
-            .chain(exclusions)
-    }
-
-    fn send_evidence(&self, context: &mut Context, signers: Vec<PublicKey>, evidence_id: &Hash) {
-        if signers.is_empty() {
-            return;
-        }
-        match self.reader.get_evidence(evidence_id) {
-            Ok(Some(evidence)) => {
-                context.send_to_signers(signers, GatewayToSigner::Evidence(evidence))
-            }
-            Ok(None) => {
-                tracing::error!(%evidence_id, "a committed bundle is missing from the store")
-            }
-            Err(error) => tracing::error!(%evidence_id, %error, "cannot read a bundle"),
-        }
+    fn iter_exclusions(&self, signer: &PublicKey) -> impl Iterator<Item = &ExclusionRecord> {
+        (self.exclusions_by_signer.get(signer).into_iter().flatten())
+            .map(|index| &self.exclusions[*index])
     }
 }
 
 fn index_exclusion(
-    index: &mut HashMap<PublicKey, Vec<Hash>>,
+    exclusions_by_signer: &mut HashMap<PublicKey, Vec<usize>>,
     context: &Context,
+    index: usize,
     record: &ExclusionRecord,
 ) {
     let group = context
         .manifest
         .get_group_by_hash(&record.key.descriptor_hash);
     for member in group.iter().flat_map(|group| &group.descriptor.members) {
-        index
+        exclusions_by_signer
             .entry(member.operator_key)
             .or_default()
-            .push(record.evidence_id);
+            .push(index);
+    }
+}
+
+fn name_exclusion(record: &ExclusionRecord) -> Document {
+    Document::Evidence {
+        evidence_id: record.evidence_id,
+        descriptor_hash: Some(record.key.descriptor_hash),
+    }
+}
+
+fn name_ban(record: &BanRecord) -> Document {
+    Document::Evidence {
+        evidence_id: record.evidence_id,
+        descriptor_hash: None,
     }
 }
 

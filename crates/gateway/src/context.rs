@@ -7,12 +7,12 @@ use std::{
 };
 
 use frostproof_protocol::{
-    Group, Hash, Manifest, PublicKey,
+    Group, Hash, Manifest, PublicKey, RequestId,
     wire::{GatewayToCoordinator, GatewayToSigner},
 };
-use frostproof_store::Command;
+use frostproof_store::{Command, Outcome, RequestResult, StoreReader};
 
-use crate::Metrics;
+use crate::{Document, Metrics};
 
 /// Timers use `monotonic`. Only request deadlines and stored timestamps use `unix_ms`.
 #[derive(Clone, Copy, Debug)]
@@ -26,7 +26,9 @@ pub enum Output {
     /// The driver retries until the command is committed or the term ends.
     Propose(Box<Command>),
     SendToCoordinator(PublicKey, GatewayToCoordinator),
-    SendToSigners(Vec<PublicKey>, GatewayToSigner),
+    SendToSigner(PublicKey, GatewayToSigner),
+    /// May be delayed behind later outputs, but overtakes none.
+    SendDocument(Vec<PublicKey>, Document),
     /// The driver closes the peer's link and then reports the disconnect.
     Disconnect(PublicKey),
 }
@@ -34,6 +36,8 @@ pub enum Output {
 pub(crate) struct Context {
     pub(crate) manifest: Arc<Manifest>,
     pub(crate) metrics: Metrics,
+    /// Only for what the store keeps in memory.
+    pub(crate) reader: StoreReader,
     pub(crate) now: Now,
     pub(crate) outputs: VecDeque<Output>,
     pub(crate) connected_coordinators: BTreeSet<PublicKey>,
@@ -46,6 +50,17 @@ pub(crate) struct Context {
 impl Context {
     pub(crate) fn propose(&mut self, command: Command) {
         self.outputs.push_back(Output::Propose(Box::new(command)));
+    }
+
+    pub(crate) fn propose_result(&mut self, request_id: RequestId, result: RequestResult) {
+        let outcome = Outcome {
+            finished_at_unix_ms: self.now.unix_ms,
+            result,
+        };
+        self.propose(Command::Finish {
+            request_id,
+            outcome,
+        });
     }
 
     pub(crate) fn send_to_coordinator(&mut self, key: PublicKey, message: GatewayToCoordinator) {
@@ -63,9 +78,9 @@ impl Context {
         self.outputs.extend(outputs);
     }
 
-    pub(crate) fn send_to_signers(&mut self, keys: Vec<PublicKey>, message: GatewayToSigner) {
+    pub(crate) fn send_document(&mut self, keys: Vec<PublicKey>, document: Document) {
         if !keys.is_empty() {
-            self.outputs.push_back(Output::SendToSigners(keys, message));
+            self.outputs.push_back(Output::SendDocument(keys, document));
         }
     }
 

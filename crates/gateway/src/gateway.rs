@@ -1,4 +1,4 @@
-//! The state machine of the gateway leader.
+//! The state machine of a gateway.
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque},
@@ -11,26 +11,30 @@ use frostproof_protocol::{
     wire::{CoordinatorToGateway, MAX_SLOW_SIGNER_COUNT, SignerToGateway, SlowSigner},
 };
 use frostproof_store::{ClusterView, CoordinatorView, SlowSignerView, StoreEvent, StoreReader};
+use tokio::sync::mpsc::UnboundedReceiver;
 
 use crate::{
-    Metrics, Now, Output, Verdict, Verification,
+    Metrics, Now, Output, Reachability, StalledGroup, Verdict, Verification,
     announcements::Announcements,
     blame::Blame,
     context::Context,
     dispatch::{Answer, Dispatcher},
+    handover::{Handover, Stall},
+    verification::{Check, CheckResult},
 };
 
-/// Lives for one term of leadership, and holds nothing that a new leader cannot rebuild.
+/// Starts as a follower's standby, which tracks the store, the links and the coordinators'
+/// heartbeats and has no outputs. So `start_term` takes no time however much is pending. It leads
+/// for one term, after which the driver replaces it.
 ///
-/// The driver passes the initial events of a store subscription, then `handle_connect` for each
-/// live link, and from then on every store event and link event in order. After any input it
+/// The driver passes every store event and link event in order. After any input it
 /// drains `poll_output` and `poll_verification`, and it calls `handle_timeout` at
 /// `get_next_timeout`. Verdicts may return late and in any order. Peers are told of a change only
 /// when its store event arrives, so no message precedes the commit that it depends on.
 pub struct Gateway {
-    term: u64,
+    term: Option<u64>,
+    handover: Handover,
     context: Context,
-    reader: StoreReader,
     dispatcher: Dispatcher,
     blame: Blame,
     announcements: Announcements,
@@ -45,16 +49,19 @@ struct CoordinatorReport {
 }
 
 impl Gateway {
+    /// Takes over the store's subscription, and returns its further events. `peers` have live links.
     pub fn new(
-        term: u64,
         manifest: Arc<Manifest>,
         reader: StoreReader,
         metrics: Metrics,
         now: Now,
-    ) -> Self {
+        peers: impl Iterator<Item = PublicKey>,
+    ) -> (Self, UnboundedReceiver<StoreEvent>) {
+        let subscription = reader.subscribe();
         let context = Context {
             manifest,
             metrics,
+            reader,
             now,
             outputs: VecDeque::new(),
             connected_coordinators: BTreeSet::new(),
@@ -62,29 +69,58 @@ impl Gateway {
             excluded_masks: HashMap::new(),
             banned_coordinators: HashSet::new(),
         };
-        Self {
-            term,
+        let mut handover = Handover::default();
+        handover.index_signers(&context);
+        let mut gateway = Self {
+            term: None,
+            handover,
             context,
             dispatcher: Dispatcher::new(),
             blame: Blame::new(),
-            announcements: Announcements::new(reader.clone()),
-            reader,
+            announcements: Announcements::default(),
             reports: BTreeMap::new(),
+        };
+        for event in subscription.initial_events {
+            gateway.handle_store_event(now, event);
         }
+        peers.for_each(|peer| gateway.handle_connect(now, peer));
+        (gateway, subscription.events)
+    }
+
+    pub fn start_term(&mut self, now: Now, term: u64) {
+        assert!(
+            self.term.replace(term).is_none(),
+            "a gateway state machine leads once"
+        );
+        self.context.now = now;
+        self.context.outputs.clear();
+        for key in self.context.connected_coordinators.clone() {
+            self.announce_to_coordinator(key);
+        }
+        self.announcements.start_term(&self.context);
+        self.dispatcher.start_term(&self.context);
     }
 
     pub fn handle_manifest(&mut self, manifest: Arc<Manifest>) {
         self.context.manifest = manifest;
         self.announcements.rebuild_index(&self.context);
+        self.handover.index_signers(&self.context);
+        let manifest = self.context.manifest.clone();
+        for group in manifest.get_groups().values().filter(|group| group.retired) {
+            self.dispatcher
+                .refuse_if_group_unsignable(&mut self.context, group.get_id());
+        }
     }
 
     pub fn handle_store_event(&mut self, now: Now, event: StoreEvent) {
         let context = &mut self.context;
         context.now = now;
         match event {
-            StoreEvent::Accepted { request, .. } => self.dispatcher.add_request(context, request),
+            StoreEvent::Accepted {
+                sequence, request, ..
+            } => self.dispatcher.add_request(context, sequence, request),
             StoreEvent::Finished { request_id, .. } => {
-                self.dispatcher.remove_request(context, request_id, None)
+                self.dispatcher.handle_finished(context, request_id)
             }
             StoreEvent::CaseOpened(record) => {
                 self.dispatcher
@@ -93,7 +129,7 @@ impl Gateway {
             }
             StoreEvent::CaseClosed(key) => {
                 if let Some(request_id) = self.blame.handle_case_closed(context, key) {
-                    self.dispatcher.release_hold(request_id);
+                    self.dispatcher.release_hold(context, request_id);
                 }
             }
             StoreEvent::Excluded(record) => {
@@ -103,7 +139,8 @@ impl Gateway {
                     .or_default() |= 1 << record.key.member;
                 self.blame
                     .discard_proposed_cases(context, |key| key.accused == record.key);
-                self.dispatcher.handle_exclusion(context, &record.group);
+                self.dispatcher
+                    .refuse_if_group_unsignable(context, &record.group);
                 self.announcements.add_exclusion(context, record);
             }
             StoreEvent::Banned(record) => {
@@ -111,7 +148,8 @@ impl Gateway {
                 self.blame.discard_proposed_cases(context, |key| {
                     key.coordinator_key == record.coordinator_key
                 });
-                self.dispatcher.remove_coordinator(&record.coordinator_key);
+                self.dispatcher
+                    .remove_coordinator(context, &record.coordinator_key);
                 let coordinator_key = record.coordinator_key;
                 self.announcements.add_ban(context, record);
                 context.connected_coordinators.remove(&coordinator_key);
@@ -132,18 +170,26 @@ impl Gateway {
         {
             Some(Role::Coordinator) if !context.banned_coordinators.contains(&peer) => {
                 context.connected_coordinators.insert(peer);
-                self.announcements
-                    .announce_to_coordinator(context, peer, self.term);
-                self.blame.send_cases_to_coordinator(context, peer);
                 self.dispatcher.add_coordinator(context, peer);
+                self.announce_to_coordinator(peer);
             }
             Some(Role::Signer) => {
                 context.connected_signers.insert(peer);
-                self.announcements
-                    .announce_to_signer(context, peer, self.term);
-                self.blame.send_cases_to_signer(context, peer);
+                self.handover.record_link(context, &peer, true);
+                if let Some(term) = self.term {
+                    (context.outputs).push_back(self.announcements.announce_to_signer(peer, term));
+                    self.blame.send_cases_to_signer(context, peer);
+                }
             }
             Some(Role::Coordinator | Role::Gateway) | None => {}
+        }
+    }
+
+    fn announce_to_coordinator(&mut self, key: PublicKey) {
+        if let Some(term) = self.term {
+            self.announcements
+                .announce_to_coordinator(&mut self.context, key, term);
+            self.blame.send_cases_to_coordinator(&mut self.context, key);
         }
     }
 
@@ -152,7 +198,8 @@ impl Gateway {
         self.context.connected_signers.remove(&peer);
         self.context.connected_coordinators.remove(&peer);
         self.reports.remove(&peer);
-        self.dispatcher.remove_coordinator(&peer);
+        self.dispatcher.remove_coordinator(&self.context, &peer);
+        self.handover.record_link(&self.context, &peer, false);
     }
 
     pub fn handle_coordinator_message(
@@ -163,11 +210,24 @@ impl Gateway {
     ) {
         let context = &mut self.context;
         context.now = now;
-        if !context.connected_coordinators.contains(&sender) {
+        let Some(index) = self.dispatcher.record_message(context, &sender) else {
             return;
-        }
-        self.dispatcher.record_message(context, &sender);
+        };
         match message {
+            CoordinatorToGateway::Heartbeat { ready_signer_count } => {
+                self.reports.entry(sender).or_default().ready_signer_count = ready_signer_count;
+                self.dispatcher
+                    .handle_heartbeat(context, index, ready_signer_count, None);
+            }
+            CoordinatorToGateway::Status {
+                ready_signer_count,
+                credit,
+            } => {
+                self.reports.entry(sender).or_default().ready_signer_count = ready_signer_count;
+                self.dispatcher
+                    .handle_heartbeat(context, index, ready_signer_count, Some(credit));
+            }
+            _ if self.term.is_none() => {}
             CoordinatorToGateway::Signed {
                 request_id,
                 signature,
@@ -175,7 +235,7 @@ impl Gateway {
                 attempts,
             } => {
                 let answer = Answer {
-                    sender,
+                    coordinator_index: index,
                     request_id,
                     signature,
                     attempt_count,
@@ -189,19 +249,28 @@ impl Gateway {
                 declines,
             } => self
                 .dispatcher
-                .handle_declines(context, sender, request_id, &declines),
-            CoordinatorToGateway::Unable { request_id }
-            | CoordinatorToGateway::Blocked { request_id, .. } => {
-                self.dispatcher.handle_failure(context, sender, request_id)
+                .handle_declines(context, index, request_id, &declines),
+            CoordinatorToGateway::Unable { request_id } => {
+                self.dispatcher
+                    .handle_blocked(context, index, request_id, 0, &[])
+            }
+            CoordinatorToGateway::Blocked {
+                request_id,
+                offline_mask,
+                declined_mask,
+                declines,
+                ..
+            } => {
+                let mask = offline_mask | declined_mask;
+                self.dispatcher
+                    .handle_blocked(context, index, request_id, mask, &declines);
             }
             CoordinatorToGateway::Transcript(transcript) => {
                 self.blame.submit_transcript(context, sender, *transcript)
             }
-            CoordinatorToGateway::Retained { .. } => {}
-            CoordinatorToGateway::Heartbeat { ready_signer_count }
-            | CoordinatorToGateway::Status {
-                ready_signer_count, ..
-            } => self.reports.entry(sender).or_default().ready_signer_count = ready_signer_count,
+            CoordinatorToGateway::Retained { request_ids } => {
+                self.dispatcher.handle_retained(context, index, request_ids)
+            }
             CoordinatorToGateway::SlowSigners(mut slow_signers) => {
                 slow_signers.truncate(MAX_SLOW_SIGNER_COUNT);
                 self.reports.entry(sender).or_default().slow_signers = slow_signers;
@@ -212,7 +281,7 @@ impl Gateway {
     pub fn handle_signer_message(&mut self, now: Now, sender: PublicKey, message: SignerToGateway) {
         let context = &mut self.context;
         context.now = now;
-        if !context.connected_signers.contains(&sender) {
+        if self.term.is_none() || !context.connected_signers.contains(&sender) {
             return;
         }
         match message {
@@ -230,7 +299,7 @@ impl Gateway {
                 self.blame.submit_equivocation(context, sender, proof)
             }
             SignerToGateway::Exclusion(bundle) => {
-                if self.reader.get_command_version() >= 2 {
+                if context.reader.get_command_version() >= 2 {
                     self.blame.submit_exclusion(context, sender, bundle)
                 }
             }
@@ -241,40 +310,99 @@ impl Gateway {
     }
 
     pub fn handle_timeout(&mut self, now: Now) {
+        let Some(term) = self.term else { return };
         self.context.now = now;
         self.dispatcher.handle_timeout(&mut self.context);
         self.blame.handle_timeout(&mut self.context);
+        self.announcements.handle_timeout(&mut self.context, term);
     }
 
     /// Returns a monotonic time, which may be in the past.
     pub fn get_next_timeout(&self) -> Option<Duration> {
-        let dispatch_timeout = self.dispatcher.get_next_timeout(self.context.now.monotonic);
-        [dispatch_timeout, self.blame.get_next_timeout()]
-            .into_iter()
-            .flatten()
-            .min()
+        self.term?;
+        [
+            self.dispatcher.get_next_timeout(&self.context),
+            self.blame.get_next_timeout(),
+            self.announcements.get_next_timeout(),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
+        let Some(term) = self.term else {
+            self.context.outputs.clear();
+            return None;
+        };
         if self.context.outputs.is_empty() {
             self.dispatcher.dispatch_requests(&mut self.context);
         }
-        self.context.outputs.pop_front()
+        (self
+            .announcements
+            .announce_before(self.context.outputs.front()?, term))
+        .or_else(|| self.context.outputs.pop_front())
     }
 
     pub fn poll_verification(&mut self) -> Option<Verification> {
-        self.dispatcher.poll_verification()
+        let check = (self.dispatcher.poll_check().map(Check::Signature))
+            .or_else(|| Some(Check::Shares(Box::new(self.blame.poll_judgement()?))));
+        check.map(Verification)
     }
 
     /// `verdict` must come from a verification of this instance, and not of an earlier term's.
     pub fn handle_verdict(&mut self, now: Now, verdict: Verdict) {
         self.context.now = now;
-        self.dispatcher.handle_verdict(&mut self.context, verdict);
+        match verdict.0 {
+            CheckResult::Signature(verdict) => {
+                self.dispatcher.handle_verdict(&mut self.context, verdict)
+            }
+            CheckResult::Shares(verdict) => self.blame.handle_verdict(&mut self.context, *verdict),
+        }
     }
 
-    /// Returns whether requests are pending while no coordinator responds.
-    pub fn is_isolated(&self, now: Now) -> bool {
-        self.dispatcher.is_isolated(now.monotonic)
+    pub fn list_stalled_groups(&self) -> impl Iterator<Item = StalledGroup> {
+        self.dispatcher.list_stalled_groups()
+    }
+
+    /// A follower's driver reports this to the leader.
+    pub fn update_reachability(&mut self, now: Now) -> &Reachability {
+        let coordinators = self.dispatcher.list_reachable_coordinators(now.monotonic);
+        self.handover.update_reachability(coordinators)
+    }
+
+    /// Returns the node index of a follower that should lead instead. The leader's driver calls it
+    /// every [`REACHABILITY_INTERVAL`](crate::REACHABILITY_INTERVAL), with the followers' reports.
+    pub fn select_successor(
+        &mut self,
+        now: Now,
+        own_index: usize,
+        reports: Vec<(usize, Reachability)>,
+    ) -> Option<usize> {
+        self.context.now = now;
+        self.update_reachability(now);
+        let (dispatcher, manifest) = (&self.dispatcher, &self.context.manifest);
+        let isolation = dispatcher.is_isolated(now.monotonic).then_some(Stall {
+            needs_coordinator: true,
+            group: None,
+            age: Duration::ZERO,
+        });
+        let groups = dispatcher.list_stalled_groups().map(|stalled| Stall {
+            needs_coordinator: true,
+            group: manifest.get_group(&stalled.group).map(Arc::as_ref),
+            age: Duration::from_millis(now.unix_ms.saturating_sub(stalled.since_unix_ms)),
+        });
+        let cases = self
+            .blame
+            .iter_overdue_cases()
+            .map(|descriptor_hash| Stall {
+                needs_coordinator: false,
+                group: manifest.get_group_by_hash(descriptor_hash).map(Arc::as_ref),
+                age: Duration::ZERO,
+            });
+        let stalls = isolation.into_iter().chain(groups).chain(cases);
+        self.handover
+            .select_successor(&self.context, own_index, reports, stalls)
     }
 
     pub fn create_cluster_view(&self) -> ClusterView {

@@ -12,6 +12,8 @@ use prometheus_client::{
 pub struct Metrics {
     pub dispatches: Counter,
     pub redispatches: Counter,
+    pub adopted_requests: Counter,
+    pub accepted_links: Counter,
     pub invalid_results: Counter,
     pub coordinator_demotions: Counter,
     pub share_verifications: Counter,
@@ -43,6 +45,16 @@ impl Metrics {
                 "redispatches",
                 "Dispatches after a request's first",
                 &metrics.redispatches,
+            ),
+            (
+                "adopted_requests",
+                "Requests that a coordinator kept from an earlier leader or link",
+                &metrics.adopted_requests,
+            ),
+            (
+                "gateway_accepted_links",
+                "Links that signers and coordinators have opened",
+                &metrics.accepted_links,
             ),
             (
                 "invalid_results",

@@ -111,13 +111,16 @@ impl Interceptor<CoordinatorRole> for CrashPoints {
 
 impl frostproof_gateway::Hooks for CrashPoints {
     fn handle_output(&mut self, output: &frostproof_gateway::Output) {
-        use frostproof_gateway::Output::{Propose, SendToCoordinator, SendToSigners};
+        use frostproof_gateway::{
+            Document,
+            Output::{Propose, SendDocument, SendToCoordinator},
+        };
 
         let name = match output {
             SendToCoordinator(_, GatewayToCoordinator::Leader { .. }) => Some("announce_term"),
             SendToCoordinator(_, GatewayToCoordinator::Dispatch(_)) => Some("send_dispatch"),
-            SendToSigners(_, GatewayToSigner::Case(_)) => Some("send_case"),
-            SendToSigners(_, GatewayToSigner::Evidence(_)) => Some("send_evidence"),
+            SendDocument(_, Document::Case(_)) => Some("send_case"),
+            SendDocument(_, Document::Evidence { .. }) => Some("send_evidence"),
             Propose(command) => match **command {
                 Command::Finish { .. } => Some("propose_result"),
                 Command::OpenCase(_) => Some("propose_case"),

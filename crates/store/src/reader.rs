@@ -9,9 +9,9 @@ use frostproof_protocol::{Evidence, Hash, Name, RequestId, Statement};
 use tokio::sync::watch;
 
 use crate::{
-    BanRecord, ExclusionRecord, GroupBinding, Outcome, PendingLoad, PriorityLoads, RequestStatus,
-    Subscription, TokenRecord, Totals, backend::Backend, keys::Table, records::StoredHeader,
-    working_set::WorkingSet,
+    BanRecord, CaseKey, CaseRecord, ExclusionRecord, GroupBinding, Outcome, PendingLoad,
+    PriorityLoads, RequestStatus, Subscription, TokenRecord, Totals, backend::Backend, keys::Table,
+    records::StoredHeader, working_set::WorkingSet,
 };
 
 /// Methods that return `io::Result` may read the disk; the others use memory only.
@@ -106,6 +106,10 @@ impl StoreReader {
 
     pub fn get_totals(&self) -> Totals {
         self.lock().totals
+    }
+
+    pub fn get_open_case(&self, key: &CaseKey) -> Option<Arc<CaseRecord>> {
+        self.lock().cases.get(key).cloned()
     }
 
     pub fn get_open_case_count(&self) -> usize {

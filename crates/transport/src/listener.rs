@@ -10,6 +10,7 @@ use std::{
 
 use rustls::ServerConfig;
 use tokio::{
+    runtime::Handle,
     sync::{OwnedSemaphorePermit, Semaphore, mpsc},
     time::Instant,
 };
@@ -17,7 +18,11 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     Acceptor, BoxedStream, Identity, Link, LinkEvent, LinkOptions, PeerKey, TaskGuard, TcpAcceptor,
-    connection::Connection, error::LinkError, get_max_unauthenticated_connections, handshake,
+    connection::Connection,
+    error::LinkError,
+    get_max_unauthenticated_connections,
+    handshake::{self, Session},
+    tcp::move_to_current_runtime,
 };
 
 /// `accept` fails without blocking while the process has no free file descriptor.
@@ -33,6 +38,11 @@ pub type Authorizer = Arc<dyn Fn(&PeerKey) -> bool + Send + Sync>;
 pub trait EventRouter: Send + Sync + 'static {
     /// Called once for each link.
     fn select_channel(&self, key: &PeerKey) -> &mpsc::Sender<LinkEvent>;
+
+    /// Returns the runtime that serves the link after its handshake, if not the listener's.
+    fn select_runtime(&self, _key: &PeerKey) -> Option<&Handle> {
+        None
+    }
 }
 
 impl EventRouter for mpsc::Sender<LinkEvent> {
@@ -171,12 +181,31 @@ impl Listener {
             &self.options,
             handshake::accept_session(stream, self.config.clone(), &self.options),
         );
-        let connection = match cancellation.run_until_cancelled(handshake).await {
-            Some(Ok(session)) => Connection::new(session, &self.options),
+        let mut session = match cancellation.run_until_cancelled(handshake).await {
+            Some(Ok(session)) => session,
             Some(Err(error)) => return self.log_handshake_failure(address, &error),
             None => return,
         };
         drop(handshake_permit);
+        let Some(runtime) = self.events.select_runtime(&session.peer_key).cloned() else {
+            return self.serve_session(session, address, cancellation).await;
+        };
+        runtime.spawn(async move {
+            session.stream = match move_to_current_runtime(session.stream) {
+                Ok(stream) => stream,
+                Err(error) => return self.log_handshake_failure(address, &error.into()),
+            };
+            self.serve_session(session, address, cancellation).await;
+        });
+    }
+
+    async fn serve_session(
+        &self,
+        session: Session,
+        address: SocketAddr,
+        cancellation: CancellationToken,
+    ) {
+        let connection = Connection::new(session, &self.options);
         let link = connection.get_link().clone();
         self.insert_link(&link);
         // The key may have been revoked between the handshake and the insertion.

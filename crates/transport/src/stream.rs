@@ -1,11 +1,11 @@
 //! The byte streams under TLS. Production uses TCP; tests substitute delayed or simulated streams.
 
-use std::{io, net::SocketAddr, pin::Pin};
+use std::{any::Any, io, net::SocketAddr, pin::Pin};
 
 use tokio::io::{AsyncRead, AsyncWrite};
 
 /// A reliable, ordered stream of bytes.
-pub trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
+pub trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin + Any {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin + 'static> ByteStream for T {}
 

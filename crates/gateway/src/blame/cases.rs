@@ -2,15 +2,16 @@
 
 use std::{sync::Arc, time::Duration};
 
-use frostproof_evidence::{ProvenInvalid, Verdict, judge_share, verify_accusation};
+use frostproof_evidence::{ProvenInvalid, verify_accusation};
+use frostproof_flow::compute_cost;
 use frostproof_protocol::{
-    Accusation, ExclusionBundle, Group, Hash, PublicKey, Signed,
-    wire::{CaseAnswer, GatewayToCoordinator, GatewayToSigner},
+    Accusation, ExclusionBundle, Group, Hash, PublicKey, Signed, Transcript,
+    wire::{CaseAnswer, GatewayToCoordinator},
 };
-use frostproof_store::{CaseKey, CaseRecord, Command};
+use frostproof_store::{CaseKey, CaseRecord, Command, MemberKey};
 
-use super::Blame;
-use crate::context::Context;
+use super::{Blame, Judgement, Source};
+use crate::{Document, context::Context};
 
 /// After f + 1 accusations, the time that the other members have to show equivocation (P6).
 const OBJECTION_TIMEOUT: Duration = Duration::from_millis(100);
@@ -28,7 +29,9 @@ pub(super) struct CaseState {
     /// These two masks include the accused, whose answer is never awaited.
     accuser_mask: u64,
     answered_mask: u64,
-    resend_interval: Duration,
+    send_count: u32,
+    /// Whether it has waited once for another case of the same member.
+    was_deferred: bool,
 }
 
 impl CaseState {
@@ -42,7 +45,8 @@ impl CaseState {
             accusations: Vec::new(),
             accuser_mask: accused_mask,
             answered_mask: accused_mask,
-            resend_interval: MIN_RESEND_INTERVAL,
+            send_count: 0,
+            was_deferred: false,
         }
     }
 
@@ -55,42 +59,123 @@ impl CaseState {
         }
     }
 
-    fn create_message(&self) -> GatewayToSigner {
-        GatewayToSigner::Case(Box::new(self.record.case.clone()))
-    }
-
     fn is_collecting(&self) -> bool {
-        self.is_committed && !self.is_decided && self.conviction.is_some()
+        self.send_count > 0 && !self.is_decided && self.conviction.is_some()
     }
 }
 
 impl Blame {
-    /// Sends the case to the members that have not accused. The accused gets it once.
-    pub(super) fn send_case(&mut self, context: &mut Context, key: CaseKey) {
-        let Some(case) = self.cases.get_mut(&key).filter(|case| !case.is_decided) else {
-            return;
-        };
-        let is_first_send = case.resend_interval == MIN_RESEND_INTERVAL;
-        self.send_timers
-            .set(key, context.now.monotonic + case.resend_interval);
-        case.resend_interval = (case.resend_interval * 2).min(MAX_RESEND_INTERVAL);
-        let Some(group) = find_group(context, &key) else {
-            return;
-        };
-        self.verification_budget
-            .add_tokens(context.now.monotonic, -1.0);
-        if case.conviction.is_none() {
-            context.metrics.share_verifications.inc();
-            let Verdict::Invalid(conviction) = judge_share(&group, &case.record.case.proof) else {
-                return tracing::error!(case = %case.record.case_id, "a stored case does not satisfy B1");
-            };
-            case.conviction = Some(conviction);
+    /// One exclusion closes all cases of the member, so a further case first waits for that outcome.
+    pub(super) fn queue_case(&mut self, now: Duration, key: CaseKey) {
+        let has_sent_case = self
+            .iter_member_cases(key.accused)
+            .any(|(_, case)| case.send_count > 0);
+        let case = self.cases.get_mut(&key).expect("a timer belongs to a case");
+        if case.send_count == 0 && has_sent_case && !std::mem::replace(&mut case.was_deferred, true)
+        {
+            return self.send_timers.set(key, now + MIN_RESEND_INTERVAL);
         }
-        let skipped_mask = if is_first_send { 0 } else { case.accuser_mask };
-        context.send_to_signers(
-            context.list_connected_members(&group, skipped_mask),
-            case.create_message(),
+        case.send_count = case.send_count.saturating_add(1);
+        let cost = compute_cost(case.record.case.proof.package.message.len());
+        self.due_cases
+            .push_back(key.accused.descriptor_hash, key, cost);
+    }
+
+    pub(super) fn release_deferred_cases(&mut self, now: Duration, accused: MemberKey) {
+        let deferred = self
+            .iter_member_cases(accused)
+            .filter(|(_, case)| case.was_deferred && case.send_count == 0);
+        for key in Vec::from_iter(deferred.map(|(key, _)| *key)) {
+            self.send_timers.set(key, now);
+        }
+    }
+
+    fn iter_member_cases(
+        &self,
+        accused: MemberKey,
+    ) -> impl Iterator<Item = (&CaseKey, &CaseState)> {
+        let [first, last] = [0, u8::MAX].map(|byte| CaseKey {
+            accused,
+            coordinator_key: PublicKey([byte; 32]),
+        });
+        self.cases.range(first..=last)
+    }
+
+    pub(super) fn send_due_case(&mut self, context: &mut Context, key: CaseKey) {
+        let Some(case) = self
+            .cases
+            .get(&key)
+            .filter(|case| case.send_count > 0 && !case.is_decided)
+        else {
+            return;
+        };
+        let interval =
+            MIN_RESEND_INTERVAL.saturating_mul(2_u32.saturating_pow(case.send_count - 1));
+        self.send_timers.set(
+            key,
+            context.now.monotonic + interval.min(MAX_RESEND_INTERVAL),
         );
+        self.case_budget.add_tokens(context.now.monotonic, -1.0);
+        if case.conviction.is_some() {
+            self.send_case(context, key);
+        } else if let Some(group) = find_group(context, &key) {
+            let content = &case.record.case;
+            let judgement = Judgement {
+                manifest: context.manifest.clone(),
+                group,
+                transcript: Transcript {
+                    header: content.header,
+                    package: content.proof.package.clone(),
+                    envelopes: vec![content.proof.envelope],
+                },
+                source: Source::StoredCase(key),
+            };
+            self.start_judgement(context, judgement);
+        }
+    }
+
+    pub(super) fn convict_stored_case(
+        &mut self,
+        context: &mut Context,
+        key: CaseKey,
+        conviction: Option<ProvenInvalid>,
+    ) {
+        let Some(case) = self
+            .cases
+            .get_mut(&key)
+            .filter(|case| case.conviction.is_none())
+        else {
+            return;
+        };
+        case.conviction =
+            conviction.filter(|proven| proven.get_proof_hash() == case.record.case_id);
+        if case.conviction.is_none() {
+            tracing::error!(case = %case.record.case_id, "a stored case does not satisfy B1");
+        }
+        self.send_case(context, key);
+    }
+
+    /// Sends the case to the members that have not accused. The accused gets it once.
+    fn send_case(&self, context: &mut Context, key: CaseKey) {
+        let case = &self.cases[&key];
+        if let Some(group) = find_group(context, &key).filter(|_| case.is_collecting()) {
+            let skipped_mask = if case.send_count == 1 {
+                0
+            } else {
+                case.accuser_mask
+            };
+            context.send_document(
+                context.list_connected_members(&group, skipped_mask),
+                Document::Case(key),
+            );
+        }
+    }
+
+    /// Returns the descriptor hash of each case that had to be sent again.
+    pub(crate) fn iter_overdue_cases(&self) -> impl Iterator<Item = &Hash> {
+        (self.cases.iter())
+            .filter(|(_, case)| case.send_count > 1 && case.is_collecting())
+            .map(|(key, _)| &key.accused.descriptor_hash)
     }
 
     pub(crate) fn send_cases_to_signer(&self, context: &mut Context, signer: PublicKey) {
@@ -98,7 +183,7 @@ impl Blame {
             let member = find_group(context, key)
                 .and_then(|group| Some(group.descriptor.find_operator(&signer)?.0));
             if member.is_some_and(|member| case.accuser_mask >> member & 1 == 0) {
-                context.send_to_signers(vec![signer], case.create_message());
+                context.send_document(vec![signer], Document::Case(*key));
             }
         }
     }
@@ -135,6 +220,7 @@ impl Blame {
         if let Some(accusation) = accusation
             && let Some(conviction) = &case.conviction
             && case.accuser_mask >> member & 1 == 0
+            && case.accusations.len() < group.descriptor.get_required_accuser_count()
             && !self.budgets.is_exhausted(context, &sender)
         {
             if verify_accusation(&group, conviction, &accusation)
@@ -169,8 +255,7 @@ impl Blame {
             return;
         };
         case.is_decided = true;
-        let mut accusations =
-            case.accusations[..group.descriptor.get_required_accuser_count()].to_vec();
+        let mut accusations = case.accusations.clone();
         accusations.sort_by_key(|accusation| accusation.body.accuser.get_sort_key());
         context.propose(Command::Exclude {
             key,

@@ -6,32 +6,39 @@ mod budgets;
 mod cases;
 mod equivocation;
 mod header_log;
+mod judgement;
 mod returned_exclusions;
 mod transcripts;
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, HashMap, VecDeque},
     sync::Arc,
     time::Duration,
 };
 
+use frostproof_flow::{FairQueue, Timers};
 use frostproof_node::TokenBucket;
 use frostproof_protocol::{Hash, PublicKey, RequestId, RoundId, wire::GatewayToCoordinator};
 use frostproof_store::{CaseKey, CaseRecord};
 
+pub(crate) use self::judgement::{Judgement, JudgementVerdict};
 use self::{
     budgets::FailureBudgets,
     cases::CaseState,
     header_log::HeaderLog,
+    judgement::Source,
     returned_exclusions::ReturnedExclusions,
     transcripts::{PendingAcknowledgement, TranscriptQueue},
 };
-use crate::{context::Context, timers::Timers};
+use crate::context::Context;
 
-/// Judging an envelope and sending a case take one token each. A case costs the cluster at most
-/// 2n + 1 share verifications, so these limits keep a group size of 15 under 5,000 a second.
-const VERIFICATION_BURST_SIZE: f64 = 64.0;
-const VERIFICATIONS_PER_SECOND: f64 = 200.0;
+/// Each member verifies a case once, so groups of 15 spend under 5,000 verifications in any second.
+const CASES_PER_SECOND: f64 = 250.0;
+const CASE_BURST_SIZE: f64 = 64.0;
+/// Several coordinators may report one member, and only one of those cases is sent.
+const JUDGEMENTS_PER_CASE: f64 = 2.0;
+/// Leaves the other cores to the signature checks.
+const MAX_RUNNING_JUDGEMENT_COUNT: usize = 2;
 
 pub(crate) struct Blame {
     /// Proposed and committed cases.
@@ -39,6 +46,8 @@ pub(crate) struct Blame {
     case_keys_by_id: HashMap<Hash, CaseKey>,
     case_keys_by_round: HashMap<RoundId, Vec<CaseKey>>,
     send_timers: Timers<CaseKey>,
+    /// The cases whose send timer has fired, by descriptor hash. Some may be closed.
+    due_cases: FairQueue<Hash, CaseKey>,
     decision_timers: Timers<CaseKey>,
     transcripts: TranscriptQueue,
     returned_exclusions: ReturnedExclusions,
@@ -46,6 +55,9 @@ pub(crate) struct Blame {
     headers: HeaderLog,
     budgets: FailureBudgets,
     verification_budget: TokenBucket,
+    case_budget: TokenBucket,
+    judgements: VecDeque<Judgement>,
+    running_judgement_count: usize,
 }
 
 impl Blame {
@@ -61,10 +73,14 @@ impl Blame {
             acknowledgements: Vec::new(),
             headers: HeaderLog::default(),
             budgets: FailureBudgets::default(),
+            due_cases: FairQueue::default(),
             verification_budget: TokenBucket::new(
-                VERIFICATIONS_PER_SECOND,
-                VERIFICATION_BURST_SIZE,
+                JUDGEMENTS_PER_CASE * CASES_PER_SECOND,
+                JUDGEMENTS_PER_CASE * CASE_BURST_SIZE,
             ),
+            case_budget: TokenBucket::new(CASES_PER_SECOND, CASE_BURST_SIZE),
+            judgements: VecDeque::new(),
+            running_judgement_count: 0,
         }
     }
 
@@ -92,6 +108,7 @@ impl Blame {
         key: CaseKey,
     ) -> Option<RequestId> {
         let record = self.remove_case(key)?;
+        self.release_deferred_cases(context.now.monotonic, key.accused);
         context.send_to_all_coordinators(&GatewayToCoordinator::CaseClosed {
             case_id: record.case_id,
         });
@@ -130,35 +147,91 @@ impl Blame {
     }
 
     pub(crate) fn get_next_timeout(&self) -> Option<Duration> {
-        let work_time = if self.transcripts.is_empty() && self.returned_exclusions.is_empty() {
-            self.send_timers.get_next_deadline()
-        } else {
-            Some(Duration::ZERO)
-        };
-        let budgeted_time =
-            work_time.map(|time| time.max(self.verification_budget.get_refill_time(1.0)));
-        [budgeted_time, self.decision_timers.get_next_deadline()]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            self.can_judge()
+                .then(|| self.verification_budget.get_refill_time(1.0)),
+            self.can_send_case()
+                .then(|| self.case_budget.get_refill_time(1.0)),
+            self.send_timers.get_next_deadline(),
+            self.decision_timers.get_next_deadline(),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
-    /// Does at most one judgement of each kind, so that dispatching is never blocked for long.
     pub(crate) fn handle_timeout(&mut self, context: &mut Context) {
         let now = context.now.monotonic;
         while let Some(key) = self.decision_timers.pop_expired(now) {
             self.exclude_accused(context, key);
         }
-        if !self.verification_budget.has_tokens(now, 1.0) {
-            return;
+        while let Some(key) = self.send_timers.pop_expired(now) {
+            self.queue_case(now, key);
         }
-        if let Some(key) = self.send_timers.pop_expired(now) {
-            self.send_case(context, key);
+        while self.can_send_case()
+            && self.case_budget.has_tokens(now, 1.0)
+            && let Some((_, key)) = self.due_cases.pop()
+        {
+            self.send_due_case(context, key);
         }
-        if let Some((sender, transcript)) = self.transcripts.pop() {
-            self.judge_transcript(context, sender, transcript);
+        if self.can_judge() && self.verification_budget.has_tokens(now, 1.0) {
+            self.judge_transcript(context);
+            self.judge_returned_exclusion(context);
         }
-        self.judge_returned_exclusion(context);
+    }
+
+    pub(crate) fn poll_judgement(&mut self) -> Option<Judgement> {
+        self.judgements.pop_front()
+    }
+
+    pub(crate) fn handle_verdict(&mut self, context: &mut Context, mut verdict: JudgementVerdict) {
+        self.running_judgement_count -= 1;
+        (context.metrics.share_verifications).inc_by(verdict.judged_count.into());
+        // One token was taken at the start.
+        (self.verification_budget).add_tokens(
+            context.now.monotonic,
+            1.0 - f64::from(verdict.judged_count.max(1)),
+        );
+        let Judgement {
+            group,
+            transcript,
+            source,
+            ..
+        } = verdict.judgement;
+        match source {
+            Source::StoredCase(key) => {
+                self.convict_stored_case(context, key, verdict.convictions.pop())
+            }
+            Source::Submission {
+                sender,
+                acknowledgement,
+            } => {
+                if verdict.convictions.len() < transcript.envelopes.len() {
+                    self.budgets.charge(context, sender);
+                }
+                if verdict.is_header_valid {
+                    self.open_cases(context, &group, &transcript, verdict.convictions);
+                }
+                self.acknowledge_transcript(context, acknowledgement);
+            }
+        }
+    }
+
+    fn can_judge(&self) -> bool {
+        !(self.transcripts.is_empty() && self.returned_exclusions.is_empty())
+            && self.running_judgement_count < MAX_RUNNING_JUDGEMENT_COUNT
+    }
+
+    /// An inherited case is judged first, for which transcripts leave one slot.
+    fn can_send_case(&self) -> bool {
+        !self.due_cases.is_empty() && self.running_judgement_count <= MAX_RUNNING_JUDGEMENT_COUNT
+    }
+
+    fn start_judgement(&mut self, context: &Context, judgement: Judgement) {
+        self.verification_budget
+            .add_tokens(context.now.monotonic, -1.0);
+        self.running_judgement_count += 1;
+        self.judgements.push_back(judgement);
     }
 
     fn insert_case(&mut self, case: CaseState) {

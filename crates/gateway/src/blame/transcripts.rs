@@ -1,62 +1,23 @@
 //! Judges submitted transcripts at a bounded rate, and opens a case for each invalid share.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
-use frostproof_evidence::{PackageJudge, Verdict, verify_header};
+use frostproof_evidence::ProvenInvalid;
+use frostproof_flow::{Cost, FairQueue, compute_cost};
 use frostproof_protocol::{
     Case, Group, Hash, Identifier, InvalidShareProof, PublicKey, ShareEnvelope, Signed, Transcript,
     wire::GatewayToCoordinator,
 };
 use frostproof_store::{CaseKey, CaseRecord, Command, MemberKey};
 
-use super::{Blame, cases::CaseState};
+use super::{Blame, Judgement, Source, cases::CaseState};
 use crate::context::Context;
 
-const MAX_LANE_LENGTH: usize = 256;
-const MAX_LANE_BYTES: usize = 16 << 20;
+const MAX_LANE_COST: Cost = 32 << 20;
+const MAX_ACKNOWLEDGEMENT_COUNT: usize = 256;
 
-/// Each coordinator has a lane, and all signers share one. Lanes are served in rotation.
-#[derive(Default)]
-pub(super) struct TranscriptQueue {
-    lanes: BTreeMap<Option<PublicKey>, VecDeque<(PublicKey, Transcript)>>,
-    last_lane: Option<PublicKey>,
-}
-
-impl TranscriptQueue {
-    pub(super) fn is_empty(&self) -> bool {
-        self.lanes.is_empty()
-    }
-
-    /// A transcript that does not fit is not acknowledged, so its sender repeats it.
-    fn push(&mut self, lane_key: Option<PublicKey>, sender: PublicKey, transcript: Transcript) {
-        let lane = self.lanes.entry(lane_key).or_default();
-        let lane_bytes: usize = lane.iter().map(|(_, queued)| get_size_bytes(queued)).sum();
-        let is_repeated = lane.iter().any(|(queued_sender, queued)| {
-            *queued_sender == sender && (lane_key.is_none() || *queued == transcript)
-        });
-        if !is_repeated && lane.len() < MAX_LANE_LENGTH && lane_bytes < MAX_LANE_BYTES {
-            lane.push_back((sender, transcript));
-        }
-    }
-
-    pub(super) fn pop(&mut self) -> Option<(PublicKey, Transcript)> {
-        let lane_key = *self
-            .lanes
-            .keys()
-            .find(|key| **key > self.last_lane)
-            .or(self.lanes.keys().next())?;
-        self.last_lane = lane_key;
-        let lane = self.lanes.get_mut(&lane_key)?;
-        let item = lane.pop_front();
-        if lane.is_empty() {
-            self.lanes.remove(&lane_key);
-        }
-        item
-    }
-}
+/// Holds each transcript with its sender. Each coordinator has a lane, and all signers share one.
+pub(super) type TranscriptQueue = FairQueue<Option<PublicKey>, (PublicKey, Transcript)>;
 
 fn get_size_bytes(transcript: &Transcript) -> usize {
     let Transcript {
@@ -75,28 +36,37 @@ pub(super) struct PendingAcknowledgement {
 }
 
 impl Blame {
+    /// A transcript that does not fit is not acknowledged, so its sender repeats it. It must fit
+    /// twice, so that large ones leave room for small ones.
     pub(crate) fn submit_transcript(
         &mut self,
         context: &mut Context,
         sender: PublicKey,
         transcript: Transcript,
     ) {
-        if !self.budgets.is_exhausted(context, &sender) {
-            let lane_key = context
-                .connected_coordinators
-                .contains(&sender)
-                .then_some(sender);
-            self.transcripts.push(lane_key, sender, transcript);
+        let lane = context
+            .connected_coordinators
+            .contains(&sender)
+            .then_some(sender);
+        let cost = compute_cost(get_size_bytes(&transcript));
+        let is_repeated = (self.transcripts.iter_items(&lane)).any(|(queued_sender, queued)| {
+            *queued_sender == sender
+                && (lane.is_none()
+                    || queued.header == transcript.header
+                        && queued.envelopes == transcript.envelopes)
+        });
+        if !is_repeated
+            && self.transcripts.get_owner_cost(&lane) + 2 * cost <= MAX_LANE_COST
+            && !self.budgets.is_exhausted(context, &sender)
+        {
+            self.transcripts.push_back(lane, (sender, transcript), cost);
         }
     }
 
-    pub(super) fn judge_transcript(
-        &mut self,
-        context: &mut Context,
-        sender: PublicKey,
-        transcript: Transcript,
-    ) {
-        let is_coordinator = context.connected_coordinators.contains(&sender);
+    pub(super) fn judge_transcript(&mut self, context: &mut Context) {
+        let Some((lane, (sender, mut transcript))) = self.transcripts.pop() else {
+            return;
+        };
         // An unknown group may come with the next manifest, so its transcript stays unacknowledged.
         let Some(group) = context
             .manifest
@@ -105,73 +75,67 @@ impl Blame {
         else {
             return;
         };
-        let is_authorized = is_coordinator || group.descriptor.find_operator(&sender).is_some();
+        let is_authorized = lane.is_some() || group.descriptor.find_operator(&sender).is_some();
         if !is_authorized || self.budgets.is_exhausted(context, &sender) {
             return;
         }
-        let keyed_envelopes = list_keyed_envelopes(&group, &transcript);
-        if self
-            .open_cases(context, &group, &transcript, &keyed_envelopes)
-            .is_none()
-        {
-            self.budgets.charge(context, sender);
-        }
+        let mut keyed_envelopes = list_keyed_envelopes(&group, &transcript);
         let acknowledgement = PendingAcknowledgement {
             coordinator_key: sender,
             package_hash: transcript.header.body.package_hash,
             identifiers: Vec::from_iter(keyed_envelopes.values().map(|item| item.body.identifier)),
-            case_keys: keyed_envelopes.into_keys().collect(),
+            case_keys: keyed_envelopes.keys().copied().collect(),
         };
-        if is_coordinator
-            && self.acknowledgements.len() < MAX_LANE_LENGTH
-            && !self.acknowledgements.contains(&acknowledgement)
-        {
-            self.acknowledgements.push(acknowledgement);
-            self.send_acknowledgements(context);
+        keyed_envelopes.retain(|key, _| self.can_open_case(context, key));
+        if keyed_envelopes.is_empty() {
+            return self.acknowledge_transcript(context, acknowledgement);
         }
+        transcript.envelopes = keyed_envelopes.into_values().collect();
+        let judgement = Judgement {
+            manifest: context.manifest.clone(),
+            group,
+            transcript,
+            source: Source::Submission {
+                sender,
+                acknowledgement,
+            },
+        };
+        self.start_judgement(context, judgement);
     }
 
-    /// Returns `None` at the first part of the transcript that fails verification.
-    fn open_cases(
+    fn can_open_case(&self, context: &Context, key: &CaseKey) -> bool {
+        !self.cases.contains_key(key)
+            && context.get_excluded_mask(&key.accused.descriptor_hash) >> key.accused.member & 1
+                == 0
+            && !context.banned_coordinators.contains(&key.coordinator_key)
+    }
+
+    /// The header of `transcript` is verified, and `convictions` belong to its first envelopes.
+    pub(super) fn open_cases(
         &mut self,
         context: &mut Context,
         group: &Group,
         transcript: &Transcript,
-        keyed_envelopes: &BTreeMap<CaseKey, Signed<ShareEnvelope>>,
-    ) -> Option<()> {
-        let Transcript {
-            header, package, ..
-        } = transcript;
-        let coordinator_key = header.body.round_id.coordinator_key;
-        let excluded_mask = context.get_excluded_mask(&group.descriptor_hash);
-        let new_envelopes: Vec<_> = (keyed_envelopes.iter())
-            .filter(|(key, _)| {
-                !self.cases.contains_key(key) && excluded_mask >> key.accused.member & 1 == 0
-            })
-            .collect();
-        if new_envelopes.is_empty() || context.banned_coordinators.contains(&coordinator_key) {
-            return Some(());
-        }
-        verify_header(&context.manifest, header, package).ok()?;
-        self.record_header(context, coordinator_key, *header);
-        if context.banned_coordinators.contains(&coordinator_key) {
-            return Some(());
-        }
-
-        let judge = PackageJudge::new(group, package);
-        for (&key, &envelope) in new_envelopes {
-            self.verification_budget
-                .add_tokens(context.now.monotonic, -1.0);
-            let judge = judge.as_ref().ok()?;
-            context.metrics.share_verifications.inc();
-            let Verdict::Invalid(conviction) = judge.judge(&envelope) else {
-                // Going on would let one charged failure take n tokens from the real cases.
-                return None;
+        convictions: Vec<ProvenInvalid>,
+    ) {
+        let coordinator_key = transcript.header.body.round_id.coordinator_key;
+        self.record_header(context, coordinator_key, transcript.header);
+        for (conviction, &envelope) in convictions.into_iter().zip(&transcript.envelopes) {
+            let accused = MemberKey {
+                descriptor_hash: group.descriptor_hash,
+                member: conviction.get_accused_index(),
             };
+            let key = CaseKey {
+                accused,
+                coordinator_key,
+            };
+            if !self.can_open_case(context, &key) {
+                continue;
+            }
             let case = Case {
-                header: *header,
+                header: transcript.header,
                 proof: InvalidShareProof {
-                    package: package.clone(),
+                    package: transcript.package.clone(),
                     envelope,
                 },
             };
@@ -183,7 +147,22 @@ impl Blame {
             context.propose(Command::OpenCase(record.clone()));
             self.insert_case(CaseState::new(record, Some(conviction)));
         }
-        Some(())
+    }
+
+    pub(super) fn acknowledge_transcript(
+        &mut self,
+        context: &mut Context,
+        acknowledgement: PendingAcknowledgement,
+    ) {
+        if context
+            .connected_coordinators
+            .contains(&acknowledgement.coordinator_key)
+            && self.acknowledgements.len() < MAX_ACKNOWLEDGEMENT_COUNT
+            && !self.acknowledgements.contains(&acknowledgement)
+        {
+            self.acknowledgements.push(acknowledgement);
+            self.send_acknowledgements(context);
+        }
     }
 
     pub(super) fn send_acknowledgements(&mut self, context: &mut Context) {

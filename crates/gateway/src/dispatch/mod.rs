@@ -1,12 +1,16 @@
 //! Sends each pending request to a coordinator, and to further ones until it is finished (P2, S3).
+//!
+//! First dispatches, hedges and probes all wait in one fair queue, oldest first, and take their
+//! group's share of a coordinator's credit. So a group's failures cost only that group (P9).
 
 mod coordinators;
-mod fair_queue;
-mod latency;
+mod groups;
+mod links;
+mod refusals;
 mod request;
 mod results;
-mod scheduler;
-mod verification;
+mod retries;
+mod selection;
 
 use std::{
     collections::{HashMap, VecDeque},
@@ -14,374 +18,302 @@ use std::{
     time::Duration,
 };
 
-use frostproof_frost::SignatureVerifier;
+use frostproof_flow::{Cost, FairQueue, ROUND_COST, Timers, compute_cost};
 use frostproof_protocol::{
-    Name, Priority, PublicKey, RequestId,
+    Priority, RequestId,
     wire::{Dispatch, GatewayToCoordinator},
 };
-use frostproof_store::{RefusalCode, Request, RequestResult};
+use frostproof_store::Request;
 
-pub(crate) use self::verification::Answer;
-pub use self::verification::{Verdict, Verification};
-use self::{
-    coordinators::Coordinators,
-    latency::LatencyEstimator,
-    request::{PendingRequest, Stage},
-    scheduler::{QueueKind, Scheduler},
+pub use self::groups::StalledGroup;
+pub(crate) use self::{
+    coordinators::MAX_CREDIT_BYTES,
+    results::{Answer, SignatureCheck, SignatureVerdict},
 };
-use crate::{context::Context, timers::Timers};
+use self::{
+    coordinators::{CoordinatorIndex, Coordinators},
+    groups::{GroupIndex, Groups},
+    refusals::Refusals,
+    request::{DispatchState, PendingRequest, RequestKey, Stage},
+    selection::{Selection, select_coordinator},
+};
+use crate::context::Context;
 
-/// Requests that are ready together go to one coordinator, which then wakes each signer once for
-/// all of them (journal/batching.md). It sends them serially, so a larger batch is split.
-const MAX_BATCH_SIZE: usize = 64;
+/// The rounds in one turn of a group, whose members then wake once for all of them. A coordinator
+/// gets requests only while it has credit for a whole turn (`journal/overload.md`).
+const TURN_SIZE: usize = 16;
+/// A coordinator sends the packages of a batch serially, so a larger one is split.
+const MAX_BATCH_SIZE: usize = 4 * TURN_SIZE;
 /// How long a case about a request delays its next dispatch (P4).
 const CASE_HOLD_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long each coordinator is given after the deadline, before the request is refused.
-const FINAL_TIMEOUT: Duration = Duration::from_secs(5);
+/// The shortest lease of a dispatch. A coordinator that has not answered by then has failed (S3).
+const FULL_TIMEOUT: Duration = Duration::from_secs(5);
+
+type Lane = (GroupIndex, Priority);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Timer {
+    Request(RequestId),
+    Hold(RequestId),
+    Probe(GroupIndex),
+    Expiry(GroupIndex),
+    /// A new leader dispatches nothing until this fires, or all coordinators have sent `Retained`.
+    Adoption,
+}
 
 pub(crate) struct Dispatcher {
     requests: HashMap<RequestId, PendingRequest>,
-    scheduler: Scheduler,
-    timers: Timers<RequestId>,
-    holds: Timers<RequestId>,
+    groups: Groups,
     coordinators: Coordinators,
-    latencies: LatencyEstimator,
-    /// By group key, so at most one per group of the manifest. Reuse makes a check 3 times faster.
-    verifiers: HashMap<[u8; 32], Option<Arc<SignatureVerifier>>>,
-    verifications: VecDeque<Verification>,
+    /// Holds exactly the requests whose stage is `Queued`. A lane without credit is paused.
+    queue: FairQueue<Lane, RequestKey>,
+    /// Whether a paused lane may have become able to dispatch.
+    has_new_credit: bool,
+    /// Whether the last pass over the queue ended because no coordinator had credit.
+    is_saturated: bool,
+    timers: Timers<Timer>,
+    refusals: Refusals,
+    checks: VecDeque<SignatureCheck>,
 }
 
 impl Dispatcher {
     pub(crate) fn new() -> Self {
         Self {
             requests: HashMap::new(),
-            scheduler: Scheduler::new(),
-            timers: Timers::default(),
-            holds: Timers::default(),
+            groups: Groups::default(),
             coordinators: Coordinators::default(),
-            latencies: LatencyEstimator::default(),
-            verifiers: HashMap::new(),
-            verifications: VecDeque::new(),
+            queue: FairQueue::new(|(_, priority)| match priority {
+                Priority::Normal => TURN_SIZE as Cost * ROUND_COST,
+                Priority::Backfill => ROUND_COST,
+            }),
+            has_new_credit: false,
+            is_saturated: false,
+            timers: Timers::default(),
+            refusals: Refusals::default(),
+            checks: VecDeque::new(),
         }
     }
 
-    pub(crate) fn add_request(&mut self, context: &mut Context, request: Arc<Request>) {
-        let (id, queue) = (request.header.id, get_priority_queue(&request));
-        let remaining_ms = (request.header.deadline_unix_ms).saturating_sub(context.now.unix_ms);
-        self.requests.insert(id, PendingRequest::new(request));
-        if !self.refuse_if_unsignable(context, id) {
-            self.enqueue_request(id, queue);
-            // Without any coordinator, only this timer notices the deadline.
-            let delay = Duration::from_millis(remaining_ms).min(FINAL_TIMEOUT);
-            self.timers.set(id, context.now.monotonic + delay);
-        }
+    pub(crate) fn add_request(
+        &mut self,
+        context: &mut Context,
+        sequence: u64,
+        request: Arc<Request>,
+    ) {
+        let id = request.header.id;
+        let group_index = self.groups.find_or_add_index(&request.header.group);
+        self.groups[group_index].request_count += 1;
+        self.refusals.add_deadline(&request.header);
+        let previous =
+            (self.requests).insert(id, PendingRequest::new(sequence, request, group_index));
+        assert!(
+            previous.is_none(),
+            "the store accepts a pending request once"
+        );
+        self.set_stage(context, id, Stage::Queued { is_probe: false });
+        self.refuse_if_unsignable(context, id);
     }
 
-    pub(crate) fn add_coordinator(&mut self, context: &Context, key: PublicKey) {
-        self.coordinators.add(key, context.now.monotonic);
-    }
-
-    pub(crate) fn remove_coordinator(&mut self, key: &PublicKey) {
-        for id in self.coordinators.remove(key) {
-            self.fail_over_request(id);
-        }
-    }
-
-    pub(crate) fn record_message(&mut self, context: &Context, key: &PublicKey) {
-        self.coordinators.record_message(key, context.now.monotonic);
-    }
-
-    /// Returns the outstanding request count and the average latency of a coordinator.
-    pub(crate) fn get_coordinator_load(&self, key: &PublicKey) -> (usize, Duration) {
-        let state = self.coordinators.get_states().get(key);
-        state
-            .map(|state| (state.get_outstanding_count(), state.get_latency()))
-            .unwrap_or_default()
-    }
-
-    pub(crate) fn handle_exclusion(&mut self, context: &mut Context, group: &Name) {
-        let requests = self
-            .requests
-            .iter()
-            .filter(|(_, pending)| pending.request.header.group == *group);
-        let mut ids: Vec<_> = requests.map(|(id, _)| *id).collect();
-        ids.sort_unstable();
-        for id in ids {
-            self.refuse_if_unsignable(context, id);
-        }
+    /// Called when an outcome of the request is committed, whoever proposed it.
+    pub(crate) fn handle_finished(&mut self, context: &mut Context, id: RequestId) {
+        self.refusals.remove_refusal(&id);
+        self.remove_request(context, id, None);
     }
 
     pub(crate) fn hold_request(&mut self, context: &Context, id: RequestId) {
-        if !self.holds.contains(&id) {
-            self.holds
-                .set(id, context.now.monotonic + CASE_HOLD_TIMEOUT);
+        if !self.timers.contains(&Timer::Hold(id)) {
+            (self.timers).set(Timer::Hold(id), context.now.monotonic + CASE_HOLD_TIMEOUT);
         }
     }
 
-    pub(crate) fn is_isolated(&self, now: Duration) -> bool {
-        !self.requests.is_empty() && self.coordinators.iter_responsive(now).next().is_none()
-    }
-
-    pub(crate) fn release_hold(&mut self, id: RequestId) {
-        self.holds.cancel(id);
-        if self
-            .requests
-            .get(&id)
-            .is_some_and(|pending| pending.stage == Stage::Waiting)
-            && !self.timers.contains(&id)
-        {
-            self.fail_over_request(id);
+    pub(crate) fn release_hold(&mut self, context: &Context, id: RequestId) {
+        self.timers.cancel(Timer::Hold(id));
+        if (self.requests.get(&id)).is_some_and(|pending| pending.stage == Stage::Held) {
+            self.set_stage(context, id, Stage::Queued { is_probe: false });
         }
     }
 
-    pub(crate) fn get_next_timeout(&self, now: Duration) -> Option<Duration> {
-        let retry_time =
-            (self.scheduler.get_retry_time()).filter(|_| self.coordinators.has_capacity(now));
-        [
-            self.timers.get_next_deadline(),
-            self.holds.get_next_deadline(),
-            self.coordinators.get_next_stall_time(),
-            retry_time,
-        ]
-        .into_iter()
-        .flatten()
-        .min()
+    pub(crate) fn list_stalled_groups(&self) -> impl Iterator<Item = StalledGroup> {
+        (self.groups.iter_states()).filter_map(|(_, group)| group.describe_stall())
+    }
+
+    pub(crate) fn get_next_timeout(&self, context: &Context) -> Option<Duration> {
+        let deadline = self.refusals.get_next_deadline(context.now);
+        deadline
+            .into_iter()
+            .chain(self.timers.get_next_deadline())
+            .min()
     }
 
     pub(crate) fn handle_timeout(&mut self, context: &mut Context) {
-        let now = context.now.monotonic;
-        for id in self.coordinators.take_stalled_requests(now) {
-            self.fail_over_request(id);
-        }
-        while let Some(id) = self.holds.pop_expired(now) {
-            self.release_hold(id);
-        }
-        while let Some(id) = self.timers.pop_expired(now) {
-            self.handle_request_timeout(context, id);
+        self.collect_expired_requests(context);
+        while let Some(timer) = self.timers.pop_expired(context.now.monotonic) {
+            match timer {
+                Timer::Request(id) => self.handle_request_timeout(context, id),
+                Timer::Hold(id) => self.release_hold(context, id),
+                Timer::Probe(group_index) => self.start_probe(context, group_index),
+                Timer::Expiry(group_index) => self.refuse_expired_requests(context, group_index),
+                Timer::Adoption => {}
+            }
         }
     }
 
-    /// Dispatches queued requests while a coordinator has room for them.
+    /// Proposes refusals, and dispatches at most one batch, so that the driver can send it at once.
     pub(crate) fn dispatch_requests(&mut self, context: &mut Context) {
-        let now = context.now.monotonic;
-        let mut batch = None;
-        while self.coordinators.has_capacity(now)
-            && let Some(mut turn) = self.scheduler.start_turn(now)
+        self.refusals.propose_refusals(context);
+        if self.is_awaiting_retained() {
+            return;
+        }
+        if std::mem::take(&mut self.has_new_credit) {
+            self.queue.resume_all_owners();
+        }
+        let (mut batch_index, mut batch_size) = (None, 0);
+        self.is_saturated = false;
+        while batch_size < MAX_BATCH_SIZE
+            && let Some((&lane, &RequestKey { id, .. })) = self.queue.peek()
         {
-            while self.coordinators.has_capacity(now)
-                && let Some(id) = self.scheduler.pop_request(&mut turn, now)
-            {
-                if !self.dispatch_request(context, id, turn.queue, &mut batch) {
-                    self.scheduler.get_queue(turn.queue).release(&turn.group);
+            let (pending, group) = (&self.requests[&id], &self.groups[lane.0]);
+            if self.timers.contains(&Timer::Hold(id)) {
+                self.set_stage(context, id, Stage::Held);
+                continue;
+            }
+            // Another gateway may have accepted the request under a newer manifest than this one's.
+            let entry = (context.manifest.get_group(&group.name)).filter(|_| {
+                !group.breaker.is_open() || pending.stage == Stage::Queued { is_probe: true }
+            });
+            let Some(entry) = entry else {
+                self.set_stage(context, id, Stage::Suspended);
+                continue;
+            };
+            match select_coordinator(&self.coordinators, group, pending, batch_index) {
+                Selection::Coordinator(index) => {
+                    let Request { header, statement } = &*pending.request;
+                    let dispatch = GatewayToCoordinator::Dispatch(Box::new(Dispatch {
+                        request_id: id,
+                        descriptor_hash: entry.descriptor_hash,
+                        statement: statement.clone(),
+                        authorization: header.authorization,
+                        priority: header.priority,
+                    }));
+                    context.send_to_coordinator(self.coordinators[index].key, dispatch);
+                    context.metrics.dispatches.inc();
+                    (context.metrics.redispatches).inc_by(u64::from(pending.dispatch_count > 0));
+                    self.queue.pop();
+                    self.start_dispatch(context, id, index, true);
+                    (batch_index, batch_size) = (Some(index), batch_size + 1);
+                }
+                _ if !self.has_free_credit() => return self.is_saturated = true,
+                Selection::NoCredit => self.queue.pause_owner(&lane),
+                Selection::Exhausted => self.set_stage(context, id, Stage::Suspended),
+            }
+        }
+    }
+
+    fn has_free_credit(&self) -> bool {
+        (self.coordinators.iter_responsive())
+            .any(|(_, state)| state.window.get_free_count() >= TURN_SIZE)
+    }
+
+    /// `is_timed` is false for a request that the coordinator had before this leader knew.
+    fn start_dispatch(
+        &mut self,
+        context: &Context,
+        id: RequestId,
+        index: CoordinatorIndex,
+        is_timed: bool,
+    ) {
+        let now = context.now.monotonic;
+        let pending = self.requests.get_mut(&id).expect("the request is pending");
+        let timeout = (self.groups).get_timeout(pending.group_index, pending.get_size_bytes());
+        let group = &mut self.groups[pending.group_index];
+        // A request that needs a retry says more about its group than about a coordinator.
+        if is_timed && pending.dispatch_count == 0 && !pending.was_suspended {
+            group.get_share_mut(index).sampled_id.get_or_insert(id);
+        }
+        let backoff_factor = match pending.was_suspended {
+            true => 1,
+            false => 2_u32.saturating_pow(pending.dispatch_count),
+        };
+        group.get_share_mut(index).last_sent_at = Some(now);
+        pending.record_dispatch(index, now, timeout.max(FULL_TIMEOUT), is_timed);
+        pending.set_dispatch_state(index, DispatchState::Active, &mut self.coordinators, group);
+        self.coordinators.record_dispatch(index);
+        let stage = Stage::Running {
+            coordinator_index: index,
+            hedge_at: now + timeout.saturating_mul(backoff_factor).min(FULL_TIMEOUT),
+        };
+        self.set_stage(context, id, stage);
+    }
+
+    /// Moves the request between the fair queue, the circuit breaker and the timers.
+    fn set_stage(&mut self, context: &Context, id: RequestId, stage: Stage) {
+        let pending = self.requests.get_mut(&id).expect("the request is pending");
+        let group = &mut self.groups[pending.group_index];
+        let breaker = &mut group.breaker;
+        match std::mem::replace(&mut pending.stage, stage) {
+            Stage::Queued { .. } => self.queue.remove_sorted(&pending.get_lane(), &pending.key),
+            Stage::Suspended => breaker.remove_item(pending.key),
+            Stage::Running { .. } | Stage::Held => {}
+        }
+        match stage {
+            Stage::Queued { .. } => {
+                let cost = compute_cost(pending.get_size_bytes());
+                self.queue
+                    .push_sorted(pending.get_lane(), pending.key, cost);
+                // As the new head of a paused lane, a retry may have other coordinators to go to.
+                self.has_new_credit |= pending.dispatch_count > 0;
+            }
+            Stage::Suspended => {
+                group.stalled_request_count += usize::from(!pending.was_suspended);
+                pending.was_suspended = true;
+                breaker.suspend_item(pending.key, pending.dispatch_count > 0);
+                let timer = Timer::Probe(pending.group_index);
+                if !self.timers.contains(&timer) {
+                    self.timers
+                        .set(timer, context.now.monotonic + breaker.get_backoff());
                 }
             }
+            Stage::Running { .. } | Stage::Held => {}
         }
+        self.timers
+            .set_or_cancel(Timer::Request(id), pending.get_next_timeout());
     }
 
-    /// Returns whether the request was assigned to a coordinator. `batch` is the coordinator that
-    /// takes the first dispatches of this batch, and how many it has taken.
-    fn dispatch_request(
+    fn set_dispatch_state(&mut self, id: RequestId, index: CoordinatorIndex, state: DispatchState) {
+        let pending = self.requests.get_mut(&id).expect("the request is pending");
+        let group = &mut self.groups[pending.group_index];
+        pending.set_dispatch_state(index, state, &mut self.coordinators, group);
+        self.timers
+            .set_or_cancel(Timer::Request(id), pending.get_next_timeout());
+        self.has_new_credit = true;
+    }
+
+    /// Cancels the request at every coordinator but the one that has finished it.
+    fn remove_request(
         &mut self,
         context: &mut Context,
-        id: RequestId,
-        queue: QueueKind,
-        batch: &mut Option<(PublicKey, usize)>,
-    ) -> bool {
-        let now = context.now.monotonic;
-        let Some(pending) = self
-            .requests
-            .get_mut(&id)
-            .filter(|pending| pending.stage == Stage::Queued)
-        else {
-            return false;
+        request_id: RequestId,
+        finisher_index: Option<CoordinatorIndex>,
+    ) {
+        let Some(mut pending) = self.requests.remove(&request_id) else {
+            return;
         };
-        pending.stage = Stage::Waiting;
-        if self.holds.contains(&id) {
-            self.timers.cancel(id);
-            return false;
-        }
-        let size_bytes = pending.get_size_bytes();
-        let timeout = self.latencies.get_timeout(
-            &pending.request.header.group,
-            size_bytes,
-            pending.dispatch_count,
-        );
-        self.timers.set(id, now + timeout);
-        let select_coordinator = || {
-            let get_last_dispatch_time =
-                |key: &PublicKey| pending.find_dispatch(key).map(|record| record.last_sent_at);
-            (self.coordinators.select(now, get_last_dispatch_time))
-                .expect("a coordinator has capacity")
-        };
-        let coordinator_key = if pending.dispatch_count == 0 {
-            batch.take_if(|(key, size)| {
-                *size == MAX_BATCH_SIZE || !self.coordinators.can_take_batch(key, now)
-            });
-            let (key, size) = batch.get_or_insert_with(|| (select_coordinator(), 0));
-            *size += 1;
-            *key
-        } else {
-            select_coordinator()
-        };
-        if !send_dispatch(context, pending, coordinator_key) {
-            return false;
-        }
-        pending.stage = Stage::Assigned {
-            coordinator_key,
-            queue,
-        };
-        self.coordinators.assign(&coordinator_key, id, size_bytes);
-        self.scheduler.record_dispatch(queue, now);
-        true
-    }
-
-    fn handle_request_timeout(&mut self, context: &mut Context, id: RequestId) {
-        let pending = &self.requests[&id];
-        // A request that keeps failing says more about its group than about a coordinator.
-        if let (
-            Stage::Assigned {
-                coordinator_key, ..
-            },
-            1,
-        ) = (pending.stage, pending.dispatch_count)
+        let group = &mut self.groups[pending.group_index];
+        self.queue.remove_sorted(&pending.get_lane(), &pending.key);
+        group.breaker.remove_item(pending.key);
+        self.timers.cancel(Timer::Request(request_id));
+        self.refusals.remove_deadline(&pending.request.header);
+        while let Some(record) =
+            (pending.dispatches.iter()).find(|record| record.get_state() != DispatchState::Closed)
         {
-            self.record_result(context, &coordinator_key, true);
-        }
-        self.mark_overdue(id);
-
-        let now = context.now.monotonic;
-        let pending = self
-            .requests
-            .get_mut(&id)
-            .expect("a timer belongs to a pending request");
-        if context.now.unix_ms >= pending.request.header.deadline_unix_ms {
-            let expired_at = *pending.expired_at.get_or_insert(now);
-            let has_untried = self
-                .coordinators
-                .iter_responsive(now)
-                .any(|key| !pending.is_tried_since(key, expired_at));
-            if !has_untried {
-                let refusal_time =
-                    pending.last_final_dispatch_at.unwrap_or(expired_at) + FINAL_TIMEOUT;
-                return self.refuse_expired_request(context, id, refusal_time);
+            let index = record.coordinator_index;
+            pending.set_dispatch_state(index, DispatchState::Closed, &mut self.coordinators, group);
+            if Some(index) != finisher_index {
+                let message = GatewayToCoordinator::Cancel { request_id };
+                context.send_to_coordinator(self.coordinators[index].key, message);
             }
         }
-        if pending.stage != Stage::Queued {
-            self.enqueue_request(id, QueueKind::Retry);
-        }
-        self.timers.set(id, now + FINAL_TIMEOUT);
+        group.remove_request(pending.was_suspended);
+        self.has_new_credit = true;
     }
-
-    /// S3: every reachable coordinator has had the request since its deadline.
-    fn refuse_expired_request(
-        &mut self,
-        context: &mut Context,
-        id: RequestId,
-        refusal_time: Duration,
-    ) {
-        if context.now.monotonic < refusal_time {
-            return self.timers.set(id, refusal_time);
-        }
-        let dispatch_count = self.requests[&id].dispatch_count;
-        let detail = format!(
-            "the deadline passed, and no coordinator obtained a signature in {dispatch_count} dispatches"
-        );
-        self.finish_request(
-            context,
-            id,
-            RequestResult::Refused {
-                code: RefusalCode::DeadlineExceeded,
-                detail,
-            },
-            None,
-        );
-    }
-
-    /// Requeues a request whose coordinator is gone, ahead of its group's others and outside the retry budget.
-    fn fail_over_request(&mut self, id: RequestId) {
-        self.release_assignment(id);
-        let pending = self
-            .requests
-            .get_mut(&id)
-            .expect("an outstanding request is pending");
-        pending.stage = Stage::Queued;
-        self.scheduler
-            .get_queue(get_priority_queue(&pending.request))
-            .push_front(&pending.request.header.group, id);
-    }
-
-    fn enqueue_request(&mut self, id: RequestId, queue: QueueKind) {
-        let pending = self
-            .requests
-            .get_mut(&id)
-            .expect("only a pending request is queued");
-        pending.stage = Stage::Queued;
-        self.scheduler
-            .get_queue(queue)
-            .push_back(&pending.request.header.group, id);
-    }
-
-    /// Ends the assignment, but remembers that the coordinator still holds the request.
-    fn mark_overdue(&mut self, id: RequestId) {
-        if let Stage::Assigned {
-            coordinator_key, ..
-        } = self.requests[&id].stage
-        {
-            self.coordinators.add_overdue_request(&coordinator_key, id);
-        }
-        self.release_assignment(id);
-    }
-
-    fn release_assignment(&mut self, id: RequestId) {
-        if let Some(pending) = self.requests.get_mut(&id)
-            && let Stage::Assigned {
-                coordinator_key,
-                queue,
-            } = pending.stage
-        {
-            pending.stage = Stage::Waiting;
-            self.coordinators
-                .unassign(&coordinator_key, &id, pending.get_size_bytes());
-            self.scheduler
-                .get_queue(queue)
-                .release(&pending.request.header.group);
-        }
-    }
-}
-
-fn get_priority_queue(request: &Request) -> QueueKind {
-    match request.header.priority {
-        Priority::Normal => QueueKind::Normal,
-        Priority::Backfill => QueueKind::Backfill,
-    }
-}
-
-/// Returns false if another gateway accepted the request under a newer manifest than this one's.
-fn send_dispatch(
-    context: &mut Context,
-    pending: &mut PendingRequest,
-    coordinator_key: PublicKey,
-) -> bool {
-    let Request { header, statement } = &*pending.request;
-    let Some(group) = context.manifest.get_group(&header.group) else {
-        return false;
-    };
-    let dispatch = Dispatch {
-        request_id: header.id,
-        descriptor_hash: group.descriptor_hash,
-        statement: statement.clone(),
-        authorization: header.authorization,
-        priority: header.priority,
-    };
-    context.send_to_coordinator(
-        coordinator_key,
-        GatewayToCoordinator::Dispatch(Box::new(dispatch)),
-    );
-    context.metrics.dispatches.inc();
-    context
-        .metrics
-        .redispatches
-        .inc_by(u64::from(pending.dispatch_count > 0));
-    pending.record_dispatch(coordinator_key, context.now.monotonic);
-    true
 }

@@ -1,54 +1,110 @@
-//! The leader's knowledge of one pending request, and the checks of what coordinators say about it.
+//! The gateway's knowledge of one pending request, and the checks of what coordinators say about it.
 
 use std::{sync::Arc, time::Duration};
 
-use frostproof_protocol::{Group, MemberIndex, PolicyDecline, PolicyReason, PublicKey, Signed};
-use frostproof_store::{RefusalCode, Request, RequestResult};
+use frostproof_protocol::{Group, MemberIndex, PolicyDecline, PolicyReason, RequestId, Signed};
+use frostproof_store::Request;
 
-use super::QueueKind;
+use super::{
+    Lane,
+    coordinators::{CoordinatorIndex, Coordinators, Load},
+    groups::{GroupIndex, GroupState},
+};
 
-pub(super) struct PendingRequest {
-    pub(super) request: Arc<Request>,
-    pub(super) stage: Stage,
-    pub(super) dispatch_count: u32,
-    /// The latest dispatch to each coordinator.
-    pub(super) dispatches: Vec<DispatchRecord>,
-    /// When this leader first saw that the deadline had passed.
-    pub(super) expired_at: Option<Duration>,
-    /// The latest dispatch that was a coordinator's first since `expired_at`.
-    pub(super) last_final_dispatch_at: Option<Duration>,
-    declines: Vec<(MemberIndex, PolicyReason)>,
+/// Orders requests by their acceptance.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct RequestKey {
+    pub sequence: u64,
+    pub id: RequestId,
 }
 
+pub(super) struct PendingRequest {
+    pub request: Arc<Request>,
+    pub key: RequestKey,
+    pub group_index: GroupIndex,
+    pub stage: Stage,
+    /// The latest dispatch to each coordinator.
+    pub dispatches: Vec<DispatchRecord>,
+    pub dispatch_count: u32,
+    pub has_failed: bool,
+    /// From then on, the circuit breaker releases it for one dispatch at a time.
+    pub was_suspended: bool,
+    pub declines: Vec<(MemberIndex, PolicyReason)>,
+}
+
+/// What the next dispatch waits for. Earlier dispatches may succeed in any stage.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Stage {
-    Queued,
-    /// Counts against the windows of the coordinator and of the group until its timer fires.
-    Assigned {
-        coordinator_key: PublicKey,
-        queue: QueueKind,
+    /// Its turn in the fair queue. Only a probe passes an open circuit.
+    Queued { is_probe: bool },
+    /// The failure of the latest dispatch, or `hedge_at`.
+    Running {
+        coordinator_index: CoordinatorIndex,
+        hedge_at: Duration,
     },
-    /// Waits for its timer, or for a case to be decided. Earlier dispatches may still succeed.
-    Waiting,
+    /// The outcome of a case (P4).
+    Held,
+    /// The group's circuit breaker.
+    Suspended,
 }
 
 pub(super) struct DispatchRecord {
-    pub(super) coordinator_key: PublicKey,
-    pub(super) first_sent_at: Duration,
-    pub(super) last_sent_at: Duration,
+    pub coordinator_index: CoordinatorIndex,
+    state: DispatchState,
+    pub sent_at: Duration,
+    pub lease_ends_at: Duration,
+    /// `None` if the time of the result would say nothing about the usual latency.
+    pub timed_from: Option<Duration>,
     /// Each dispatch pays for the verification of one answer.
-    pub(super) is_answer_expected: bool,
+    pub is_answer_expected: bool,
+    /// False if it was closed only because the link ended.
+    pub has_failed: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum DispatchState {
+    Active,
+    /// The coordinator waits for silent members. That takes its memory, but no processing.
+    Blocked,
+    /// The lease has ended and the credit is returned, but the coordinator may go on.
+    Lapsed,
+    Closed,
+}
+
+impl DispatchState {
+    pub(super) fn holds_credit(self) -> bool {
+        matches!(self, Self::Active | Self::Blocked)
+    }
+
+    /// Returns the charges to the coordinator's window and to the group's share of it.
+    fn compute_loads(self, size_bytes: usize) -> [Load; 2] {
+        [self == Self::Active, self.holds_credit()].map(|is_counted| Load {
+            request_count: is_counted.into(),
+            size_bytes: if self.holds_credit() { size_bytes } else { 0 },
+        })
+    }
+}
+
+impl DispatchRecord {
+    pub(super) fn get_state(&self) -> DispatchState {
+        self.state
+    }
 }
 
 impl PendingRequest {
-    pub(super) fn new(request: Arc<Request>) -> Self {
+    pub(super) fn new(sequence: u64, request: Arc<Request>, group_index: GroupIndex) -> Self {
         Self {
+            key: RequestKey {
+                sequence,
+                id: request.header.id,
+            },
             request,
-            stage: Stage::Waiting,
-            dispatch_count: 0,
+            group_index,
+            stage: Stage::Held,
             dispatches: Vec::new(),
-            expired_at: None,
-            last_final_dispatch_at: None,
+            dispatch_count: 0,
+            has_failed: false,
+            was_suspended: false,
             declines: Vec::new(),
         }
     }
@@ -57,45 +113,114 @@ impl PendingRequest {
         self.request.statement.get_size_bytes()
     }
 
-    pub(super) fn find_dispatch(&self, coordinator_key: &PublicKey) -> Option<&DispatchRecord> {
-        self.dispatches
-            .iter()
-            .find(|record| record.coordinator_key == *coordinator_key)
+    pub(super) fn get_lane(&self) -> Lane {
+        (self.group_index, self.request.header.priority)
     }
 
-    pub(super) fn is_tried_since(&self, coordinator_key: &PublicKey, time: Duration) -> bool {
-        self.find_dispatch(coordinator_key)
-            .is_some_and(|record| record.last_sent_at >= time)
+    pub(super) fn is_running_at(&self, index: CoordinatorIndex) -> bool {
+        matches!(self.stage, Stage::Running { coordinator_index, .. } if coordinator_index == index)
     }
 
-    pub(super) fn record_dispatch(&mut self, coordinator_key: PublicKey, now: Duration) {
-        if self
-            .expired_at
-            .is_some_and(|expired_at| !self.is_tried_since(&coordinator_key, expired_at))
-        {
-            self.last_final_dispatch_at = Some(now);
-        }
-        let first_sent_at = self
-            .find_dispatch(&coordinator_key)
-            .map_or(now, |record| record.first_sent_at);
-        self.dispatches
-            .retain(|record| record.coordinator_key != coordinator_key);
+    pub(super) fn find_dispatch(&self, index: CoordinatorIndex) -> Option<&DispatchRecord> {
+        (self.dispatches.iter()).find(|record| record.coordinator_index == index)
+    }
+
+    /// Until its first suspension, a request may fail once at each coordinator.
+    pub(super) fn can_be_sent_to(&self, index: CoordinatorIndex) -> bool {
+        (self.find_dispatch(index)).is_none_or(|record| {
+            (self.was_suspended || !record.has_failed) && !record.state.holds_credit()
+        })
+    }
+
+    pub(super) fn get_next_timeout(&self) -> Option<Duration> {
+        let leases = (self.dispatches.iter()).filter(|record| record.state.holds_credit());
+        let hedge_at = match self.stage {
+            Stage::Running { hedge_at, .. } => Some(hedge_at),
+            Stage::Queued { .. } | Stage::Held | Stage::Suspended => None,
+        };
+        leases
+            .map(|record| record.lease_ends_at)
+            .chain(hedge_at)
+            .min()
+    }
+
+    /// The caller then sets the dispatch's state to `Active`.
+    pub(super) fn record_dispatch(
+        &mut self,
+        coordinator_index: CoordinatorIndex,
+        now: Duration,
+        lease: Duration,
+        is_timed: bool,
+    ) {
+        let is_previous =
+            |record: &mut DispatchRecord| record.coordinator_index == coordinator_index;
+        let (state, timed_from) = match self.dispatches.extract_if(.., is_previous).next() {
+            None => (DispatchState::Closed, is_timed.then_some(now)),
+            Some(previous) => {
+                assert!(
+                    !previous.state.holds_credit(),
+                    "a coordinator holds a request once"
+                );
+                let is_continued = previous.state == DispatchState::Lapsed;
+                (previous.state, previous.timed_from.filter(|_| is_continued))
+            }
+        };
         self.dispatches.push(DispatchRecord {
-            coordinator_key,
-            first_sent_at,
-            last_sent_at: now,
+            coordinator_index,
+            state,
+            sent_at: now,
+            lease_ends_at: now + lease,
+            timed_from,
             is_answer_expected: true,
+            has_failed: false,
         });
         self.dispatch_count = self.dispatch_count.saturating_add(1);
     }
 
-    /// Returns false if this coordinator owes no answer.
-    pub(super) fn take_expected_answer(&mut self, coordinator_key: &PublicKey) -> bool {
+    /// The only place where credit is taken or returned.
+    pub(super) fn set_dispatch_state(
+        &mut self,
+        index: CoordinatorIndex,
+        state: DispatchState,
+        coordinators: &mut Coordinators,
+        group: &mut GroupState,
+    ) {
+        let (id, size_bytes) = (self.key.id, self.get_size_bytes());
         let record = self
-            .dispatches
-            .iter_mut()
-            .find(|record| record.coordinator_key == *coordinator_key);
-        record.is_some_and(|record| std::mem::take(&mut record.is_answer_expected))
+            .find_dispatch_mut(index)
+            .expect("the dispatch is recorded");
+        let previous = std::mem::replace(&mut record.state, state);
+        let [previous_loads, loads] =
+            [previous, state].map(|state| state.compute_loads(size_bytes));
+        let (coordinator, share) = (&mut coordinators[index], group.get_share_mut(index));
+        coordinator
+            .window
+            .used
+            .replace_part(previous_loads[0], loads[0]);
+        share.load.replace_part(previous_loads[1], loads[1]);
+        share.has_lapsed_dispatch &= previous != DispatchState::Lapsed;
+        match state {
+            DispatchState::Active => drop(coordinator.request_ids.insert(id)),
+            DispatchState::Blocked => record.timed_from = None,
+            DispatchState::Lapsed => share.has_lapsed_dispatch = true,
+            DispatchState::Closed => {
+                coordinator.request_ids.remove(&id);
+                share.sampled_id.take_if(|sampled_id| *sampled_id == id);
+            }
+        }
+    }
+
+    /// Returns false if no answer of this coordinator is outstanding.
+    pub(super) fn take_expected_answer(&mut self, index: CoordinatorIndex) -> bool {
+        (self.find_dispatch_mut(index))
+            .is_some_and(|record| std::mem::take(&mut record.is_answer_expected))
+    }
+
+    pub(super) fn find_dispatch_mut(
+        &mut self,
+        index: CoordinatorIndex,
+    ) -> Option<&mut DispatchRecord> {
+        (self.dispatches.iter_mut()).find(|record| record.coordinator_index == index)
     }
 
     /// Keeps the declines that verify, and stops at the first that does not.
@@ -119,52 +244,5 @@ impl PendingRequest {
             }
             self.declines.push((*index, decline.body.reason));
         }
-    }
-
-    /// Returns the refusal if exclusions and signed declines leave fewer than t members (S3).
-    pub(super) fn find_refusal(&self, group: &Group, excluded_mask: u64) -> Option<RequestResult> {
-        let unusable_mask = self
-            .declines
-            .iter()
-            .fold(excluded_mask, |mask, (index, _)| mask | 1 << index);
-        let fault_tolerance = group.descriptor.get_fault_tolerance();
-        if unusable_mask.count_ones() as usize <= fault_tolerance {
-            return None;
-        }
-        let excluded_count = excluded_mask.count_ones() as usize;
-        let summary = format!(
-            "{} of {} members are needed and {excluded_count} are excluded",
-            group.descriptor.threshold,
-            group.descriptor.members.len()
-        );
-        if excluded_count > fault_tolerance {
-            return Some(RequestResult::Refused {
-                code: RefusalCode::GroupBelowThreshold,
-                detail: summary,
-            });
-        }
-        let decliners: Vec<_> = (self.declines.iter())
-            .map(|(index, reason)| {
-                format!(
-                    "{} ({})",
-                    group.member_names[usize::from(*index)],
-                    describe_reason(*reason)
-                )
-            })
-            .collect();
-        let detail = format!("{summary}; declined by {}", decliners.join(", "));
-        Some(RequestResult::Refused {
-            code: RefusalCode::PolicyDeclined,
-            detail,
-        })
-    }
-}
-
-fn describe_reason(reason: PolicyReason) -> &'static str {
-    match reason {
-        PolicyReason::RequesterNotAllowed => "requester not allowed",
-        PolicyReason::FormatNotAllowed => "format not allowed",
-        PolicyReason::NameNotAllowed => "name not allowed",
-        PolicyReason::DeniedByHook => "denied by hook",
     }
 }

@@ -1,50 +1,103 @@
-//! Runs the state machine during each term in which this replica leads.
+//! Runs the state machine: as a standby, and during each term in which this replica leads.
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
-use frostproof_node::get_unix_ms;
+use frostproof_node::{EncodedMessage, LinkTable, PeerEvent, get_unix_ms};
 use frostproof_protocol::{
-    Manifest, PublicKey, Role,
+    Manifest, PublicKey,
     wire::{decode_message, encode_message},
 };
 use frostproof_replication::{Replica, Status};
 use frostproof_store::{ClusterView, Command, StoreEvent, StoreReader};
 use frostproof_transport::LinkEvent;
-use tokio::{sync::watch, time::Instant};
+use tokio::{
+    sync::{
+        mpsc::{UnboundedReceiver, error::TryRecvError},
+        watch,
+    },
+    time::{Instant, Interval, MissedTickBehavior},
+};
 
 use super::{
+    documents::DocumentSender,
     link_events::LinkEvents,
-    links::Links,
-    term::{Term, TermEvent, receive_term_event},
+    term::{Term, receive_verdicts},
 };
-use crate::{Gateway, Hooks, Metrics, Now, Output};
+use crate::{Gateway, Hooks, Metrics, Now, Output, REACHABILITY_INTERVAL};
 
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
-/// A leader with pending requests that hears from no coordinator for this long lets another
-/// gateway lead, which may reach one (P2). It exceeds the time that a refusal needs (S3).
-const ISOLATION_TIMEOUT: Duration = Duration::from_secs(8);
+/// The links' tasks share the driver's thread, and write between two passes.
+const MAX_OUTPUTS_PER_PASS: usize = 256;
 
-pub(super) struct LeaderDriver<H> {
+pub(super) struct DriverInputs<H> {
     pub(super) replica: Replica,
+    pub(super) node_index: usize,
     pub(super) reader: StoreReader,
     pub(super) manifest: watch::Receiver<Arc<Manifest>>,
     pub(super) cluster_view: watch::Sender<Arc<ClusterView>>,
+    pub(super) documents: Arc<DocumentSender>,
     pub(super) retention: Option<Duration>,
     pub(super) metrics: Metrics,
     pub(super) hooks: H,
-    pub(super) links: Links,
     pub(super) started_at: Instant,
-    pub(super) term: Option<Term>,
+}
+
+pub(super) struct LeaderDriver<H> {
+    inputs: DriverInputs<H>,
+    links: LinkTable,
+    gateway: Gateway,
+    store_events: UnboundedReceiver<StoreEvent>,
+    term: Option<Term>,
+}
+
+impl<H> DriverInputs<H> {
+    fn get_now(&self) -> Now {
+        Now {
+            monotonic: self.started_at.elapsed(),
+            unix_ms: get_unix_ms(),
+        }
+    }
+
+    fn create_standby(&self, links: &LinkTable) -> (Gateway, UnboundedReceiver<StoreEvent>) {
+        let manifest = self.manifest.borrow().clone();
+        let (reader, metrics) = (self.reader.clone(), self.metrics.clone());
+        Gateway::new(
+            manifest,
+            reader,
+            metrics,
+            self.get_now(),
+            links.iter_peers(),
+        )
+    }
+}
+
+fn create_ticker(period: Duration) -> Interval {
+    let mut ticker = tokio::time::interval(period);
+    ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    ticker
 }
 
 impl<H: Hooks> LeaderDriver<H> {
+    pub(super) fn new(inputs: DriverInputs<H>) -> Self {
+        let links = LinkTable::default();
+        let (gateway, store_events) = inputs.create_standby(&links);
+        Self {
+            inputs,
+            links,
+            gateway,
+            store_events,
+            term: None,
+        }
+    }
+
     pub(super) async fn run(mut self, mut link_events: LinkEvents) {
-        let mut status = self.replica.watch_status();
+        let mut status = self.inputs.replica.watch_status();
         status.mark_changed();
-        let mut ticker = tokio::time::interval(TICK_INTERVAL);
-        ticker.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-        let mut timer = pin!(tokio::time::sleep_until(self.started_at));
+        let [mut ticker, mut reachability_ticker] =
+            [TICK_INTERVAL, REACHABILITY_INTERVAL].map(create_ticker);
+        let mut timer = pin!(tokio::time::sleep_until(self.inputs.started_at));
         let mut events = Vec::new();
+        let mut has_outputs = false;
         loop {
             let deadline = self.get_deadline();
             // A timer that fires early costs one empty pass, which is cheaper than a reset per event.
@@ -53,123 +106,112 @@ impl<H: Hooks> LeaderDriver<H> {
             {
                 timer.as_mut().reset(deadline);
             }
+            let has_work =
+                has_outputs || deadline.is_some_and(|deadline| deadline <= Instant::now());
             tokio::select! {
                 biased;
-                Ok(()) = status.changed() => self.handle_status(&status.borrow_and_update()),
-                Ok(()) = self.manifest.changed() => self.handle_manifest(),
+                Ok(()) = status.changed() => {
+                    let status = status.borrow_and_update().clone();
+                    self.handle_status(&status);
+                }
+                Ok(()) = self.inputs.manifest.changed() => {
+                    let manifest = self.inputs.manifest.borrow_and_update().clone();
+                    self.gateway.handle_manifest(manifest);
+                }
                 _ = ticker.tick() => self.handle_tick(),
+                _ = reachability_ticker.tick() => self.compare_reachability(),
                 () = link_events.receive_events(&mut events) => {
                     events.drain(..).for_each(|event| self.handle_link_event(event));
                 }
-                event = receive_term_event(&mut self.term) => self.handle_term_event(event),
+                verdicts = receive_verdicts(&mut self.term) => {
+                    let now = self.inputs.get_now();
+                    verdicts.into_iter().for_each(|verdict| self.gateway.handle_verdict(now, verdict));
+                }
+                // A standby takes them when it wakes for another reason.
+                event = self.store_events.recv(), if self.term.is_some() => self.handle_store_event(event),
                 () = &mut timer, if deadline.is_some() => {}
+                () = std::future::ready(()), if has_work => {}
             }
-            let now = self.get_now();
-            if let Some(term) = &mut self.term {
-                term.start_verifications(now);
-            }
-            while let Some(event) = self.term.as_mut().and_then(Term::try_receive_event) {
-                self.handle_term_event(event);
-            }
+            self.drain_store_events();
+            let now = self.inputs.get_now();
             if self
-                .get_deadline()
-                .is_some_and(|deadline| deadline <= Instant::now())
+                .gateway
+                .get_next_timeout()
+                .is_some_and(|time| time <= now.monotonic)
             {
-                self.update_gateway(|gateway, now| gateway.handle_timeout(now));
+                self.gateway.handle_timeout(now);
             }
-            self.perform_outputs();
+            if let Some(term) = &mut self.term {
+                term.run_verifications(&mut self.gateway, now);
+            }
+            has_outputs = self.perform_outputs();
+            tokio::task::yield_now().await;
         }
     }
 
     fn get_deadline(&self) -> Option<Instant> {
-        Some(self.started_at + self.term.as_ref()?.gateway.get_next_timeout()?)
+        Some(self.inputs.started_at + self.gateway.get_next_timeout()?)
     }
 
-    fn get_now(&self) -> Now {
-        Now {
-            monotonic: self.started_at.elapsed(),
-            unix_ms: get_unix_ms(),
-        }
-    }
-
-    fn update_gateway(&mut self, update: impl FnOnce(&mut Gateway, Now)) {
-        let now = self.get_now();
-        if let Some(term) = &mut self.term {
-            update(&mut term.gateway, now);
-        }
+    fn restart_standby(&mut self) {
+        self.term = None;
+        (self.gateway, self.store_events) = self.inputs.create_standby(&self.links);
     }
 
     /// A leader that only lost contact with the majority keeps its term, in case contact resumes.
     fn handle_status(&mut self, status: &Status) {
-        self.term.take_if(|term| term.number != status.term);
-        let Some(number) = status.leading_term.filter(|_| self.term.is_none()) else {
-            return;
-        };
-        let now = self.get_now();
-        let subscription = self.reader.subscribe();
-        let mut gateway = Gateway::new(
-            number,
-            self.manifest.borrow().clone(),
-            self.reader.clone(),
-            self.metrics.clone(),
-            now,
-        );
-        subscription
-            .initial_events
-            .into_iter()
-            .for_each(|event| gateway.handle_store_event(now, event));
-        // Coordinators first: the announcements to thousands of signers must not delay dispatching.
-        let manifest = self.manifest.borrow().clone();
-        let mut peers: Vec<PublicKey> = self.links.iter_peers().collect();
-        peers.sort_by_cached_key(|peer| manifest.get_coordinator(peer).is_none());
-        peers
-            .into_iter()
-            .for_each(|peer| gateway.handle_connect(now, peer));
-        self.term = Some(Term::new(
-            number,
-            gateway,
-            self.replica.clone(),
-            subscription.events,
-        ));
+        if self
+            .term
+            .as_ref()
+            .is_some_and(|term| term.number != status.term)
+        {
+            self.restart_standby();
+        }
+        if let Some(number) = status.leading_term.filter(|_| self.term.is_none()) {
+            self.drain_store_events();
+            self.gateway.start_term(self.inputs.get_now(), number);
+            self.term = Some(Term::new(number, self.inputs.replica.clone()));
+        }
     }
 
-    fn handle_manifest(&mut self) {
-        let manifest = self.manifest.borrow_and_update().clone();
-        self.update_gateway(|gateway, _| gateway.handle_manifest(manifest));
-    }
-
-    fn check_isolation(&mut self) {
-        let now = self.get_now();
-        let Some(term) = &mut self.term else { return };
-        term.isolated_tick_count = match term.gateway.is_isolated(now) {
-            true => term.isolated_tick_count + 1,
-            false => 0,
-        };
-        if TICK_INTERVAL * term.isolated_tick_count >= ISOLATION_TIMEOUT {
-            term.isolated_tick_count = 0;
+    fn compare_reachability(&mut self) {
+        let (now, replica) = (self.inputs.get_now(), &self.inputs.replica);
+        if self.term.is_none() {
+            return replica
+                .publish_follower_report(encode_message(self.gateway.update_reachability(now)));
+        }
+        let reports = (replica.get_follower_reports().into_iter())
+            .filter_map(|(index, report)| Some((index, decode_message(&report).ok()?)));
+        if let Some(index) =
+            self.gateway
+                .select_successor(now, self.inputs.node_index, reports.collect())
+        {
             tracing::warn!(
-                "requests are pending and no coordinator responds; transferring leadership"
+                index,
+                "another gateway reaches a coordinator or member that this one lacks; transferring leadership"
             );
-            self.replica.request_leadership_transfer(None);
+            replica.request_leadership_transfer(Some(index));
         }
     }
 
     fn handle_tick(&mut self) {
-        self.check_isolation();
         let view = match &self.term {
-            Some(term) => {
-                let view = term.gateway.create_cluster_view();
-                self.replica.publish_leader_report(encode_message(&view));
+            Some(_) => {
+                let view = self.gateway.create_cluster_view();
+                self.inputs
+                    .replica
+                    .publish_leader_report(encode_message(&view));
                 Some(view)
             }
-            None => {
-                (self.replica.get_leader_report()).and_then(|report| decode_message(&report).ok())
-            }
+            None => (self.inputs.replica.get_leader_report())
+                .and_then(|report| decode_message(&report).ok()),
         };
-        self.cluster_view
+        self.inputs
+            .cluster_view
             .send_replace(Arc::new(view.unwrap_or_default()));
-        let totals = self.reader.get_totals();
+        let totals = self.inputs.reader.get_totals();
         if let Some(retention) = self
+            .inputs
             .retention
             .filter(|_| totals.pruned_count < totals.accepted_count)
         {
@@ -184,92 +226,99 @@ impl<H: Hooks> LeaderDriver<H> {
         }
     }
 
-    fn handle_term_event(&mut self, event: TermEvent) {
-        match event {
-            TermEvent::Verdicts(verdicts) => self.update_gateway(|gateway, now| {
-                (verdicts.into_iter()).for_each(|verdict| gateway.handle_verdict(now, verdict));
-            }),
-            TermEvent::Store(Some(event)) => {
-                if let StoreEvent::Excluded(record) = &event {
-                    tracing::warn!(group = %record.group, member = %record.member, evidence_id = %record.evidence_id, "member excluded");
-                } else if let StoreEvent::Banned(record) = &event {
-                    tracing::warn!(coordinator = %record.coordinator, evidence_id = %record.evidence_id, "coordinator banned");
-                }
-                self.update_gateway(|gateway, now| gateway.handle_store_event(now, event));
+    fn drain_store_events(&mut self) {
+        loop {
+            match self.store_events.try_recv() {
+                Err(TryRecvError::Empty) => return,
+                result => self.handle_store_event(result.ok()),
             }
-            // Only a follower installs a snapshot.
-            TermEvent::Store(None) => self.term = None,
         }
+    }
+
+    /// `event` is `None` if a snapshot has replaced the state, which happens only to a follower.
+    fn handle_store_event(&mut self, event: Option<StoreEvent>) {
+        let Some(event) = event else {
+            return self.restart_standby();
+        };
+        match &event {
+            _ if self.term.is_none() => {}
+            StoreEvent::Excluded(record) => {
+                tracing::warn!(group = %record.group, member = %record.member, evidence_id = %record.evidence_id, "member excluded");
+            }
+            StoreEvent::Banned(record) => {
+                tracing::warn!(coordinator = %record.coordinator, evidence_id = %record.evidence_id, "coordinator banned");
+            }
+            _ => {}
+        }
+        self.gateway
+            .handle_store_event(self.inputs.get_now(), event);
     }
 
     fn handle_link_event(&mut self, event: LinkEvent) {
-        match event {
-            LinkEvent::Connected(link) => {
-                // Outputs name a peer, so they must reach its link before this one replaces it.
-                self.perform_outputs();
-                let peer = PublicKey(link.get_peer_key());
-                let Some(role) = self.manifest.borrow().get_peer(&peer).map(|peer| peer.role)
-                else {
-                    return link.close();
-                };
-                if self.links.insert(link, role) {
-                    self.update_gateway(|gateway, now| gateway.handle_disconnect(now, peer));
+        let now = self.inputs.get_now();
+        self.links.push_event(event);
+        while let Some(event) = self.links.poll_event() {
+            match event {
+                PeerEvent::Connected(peer) => {
+                    self.inputs.metrics.accepted_links.inc();
+                    self.gateway.handle_connect(now, peer);
                 }
-                self.update_gateway(|gateway, now| gateway.handle_connect(now, peer));
-            }
-            LinkEvent::Disconnected(link_id) => {
-                if let Some(peer) = self.links.remove(link_id) {
-                    self.update_gateway(|gateway, now| gateway.handle_disconnect(now, peer));
-                }
-            }
-            LinkEvent::Frame(link_id, frame) => {
-                let now = self.get_now();
-                let (Some((peer, role)), Some(Term { gateway, .. })) =
-                    (self.links.get_peer(link_id), &mut self.term)
-                else {
-                    return;
-                };
-                let result = match role {
-                    Role::Coordinator => decode_message(&frame)
-                        .map(|message| gateway.handle_coordinator_message(now, peer, message)),
-                    Role::Signer => decode_message(&frame)
-                        .map(|message| gateway.handle_signer_message(now, peer, message)),
-                    Role::Gateway => Ok(()),
-                };
-                if let Err(error) = result {
-                    tracing::warn!(%peer, %error, "closing a link that sent a malformed message");
-                    self.links.close_link(&peer);
+                PeerEvent::Frame(peer, frame) => self.handle_frame(now, peer, &frame),
+                PeerEvent::Disconnected(peer) => {
+                    self.gateway.handle_disconnect(now, peer);
+                    while self.perform_outputs() {}
                 }
             }
         }
     }
 
-    fn perform_outputs(&mut self) {
-        let Some(term) = &mut self.term else { return };
-        while let Some(output) = term.gateway.poll_output() {
-            self.hooks.handle_output(&output);
-            let (peers, frame) = match &output {
-                Output::SendToCoordinator(peer, message) => {
-                    (std::slice::from_ref(peer), encode_message(message))
+    fn handle_frame(&mut self, now: Now, peer: PublicKey, frame: &[u8]) {
+        let is_coordinator = self
+            .inputs
+            .manifest
+            .borrow()
+            .get_coordinator(&peer)
+            .is_some();
+        let result = match is_coordinator {
+            true => decode_message(frame)
+                .map(|message| self.gateway.handle_coordinator_message(now, peer, message)),
+            false => decode_message(frame)
+                .map(|message| self.gateway.handle_signer_message(now, peer, message)),
+        };
+        if let Err(error) = result {
+            tracing::warn!(%peer, %error, "closing a link that sent a malformed message");
+            self.links.close_link(&peer);
+        }
+    }
+
+    /// Returns whether more outputs may be waiting.
+    fn perform_outputs(&mut self) -> bool {
+        let mut output_count = 0;
+        while output_count < MAX_OUTPUTS_PER_PASS
+            && let Some(output) = self.gateway.poll_output()
+            && let Some(term) = &mut self.term
+        {
+            output_count += 1;
+            self.inputs.hooks.handle_output(&output);
+            match output {
+                Output::SendToCoordinator(peer, message) => self
+                    .links
+                    .send_message(&peer, &EncodedMessage::new(message)),
+                Output::SendToSigner(peer, message) => self
+                    .links
+                    .send_message(&peer, &EncodedMessage::new(message)),
+                Output::SendDocument(peers, document) => {
+                    for link in peers.iter().filter_map(|peer| self.links.get_link(peer)) {
+                        self.inputs.documents.queue_document(link, document);
+                    }
                 }
-                Output::SendToSigners(peers, message) => (&peers[..], encode_message(message)),
-                Output::Propose(command) => {
-                    term.queue_command(command);
-                    continue;
-                }
-                Output::Disconnect(peer) => {
-                    self.links.close_link(peer);
-                    continue;
-                }
-            };
-            for link in peers.iter().filter_map(|peer| self.links.get_link(peer)) {
-                // A link that cannot take the frame is closed, and its peer is brought up to date
-                // when it reconnects.
-                if link.send(frame.clone()).is_err() {
-                    link.close();
-                }
+                Output::Propose(command) => term.queue_command(&command),
+                Output::Disconnect(peer) => self.links.close_link(&peer),
             }
         }
-        term.propose_queued_commands();
+        if let Some(term) = &mut self.term {
+            term.propose_queued_commands();
+        }
+        output_count == MAX_OUTPUTS_PER_PASS
     }
 }

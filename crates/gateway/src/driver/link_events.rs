@@ -4,17 +4,23 @@
 
 use std::{future::poll_fn, sync::Arc, task::Poll};
 
+use frostproof_flow::{Cost, ROUND_COST, compute_cost};
 use frostproof_protocol::{Manifest, PublicKey};
 use frostproof_transport::{EventRouter, LinkEvent, PeerKey};
-use tokio::sync::{mpsc, watch};
+use tokio::{
+    runtime::Handle,
+    sync::{mpsc, watch},
+};
 
 /// Also the most coordinator events that are handled between two checks of the timers.
 const CHANNEL_CAPACITY: usize = 256;
 /// One frame can hold 1,024 headers, and a new leader receives such reports from every signer.
-const MAX_SIGNER_EVENT_COUNT: usize = 32;
+/// Signers' events of this cost take about a millisecond.
+const MAX_SIGNER_COST: Cost = 32 * ROUND_COST;
 
 pub(super) struct RoleRouter {
     manifest: watch::Receiver<Arc<Manifest>>,
+    driver_runtime: Handle,
     coordinators: mpsc::Sender<LinkEvent>,
     signers: mpsc::Sender<LinkEvent>,
 }
@@ -26,11 +32,13 @@ pub(super) struct LinkEvents {
 
 pub(super) fn create_link_channels(
     manifest: watch::Receiver<Arc<Manifest>>,
+    driver_runtime: Handle,
 ) -> (RoleRouter, LinkEvents) {
     let (coordinators, coordinator_events) = mpsc::channel(CHANNEL_CAPACITY);
     let (signers, signer_events) = mpsc::channel(CHANNEL_CAPACITY);
     let router = RoleRouter {
         manifest,
+        driver_runtime,
         coordinators,
         signers,
     };
@@ -48,6 +56,10 @@ impl EventRouter for RoleRouter {
             None => &self.signers,
         }
     }
+
+    fn select_runtime(&self, key: &PeerKey) -> Option<&Handle> {
+        (self.manifest.borrow().get_coordinator(&PublicKey(*key))).map(|_| &self.driver_runtime)
+    }
 }
 
 impl LinkEvents {
@@ -55,7 +67,16 @@ impl LinkEvents {
     /// starve the other. Cancel-safe.
     pub(super) async fn receive_events(&mut self, events: &mut Vec<LinkEvent>) {
         poll_fn(|context| {
-            let _ = (self.signers).poll_recv_many(context, events, MAX_SIGNER_EVENT_COUNT);
+            let mut cost = 0;
+            while cost < MAX_SIGNER_COST
+                && let Poll::Ready(Some(event)) = self.signers.poll_recv(context)
+            {
+                cost += match &event {
+                    LinkEvent::Frame(_, frame) => compute_cost(frame.len()),
+                    LinkEvent::Connected(_) | LinkEvent::Disconnected(_) => ROUND_COST,
+                };
+                events.push(event);
+            }
             // Last, so that the time spent on signers does not count toward a coordinator's stall.
             let _ = (self.coordinators).poll_recv_many(context, events, CHANNEL_CAPACITY);
             match events.is_empty() {
@@ -91,7 +112,7 @@ mod tests {
     async fn each_role_is_read_while_the_other_floods() {
         let manifest = Manifest::new(Fixture::new(1, 15, 10, 15).manifest.get_document().clone());
         let (_manifest_sender, manifest) = watch::channel(Arc::new(manifest.unwrap()));
-        let (router, mut link_events) = create_link_channels(manifest);
+        let (router, mut link_events) = create_link_channels(manifest, Handle::current());
         let channels = [router.signers.clone(), router.coordinators.clone()];
         let gateway_key = derive_node_key("gateway-0");
         let listener = spawn_listener(

@@ -1,9 +1,9 @@
 //! The gateway process: starts the store, the replica, the links and the HTTP API.
 
 mod command_version;
+mod documents;
 mod leadership;
 mod link_events;
-mod links;
 mod setup;
 mod state_metrics;
 mod term;
@@ -22,18 +22,23 @@ use frostproof_replication::Replica;
 use frostproof_store::Store;
 use frostproof_transport::{Authorizer, Identity, LinkOptions, spawn_listener};
 use prometheus_client::registry::Registry;
-use tokio::sync::watch;
+use tokio::{
+    runtime::{Builder, Handle},
+    sync::watch,
+};
 
 pub use self::setup::{import_commands, initialize, initialize_with_token};
 use self::{
-    leadership::LeaderDriver,
+    documents::DocumentSender,
+    leadership::{DriverInputs, LeaderDriver},
     link_events::create_link_channels,
-    links::Links,
     setup::{STATE_DIRECTORY_NAME, load_gateway_manifest},
 };
-use crate::{Config, Hooks, Metrics};
+use crate::{Config, Hooks, Metrics, dispatch::MAX_CREDIT_BYTES};
 
 const MAX_DEFAULT_WORKER_THREADS: NonZeroUsize = NonZeroUsize::new(8).unwrap();
+/// One more than blame uses.
+const MIN_VERIFICATION_THREADS: usize = 4;
 
 /// Runs a gateway until SIGTERM or SIGINT. SIGHUP reloads the manifest and the HTTPS certificate.
 pub fn run(config: Config, hooks: impl Hooks) -> anyhow::Result<()> {
@@ -43,24 +48,32 @@ pub fn run(config: Config, hooks: impl Hooks) -> anyhow::Result<()> {
     let _lock = lock_data_directory(&config.data_dir)?;
     let default_worker_threads =
         std::thread::available_parallelism()?.min(MAX_DEFAULT_WORKER_THREADS);
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(
-            config
-                .worker_threads
-                .unwrap_or(default_worker_threads)
-                .get(),
-        )
+    let thread_count = config
+        .worker_threads
+        .unwrap_or(default_worker_threads)
+        .get();
+    let runtime = Builder::new_multi_thread()
+        .worker_threads(thread_count)
         .enable_all()
         .build()?;
-    runtime.block_on(serve(config, hooks))
+    // The state machine, the coordinators' links and the proposals never queue behind the tasks of
+    // thousands of signers or HTTP calls. The blocking threads verify signatures and shares.
+    let driver_runtime = Builder::new_multi_thread()
+        .thread_name("leader")
+        .worker_threads(1)
+        .max_blocking_threads(thread_count.max(MIN_VERIFICATION_THREADS))
+        .enable_all()
+        .build()?;
+    runtime.block_on(serve(config, hooks, driver_runtime.handle()))
 }
 
-async fn serve(config: Config, hooks: impl Hooks) -> anyhow::Result<()> {
+async fn serve(config: Config, hooks: impl Hooks, driver_runtime: &Handle) -> anyhow::Result<()> {
     let mut shutdown = pin!(wait_for_shutdown());
     let mut reload_signal = ReloadSignal::install();
     let node_key = load_signing_key(&config.key_file)?;
     let (manifest, replica_config) = load_gateway_manifest(&config, &node_key, None)?;
     let manifest = watch::Sender::new(manifest);
+    let node_index = replica_config.node_index;
 
     let describe_failure = || {
         format!(
@@ -112,9 +125,11 @@ async fn serve(config: Config, hooks: impl Hooks) -> anyhow::Result<()> {
         None => None,
     };
 
-    let (event_router, link_events) = create_link_channels(manifest.subscribe());
+    let (event_router, link_events) =
+        create_link_channels(manifest.subscribe(), driver_runtime.clone());
     let link_options = LinkOptions {
         max_frame_bytes: MAX_FRAME_BYTES,
+        max_queued_bytes: 2 * MAX_CREDIT_BYTES,
         ..LinkOptions::default()
     };
     let listener = spawn_listener(
@@ -144,8 +159,10 @@ async fn serve(config: Config, hooks: impl Hooks) -> anyhow::Result<()> {
     };
     let api_server = frostproof_api::serve(http_config, api_context).await?;
 
-    let driver = LeaderDriver {
+    let driver = LeaderDriver::new(DriverInputs {
         replica: replica.clone(),
+        node_index,
+        documents: DocumentSender::new(reader.clone(), Handle::current()),
         reader,
         manifest: manifest.subscribe(),
         cluster_view,
@@ -154,11 +171,9 @@ async fn serve(config: Config, hooks: impl Hooks) -> anyhow::Result<()> {
             .map(|days| Duration::from_hours(24) * days.get()),
         metrics,
         hooks,
-        links: Links::default(),
         started_at: tokio::time::Instant::now(),
-        term: None,
-    };
-    let mut driver_task = tokio::spawn(driver.run(link_events));
+    });
+    let mut driver_task = driver_runtime.spawn(driver.run(link_events));
     tracing::info!(http_listen = %config.http_listen, "gateway started");
 
     loop {

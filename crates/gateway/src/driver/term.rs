@@ -1,29 +1,23 @@
-//! One term of leadership: its state machine, and the tasks that verify results and propose commands.
+//! One term of leadership: the tasks that verify results and propose commands.
 
-use std::{future::pending, iter, mem, time::Duration};
+use std::{future::pending, mem, time::Duration};
 
 use bytes::Bytes;
+use frostproof_flow::{Cost, ROUND_COST};
 use frostproof_replication::{MAX_COMMAND_BYTES, Replica};
-use frostproof_store::{Command, StoreEvent};
-use tokio::{
-    sync::mpsc,
-    task::{JoinError, JoinSet},
-};
+use frostproof_store::Command;
+use tokio::task::JoinSet;
 
 use crate::{Gateway, Now, Verdict, Verification};
 
 const PROPOSAL_RETRY_DELAY: Duration = Duration::from_millis(100);
-/// Up to this many signatures are verified in the driver's own task, which saves two wake-ups.
-/// More arrive together when the driver is busy, and they go to other tasks in jobs of this size.
-const VERIFICATION_JOB_SIZE: usize = 8;
+/// Checks of up to this cost run on the driver's own thread, which saves two wake-ups. More arrive
+/// together when the driver is busy, and they go to other threads in jobs of this cost.
+const VERIFICATION_JOB_COST: Cost = 8 * ROUND_COST;
 
 pub(super) struct Term {
     pub(super) number: u64,
-    pub(super) gateway: Gateway,
-    /// The consecutive ticks with pending requests and without a responsive coordinator.
-    pub(super) isolated_tick_count: u32,
     replica: Replica,
-    store_events: mpsc::UnboundedReceiver<StoreEvent>,
     queued_commands: Vec<Bytes>,
     queued_bytes: usize,
     /// Dropped with the term; the next leader proposes whatever is still needed.
@@ -31,25 +25,11 @@ pub(super) struct Term {
     verifications: JoinSet<Vec<Verdict>>,
 }
 
-pub(super) enum TermEvent {
-    /// `None` if a snapshot has replaced the state.
-    Store(Option<StoreEvent>),
-    Verdicts(Vec<Verdict>),
-}
-
 impl Term {
-    pub(super) fn new(
-        number: u64,
-        gateway: Gateway,
-        replica: Replica,
-        store_events: mpsc::UnboundedReceiver<StoreEvent>,
-    ) -> Self {
+    pub(super) fn new(number: u64, replica: Replica) -> Self {
         Self {
             number,
-            gateway,
-            isolated_tick_count: 0,
             replica,
-            store_events,
             queued_commands: Vec::new(),
             queued_bytes: 0,
             proposals: JoinSet::new(),
@@ -57,18 +37,36 @@ impl Term {
         }
     }
 
-    pub(super) fn start_verifications(&mut self, now: Now) {
-        let mut verifications: Vec<_> =
-            iter::from_fn(|| self.gateway.poll_verification()).collect();
-        if verifications.len() <= VERIFICATION_JOB_SIZE {
-            return (verifications.into_iter())
-                .for_each(|verification| self.gateway.handle_verdict(now, verification.run()));
+    pub(super) fn run_verifications(&mut self, gateway: &mut Gateway, now: Now) {
+        let (mut job, mut job_cost) = (Vec::new(), 0);
+        let mut is_busy = false;
+        while let Some(verification) = gateway.poll_verification() {
+            let cost = verification.get_cost();
+            if cost > VERIFICATION_JOB_COST {
+                self.spawn_job(vec![verification]);
+                continue;
+            }
+            if job_cost + cost > VERIFICATION_JOB_COST {
+                self.spawn_job(mem::take(&mut job));
+                (job_cost, is_busy) = (0, true);
+            }
+            job.push(verification);
+            job_cost += cost;
         }
-        while !verifications.is_empty() {
-            let job =
-                verifications.split_off(verifications.len().saturating_sub(VERIFICATION_JOB_SIZE));
-            (self.verifications).spawn(async { job.into_iter().map(Verification::run).collect() });
+        if is_busy {
+            self.spawn_job(mem::take(&mut job));
         }
+        let finished_jobs = std::iter::from_fn(|| self.verifications.try_join_next()?.ok());
+        for verdict in finished_jobs
+            .flatten()
+            .chain(job.into_iter().map(Verification::run))
+        {
+            gateway.handle_verdict(now, verdict);
+        }
+    }
+
+    fn spawn_job(&mut self, job: Vec<Verification>) {
+        (self.verifications).spawn_blocking(|| job.into_iter().map(Verification::run).collect());
     }
 
     /// Adds `command` to the next proposal, which holds up to `MAX_COMMAND_BYTES`.
@@ -96,29 +94,15 @@ impl Term {
             }
         });
     }
-
-    pub(super) fn try_receive_event(&mut self) -> Option<TermEvent> {
-        match self.verifications.try_join_next() {
-            Some(result) => Some(result.into()),
-            None => Some(TermEvent::Store(Some(self.store_events.try_recv().ok()?))),
-        }
-    }
 }
 
-impl From<Result<Vec<Verdict>, JoinError>> for TermEvent {
-    fn from(result: Result<Vec<Verdict>, JoinError>) -> Self {
+/// Waits for a job of the term to finish. Cancel-safe.
+pub(super) async fn receive_verdicts(term: &mut Option<Term>) -> Vec<Verdict> {
+    if let Some(term) = term
+        && let Some(result) = term.verifications.join_next().await
+    {
         // A job is cancelled only when the runtime shuts down.
-        Self::Verdicts(result.unwrap_or_default())
+        return result.unwrap_or_default();
     }
-}
-
-pub(super) async fn receive_term_event(term: &mut Option<Term>) -> TermEvent {
-    let Some(term) = term else {
-        return pending().await;
-    };
-    tokio::select! {
-        biased;
-        Some(result) = term.verifications.join_next() => result.into(),
-        event = term.store_events.recv() => TermEvent::Store(event),
-    }
+    pending().await
 }

@@ -4,7 +4,7 @@ use frostproof_evidence::{
     fixture::{FixtureRound, derive_node_key},
     verify_exclusion,
 };
-use frostproof_gateway::Output;
+use frostproof_gateway::{Document, Output};
 use frostproof_protocol::{wire::*, *};
 use frostproof_store::{RefusalCode, RequestResult};
 
@@ -77,7 +77,9 @@ fn exclusion_needs_six_distinct_accusers_and_survives_a_leader_change() {
     send_accusations(&mut harness, &round, &proof, 1..4);
     harness.outputs.clear();
     harness.change_leader();
-    assert!(harness.outputs.iter().any(|output| matches!(output, Output::SendToSigners(keys, GatewayToSigner::Case(_)) if keys.len() == 15)));
+    assert!(harness.outputs.iter().any(
+        |output| matches!(output, Output::SendDocument(keys, Document::Case(_)) if keys.len() == 15)
+    ));
 
     send_accusations(&mut harness, &round, &proof, 0..6);
     send_accusations(&mut harness, &round, &proof, 1..6);
@@ -244,7 +246,7 @@ fn sixth_exclusion_refuses_pending_requests_and_bundles_reach_members_only() {
         assert_eq!(
             matches!(
                 harness.outputs[..],
-                [Output::SendToSigners(_, GatewayToSigner::Evidence(_))]
+                [Output::SendDocument(_, Document::Evidence { .. })]
             ),
             is_member
         );

@@ -4,9 +4,7 @@ use frostproof_evidence::fixture::derive_member_key;
 use frostproof_protocol::{wire::*, *};
 use frostproof_store::{RefusalCode, RequestResult};
 
-use crate::harness::{Harness, get_node_key};
-
-const NO_DEADLINE: u64 = u64::MAX;
+use crate::harness::{Harness, NO_DEADLINE, get_node_key};
 
 fn get_refusal_code(harness: &Harness, id: RequestId) -> Option<RefusalCode> {
     match harness.get_result(id)? {
@@ -65,7 +63,7 @@ fn disconnect_moves_requests_without_a_timeout() {
     assert_ne!(harness.dispatches.pop_front().unwrap().0, first);
 }
 
-/// Far more than the burst of the retry budget.
+/// Far more than a group's share of the credit.
 const BACKLOG_SIZE: usize = 2000;
 
 /// Submits a backlog, and lets it time out at both coordinators.
@@ -75,7 +73,14 @@ fn create_overdue_backlog() -> Harness {
         harness.submit_request("group-1", &index.to_string(), NO_DEADLINE);
     }
     harness.advance_clock(3000);
-    assert!(harness.dispatches.len() >= BACKLOG_SIZE);
+    for coordinator in harness.coordinators {
+        assert!(
+            harness
+                .dispatches
+                .iter()
+                .any(|(key, _)| *key == coordinator)
+        );
+    }
     harness
 }
 
@@ -90,7 +95,7 @@ fn sign_dispatches(harness: &mut Harness, coordinator: PublicKey) -> usize {
 }
 
 #[test]
-fn overdue_requests_of_restarted_coordinators_skip_the_retry_budget() {
+fn overdue_requests_of_restarted_coordinators_move_without_delay() {
     let mut harness = create_overdue_backlog();
     harness.dispatches.clear();
     let (now, coordinators) = (harness.get_now(), harness.coordinators);
@@ -103,7 +108,7 @@ fn overdue_requests_of_restarted_coordinators_skip_the_retry_budget() {
 }
 
 #[test]
-fn overdue_requests_of_a_stalled_coordinator_skip_the_retry_budget() {
+fn overdue_requests_of_a_stalled_coordinator_move_without_delay() {
     let mut harness = create_overdue_backlog();
     let [stalled, responsive] = harness.coordinators;
     harness.paused_coordinator = Some(stalled);
@@ -194,7 +199,7 @@ fn slower_coordinator_gets_only_probes_until_it_recovers() {
         (450..550).contains(&slower_count),
         "{slower_count} dispatches"
     );
-    assert_eq!(harness.metrics.coordinator_demotions.get(), 0);
+    assert_eq!(harness.metrics.coordinator_demotions.get(), 1);
 }
 
 #[test]

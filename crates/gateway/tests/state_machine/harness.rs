@@ -7,6 +7,8 @@ use frostproof_replication::AppliedPosition;
 use frostproof_store::*;
 use tokio::sync::mpsc;
 
+pub const NO_DEADLINE: u64 = u64::MAX;
+
 /// `group-0` has real shares. The key of `group-1` and `group-2` is a plain Ed25519 key, so that a
 /// scripted coordinator can sign.
 pub struct Harness {
@@ -20,6 +22,9 @@ pub struct Harness {
     pub dispatches: VecDeque<(PublicKey, Dispatch)>,
     pub outputs: Vec<Output>,
     pub elapsed: Duration,
+    /// These two apply to the requests that are submitted next.
+    pub priority: Priority,
+    pub padding_bytes: usize,
     store: Store<MemoryBackend>,
     events: mpsc::UnboundedReceiver<StoreEvent>,
     log_index: u64,
@@ -43,14 +48,23 @@ impl Harness {
             monotonic: Duration::ZERO,
             unix_ms: 0,
         };
+        let (gateway, events) = Gateway::new(
+            manifest.clone(),
+            reader.clone(),
+            metrics.clone(),
+            now,
+            [].into_iter(),
+        );
         let mut harness = Self {
-            gateway: Gateway::new(0, manifest.clone(), reader.clone(), metrics.clone(), now),
-            events: reader.subscribe().events,
+            gateway,
+            events,
             coordinators: ["coordinator-0", "coordinator-1"].map(get_node_key),
             paused_coordinator: None,
             dispatches: VecDeque::new(),
             outputs: Vec::new(),
             elapsed: Duration::ZERO,
+            priority: Priority::Normal,
+            padding_bytes: 0,
             log_index: 0,
             fixture,
             manifest,
@@ -70,28 +84,23 @@ impl Harness {
     }
 
     pub fn change_leader(&mut self) {
-        let now = self.get_now();
-        let subscription = self.reader.subscribe();
-        self.events = subscription.events;
-        self.gateway = Gateway::new(
-            self.log_index + 1,
+        self.start_standby();
+        self.start_term();
+    }
+
+    pub fn start_standby(&mut self) {
+        let signers = self.manifest.get_document().signers.iter();
+        (self.gateway, self.events) = Gateway::new(
             self.manifest.clone(),
             self.reader.clone(),
             self.metrics.clone(),
-            now,
+            self.get_now(),
+            (self.coordinators.into_iter()).chain(signers.map(|signer| signer.key)),
         );
-        for event in subscription.initial_events {
-            self.gateway.handle_store_event(now, event);
-        }
-        let signers = self
-            .manifest
-            .get_document()
-            .signers
-            .iter()
-            .map(|signer| signer.key);
-        for peer in self.coordinators.into_iter().chain(signers) {
-            self.gateway.handle_connect(now, peer);
-        }
+    }
+
+    pub fn start_term(&mut self) {
+        self.gateway.start_term(self.get_now(), self.log_index + 1);
         self.process_outputs();
     }
 
@@ -104,7 +113,9 @@ impl Harness {
     pub fn commit_request(&mut self, group: &str, label: &str, deadline_unix_ms: u64) -> RequestId {
         let group: Name = group.parse().unwrap();
         let statement = Statement::Raw {
-            payload: label.as_bytes().to_vec().into(),
+            payload: [label.as_bytes(), &vec![0; self.padding_bytes]]
+                .concat()
+                .into(),
         };
         let id = derive_request_id(&group, label);
         let header = RequestHeader {
@@ -112,7 +123,7 @@ impl Harness {
             group,
             idempotency_key: None,
             release: None,
-            priority: Priority::Normal,
+            priority: self.priority,
             statement_hash: statement.compute_hash(),
             authorization: RequesterSignature {
                 requester_key: PublicKey([0; 32]),

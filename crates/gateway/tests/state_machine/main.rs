@@ -1,6 +1,9 @@
 //! Drives the leader's state machine over an in-memory store, with scripted peers and a virtual clock.
 
 mod blame;
+mod coordinator_model;
 mod dispatch;
+mod failover;
 mod harness;
+mod isolation;
 mod returned_exclusions;

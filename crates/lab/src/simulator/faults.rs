@@ -23,6 +23,10 @@ impl Simulation {
             let delay = draw_delay(&mut self.rng, self.plan.heal_time);
             self.schedule_event(delay, Event::InjectFault);
         }
+        if self.plan.has_lasting_partition {
+            let delay = draw_delay(&mut self.rng, self.plan.heal_time / 2);
+            self.schedule_event(delay, Event::StartLastingPartition);
+        }
     }
 
     /// Random times would rarely fall between the steps of a case, which take milliseconds.

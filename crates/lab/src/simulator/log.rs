@@ -4,8 +4,8 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use frostproof_gateway::Gateway;
-use frostproof_protocol::{Hash, Role};
+use frostproof_gateway::{Gateway, REACHABILITY_INTERVAL};
+use frostproof_protocol::Hash;
 use frostproof_replication::AppliedPosition;
 use frostproof_store::{Command, MemoryBackend, Response, Store, StoreEvent, StoreReader};
 use rand::{RngExt, seq::IndexedRandom};
@@ -43,11 +43,8 @@ pub(super) struct Proposal {
 pub(super) struct Replica {
     store: Store<MemoryBackend>,
     applied_count: usize,
-    pub term: Option<Term>,
-}
-
-pub(super) struct Term {
-    pub number: u64,
+    /// Set while it believes that it leads.
+    pub term: Option<u64>,
     pub gateway: Gateway,
     store_events: UnboundedReceiver<StoreEvent>,
 }
@@ -68,16 +65,6 @@ impl Log {
 
     pub fn get_reader(&self) -> StoreReader {
         self.store.get_reader()
-    }
-}
-
-impl Replica {
-    pub fn new() -> Self {
-        Self {
-            store: Store::create_in_memory(),
-            applied_count: 0,
-            term: None,
-        }
     }
 }
 
@@ -107,6 +94,57 @@ fn get_command_name(command: &Command) -> &'static str {
 }
 
 impl Simulation {
+    pub fn create_standby(
+        &self,
+        index: NodeIndex,
+        store: Store<MemoryBackend>,
+        applied_count: usize,
+    ) -> Process {
+        let node = &self.nodes[index];
+        let (gateway, store_events) = Gateway::new(
+            self.manifest.clone(),
+            store.get_reader(),
+            node.gateway_metrics.clone(),
+            node.read_clocks(self.now).1,
+            node.links.keys().copied(),
+        );
+        Process::Gateway(Box::new(Replica {
+            store,
+            applied_count,
+            term: None,
+            gateway,
+            store_events,
+        }))
+    }
+
+    /// Stands in for the followers' reports, and for the transfer of leadership.
+    pub fn compare_reachability(&mut self) {
+        self.schedule_event(REACHABILITY_INTERVAL, Event::CompareReachability);
+        let Some(leader) = self.log.leader.filter(|_| self.is_log_available()) else {
+            return;
+        };
+        let (mut reports, mut successor) = (Vec::new(), None);
+        for index in self
+            .list_running_majority()
+            .into_iter()
+            .filter(|index| *index != leader)
+        {
+            let (_, now) = self.nodes[index].read_clocks(self.now);
+            (self.nodes[index].process).update_replica(|replica| {
+                reports.push((index, replica.gateway.update_reachability(now).clone()))
+            });
+        }
+        let (_, now) = self.nodes[leader].read_clocks(self.now);
+        (self.nodes[leader].process).update_replica(|replica| {
+            successor = replica.gateway.select_successor(now, leader, reports)
+        });
+        if let Some(successor) = successor {
+            self.record_occurrence("log: handover", leader);
+            self.depose_leader();
+            self.start_term(successor);
+        }
+    }
+
     pub fn propose_command(&mut self, proposer: NodeIndex, term: Option<u64>, command: Command) {
         let (name, command_name) = (&self.nodes[proposer].name, get_command_name(&command));
         self.print_trace(format_args!("{name} proposes {command_name}"));
@@ -126,8 +164,9 @@ impl Simulation {
         // Another leader's proposal commits only if it was replicated or is forwarded.
         if !self.is_log_available() || is_stale && self.rng.random() {
             let mut is_retried = false;
-            (self.nodes[proposer].process)
-                .update_term(|term| is_retried = Some(term.number) == proposal.term);
+            (self.nodes[proposer].process).update_replica(|replica| {
+                is_retried = replica.term.is_some() && replica.term == proposal.term
+            });
             return match is_retried {
                 true => self.schedule_event(PROPOSAL_RETRY_DELAY, Event::Commit(proposal)),
                 false => self.record_occurrence("log: proposal lost", proposer),
@@ -169,10 +208,14 @@ impl Simulation {
     }
 
     pub fn end_term(&mut self, index: NodeIndex, number: u64) {
-        if let Process::Gateway(replica) = &mut self.nodes[index].process
-            && replica.term.take_if(|term| term.number == number).is_some()
-            && self.log.leader.is_some()
-        {
+        let process = std::mem::replace(&mut self.nodes[index].process, Process::Stopped);
+        let replica = match process {
+            Process::Gateway(replica) if replica.term.is_some_and(|term| term <= number) => replica,
+            process => return self.nodes[index].process = process,
+        };
+        self.nodes[index].process =
+            self.create_standby(index, replica.store, replica.applied_count);
+        if self.log.leader.is_some_and(|leader| leader != index) {
             self.record_occurrence("log: two leaders at once", index);
         }
     }
@@ -190,10 +233,8 @@ impl Simulation {
             );
             replica.applied_count = self.log.commands.len();
         }
-        while let Some(term) = &mut replica.term
-            && let Ok(event) = term.store_events.try_recv()
-        {
-            term.gateway.handle_store_event(now, event);
+        while let Ok(event) = replica.store_events.try_recv() {
+            replica.gateway.handle_store_event(now, event);
         }
     }
 
@@ -225,32 +266,19 @@ impl Simulation {
     }
 
     fn start_term(&mut self, index: NodeIndex) {
+        self.end_term(index, self.log.term);
         self.log.term += 1;
         self.log.leader = Some(index);
         self.record_occurrence("log: term started", index);
         if self.log.get_reader().get_open_case_count() > 0 {
             self.record_occurrence("log: term started with an open case", index);
         }
-        let reader = self.read_replica(index).expect("the new leader runs");
-        let node = &self.nodes[index];
-        let (_, now) = node.read_clocks(self.now);
-        let subscription = reader.subscribe();
-        let (manifest, metrics) = (self.manifest.clone(), node.gateway_metrics.clone());
-        let mut gateway = Gateway::new(self.log.term, manifest, reader, metrics, now);
-        for event in subscription.initial_events {
-            gateway.handle_store_event(now, event);
-        }
-        let peers = self.nodes.iter().filter(|peer| peer.role != Role::Gateway);
-        for peer in peers.filter(|peer| node.links.contains_key(&peer.key)) {
-            gateway.handle_connect(now, peer.key);
-        }
-        if let Process::Gateway(replica) = &mut self.nodes[index].process {
-            replica.term = Some(Term {
-                number: self.log.term,
-                gateway,
-                store_events: subscription.events,
-            });
-        }
+        self.apply_log(index);
+        let (term, (_, now)) = (self.log.term, self.nodes[index].read_clocks(self.now));
+        self.nodes[index].process.update_replica(|replica| {
+            replica.term = Some(term);
+            replica.gateway.start_term(now, term);
+        });
         self.flush_outputs(index);
     }
 
@@ -287,7 +315,9 @@ impl Simulation {
         // Followers apply when a client reads. A deposed leader may see some later commits.
         for index in 0..self.plan.dealer.gateway_count {
             let mut has_term = false;
-            self.nodes[index].process.update_term(|_| has_term = true);
+            self.nodes[index]
+                .process
+                .update_replica(|replica| has_term = replica.term.is_some());
             if has_term && (self.log.leader == Some(index) || self.rng.random_bool(0.2)) {
                 let delay = draw_delay(&mut self.rng, self.plan.max_commit_delay / 4);
                 self.schedule_node_event(delay, index, NodeEvent::ApplyLog);

@@ -12,6 +12,7 @@ mod log;
 mod network;
 mod node;
 mod objections;
+mod partitions;
 mod plan;
 mod simulation;
 #[cfg(test)]

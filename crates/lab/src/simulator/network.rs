@@ -1,7 +1,10 @@
 //! The modelled transport. Like TCP, a connection delivers a prefix of its frames in order, and
 //! each end learns of a failure on its own.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use frostproof_protocol::{PublicKey, Role};
@@ -20,6 +23,8 @@ pub(super) struct Network {
     pub sockets: Vec<Socket>,
     /// By sender and receiver: nothing arrives before this time.
     pub partitions: BTreeMap<(NodeIndex, NodeIndex), Duration>,
+    /// By dialer and listener: no connection succeeds.
+    pub severed_routes: BTreeSet<(NodeIndex, NodeIndex)>,
 }
 
 pub(super) struct Socket {
@@ -65,7 +70,10 @@ impl Simulation {
     pub fn dial_peer(&mut self, node: NodeIndex, peer: NodeIndex) {
         let partition_end = (self.network.get_partition_end(node, peer))
             .max(self.network.get_partition_end(peer, node));
-        if !self.nodes[peer].is_running() || self.now < partition_end {
+        if !self.nodes[peer].is_running()
+            || self.now < partition_end
+            || self.network.severed_routes.contains(&(node, peer))
+        {
             return self.schedule_redial(node, peer);
         }
         let delay = draw_delay(&mut self.rng, self.plan.max_link_delay);

@@ -17,13 +17,14 @@ use frostproof_protocol::{
 };
 use frostproof_provision::{approvals::Approvals, dealer::Deployment};
 use frostproof_signer::{self as signer, Incoming, Keyring, Outgoing, Signer, SignerOptions, Time};
+use frostproof_store::Store;
 use frostproof_transport::TcpConnector;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use super::{
     Counters,
     clients::ALLOWED_NAME_PATTERN,
-    log::{Replica, Term},
+    log::Replica,
     network::SocketIndex,
     plan::draw_delay,
     simulation::{Simulation, to_unix_ms},
@@ -179,7 +180,7 @@ impl Simulation {
         self.nodes[index].boot_time = self.now;
         self.print_trace(format_args!("{} started", self.nodes[index].name));
         self.nodes[index].process = match self.nodes[index].role {
-            Role::Gateway => Process::Gateway(Box::new(Replica::new())),
+            Role::Gateway => self.create_standby(index, Store::create_in_memory(), 0),
             Role::Coordinator => self.create_coordinator(index),
             Role::Signer => self.create_signer(index),
         };
@@ -232,7 +233,9 @@ impl Simulation {
                 match &mut node.process {
                     Process::Signer(signer) => signer.handle_timeout(time),
                     Process::Coordinator(machine) => machine.handle_timeout(time.monotonic),
-                    process => process.update_term(|term| term.gateway.handle_timeout(now)),
+                    process => {
+                        process.update_replica(|replica| replica.gateway.handle_timeout(now))
+                    }
                 }
             }
             NodeEvent::JobFinished(result) => {
@@ -251,9 +254,9 @@ impl Simulation {
                 }
             }
             NodeEvent::AuditLogSynced(batch_number) => node.finish_audit_sync(time, batch_number),
-            NodeEvent::Verified(number, verdict) => node.process.update_term(|term| {
-                if term.number == number {
-                    term.gateway.handle_verdict(now, verdict);
+            NodeEvent::Verified(number, verdict) => node.process.update_replica(|replica| {
+                if replica.term == Some(number) {
+                    replica.gateway.handle_verdict(now, verdict);
                 }
             }),
             NodeEvent::ApplyLog => self.apply_log(index),
@@ -273,9 +276,11 @@ impl Simulation {
             (Process::Coordinator(machine), false) => {
                 machine.handle_input(time.monotonic, Input::Disconnected(peer));
             }
-            (process, true) => process.update_term(|term| term.gateway.handle_connect(now, peer)),
+            (process, true) => {
+                process.update_replica(|replica| replica.gateway.handle_connect(now, peer))
+            }
             (process, false) => {
-                process.update_term(|term| term.gateway.handle_disconnect(now, peer));
+                process.update_replica(|replica| replica.gateway.handle_disconnect(now, peer));
             }
         }
         self.flush_outputs(index);
@@ -301,18 +306,17 @@ impl Simulation {
                     }
                 }
                 Process::Gateway(replica) => {
-                    let Some(term) = &mut replica.term else {
+                    let Some(number) = replica.term else {
                         return;
                     };
-                    let number = term.number;
-                    if let Some(output) = term.gateway.poll_output() {
+                    if let Some(output) = replica.gateway.poll_output() {
                         self.perform_gateway_output(index, number, output);
-                    } else if let Some(verification) = term.gateway.poll_verification() {
+                    } else if let Some(verification) = replica.gateway.poll_verification() {
                         let delay = draw_delay(&mut self.rng, self.plan.max_job_delay);
                         let event = NodeEvent::Verified(number, verification.run());
                         self.schedule_node_event(delay, index, event);
                     } else {
-                        break term.gateway.get_next_timeout();
+                        break replica.gateway.get_next_timeout();
                     }
                 }
             }
@@ -355,15 +359,15 @@ impl Simulation {
                 let input = Input::Signer(peer, self.decode_frame(route, frame));
                 machine.handle_input(time.monotonic, input);
             }
-            (process, Role::Coordinator) => process.update_term(|term| {
-                (term.gateway).handle_coordinator_message(
+            (process, Role::Coordinator) => process.update_replica(|replica| {
+                (replica.gateway).handle_coordinator_message(
                     now,
                     peer,
                     self.decode_frame(route, frame),
                 );
             }),
-            (process, _) => process.update_term(|term| {
-                (term.gateway).handle_signer_message(now, peer, self.decode_frame(route, frame));
+            (process, _) => process.update_replica(|replica| {
+                (replica.gateway).handle_signer_message(now, peer, self.decode_frame(route, frame));
             }),
         }
         self.nodes[index].process = process;
@@ -438,8 +442,16 @@ impl Simulation {
             gateway::Output::SendToCoordinator(peer, message) => {
                 self.send_frame(index, &peer, encode_message(&message));
             }
-            gateway::Output::SendToSigners(peers, message) => {
-                self.send_to_peers(index, &peers, &encode_message(&message));
+            gateway::Output::SendToSigner(peer, message) => {
+                self.send_frame(index, &peer, encode_message(&message));
+            }
+            gateway::Output::SendDocument(peers, document) => {
+                if let Some(message) = document
+                    .load_message(&self.log.get_reader())
+                    .expect("the bundle is stored")
+                {
+                    self.send_to_peers(index, &peers, &encode_message(&message));
+                }
             }
             gateway::Output::Disconnect(peer) => self.close_link(index, &peer),
         }
@@ -512,12 +524,10 @@ impl Simulation {
 }
 
 impl Process {
-    /// Does nothing unless this is a gateway that believes that it leads.
-    pub fn update_term(&mut self, update: impl FnOnce(&mut Term)) {
-        if let Self::Gateway(replica) = self
-            && let Some(term) = &mut replica.term
-        {
-            update(term);
+    /// Does nothing unless this is a gateway.
+    pub fn update_replica(&mut self, update: impl FnOnce(&mut Replica)) {
+        if let Self::Gateway(replica) = self {
+            update(replica);
         }
     }
 }

@@ -30,6 +30,7 @@ pub(super) struct Plan {
     pub fault_count: usize,
     /// Whether proposals trigger further faults, which then fall between two protocol steps.
     pub has_triggered_faults: bool,
+    pub has_lasting_partition: bool,
     /// The end of the fault phase.
     pub heal_time: Duration,
     pub max_fault_duration_ms: u64,
@@ -84,6 +85,7 @@ impl Plan {
             max_link_delay: Duration::from_millis(choose_item(rng, &[1, 10, 50, 200])),
             max_commit_delay: Duration::from_millis(choose_item(rng, &[2, 20, 200])),
             max_job_delay: Duration::from_millis(choose_item(rng, &[1, 1, 30])),
+            has_lasting_partition: rng.random_bool(0.25),
         }
     }
 

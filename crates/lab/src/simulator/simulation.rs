@@ -39,7 +39,9 @@ pub(super) enum Event {
     CallGateway {
         request_index: usize,
     },
+    CompareReachability,
     InjectFault,
+    StartLastingPartition,
     Restart(NodeIndex),
     Resume(NodeIndex),
 }
@@ -105,6 +107,7 @@ impl Simulation {
             self.start_node(node);
         }
         self.elect_leader();
+        self.compare_reachability();
         self.schedule_requests();
         self.schedule_faults();
         let failure = self.run_until_verdict().err();
@@ -144,6 +147,8 @@ impl Simulation {
                 Event::Commit(proposal) => self.commit_proposal(proposal),
                 Event::ElectLeader => self.elect_leader(),
                 Event::CallGateway { request_index } => self.call_gateway(request_index),
+                Event::CompareReachability => self.compare_reachability(),
+                Event::StartLastingPartition => self.start_lasting_partition(),
                 Event::InjectFault => self.inject_fault(),
                 Event::Restart(node) => self.start_node(node),
                 Event::Resume(node) => self.resume_node(node),

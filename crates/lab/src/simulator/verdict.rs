@@ -24,9 +24,15 @@ impl Simulation {
         self.run_until(
             self.plan.heal_time + Duration::from_millis(self.plan.max_fault_duration_ms),
         )?;
-        let deadline = self.now + CONVERGENCE_TIMEOUT;
+        let mut deadline = self.now + CONVERGENCE_TIMEOUT;
         loop {
             self.run_until(self.now + CHECK_INTERVAL)?;
+            if !self.network.severed_routes.is_empty() && !self.has_unfinished_client() {
+                // The promises about blame need more than t members, so they are checked without it.
+                self.network.severed_routes.clear();
+                deadline = self.now + CONVERGENCE_TIMEOUT;
+                continue;
+            }
             let unfinished_work = self.find_unfinished_work();
             let is_overdue = self.now >= deadline;
             if unfinished_work.is_some() && !is_overdue {
@@ -48,8 +54,12 @@ impl Simulation {
         }
     }
 
+    fn has_unfinished_client(&self) -> bool {
+        (self.clients.requests.iter()).any(|request| !request.is_finished)
+    }
+
     fn find_unfinished_work(&self) -> Option<&'static str> {
-        if (self.clients.requests.iter()).any(|request| !request.is_finished) {
+        if self.has_unfinished_client() {
             Some("a client has no result")
         } else if self.log.get_reader().get_open_case_count() > 0 {
             Some("a case is open")

@@ -4,6 +4,7 @@ mod adversaries;
 mod blame;
 mod commands;
 mod faults;
+mod isolation;
 mod large_payloads;
 mod operations;
 mod releases;

@@ -3,7 +3,7 @@
 #[cfg(target_os = "linux")]
 mod retransmission;
 
-use std::{io, net::SocketAddr, time::Duration};
+use std::{any::Any, io, net::SocketAddr, time::Duration};
 
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
@@ -94,6 +94,17 @@ pub fn bind_tcp_listener(listen: SocketAddr) -> io::Result<TcpListener> {
 async fn accept_tcp_stream(listener: &TcpListener) -> io::Result<(TcpStream, SocketAddr)> {
     let (stream, remote_address) = listener.accept().await?;
     Ok((configure_stream(stream)?, remote_address))
+}
+
+/// Lets the current runtime poll the socket of `stream`, if it is a TCP stream.
+pub(crate) fn move_to_current_runtime(stream: BoxedStream) -> io::Result<BoxedStream> {
+    if !(&*stream as &dyn Any).is::<TcpStream>() {
+        return Ok(stream);
+    }
+    let stream: Box<TcpStream> = (stream as Box<dyn Any>)
+        .downcast()
+        .expect("the type matches");
+    Ok(Box::new(TcpStream::from_std(stream.into_std()?)?))
 }
 
 fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {

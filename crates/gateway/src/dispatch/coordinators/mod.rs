@@ -1,216 +1,172 @@
-//! Selects among the connected coordinators, by their assigned requests and their ratings.
+//! What the gateway knows of each coordinator: its liveness, its credit and its rating.
 
-mod assignments;
+mod credit;
+mod liveness;
 mod rating;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeSet,
+    ops::{Index, IndexMut},
     time::Duration,
 };
 
-use frostproof_protocol::{PublicKey, RequestId, wire::COORDINATOR_HEARTBEAT_INTERVAL_MS};
+use frostproof_flow::LatencyEstimator;
+use frostproof_protocol::{PublicKey, RequestId};
 
-use self::{assignments::Assignments, rating::Rating};
+pub(crate) use self::credit::MAX_CREDIT_BYTES;
+use self::{
+    credit::CreditWindow,
+    liveness::{Liveness, SilenceClock},
+    rating::Rating,
+};
+pub(super) use self::{credit::Load, liveness::HEARTBEAT_INTERVAL};
 
-const STALL_TIMEOUT: Duration = Duration::from_millis(4 * COORDINATOR_HEARTBEAT_INTERVAL_MS);
+/// A coordinator keeps its index across links.
+pub(super) type CoordinatorIndex = usize;
 
 #[derive(Default)]
 pub(super) struct Coordinators {
-    states: BTreeMap<PublicKey, CoordinatorState>,
-    /// The clock for probes, so that they are a small share of the traffic at any rate.
+    states: Vec<CoordinatorState>,
+    clock: SilenceClock,
     dispatch_count: u64,
 }
 
 pub(super) struct CoordinatorState {
-    assignments: Assignments,
+    pub key: PublicKey,
+    pub window: CreditWindow,
+    /// The requests that it has been sent on this link, and has neither answered nor had cancelled.
+    pub request_ids: BTreeSet<RequestId>,
+    /// Whether it may still report requests and results that it kept from an earlier leader or link.
+    pub may_report_retained: bool,
+    /// Whether it sends `Status`, and therefore `Retained`.
+    pub has_sent_status: bool,
+    /// Whether a dispatch has ended unanswered since its last answer.
+    pub is_ignoring_dispatches: bool,
+    pub has_ready_signers: bool,
+    /// For display.
+    pub latency: LatencyEstimator,
+    pub last_dispatch_count: u64,
+    is_connected: bool,
+    is_silent: bool,
+    liveness: Liveness,
     rating: Rating,
-    last_heard_at: Duration,
-    last_dispatch_count: u64,
 }
 
 impl Coordinators {
-    pub(super) fn add(&mut self, key: PublicKey, now: Duration) {
-        let state = CoordinatorState {
-            assignments: Assignments::default(),
-            rating: Rating::new(),
-            last_heard_at: now,
+    pub(super) fn connect(&mut self, key: PublicKey, now: Duration) {
+        let mut state = CoordinatorState {
+            key,
+            window: CreditWindow::default(),
+            request_ids: BTreeSet::new(),
+            may_report_retained: true,
+            has_sent_status: false,
+            is_ignoring_dispatches: false,
+            has_ready_signers: true,
+            latency: LatencyEstimator::default(),
             last_dispatch_count: 0,
+            is_connected: true,
+            is_silent: false,
+            liveness: Liveness::new(&self.clock, now),
+            rating: Rating::default(),
         };
-        self.states.insert(key, state);
-    }
-
-    /// Returns the requests that need another coordinator now.
-    pub(super) fn remove(&mut self, key: &PublicKey) -> BTreeSet<RequestId> {
-        let Some(mut state) = self.states.remove(key) else {
-            return BTreeSet::new();
+        let Some(previous) = self.states.iter_mut().find(|state| state.key == key) else {
+            return self.states.push(state);
         };
-        let overdue = self.filter_unheld(state.assignments.take_overdue());
-        state
-            .assignments
-            .iter_outstanding()
-            .chain(overdue)
-            .collect()
+        assert_eq!(
+            previous.window.used,
+            Load::default(),
+            "the last link's credit was returned"
+        );
+        // A new link must not end a demotion.
+        state.rating = std::mem::take(&mut previous.rating);
+        *previous = state;
     }
 
-    /// Keeps the requests that no coordinator holds. A dispatch of one duplicates no work.
-    fn filter_unheld(&self, ids: BTreeSet<RequestId>) -> impl Iterator<Item = RequestId> {
-        ids.into_iter()
-            .filter(|id| !(self.states.values()).any(|state| state.assignments.contains(id)))
+    pub(super) fn disconnect(&mut self, index: CoordinatorIndex) {
+        self.states[index].is_connected = false;
     }
 
-    pub(super) fn get_states(&self) -> &BTreeMap<PublicKey, CoordinatorState> {
-        &self.states
+    pub(super) fn find_connected(&self, key: &PublicKey) -> Option<CoordinatorIndex> {
+        (self.states.iter()).position(|state| state.is_connected && state.key == *key)
     }
 
-    pub(super) fn record_message(&mut self, key: &PublicKey, now: Duration) {
-        if let Some(state) = self.states.get_mut(key) {
-            state.last_heard_at = now;
-        }
+    /// Returns whether the coordinator had counted as silent.
+    pub(super) fn record_message(&mut self, index: CoordinatorIndex, now: Duration) -> bool {
+        self.clock.record_message(now);
+        self.states[index].liveness.record_message(&self.clock);
+        std::mem::take(&mut self.states[index].is_silent)
     }
 
-    pub(super) fn iter_responsive(&self, now: Duration) -> impl Iterator<Item = &PublicKey> {
-        self.states
-            .iter()
-            .filter(move |(_, state)| !state.is_stalled(now))
-            .map(|(key, _)| key)
+    /// Returns a coordinator that has newly fallen silent.
+    pub(super) fn take_silent(&mut self) -> Option<CoordinatorIndex> {
+        let (index, _) =
+            (self.iter_responsive()).find(|(_, state)| state.liveness.is_silent(&self.clock))?;
+        self.states[index].is_silent = true;
+        Some(index)
     }
 
-    pub(super) fn has_capacity(&self, now: Duration) -> bool {
-        self.states.values().any(|state| state.has_capacity(now))
-    }
-
-    pub(super) fn can_take_batch(&self, key: &PublicKey, now: Duration) -> bool {
-        (self.states.get(key))
-            .is_some_and(|state| state.rating.can_take_batch() && state.has_capacity(now))
-    }
-
-    /// Prefers the coordinator that has not had the request for longest, so that retries cycle through all.
-    pub(super) fn select(
+    pub(super) fn iter_responsive(
         &self,
-        now: Duration,
-        get_last_dispatch_time: impl Fn(&PublicKey) -> Option<Duration>,
-    ) -> Option<PublicKey> {
-        let candidates = self
-            .states
-            .iter()
-            .filter(|(_, state)| state.has_capacity(now));
-        let best = candidates.min_by_key(|(key, state)| {
-            let outstanding_count = state.assignments.get_outstanding_count();
-            let idle_dispatch_count =
-                (outstanding_count == 0).then(|| self.dispatch_count - state.last_dispatch_count);
-            (
-                get_last_dispatch_time(key),
-                state.rating.is_demoted(idle_dispatch_count),
-                outstanding_count + state.rating.get_penalty_count(idle_dispatch_count),
-                state.last_dispatch_count,
-            )
-        });
-        best.map(|(key, _)| *key)
+    ) -> impl Iterator<Item = (CoordinatorIndex, &CoordinatorState)> + Clone {
+        (self.states.iter().enumerate()).filter(|(_, state)| state.is_connected && !state.is_silent)
     }
 
-    pub(super) fn assign(&mut self, key: &PublicKey, id: RequestId, size_bytes: usize) {
+    /// Returns the coordinators whose links work in both directions, as far as is known.
+    pub(super) fn iter_reachable(&self, now: Duration) -> impl Iterator<Item = &CoordinatorState> {
+        (self.iter_responsive().map(|(_, state)| state))
+            .filter(move |state| state.liveness.is_heard(now) && !state.is_ignoring_dispatches)
+    }
+
+    pub(super) fn is_probe_due(&self, index: CoordinatorIndex) -> bool {
+        let state = &self.states[index];
+        state.rating.is_probe_due(self.dispatch_count)
+            && state.has_ready_signers
+            && state.window.used.request_count == 0
+    }
+
+    pub(super) fn record_dispatch(&mut self, index: CoordinatorIndex) {
         self.dispatch_count += 1;
-        let state = self
-            .states
-            .get_mut(key)
-            .expect("a selected coordinator is connected");
-        state.assignments.assign(id, size_bytes);
-        state.last_dispatch_count = self.dispatch_count;
-    }
-
-    pub(super) fn unassign(&mut self, key: &PublicKey, id: &RequestId, size_bytes: usize) {
-        if let Some(state) = self.states.get_mut(key) {
-            state.assignments.unassign(id, size_bytes);
-        }
-    }
-
-    pub(super) fn add_overdue_request(&mut self, key: &PublicKey, id: RequestId) {
-        if let Some(state) = self.states.get_mut(key) {
-            state.assignments.add_overdue(id);
-        }
-    }
-
-    pub(super) fn remove_overdue_request(&mut self, key: &PublicKey, id: &RequestId) {
-        if let Some(state) = self.states.get_mut(key) {
-            state.assignments.remove_overdue(id);
-        }
-    }
-
-    pub(super) fn record_latency(
-        &mut self,
-        key: &PublicKey,
-        latency: Duration,
-        is_slow: bool,
-        now: Duration,
-    ) {
-        let best_slow_rate = self.find_best_rate(key, now, Rating::get_slow_rate);
-        if let Some(state) = self.states.get_mut(key) {
-            state
-                .rating
-                .record_latency(latency, is_slow, best_slow_rate);
-        }
-    }
-
-    /// Returns the lowest rate among the coordinators in good standing, other than `key`.
-    fn find_best_rate(
-        &self,
-        key: &PublicKey,
-        now: Duration,
-        get_rate: fn(&Rating) -> f32,
-    ) -> Option<f32> {
-        (self.states.iter())
-            .filter(|(other, state)| {
-                *other != key && !state.rating.is_on_probation() && !state.is_stalled(now)
-            })
-            .map(|(_, state)| get_rate(&state.rating))
-            .reduce(f32::min)
+        self.states[index].last_dispatch_count = self.dispatch_count;
     }
 
     /// Returns whether this result demoted the coordinator.
-    pub(super) fn record_result(&mut self, key: &PublicKey, is_late: bool, now: Duration) -> bool {
-        let best_late_rate = self.find_best_rate(key, now, Rating::get_late_rate);
-        (self.states.get_mut(key))
-            .is_some_and(|state| state.rating.record_result(is_late, best_late_rate))
+    pub(super) fn record_result(&mut self, index: CoordinatorIndex, is_late: bool) -> bool {
+        let others = (self.iter_responsive())
+            .filter(|(other_index, state)| *other_index != index && state.is_preferred());
+        let (sum, count) = others.fold((0.0, 0.0), |(sum, count), (_, state)| {
+            (sum + state.rating.get_late_rate(), count + 1.0)
+        });
+        let rating = &mut self.states[index].rating;
+        let was_demoted = rating.is_demoted();
+        rating.record_result(
+            is_late,
+            (count > 0.0).then(|| sum / count),
+            self.dispatch_count,
+        );
+        rating.is_demoted() && !was_demoted
     }
+}
 
-    /// Returns the requests that need another coordinator because theirs has stalled.
-    pub(super) fn take_stalled_requests(&mut self, now: Duration) -> Vec<RequestId> {
-        let (mut ids, mut overdue) = (Vec::new(), BTreeSet::new());
-        for state in self
-            .states
-            .values_mut()
-            .filter(|state| state.is_stalled(now))
-        {
-            ids.extend(state.assignments.iter_outstanding());
-            overdue.append(&mut state.assignments.take_overdue());
-        }
-        ids.extend(self.filter_unheld(overdue));
-        ids
+impl Index<CoordinatorIndex> for Coordinators {
+    type Output = CoordinatorState;
+
+    fn index(&self, index: CoordinatorIndex) -> &CoordinatorState {
+        &self.states[index]
     }
+}
 
-    pub(super) fn get_next_stall_time(&self) -> Option<Duration> {
-        let busy = self
-            .states
-            .values()
-            .filter(|state| !state.assignments.is_empty());
-        busy.map(|state| state.last_heard_at + STALL_TIMEOUT).min()
+impl IndexMut<CoordinatorIndex> for Coordinators {
+    fn index_mut(&mut self, index: CoordinatorIndex) -> &mut CoordinatorState {
+        &mut self.states[index]
     }
 }
 
 impl CoordinatorState {
-    pub(super) fn get_outstanding_count(&self) -> usize {
-        self.assignments.get_outstanding_count()
+    pub(super) fn is_preferred(&self) -> bool {
+        self.has_ready_signers && !self.rating.is_demoted()
     }
 
-    pub(super) fn get_latency(&self) -> Duration {
-        self.rating.get_latency()
-    }
-
-    fn is_stalled(&self, now: Duration) -> bool {
-        now >= self.last_heard_at + STALL_TIMEOUT
-    }
-
-    fn has_capacity(&self, now: Duration) -> bool {
-        !self.is_stalled(now) && self.assignments.has_capacity()
+    pub(super) fn record_heartbeat(&mut self, now: Duration) {
+        self.liveness.record_heartbeat(now);
     }
 }

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-pub(crate) struct Timers<K> {
+pub struct Timers<K> {
     deadlines: HashMap<K, Duration>,
     order: BTreeSet<(Duration, K)>,
 }
@@ -21,28 +21,46 @@ impl<K> Default for Timers<K> {
 }
 
 impl<K: Copy + Ord + Hash> Timers<K> {
-    pub(crate) fn set(&mut self, key: K, deadline: Duration) {
+    pub fn set(&mut self, key: K, deadline: Duration) {
         if let Some(previous) = self.deadlines.insert(key, deadline) {
             self.order.remove(&(previous, key));
         }
         self.order.insert((deadline, key));
     }
 
-    pub(crate) fn cancel(&mut self, key: K) {
+    pub fn set_or_cancel(&mut self, key: K, deadline: Option<Duration>) {
+        match deadline {
+            Some(deadline) => self.set(key, deadline),
+            None => self.cancel(key),
+        }
+    }
+
+    /// Keeps an earlier deadline.
+    pub fn advance(&mut self, key: K, deadline: Duration) {
+        if self
+            .deadlines
+            .get(&key)
+            .is_none_or(|current| deadline < *current)
+        {
+            self.set(key, deadline);
+        }
+    }
+
+    pub fn cancel(&mut self, key: K) {
         if let Some(deadline) = self.deadlines.remove(&key) {
             self.order.remove(&(deadline, key));
         }
     }
 
-    pub(crate) fn contains(&self, key: &K) -> bool {
+    pub fn contains(&self, key: &K) -> bool {
         self.deadlines.contains_key(key)
     }
 
-    pub(crate) fn get_next_deadline(&self) -> Option<Duration> {
+    pub fn get_next_deadline(&self) -> Option<Duration> {
         self.order.first().map(|(deadline, _)| *deadline)
     }
 
-    pub(crate) fn pop_expired(&mut self, now: Duration) -> Option<K> {
+    pub fn pop_expired(&mut self, now: Duration) -> Option<K> {
         let (_, key) = *self
             .order
             .first()

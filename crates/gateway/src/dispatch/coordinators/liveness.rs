@@ -1,0 +1,71 @@
+//! Notices a silent coordinator, from the heartbeats that it sends to every gateway.
+
+use std::time::Duration;
+
+use frostproof_flow::LatencyEstimator;
+use frostproof_protocol::wire::COORDINATOR_STATUS_INTERVAL_MS;
+
+pub(in crate::dispatch) const HEARTBEAT_INTERVAL: Duration =
+    Duration::from_millis(COORDINATOR_STATUS_INTERVAL_MS);
+/// A coordinator cannot stretch its timeout further by sending heartbeats rarely.
+const MAX_SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Runs only while messages of some coordinator arrive. When all seem silent, the cause is more
+/// likely this gateway's pause or its network, and none of them is blamed.
+#[derive(Default)]
+pub(super) struct SilenceClock {
+    elapsed: Duration,
+    last_message_at: Duration,
+}
+
+impl SilenceClock {
+    pub(super) fn record_message(&mut self, now: Duration) {
+        self.elapsed += (now.saturating_sub(self.last_message_at)).min(HEARTBEAT_INTERVAL);
+        self.last_message_at = now;
+    }
+}
+
+pub(super) struct Liveness {
+    /// Their spread grows with the network's jitter and with the load of either machine.
+    heartbeat_gaps: LatencyEstimator<32>,
+    last_heartbeat_at: Duration,
+    last_message_at: Duration,
+    /// The reading of the [`SilenceClock`] at the last message.
+    last_message_reading: Duration,
+}
+
+impl Liveness {
+    pub(super) fn new(clock: &SilenceClock, now: Duration) -> Self {
+        Self {
+            heartbeat_gaps: LatencyEstimator::with_latency(HEARTBEAT_INTERVAL),
+            last_heartbeat_at: now,
+            last_message_at: now,
+            last_message_reading: clock.elapsed,
+        }
+    }
+
+    pub(super) fn record_message(&mut self, clock: &SilenceClock) {
+        self.last_message_at = clock.last_message_at;
+        self.last_message_reading = clock.elapsed;
+    }
+
+    pub(super) fn record_heartbeat(&mut self, now: Duration) {
+        // Heartbeats that were queued arrive together, which must not shorten the timeout.
+        let gap = now.saturating_sub(self.last_heartbeat_at);
+        self.heartbeat_gaps.record(gap.max(HEARTBEAT_INTERVAL));
+        self.last_heartbeat_at = now;
+    }
+
+    /// Returns whether the coordinator has been silent while others were heard.
+    pub(super) fn is_silent(&self, clock: &SilenceClock) -> bool {
+        clock.elapsed >= self.last_message_reading + self.get_timeout()
+    }
+
+    pub(super) fn is_heard(&self, now: Duration) -> bool {
+        now < self.last_message_at + self.get_timeout()
+    }
+
+    fn get_timeout(&self) -> Duration {
+        (self.heartbeat_gaps.get_timeout(2 * HEARTBEAT_INTERVAL)).min(MAX_SILENCE_TIMEOUT)
+    }
+}

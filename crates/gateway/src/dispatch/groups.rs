@@ -1,0 +1,212 @@
+//! What the gateway knows of each group: its latency, its circuit and its share of each coordinator.
+
+use std::{
+    collections::{HashMap, VecDeque},
+    ops::{Index, IndexMut},
+    sync::Arc,
+    time::Duration,
+};
+
+use frostproof_flow::{CircuitBreaker, LatencyEstimator};
+use frostproof_frost::SignatureVerifier;
+use frostproof_protocol::{Name, RequestId};
+
+use super::{
+    coordinators::{CoordinatorIndex, Coordinators, Load},
+    request::RequestKey,
+};
+
+/// Assumed until a request has been signed: a round trip between continents.
+const INITIAL_LATENCY: Duration = Duration::from_millis(100);
+/// A smaller delay is not worth a reaction.
+const MIN_MARGIN: Duration = Duration::from_millis(10);
+/// A coordinator sends the payload to t members, at an assumed 100 MB/s in all.
+const TRANSFER_TIME_PER_BYTE: Duration = Duration::from_nanos(100);
+/// A coordinator has time for a refill of its pools and for a retry before another gets the request.
+const ROUND_TRIPS_PER_DISPATCH: u32 = 3;
+
+pub(super) type GroupIndex = usize;
+
+/// Has one entry for each group that has had a request, and so at most the manifest's.
+#[derive(Default)]
+pub(super) struct Groups {
+    states: Vec<GroupState>,
+    indexes: HashMap<Name, GroupIndex>,
+    /// Over all groups.
+    latency: LatencyEstimator<32>,
+}
+
+pub(super) struct GroupState {
+    pub name: Name,
+    pub request_count: usize,
+    /// The pending requests that are or were suspended.
+    pub stalled_request_count: usize,
+    pub breaker: CircuitBreaker<RequestKey>,
+    /// The coordinator of the last signature, unless it has failed since.
+    pub working_coordinator: Option<CoordinatorIndex>,
+    /// Requests past their deadline, each with the time at which this leader noticed. Some may be finished.
+    pub expired_requests: VecDeque<(Duration, RequestId)>,
+    /// Reuse makes a check 3 times faster.
+    pub verifier: Option<Arc<SignatureVerifier>>,
+    failing_since_unix_ms: Option<u64>,
+    shares: Vec<Share>,
+    latency: LatencyEstimator,
+}
+
+/// One group at one coordinator.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Share {
+    pub load: Load,
+    pub last_sent_at: Option<Duration>,
+    /// The coordinator has failed a request that it tried at or after this time (S3).
+    pub last_tried_at: Option<Duration>,
+    /// Whether it has failed since the group's last signature.
+    pub is_failing: bool,
+    pub has_lapsed_dispatch: bool,
+    /// The one request whose result rates the coordinator, so that a group's burst counts once.
+    pub sampled_id: Option<RequestId>,
+}
+
+/// A group with requests that no coordinator gets signed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StalledGroup {
+    pub group: Name,
+    /// The acceptance of the first request that failed, so a change of leader does not reset it.
+    pub since_unix_ms: u64,
+    /// False if new requests are still dispatched at once.
+    pub is_circuit_open: bool,
+}
+
+impl Groups {
+    pub(super) fn find_index(&self, name: &Name) -> Option<GroupIndex> {
+        self.indexes.get(name).copied()
+    }
+
+    pub(super) fn find_or_add_index(&mut self, name: &Name) -> GroupIndex {
+        self.find_index(name).unwrap_or_else(|| {
+            self.indexes.insert(name.clone(), self.states.len());
+            self.states.push(GroupState {
+                name: name.clone(),
+                request_count: 0,
+                stalled_request_count: 0,
+                breaker: CircuitBreaker::default(),
+                working_coordinator: None,
+                expired_requests: VecDeque::new(),
+                verifier: None,
+                failing_since_unix_ms: None,
+                shares: Vec::new(),
+                latency: LatencyEstimator::default(),
+            });
+            self.states.len() - 1
+        })
+    }
+
+    pub(super) fn iter_states(&self) -> impl Iterator<Item = (GroupIndex, &GroupState)> {
+        self.states.iter().enumerate()
+    }
+
+    /// Returns whether `latency` is an outlier, both in the group and over all groups.
+    pub(super) fn record_latency(
+        &mut self,
+        index: GroupIndex,
+        latency: Duration,
+        size_bytes: usize,
+    ) -> bool {
+        let latency = latency.saturating_sub(compute_transfer_time(size_bytes));
+        let own = &mut self.states[index].latency;
+        let is_late = latency > self.latency.get_timeout(MIN_MARGIN)
+            && (!own.has_samples() || latency > own.get_timeout(MIN_MARGIN));
+        own.record(latency);
+        self.latency.record(latency);
+        is_late
+    }
+
+    /// Returns how long one coordinator should need for a request, at most.
+    pub(super) fn get_timeout(&self, index: GroupIndex, size_bytes: usize) -> Duration {
+        let own = &self.states[index].latency;
+        let latency = match self.latency.has_samples() {
+            false => INITIAL_LATENCY,
+            true if own.has_samples() => self.latency.get_latency().max(own.get_latency()),
+            true => self.latency.get_latency(),
+        };
+        ((latency + compute_transfer_time(size_bytes)) * ROUND_TRIPS_PER_DISPATCH + MIN_MARGIN)
+            .max(INITIAL_LATENCY)
+    }
+}
+
+impl Index<GroupIndex> for Groups {
+    type Output = GroupState;
+
+    fn index(&self, index: GroupIndex) -> &GroupState {
+        &self.states[index]
+    }
+}
+
+impl IndexMut<GroupIndex> for Groups {
+    fn index_mut(&mut self, index: GroupIndex) -> &mut GroupState {
+        &mut self.states[index]
+    }
+}
+
+impl GroupState {
+    pub(super) fn get_share(&self, index: CoordinatorIndex) -> Share {
+        self.shares.get(index).copied().unwrap_or_default()
+    }
+
+    pub(super) fn get_share_mut(&mut self, index: CoordinatorIndex) -> &mut Share {
+        if self.shares.len() <= index {
+            self.shares.resize_with(index + 1, Share::default);
+        }
+        &mut self.shares[index]
+    }
+
+    pub(super) fn record_failure(
+        &mut self,
+        coordinators: &Coordinators,
+        index: CoordinatorIndex,
+        is_first_of_request: bool,
+        accepted_at_unix_ms: u64,
+    ) {
+        self.get_share_mut(index).is_failing = true;
+        self.failing_since_unix_ms
+            .get_or_insert(accepted_at_unix_ms);
+        let is_confirmed =
+            (coordinators.iter_responsive()).all(|(index, _)| self.get_share(index).is_failing);
+        (self.breaker).record_failure(is_first_of_request, is_confirmed);
+    }
+
+    pub(super) fn clear_failures(&mut self) {
+        (self.shares.iter_mut()).for_each(|share| share.is_failing = false);
+        if self.stalled_request_count == 0 {
+            self.failing_since_unix_ms = None;
+        }
+    }
+
+    pub(super) fn remove_request(&mut self, was_suspended: bool) {
+        self.stalled_request_count -= usize::from(was_suspended);
+        self.request_count -= 1;
+        if self.request_count == 0 {
+            let is_idle =
+                |share: &Share| share.load == Load::default() && !share.has_lapsed_dispatch;
+            assert!(
+                self.shares.iter().all(is_idle),
+                "a group without requests holds no credit"
+            );
+            self.breaker = CircuitBreaker::default();
+            self.clear_failures();
+        }
+    }
+
+    pub(super) fn describe_stall(&self) -> Option<StalledGroup> {
+        let is_stalled = self.breaker.is_open() || self.stalled_request_count > 0;
+        Some(StalledGroup {
+            since_unix_ms: self.failing_since_unix_ms.filter(|_| is_stalled)?,
+            group: self.name.clone(),
+            is_circuit_open: self.breaker.is_open(),
+        })
+    }
+}
+
+fn compute_transfer_time(size_bytes: usize) -> Duration {
+    TRANSFER_TIME_PER_BYTE * u32::try_from(size_bytes).unwrap_or(u32::MAX)
+}

@@ -1,0 +1,173 @@
+//! Follows the coordinators' links and heartbeats, and adopts what they kept from an earlier leader.
+
+use std::time::Duration;
+
+use frostproof_protocol::{
+    PublicKey, RequestId,
+    wire::{Credit, GatewayToCoordinator},
+};
+
+use super::{
+    CoordinatorIndex, DispatchState, Dispatcher, Stage, Timer, coordinators::HEARTBEAT_INTERVAL,
+};
+use crate::context::Context;
+
+impl Dispatcher {
+    pub(crate) fn start_term(&mut self, context: &Context) {
+        if !self.requests.is_empty() {
+            self.timers
+                .set(Timer::Adoption, context.now.monotonic + HEARTBEAT_INTERVAL);
+        }
+    }
+
+    pub(crate) fn add_coordinator(&mut self, context: &Context, key: PublicKey) {
+        self.remove_coordinator(context, &key);
+        let was_isolated = self.coordinators.iter_responsive().next().is_none();
+        self.coordinators.connect(key, context.now.monotonic);
+        self.has_new_credit = true;
+        if was_isolated {
+            for group_index in 0..self.groups.iter_states().count() {
+                self.start_probe(context, group_index);
+            }
+        }
+    }
+
+    pub(crate) fn remove_coordinator(&mut self, context: &Context, key: &PublicKey) {
+        let Some(index) = self.coordinators.find_connected(key) else {
+            return;
+        };
+        self.coordinators.disconnect(index);
+        self.fail_over_requests(context, index);
+        while let Some(id) = self.coordinators[index].request_ids.pop_first() {
+            self.set_dispatch_state(id, index, DispatchState::Closed);
+        }
+    }
+
+    /// Precedes the handling of every message. Returns `None` if `key` is no coordinator in use.
+    pub(crate) fn record_message(
+        &mut self,
+        context: &Context,
+        key: &PublicKey,
+    ) -> Option<CoordinatorIndex> {
+        let index = self.coordinators.find_connected(key)?;
+        self.has_new_credit |= self
+            .coordinators
+            .record_message(index, context.now.monotonic);
+        while let Some(silent_index) = self.coordinators.take_silent() {
+            self.fail_over_requests(context, silent_index);
+        }
+        Some(index)
+    }
+
+    /// `credit` is `None` for a coordinator of version 0.1.
+    pub(crate) fn handle_heartbeat(
+        &mut self,
+        context: &Context,
+        index: CoordinatorIndex,
+        ready_signer_count: u32,
+        credit: Option<Credit>,
+    ) {
+        let state = &mut self.coordinators[index];
+        state.record_heartbeat(context.now.monotonic);
+        if let Some(credit) = credit {
+            state.has_sent_status = true;
+            state.window.set_credit(credit);
+        }
+        self.has_new_credit = true;
+        if std::mem::replace(&mut state.has_ready_signers, ready_signer_count > 0)
+            && ready_signer_count == 0
+        {
+            self.fail_over_requests(context, index);
+        }
+    }
+
+    pub(crate) fn handle_retained(
+        &mut self,
+        context: &mut Context,
+        index: CoordinatorIndex,
+        request_ids: Vec<RequestId>,
+    ) {
+        for request_id in request_ids {
+            self.adopt_request(context, index, request_id);
+            let state = &self.coordinators[index];
+            if !state.request_ids.contains(&request_id) {
+                context.send_to_coordinator(state.key, GatewayToCoordinator::Cancel { request_id });
+            }
+        }
+        self.coordinators[index].may_report_retained = false;
+    }
+
+    /// Treats the request as dispatched, within the coordinator's credit. A false claim therefore
+    /// costs no more than a dropped dispatch.
+    pub(super) fn adopt_request(
+        &mut self,
+        context: &Context,
+        index: CoordinatorIndex,
+        id: RequestId,
+    ) {
+        let state = &self.coordinators[index];
+        if state.may_report_retained
+            && !state.request_ids.contains(&id)
+            && state.window.get_free_count() > 0
+            && self.requests.get(&id).is_some_and(|pending| {
+                pending
+                    .find_dispatch(index)
+                    .is_none_or(|record| !record.has_failed)
+                    && state.window.has_room(
+                        Default::default(),
+                        pending.get_size_bytes(),
+                        Default::default(),
+                    )
+            })
+        {
+            context.metrics.adopted_requests.inc();
+            self.start_dispatch(context, id, index, false);
+        }
+    }
+
+    pub(super) fn is_awaiting_retained(&self) -> bool {
+        (self.coordinators.iter_responsive())
+            .any(|(_, state)| state.has_sent_status && state.may_report_retained)
+            && self.timers.contains(&Timer::Adoption)
+    }
+
+    pub(crate) fn list_reachable_coordinators(&self, now: Duration) -> Vec<PublicKey> {
+        self.coordinators
+            .iter_reachable(now)
+            .map(|state| state.key)
+            .collect()
+    }
+
+    /// Returns whether requests are pending while no reachable coordinator has signers.
+    pub(crate) fn is_isolated(&self, now: Duration) -> bool {
+        !self.requests.is_empty()
+            && !self
+                .coordinators
+                .iter_reachable(now)
+                .any(|state| state.has_ready_signers)
+    }
+
+    /// Returns the outstanding request count and the median latency of a coordinator.
+    pub(crate) fn get_coordinator_load(&self, key: &PublicKey) -> (usize, Duration) {
+        self.coordinators
+            .find_connected(key)
+            .map_or_else(Default::default, |index| {
+                let state = &self.coordinators[index];
+                let latency = state
+                    .latency
+                    .has_samples()
+                    .then(|| state.latency.get_latency());
+                (state.window.used.request_count, latency.unwrap_or_default())
+            })
+    }
+
+    /// Queues the requests that wait for this coordinator. It may still finish them, so a false
+    /// alarm costs only the repeated work.
+    fn fail_over_requests(&mut self, context: &Context, index: CoordinatorIndex) {
+        self.has_new_credit = true;
+        let ids = self.coordinators[index].request_ids.iter().copied();
+        for id in Vec::from_iter(ids.filter(|id| self.requests[id].is_running_at(index))) {
+            self.set_stage(context, id, Stage::Queued { is_probe: false });
+        }
+    }
+}

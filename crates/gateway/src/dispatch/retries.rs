@@ -1,0 +1,156 @@
+//! Decides what follows a dispatch that is late or has failed.
+
+use frostproof_protocol::{Priority, RequestId, wire::GatewayToCoordinator};
+
+use super::{
+    CoordinatorIndex, DispatchState, Dispatcher, FULL_TIMEOUT, GroupIndex, Stage, TURN_SIZE, Timer,
+};
+use crate::context::Context;
+
+impl Dispatcher {
+    /// Handles one expired lease, or else the hedge timeout, and sets the timer again.
+    pub(super) fn handle_request_timeout(&mut self, context: &mut Context, id: RequestId) {
+        let now = context.now.monotonic;
+        let pending = &self.requests[&id];
+        let expired = (pending.dispatches.iter())
+            .find(|record| record.get_state().holds_credit() && record.lease_ends_at <= now);
+        if let Some(record) = expired {
+            let index = record.coordinator_index;
+            self.coordinators[index].is_ignoring_dispatches |=
+                record.get_state() == DispatchState::Active;
+            // One request runs on, so that a group which needs longer than its lease gets measured.
+            let state = match self.groups[pending.group_index]
+                .get_share(index)
+                .has_lapsed_dispatch
+            {
+                true => DispatchState::Closed,
+                false => DispatchState::Lapsed,
+            };
+            return self.fail_dispatch(context, id, index, state);
+        }
+        let Stage::Running {
+            coordinator_index, ..
+        } = pending.stage
+        else {
+            unreachable!("a request's timer belongs to a lease or a hedge");
+        };
+        // Hedges use only spare credit. Behind a backlog, one would displace a first dispatch.
+        let has_backlog =
+            self.is_saturated || self.queue.count_items(&pending.get_lane()) >= TURN_SIZE;
+        if has_backlog && !pending.was_suspended {
+            let timeout = self
+                .groups
+                .get_timeout(pending.group_index, pending.get_size_bytes());
+            let hedge_at = now + timeout.min(FULL_TIMEOUT);
+            self.set_stage(
+                context,
+                id,
+                Stage::Running {
+                    coordinator_index,
+                    hedge_at,
+                },
+            );
+        } else {
+            self.retry_request(context, id, coordinator_index);
+        }
+        self.rate_coordinator(context, id, coordinator_index, true);
+    }
+
+    /// Moves a dispatch to `state`, and counts the failure against its group.
+    pub(super) fn fail_dispatch(
+        &mut self,
+        context: &mut Context,
+        request_id: RequestId,
+        index: CoordinatorIndex,
+        state: DispatchState,
+    ) {
+        self.rate_coordinator(context, request_id, index, true);
+        let pending = self
+            .requests
+            .get_mut(&request_id)
+            .expect("the request is pending");
+        let group_index = pending.group_index;
+        let group = &mut self.groups[group_index];
+        let record = pending
+            .find_dispatch_mut(index)
+            .expect("the dispatch is recorded");
+        record.has_failed = true;
+        let tried_at = match record.get_state() {
+            // It has been retrying all along.
+            DispatchState::Blocked => context.now.monotonic,
+            _ => record.sent_at,
+        };
+        let share = group.get_share_mut(index);
+        share.last_tried_at = share.last_tried_at.max(Some(tried_at));
+        let is_first = !std::mem::replace(&mut pending.has_failed, true);
+        group.record_failure(
+            &self.coordinators,
+            index,
+            is_first,
+            pending.request.header.accepted_at_unix_ms,
+        );
+
+        if state == DispatchState::Closed {
+            let message = GatewayToCoordinator::Cancel { request_id };
+            context.send_to_coordinator(self.coordinators[index].key, message);
+        }
+        self.set_dispatch_state(request_id, index, state);
+        self.retry_request(context, request_id, index);
+        self.refuse_if_unsignable(context, request_id);
+        self.refuse_expired_requests(context, group_index);
+    }
+
+    /// Stops waiting for the coordinator at `index`, if the request does.
+    fn retry_request(&mut self, context: &Context, id: RequestId, index: CoordinatorIndex) {
+        let pending = &self.requests[&id];
+        (self.groups[pending.group_index].working_coordinator).take_if(|working| *working == index);
+        if pending.is_running_at(index) {
+            let stage = match pending.was_suspended {
+                true => Stage::Suspended,
+                false => Stage::Queued { is_probe: false },
+            };
+            self.set_stage(context, id, stage);
+        }
+    }
+
+    pub(super) fn start_probe(&mut self, context: &Context, group_index: GroupIndex) {
+        let breaker = &mut self.groups[group_index].breaker;
+        if !breaker.has_suspended_items() {
+            return;
+        }
+        let has_queued_probe = [Priority::Normal, Priority::Backfill]
+            .into_iter()
+            .filter_map(|priority| {
+                self.queue
+                    .iter_items(&(group_index, priority))
+                    .next()
+                    .copied()
+            })
+            .any(|key| self.requests[&key.id].stage == Stage::Queued { is_probe: true });
+        let key = (!has_queued_probe).then(|| breaker.take_probe()).flatten();
+        let next_probe_at = context.now.monotonic + breaker.get_backoff();
+        self.timers.set(Timer::Probe(group_index), next_probe_at);
+        if let Some(key) = key {
+            self.set_stage(context, key.id, Stage::Queued { is_probe: true });
+        }
+    }
+
+    /// Does nothing unless the request is its group's sample at that coordinator.
+    pub(super) fn rate_coordinator(
+        &mut self,
+        context: &Context,
+        id: RequestId,
+        index: CoordinatorIndex,
+        is_late: bool,
+    ) {
+        let share = self.groups[self.requests[&id].group_index].get_share_mut(index);
+        if share
+            .sampled_id
+            .take_if(|sampled_id| *sampled_id == id)
+            .is_some()
+            && self.coordinators.record_result(index, is_late)
+        {
+            context.metrics.coordinator_demotions.inc();
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! Coordinators that answer each dispatch as a test's function says, after a delay.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use frostproof_protocol::{wire::*, *};
+
+use crate::harness::Harness;
+
+pub const ROUND_TRIP_MS: u64 = 80;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Reply {
+    Sign { latency_ms: u64 },
+    SixMembersDecline,
+    SixMembersAreSilent,
+}
+
+pub const SIGN: Reply = Reply::Sign {
+    latency_ms: ROUND_TRIP_MS,
+};
+
+#[derive(Default)]
+pub struct CoordinatorModel {
+    replies: BTreeMap<(Duration, usize), ((PublicKey, Dispatch), Reply)>,
+    pub dispatch_count: usize,
+}
+
+impl CoordinatorModel {
+    pub fn run(
+        &mut self,
+        harness: &mut Harness,
+        duration_ms: u64,
+        mut choose_reply: impl FnMut(PublicKey, &Dispatch) -> Reply,
+    ) {
+        for _ in 0..duration_ms {
+            while let Some(dispatch) = harness.dispatches.pop_front() {
+                let reply = choose_reply(dispatch.0, &dispatch.1);
+                let delay = Duration::from_millis(match reply {
+                    Reply::Sign { latency_ms } => latency_ms,
+                    Reply::SixMembersDecline | Reply::SixMembersAreSilent => 2 * ROUND_TRIP_MS,
+                });
+                self.dispatch_count += 1;
+                self.replies.insert(
+                    (harness.elapsed + delay, self.dispatch_count),
+                    (dispatch, reply),
+                );
+            }
+            harness.advance_clock(1);
+            let due_replies = self
+                .replies
+                .extract_if(..(harness.elapsed, usize::MAX), |_, _| true);
+            for (_, (dispatch, reply)) in due_replies {
+                if let Reply::Sign { .. } = reply {
+                    harness.return_signature(&dispatch);
+                    continue;
+                }
+                let get_mask = |expected| if reply == expected { 0b11_1111 } else { 0 };
+                let message = CoordinatorToGateway::Blocked {
+                    request_id: dispatch.1.request_id,
+                    offline_mask: 0,
+                    declined_mask: get_mask(Reply::SixMembersDecline),
+                    silent_mask: get_mask(Reply::SixMembersAreSilent),
+                    declines: Vec::new(),
+                    decline_reasons: Vec::new(),
+                };
+                harness.send_as_coordinator(dispatch.0, message);
+            }
+        }
+    }
+}

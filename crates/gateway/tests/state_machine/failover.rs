@@ -1,0 +1,132 @@
+//! Lost and slow coordinators, and changes of the leader.
+
+use frostproof_gateway::{Output, REACHABILITY_INTERVAL};
+use frostproof_protocol::{wire::*, *};
+
+use crate::{
+    coordinator_model::{CoordinatorModel, ROUND_TRIP_MS, Reply, SIGN},
+    harness::{Harness, NO_DEADLINE},
+};
+
+fn send_status(harness: &mut Harness, index: usize, request_count: u32) {
+    let status = CoordinatorToGateway::Status {
+        ready_signer_count: 15,
+        credit: Credit {
+            request_count,
+            size_bytes: u64::MAX,
+        },
+    };
+    harness.send_as_coordinator(harness.coordinators[index], status);
+}
+
+#[test]
+fn requests_of_a_silent_coordinator_move_after_three_heartbeat_intervals() {
+    let mut harness = Harness::new();
+    harness.submit_request("group-1", "a", NO_DEADLINE);
+    harness.paused_coordinator = Some(harness.dispatches.pop_front().unwrap().0);
+    harness.advance_clock(59);
+    assert_eq!(harness.dispatches.len(), 0);
+    harness.advance_clock(1);
+    assert_eq!(harness.dispatches.len(), 1);
+}
+
+#[test]
+fn pause_of_the_leader_moves_no_request() {
+    let mut harness = Harness::new();
+    for label in ["a", "b"] {
+        harness.submit_request("group-1", label, NO_DEADLINE);
+    }
+    harness.elapsed += 10 * REACHABILITY_INTERVAL;
+    harness.advance_clock(1);
+    assert_eq!(harness.metrics.redispatches.get(), 0);
+}
+
+#[test]
+fn irregular_heartbeats_lengthen_the_silence_timeout() {
+    let mut harness = Harness::new();
+    harness.paused_coordinator = Some(harness.coordinators[0]);
+    for gap_ms in [20, 50, 30, 70, 40].repeat(10) {
+        harness.advance_clock(gap_ms);
+        send_status(&mut harness, 0, 1024);
+    }
+    for label in ["a", "b"] {
+        harness.submit_request("group-1", label, NO_DEADLINE);
+    }
+    harness.advance_clock(100);
+    assert_eq!(harness.metrics.redispatches.get(), 0);
+    harness.advance_clock(100);
+    assert_eq!(harness.metrics.redispatches.get(), 1);
+}
+
+#[test]
+fn new_leader_adopts_retained_work_and_skips_a_coordinator_that_fell_silent_earlier() {
+    let mut harness = Harness::new();
+    let [signed_id, running_id, lost_id] =
+        ["a", "b", "c"].map(|label| harness.submit_request("group-1", label, NO_DEADLINE));
+    let [live, silent] = harness.coordinators;
+    let (_, signed_dispatch) = harness.dispatches.drain(..).next().unwrap();
+    harness.start_standby();
+    (0..2).for_each(|index| send_status(&mut harness, index, 1024));
+    harness.paused_coordinator = Some(silent);
+    harness.advance_clock(60);
+    harness.start_term();
+
+    harness.return_signature(&(live, signed_dispatch));
+    let request_id = RequestId([7; 16]);
+    let request_ids = vec![running_id, request_id];
+    harness.send_as_coordinator(live, CoordinatorToGateway::Retained { request_ids });
+    assert!(harness.get_result(signed_id).is_some());
+    let dispatches = harness
+        .dispatches
+        .iter()
+        .map(|(key, dispatch)| (*key, dispatch.request_id));
+    assert_eq!(Vec::from_iter(dispatches), [(live, lost_id)]);
+    let cancellation = Output::SendToCoordinator(live, GatewayToCoordinator::Cancel { request_id });
+    assert!(harness.outputs.contains(&cancellation));
+}
+
+#[test]
+fn dispatches_stay_within_the_granted_credit() {
+    let mut harness = Harness::new();
+    (0..2).for_each(|index| send_status(&mut harness, index, 200));
+    for index in 0..1000 {
+        harness.submit_request("group-1", &index.to_string(), NO_DEADLINE);
+    }
+    assert_eq!(harness.dispatches.len(), 2 * 200 / 4);
+}
+
+/// T16, for a delay of every result and for the delays of packet loss.
+#[test]
+fn slow_coordinator_delays_under_one_request_in_a_hundred_after_one_second() {
+    for (interval_ms, delayed_period) in [(1, 1), (1, 4), (10, 1), (10, 2)] {
+        let (mut harness, mut model) = (Harness::new(), CoordinatorModel::default());
+        let slow = harness.coordinators[0];
+        let (mut request_count, mut slow_count) = (0, 0);
+        let mut count_delayed_requests = |duration_ms: u64, is_slow: bool| {
+            let mut delayed_count = 0;
+            for _ in 0..duration_ms / interval_ms {
+                request_count += 1;
+                let group = ["group-1", "group-2"][request_count / 2 % 2];
+                harness.submit_request(group, &request_count.to_string(), NO_DEADLINE);
+                model.run(&mut harness, interval_ms, |key, _| {
+                    slow_count += usize::from(key == slow);
+                    if !is_slow || key != slow || slow_count % delayed_period != 0 {
+                        return SIGN;
+                    }
+                    delayed_count += 1;
+                    Reply::Sign {
+                        latency_ms: ROUND_TRIP_MS + 100,
+                    }
+                });
+            }
+            delayed_count
+        };
+        count_delayed_requests(1000, false);
+        assert!(count_delayed_requests(1000, true) > 0);
+        let delayed_count = count_delayed_requests(2000 * interval_ms, true);
+        assert!(
+            delayed_count < 20,
+            "{delayed_count} of 2000, with one in {delayed_period} delayed"
+        );
+    }
+}

@@ -1,0 +1,180 @@
+//! A group's failures and bytes cost only that group (P9).
+
+use std::sync::Arc;
+
+use frostproof_protocol::{wire::*, *};
+use frostproof_store::{RefusalCode, RequestResult};
+
+use crate::{
+    coordinator_model::{CoordinatorModel, ROUND_TRIP_MS, Reply, SIGN},
+    harness::{Harness, NO_DEADLINE},
+};
+
+fn submit_backlog(
+    harness: &mut Harness,
+    group: &str,
+    count: usize,
+    deadline_unix_ms: u64,
+) -> Vec<RequestId> {
+    let ids =
+        (0..count).map(|index| harness.commit_request(group, &index.to_string(), deadline_unix_ms));
+    let ids = ids.collect();
+    harness.process_outputs();
+    ids
+}
+
+/// Fails the requests of `group-1` with `reply`, and signs the others.
+fn fail_first_group(
+    harness: &Harness,
+    reply: Reply,
+) -> impl Fn(PublicKey, &Dispatch) -> Reply + Copy + use<> {
+    let descriptor_hash = harness
+        .manifest
+        .get_group("group-1")
+        .unwrap()
+        .descriptor_hash;
+    move |_, dispatch| {
+        if dispatch.descriptor_hash == descriptor_hash {
+            reply
+        } else {
+            SIGN
+        }
+    }
+}
+
+#[test]
+fn group_that_cannot_sign_gets_one_probe_a_second_and_resumes_oldest_first() {
+    let (mut harness, mut model) = (Harness::new(), CoordinatorModel::default());
+    let ids = submit_backlog(&mut harness, "group-1", 8000, NO_DEADLINE);
+    model.run(&mut harness, 3000, |_, _| Reply::SixMembersDecline);
+    assert!(
+        model.dispatch_count < 1000,
+        "{} dispatches",
+        model.dispatch_count
+    );
+    let stalled = Vec::from_iter(harness.gateway.list_stalled_groups());
+    assert_eq!(
+        (&*stalled[0].group, stalled[0].is_circuit_open),
+        ("group-1", true)
+    );
+
+    let mut probes = Vec::new();
+    model.run(&mut harness, 10_000, |_, dispatch| {
+        probes.push(dispatch.request_id);
+        Reply::SixMembersDecline
+    });
+    assert_eq!(probes.len(), 10);
+    assert_eq!(probes.iter().filter(|id| **id == ids[0]).count(), 5);
+
+    model.run(&mut harness, 1000 + ROUND_TRIP_MS, |_, _| SIGN);
+    assert!(harness.reader.get_totals().signed_count > 0);
+    model.run(&mut harness, 30 * ROUND_TRIP_MS, |_, _| SIGN);
+    assert_eq!(harness.reader.get_totals().signed_count, 8000);
+    assert_eq!(harness.gateway.list_stalled_groups().count(), 0);
+}
+
+#[test]
+fn expired_requests_are_all_refused_within_ten_seconds() {
+    for reply in [Reply::SixMembersDecline, Reply::SixMembersAreSilent] {
+        let (mut harness, mut model) = (Harness::new(), CoordinatorModel::default());
+        submit_backlog(&mut harness, "group-1", 12_000, 2000);
+        model.run(&mut harness, 2000 + 4999, |_, _| reply);
+        assert_eq!(harness.reader.get_totals().refused_count, 0);
+        model.run(&mut harness, 5000, |_, _| reply);
+        assert_eq!(harness.reader.get_totals().refused_count, 12_000);
+    }
+}
+
+#[test]
+fn stuck_group_delays_neither_backfill_nor_large_requests_of_another() {
+    for (priority, padding_bytes, count) in [
+        (Priority::Backfill, 0, 3000),
+        (Priority::Normal, 1 << 20, 40),
+    ] {
+        let (mut harness, mut model) = (Harness::new(), CoordinatorModel::default());
+        (harness.priority, harness.padding_bytes) = (priority, padding_bytes);
+        submit_backlog(&mut harness, "group-1", count, NO_DEADLINE);
+        let choose_reply = fail_first_group(&harness, Reply::SixMembersAreSilent);
+        for index in 0..20 {
+            let id = harness.submit_request("group-2", &index.to_string(), NO_DEADLINE);
+            assert_eq!(harness.dispatches.back().unwrap().1.request_id, id);
+            model.run(&mut harness, 700, choose_reply);
+        }
+        assert_eq!(harness.reader.get_totals().signed_count, 20);
+    }
+}
+
+#[test]
+fn group_has_few_large_requests_in_flight_but_a_whole_release_of_small_ones() {
+    for (padding_bytes, count, expected_count) in [(1 << 20, 45, 4), (4096, 500, 500)] {
+        let mut harness = Harness::new();
+        harness.padding_bytes = padding_bytes;
+        submit_backlog(&mut harness, "group-1", count, NO_DEADLINE);
+        assert_eq!(harness.dispatches.len(), expected_count);
+        let first_count = (harness.dispatches.iter())
+            .filter(|(key, _)| *key == harness.coordinators[0])
+            .count();
+        assert!(first_count.abs_diff(expected_count / 2) <= expected_count / 50);
+    }
+}
+
+#[test]
+fn requests_that_always_fail_hold_up_no_later_request_of_their_group() {
+    for (failing_count, max_wait_ms) in [(1, ROUND_TRIP_MS), (100, 2000 + ROUND_TRIP_MS)] {
+        let (mut harness, mut model) = (Harness::new(), CoordinatorModel::default());
+        let failing_ids = submit_backlog(&mut harness, "group-1", failing_count, NO_DEADLINE);
+        let choose_reply = |_, dispatch: &Dispatch| match failing_ids.contains(&dispatch.request_id)
+        {
+            true => Reply::SixMembersDecline,
+            false => SIGN,
+        };
+        for index in 0..5 {
+            model.run(&mut harness, 4300, choose_reply);
+            let id = harness.submit_request("group-1", &format!("later-{index}"), NO_DEADLINE);
+            model.run(&mut harness, max_wait_ms, choose_reply);
+            assert!(
+                harness.get_result(id).is_some(),
+                "{failing_count} failing requests"
+            );
+        }
+    }
+}
+
+#[test]
+fn one_coordinator_cannot_open_a_circuit() {
+    let (mut harness, mut model) = (Harness::new(), CoordinatorModel::default());
+    let faulty = harness.coordinators[0];
+    submit_backlog(&mut harness, "group-1", 2000, NO_DEADLINE);
+    for _ in 0..10 * ROUND_TRIP_MS {
+        model.run(&mut harness, 1, |key, _| {
+            if key == faulty {
+                Reply::SixMembersDecline
+            } else {
+                SIGN
+            }
+        });
+        assert_eq!(harness.gateway.list_stalled_groups().count(), 0);
+    }
+    assert_eq!(harness.reader.get_totals().signed_count, 2000);
+}
+
+#[test]
+fn retirement_refuses_the_pending_requests_of_that_group() {
+    let mut harness = Harness::new();
+    let ids = submit_backlog(&mut harness, "group-1", 1000, NO_DEADLINE);
+    harness.submit_request("group-2", "a", NO_DEADLINE);
+    let mut document = harness.manifest.get_document().clone();
+    document.groups[1].retired = true;
+    harness
+        .gateway
+        .handle_manifest(Arc::new(Manifest::new(document).unwrap()));
+    harness.process_outputs();
+    assert_eq!(harness.reader.get_totals().refused_count, 1000);
+    assert!(matches!(
+        harness.get_result(ids[0]),
+        Some(RequestResult::Refused {
+            code: RefusalCode::GroupRetired,
+            ..
+        })
+    ));
+}

@@ -1,0 +1,42 @@
+# The gateway's part in a fast failover
+
+Problem: on 61f9eda a silent coordinator took 400 ms to notice, and a new leader started knowing nothing: it loaded every pending request, sent some
+to coordinators that had died with the old leader, and had all of them signed again. A leader that was cut off together with one coordinator never gave way.
+
+## Starting a term
+
+| option | verdict |
+| --- | --- |
+| Load the pending requests in chunks, and dispatch between them | Not built. Results and retained requests would arrive for requests that are not loaded yet. |
+| Followers run the state machine without outputs | Chosen. They read the store's events when a heartbeat wakes them anyway. |
+
+## Silence
+
+| option | verdict |
+| --- | --- |
+| A timer per coordinator | After the gateway's own pause all have expired, and the first coordinator to be read gets everything again. |
+| A clock that advances by at most one heartbeat interval per message of any coordinator | Chosen. It needs no timer, and when all are silent none is blamed. |
+
+The timeout is the outlier threshold of the last 32 gaps between heartbeats, and at least 60 ms. A false alarm cancels nothing.
+
+## Slow coordinators
+
+The two earlier rules, probation for late results and a penalty for slow ones, are now one: the rate of outliers against the other coordinators' rate.
+Comparing median latencies was rejected, because packet loss delays a minority of results and leaves the median alone. Ending a demotion after three good probes was
+rejected too: a coordinator that delays 30% of its results passes a third of the time. Only one request per group and coordinator is rated at a time, so that one paused member under a
+release demotes nobody.
+
+## Partitions
+
+| option | verdict |
+| --- | --- |
+| Each gateway reports a level of fitness | The right leader is the one that hears a particular coordinator or member, and such sets have no order. |
+| Rotate the leadership while anything is stalled | One group with six members down would rotate it forever. |
+| Followers report the sets, and the leader takes the next candidate in cyclic order | Chosen. A gateway that reaches everything needed is a candidate of all others, so the rotation stops there. |
+
+A member or coordinator that connects only to followers can still cause handovers, but only while a group is stalled, and ever more rarely.
+
+A quarter of the simulator's seeds now cut 30, 60 or 90% of all links for good, sparing one gateway, one honest coordinator and t members per group. Before coordinators sent heartbeats to
+followers, so that no follower could report one, 93 of 498 such seeds left a request pending.
+Then 7 of 989 still did. Followers reported only coordinators with ready signers, but a signer becomes ready only after it has heard from a leader, and
+the leader reached neither. Followers now report every coordinator that they hear.

@@ -1,0 +1,44 @@
+# One queue, credits and a circuit breaker at the gateway
+
+Problem: on 61f9eda, 40 requests of 1 MiB to a group whose members decline stopped every other group. Retries had their own queue, went first, and
+filled each coordinator's 8 MiB. With 8,000 such requests pending, members made 1,000 useless shares a second, since coordinators kept retrying
+every request that they had ever been sent. 12,000 expired requests each had to visit every coordinator at 100 retries a second.
+The replaced dispatcher is in `experiments/retry-budget-dispatch/`.
+
+## Options
+
+Only the chosen ones were built. The others were rejected by working through the cases named.
+
+| question | option | verdict |
+| --- | --- | --- |
+| What bounds a coordinator's load | One window in the common unit of cost | Four stuck requests of 8 MiB fill a window that suits 2,048 small ones. |
+| | Requests and bytes, each shared by the rule "a fraction of what is free" | Chosen. The order of service still uses the one unit. |
+| When credit returns | At the hedge timeout, as before | Under overload, timeouts then put more in flight. |
+| | At the answer, the cancellation or the end of a lease | Chosen. One request per group and coordinator runs on after its lease. Otherwise a group that needs 6 s would never be measured. |
+| What opens a circuit | Failures at two coordinators | Two coordinators that restart together would open every circuit. |
+| | Timeouts | Overload would open them. |
+| | A congestion window per group and coordinator | With a window of 1, a failing request blocks its group while it waits for each coordinator. |
+| | Three requests have failed, and so has every coordinator | Chosen. |
+| What a success releases | Everything | In a rate-limited group, each success starts hundreds of failures, and younger requests take the tokens. |
+| | The two oldest | If the oldest always fail, the rest drain at one per probe. |
+| | The two nearest to the signed request | Chosen. |
+| Which request probes | Alternately the oldest and a cursor | With an even number of coordinators in rotation, the oldest only ever meets half of them. |
+| | By multiples of the golden ratio | Chosen. |
+| A budget for hedges | A token bucket | Replaced by a rule without a constant: no hedge while a backlog waits. |
+
+## Results
+
+State machine tests with two modelled coordinators at 80 ms, in virtual time (`crates/gateway/tests/state_machine/isolation.rs`):
+
+| case | result |
+| --- | --- |
+| 8,000 pending, members decline | under 1,000 dispatches until the circuit opens, then 1 a second |
+| the members return | first signature within 1.08 s, all 8,000 within 2.4 s more |
+| 12,000 expired, members decline or are silent | all refused between 5 and 10 s after the deadline |
+| a release of 500 | in flight at once, over both coordinators |
+
+## Cases and bundles
+
+Open cases were pushed into each signer's send queue, all of them at each reconnect, and a full queue closes the link. Credits in the state
+machine would have covered cases, which signers answer, but not bundles, which released signers never acknowledge. So the state machine now names
+a stored document, and a task per signer loads and sends one whenever the link has drained. That also took the last disk read off the leader's thread.
