@@ -8,7 +8,7 @@ use axum::{
 };
 use frostproof_node::get_unix_ms;
 use frostproof_protocol::{Group, Hash, Name};
-use frostproof_store::{Command, TokenRecord, TokenScope};
+use frostproof_store::{Command, TokenLimits, TokenRecord, TokenScope};
 use tokio::time::{Instant, timeout};
 
 use crate::{
@@ -26,10 +26,20 @@ pub fn generate_token() -> String {
 
 /// Returns the command that makes `token` the admin token of a new cluster.
 pub fn create_admin_token_command(token: &str) -> Command {
-    Command::AddToken(create_token_record(token, "admin", TokenScope::Admin))
+    Command::AddToken(create_token_record(
+        token,
+        "admin",
+        TokenScope::Admin,
+        TokenLimits::default(),
+    ))
 }
 
-pub(crate) fn create_token_record(token: &str, name: &str, scope: TokenScope) -> TokenRecord {
+pub(crate) fn create_token_record(
+    token: &str,
+    name: &str,
+    scope: TokenScope,
+    limits: TokenLimits,
+) -> TokenRecord {
     let token_hash = Hash::digest(token.as_bytes());
     TokenRecord {
         token_hash,
@@ -37,10 +47,12 @@ pub(crate) fn create_token_record(token: &str, name: &str, scope: TokenScope) ->
         name: name.to_owned(),
         scope,
         created_at_unix_ms: get_unix_ms(),
+        limits,
     }
 }
 
-/// Proves that the call carries a token that is not revoked.
+/// Proves that the call carries a token that is neither revoked nor expired, and that is not
+/// read-only unless the method is safe.
 #[derive(Clone)]
 pub(crate) struct Caller {
     pub token: Arc<TokenRecord>,
@@ -79,24 +91,47 @@ impl FromRequestParts<Arc<Api>> for Caller {
 
     async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Result<Self, Problem> {
         let received_at = Instant::now();
-        let token_hash = compute_token_hash(parts)?;
-        api.barrier.acquire_lease().await?;
-        let get_token = || api.context.reader.get_token(&token_hash);
-        let token = match get_token() {
-            Some(token) => token,
-            None => {
-                // Another gateway may have issued the token a moment ago.
-                api.barrier.synchronize(received_at).await?;
-                get_token().ok_or_else(|| {
-                    Problem::new(
-                        ErrorCode::Unauthenticated,
-                        "the token is unknown or revoked",
-                    )
-                })?
-            }
-        };
+        let token = authenticate_token(api, &compute_token_hash(parts)?, received_at).await?;
+        if token.limits.is_read_only && !parts.method.is_safe() {
+            let detail = format!("token {} is read-only", token.id);
+            return Err(Problem::new(ErrorCode::Forbidden, detail));
+        }
         Ok(Self { token, received_at })
     }
+}
+
+/// Fails if the token has expired, or a call that revoked it has returned.
+pub(crate) async fn authenticate_token(
+    api: &Api,
+    token_hash: &Hash,
+    received_at: Instant,
+) -> Result<Arc<TokenRecord>, Problem> {
+    api.barrier.acquire_lease().await?;
+    let get_token = || api.context.reader.get_token(token_hash);
+    check_expiry(match get_token() {
+        Some(token) => token,
+        None => {
+            // Another gateway may have issued the token a moment ago.
+            api.barrier.synchronize(received_at).await?;
+            get_token().ok_or_else(create_revoked_problem)?
+        }
+    })
+}
+
+fn check_expiry(token: Arc<TokenRecord>) -> Result<Arc<TokenRecord>, Problem> {
+    let expiry = token.limits.expires_at_unix_ms;
+    let Some(age_ms) = expiry.and_then(|unix_ms| get_unix_ms().checked_sub(unix_ms)) else {
+        return Ok(token);
+    };
+    let detail = format!("token {} expired {} s ago", token.id, age_ms / 1000);
+    Err(Problem::new(ErrorCode::Unauthenticated, detail))
+}
+
+pub(crate) fn create_revoked_problem() -> Problem {
+    Problem::new(
+        ErrorCode::Unauthenticated,
+        "the token is unknown or revoked",
+    )
 }
 
 /// A [`Caller`] whose token is an admin token.
@@ -131,7 +166,7 @@ impl FromRequestParts<Arc<Api>> for DiagnosticCaller {
             // On failure the local table decides.
             let _ = timeout(DIAGNOSTIC_LEASE_TIMEOUT, api.barrier.acquire_lease()).await;
             if let Some(token) = get_token() {
-                return Ok(Self(token));
+                return check_expiry(token).map(Self);
             }
         }
         Ok(Self(Caller::from_request_parts(parts, api).await?.token))

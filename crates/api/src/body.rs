@@ -7,7 +7,7 @@ use serde::Deserialize;
 use tokio::time::{Instant, timeout_at};
 
 use crate::{
-    authentication::Caller,
+    authentication::{Caller, authenticate_token},
     context::Api,
     memory_budget::MemoryPermit,
     problem::{ErrorCode, Problem},
@@ -41,6 +41,8 @@ impl Api {
                 return Err(Problem::new(ErrorCode::Unavailable, detail));
             };
             let Some(frame) = frame else {
+                // The token may have been revoked, or have expired, during the upload.
+                authenticate_token(self, &caller.token.token_hash, caller.received_at).await?;
                 return Ok((bytes.into(), permit));
             };
             let frame = frame.map_err(|error| {

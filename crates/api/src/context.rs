@@ -22,6 +22,7 @@ use crate::{
     ApiMetrics, CommandLog, HttpOptions,
     acceptance::{Acceptor, Authorizer, CallSize},
     acceptance_driver::AnswerSender,
+    authentication::{Caller, create_revoked_problem},
     barrier::ReadBarrier,
     disk_space::DiskMonitor,
     group_binding::resolve_group,
@@ -120,8 +121,19 @@ impl Api {
         Ok(read_request().await?.filter(is_visible))
     }
 
-    pub async fn propose_command(&self, command: &Command) -> Result<Response, Problem> {
-        Ok(self.propose_commands(vec![command.encode()]).await?[0])
+    /// From command version 2, `command` takes effect only if the caller's token is not revoked first.
+    pub async fn propose_command(
+        &self,
+        caller: &Caller,
+        mut command: Command,
+    ) -> Result<Response, Problem> {
+        if self.context.reader.get_command_version() >= 2 {
+            command = command.require_token(caller.token.token_hash);
+        }
+        match self.propose_commands(vec![command.encode()]).await?[0] {
+            Response::Unauthorized => Err(create_revoked_problem()),
+            response => Ok(response),
+        }
     }
 
     /// Returns one response for each command.

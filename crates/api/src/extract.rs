@@ -13,13 +13,14 @@ const MAX_WAIT_SECONDS: f64 = 300.0;
 const DEFAULT_PAGE_SIZE: usize = 100;
 const MAX_PAGE_SIZE: usize = 1000;
 /// These count as absent, so `?cursor=` requests the first page.
-const EMPTY_PARAMETERS: [&str; 7] = [
+const EMPTY_PARAMETERS: [&str; 8] = [
     "cursor=",
     "format=",
     "group=",
     "id_prefix=",
     "release=",
     "state=",
+    "token_id=",
     "wait=",
 ];
 

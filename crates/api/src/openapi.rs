@@ -72,7 +72,7 @@ fn describe_errors(operation: &mut Value) {
         (
             "401",
             needs_token,
-            "The token is missing, unknown or revoked",
+            "The token is missing, unknown, expired or revoked",
         ),
         (
             "403",

@@ -37,7 +37,7 @@ pub use frostproof_protocol::{
     Hash, Name, Priority, PublicKey, RequestId, Signature, SigningKey, Statement,
 };
 pub use http::parse_retry_after;
-pub use lookups::{RequestFilter, TokenScope};
+pub use lookups::{RequestFilter, TokenLimits, TokenScope};
 pub use options::ClientOptions;
 pub use request::SignRequest;
 pub use responses::*;

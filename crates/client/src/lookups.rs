@@ -24,6 +24,8 @@ pub struct RequestFilter {
     pub release: Option<String>,
     /// `pending`, `signed` or `refused`.
     pub state: Option<String>,
+    /// The id of the token that submitted the request.
+    pub token_id: Option<String>,
 }
 
 #[derive(Clone, Debug)]
@@ -33,6 +35,12 @@ pub enum TokenScope {
     AllGroups,
     /// All groups, and the management of tokens.
     Admin,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct TokenLimits {
+    pub is_read_only: bool,
+    pub expires_in_seconds: Option<u32>,
 }
 
 impl Client {
@@ -97,6 +105,7 @@ impl Client {
             .add_query("group", filter.group.as_ref())
             .add_query("release", filter.release.as_ref())
             .add_query("state", filter.state.as_ref())
+            .add_query("token_id", filter.token_id.as_ref())
             .add_query("cursor", cursor)
             .add_query("limit", Some(PAGE_SIZE));
         self.execute_lookup(call).await?.parse_body()
@@ -138,11 +147,28 @@ impl Client {
     /// A retry after a lost response can leave a second token of the same name, whose secret
     /// nobody holds.
     pub async fn issue_token(&self, name: &str, scope: &TokenScope) -> Result<IssuedToken, Error> {
-        let body = match scope {
+        self.issue_limited_token(name, scope, TokenLimits::default())
+            .await
+    }
+
+    /// As [`Client::issue_token`], for a token that is read-only or expires.
+    pub async fn issue_limited_token(
+        &self,
+        name: &str,
+        scope: &TokenScope,
+        limits: TokenLimits,
+    ) -> Result<IssuedToken, Error> {
+        let mut body = match scope {
             TokenScope::Groups(groups) => json!({"name": name, "groups": groups}),
             TokenScope::AllGroups => json!({"name": name, "groups": null}),
             TokenScope::Admin => json!({"name": name, "groups": null, "admin": true}),
         };
+        if limits.is_read_only {
+            body["read_only"] = true.into();
+        }
+        if let Some(seconds) = limits.expires_in_seconds {
+            body["expires_in_seconds"] = seconds.into();
+        }
         let call = Call::new(Method::POST, &["tokens"]).set_body(&body);
         self.execute_lookup(call).await?.parse_body()
     }

@@ -33,6 +33,15 @@ impl Applier<'_> {
             Command::Accept { request, origin } => {
                 return self.submit_request(request, Some(origin));
             }
+            Command::Authorized {
+                token_hash,
+                command,
+            } => {
+                return match self.has_token(&token_hash)? {
+                    true => self.apply(*command),
+                    false => Ok(Response::Unauthorized),
+                };
+            }
             Command::Finish {
                 request_id,
                 outcome,
@@ -115,7 +124,7 @@ impl Applier<'_> {
         );
         self.transaction
             .put(Table::Pending.build_sequence_key(sequence), &());
-        for key in build_label_keys(header, sequence) {
+        for key in build_label_keys(header, origin.as_ref(), sequence) {
             self.transaction.put(key, &());
         }
         self.events.push(StoreEvent::Accepted {
@@ -191,7 +200,7 @@ impl Applier<'_> {
             {
                 break;
             }
-            let StoredHeader { header, .. } = self
+            let StoredHeader { header, origin } = self
                 .transaction
                 .read_required(&Table::Header.build_sequence_key(sequence))?;
             self.transaction
@@ -203,7 +212,10 @@ impl Applier<'_> {
                 Table::Refused,
             ]
             .map(|table| table.build_sequence_key(sequence));
-            for key in keys.into_iter().chain(build_label_keys(&header, sequence)) {
+            for key in keys
+                .into_iter()
+                .chain(build_label_keys(&header, origin.as_ref(), sequence))
+            {
                 self.transaction.delete(key);
             }
             self.totals.pruned_count += 1;
@@ -329,14 +341,20 @@ impl Applier<'_> {
         Ok(true)
     }
 
+    /// Returns false for an unknown or revoked token.
+    fn has_token(&self, token_hash: &Hash) -> io::Result<bool> {
+        let key = Table::Token.build_key(token_hash);
+        // The working set holds the state before this batch.
+        if !self.transaction.is_changed(&key) {
+            return Ok(self.reader.get_token(token_hash).is_some());
+        }
+        let record = self.transaction.read::<Option<TokenRecord>>(&key)?;
+        Ok(record.flatten().is_some())
+    }
+
     fn revoke_token(&mut self, token_hash: Hash) -> io::Result<bool> {
         let key = Table::Token.build_key(&token_hash);
-        if self
-            .transaction
-            .read::<Option<TokenRecord>>(&key)?
-            .flatten()
-            .is_none()
-        {
+        if !self.has_token(&token_hash)? {
             return Ok(false);
         }
         // The entry stays, so that a late duplicate of `AddToken` cannot restore the token.
@@ -346,7 +364,11 @@ impl Applier<'_> {
     }
 }
 
-pub(crate) fn build_label_keys(header: &RequestHeader, sequence: u64) -> impl Iterator<Item = Key> {
+pub(crate) fn build_label_keys<'a>(
+    header: &'a RequestHeader,
+    origin: Option<&'a RequestOrigin>,
+    sequence: u64,
+) -> impl Iterator<Item = Key> {
     let release = header
         .release
         .as_deref()
@@ -354,6 +376,7 @@ pub(crate) fn build_label_keys(header: &RequestHeader, sequence: u64) -> impl It
     [(Table::ByGroup, &*header.group)]
         .into_iter()
         .chain(release)
+        .chain(origin.map(|origin| (Table::ByToken, &*origin.token_id)))
         .map(move |(table, label)| append_sequence(&table.build_label_prefix(label), sequence))
 }
 

@@ -3,6 +3,7 @@
 
 use std::{collections::BTreeMap, io, sync::Mutex};
 
+use itertools::Itertools;
 use rayon::prelude::*;
 
 use crate::{
@@ -33,7 +34,8 @@ impl Store {
                     .insert(header.group.clone(), origin.descriptor_hash);
                 let refused_key = matches!(outcome.result, RequestResult::Refused { .. })
                     .then(|| Table::Refused.build_sequence_key(sequence));
-                let index_keys = build_label_keys(&header, sequence).chain(refused_key);
+                let index_keys =
+                    build_label_keys(&header, Some(&origin), sequence).chain(refused_key);
                 let id_key = Table::RequestId.build_key(&header.id);
                 ((id_key, sequence), index_keys.collect())
             })
@@ -73,8 +75,12 @@ impl Store {
             .chain(generate_table(Table::Outcome, |(.., outcome)| {
                 encode_value(&outcome)
             }))
-            .chain(index_keys.into_iter().map(|key| (key, Vec::new())))
-            .chain(bindings);
+            .chain(
+                index_keys
+                    .into_iter()
+                    .map(|key| (key, Vec::new()))
+                    .merge(bindings),
+            );
         let generation = self.backend.create_generation()?;
         generation.ingest(entries.map(Ok))?;
         self.backend.install_generation(generation)?;

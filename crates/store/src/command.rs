@@ -64,6 +64,11 @@ pub enum Command {
         bundle: Box<ExclusionBundle>,
         unix_ms: u64,
     },
+    /// Applies `command` only if the token is not revoked at this index of the log.
+    Authorized {
+        token_hash: Hash,
+        command: Box<Command>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -74,9 +79,18 @@ pub enum Response {
     /// The request id of a `Submit` is stored with another statement, or its group is bound to
     /// another descriptor.
     Conflict,
+    /// The token of an `Authorized` is revoked.
+    Unauthorized,
 }
 
 impl Command {
+    pub fn require_token(self, token_hash: Hash) -> Self {
+        Self::Authorized {
+            token_hash,
+            command: Box::new(self),
+        }
+    }
+
     pub fn encode(&self) -> Bytes {
         encode_value(self)
     }

@@ -49,6 +49,8 @@ pub(crate) enum Table {
     Segment = 15,
     /// Hash of a group id to that id and its descriptor hash.
     GroupBinding = 16,
+    /// Index by label hash and sequence.
+    ByToken = 17,
 }
 
 /// Whether `key` is written at most once before it is deleted, and never afterwards.

@@ -20,6 +20,7 @@ mod reader;
 mod records;
 mod snapshot;
 mod store;
+mod token;
 mod transaction;
 mod working_set;
 
@@ -34,4 +35,5 @@ pub use reader::StoreReader;
 pub use records::*;
 pub use snapshot::{IncomingSnapshot, Snapshot};
 pub use store::Store;
+pub use token::{TokenLimits, TokenRecord, TokenScope};
 pub use working_set::{StoreEvent, Subscription};

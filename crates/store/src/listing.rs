@@ -31,6 +31,7 @@ pub struct RequestFilter {
     pub group: Option<Name>,
     pub release: Option<String>,
     pub state: Option<RequestState>,
+    pub token_id: Option<String>,
     /// A range that holds few requests, since all of them are read for each page.
     pub ids: Option<RangeInclusive<RequestId>>,
 }
@@ -57,6 +58,12 @@ impl RequestFilter {
             .as_ref()
             .is_none_or(|group| *group == status.header.group)
             && (self.release.is_none() || self.release == status.header.release)
+            && (self.token_id.as_ref()).is_none_or(|id| {
+                status
+                    .origin
+                    .as_ref()
+                    .is_some_and(|origin| origin.token_id == *id)
+            })
             && self.state.is_none_or(|state| state == status.get_state())
     }
 }
@@ -113,6 +120,8 @@ impl StoreReader {
             self.scan_ids(ids, end)?
         } else if let Some(release) = &filter.release {
             scan_index(Table::ByRelease.build_label_prefix(release))
+        } else if let Some(token_id) = &filter.token_id {
+            scan_index(Table::ByToken.build_label_prefix(token_id))
         } else if filter.state == Some(RequestState::Pending) {
             self.scan_pending(scope, end)
         } else if filter.state == Some(RequestState::Refused) {

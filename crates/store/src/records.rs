@@ -1,9 +1,6 @@
 //! The stored records. A change to any of them needs a new format version and a migration.
 
-use std::{
-    collections::HashSet,
-    io::{self, Read},
-};
+use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use frostproof_protocol::{
@@ -58,15 +55,20 @@ pub(crate) struct StoredHeader {
 
 impl BorshDeserialize for StoredHeader {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let header = RequestHeader::deserialize_reader(reader)?;
-        let mut rest = Vec::new();
-        reader.read_to_end(&mut rest)?;
-        let origin = (!rest.is_empty()).then(|| borsh::from_slice(&rest));
         Ok(Self {
-            header,
-            origin: origin.transpose()?,
+            header: RequestHeader::deserialize_reader(reader)?,
+            origin: read_extension(reader)?,
         })
     }
+}
+
+/// Reads the fields that command version 2 appends to a value, if they are present.
+pub(crate) fn read_extension<T: BorshDeserialize>(reader: &mut impl Read) -> io::Result<Option<T>> {
+    let mut rest = Vec::new();
+    reader.read_to_end(&mut rest)?;
+    (!rest.is_empty())
+        .then(|| borsh::from_slice(&rest))
+        .transpose()
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -163,53 +165,6 @@ pub struct BanRecord {
     pub coordinator: Name,
     pub evidence_id: Hash,
     pub banned_at_unix_ms: u64,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct TokenRecord {
-    /// The SHA-256 digest of the token, which is not stored.
-    pub token_hash: Hash,
-    pub id: String,
-    pub name: String,
-    pub scope: TokenScope,
-    pub created_at_unix_ms: u64,
-}
-
-impl TokenRecord {
-    /// Orders tokens by age, and those of one millisecond by a hash of their id.
-    pub fn get_sort_key(&self) -> u128 {
-        let id_hash = Hash::digest(self.id.as_bytes()).0;
-        let suffix = u64::from_be_bytes(*id_hash.first_chunk().expect("a hash has 32 bytes"));
-        u128::from(self.created_at_unix_ms) << 64 | u128::from(suffix)
-    }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum TokenScope {
-    Admin,
-    AllGroups,
-    Groups(Vec<Name>),
-}
-
-impl TokenScope {
-    /// Returns `None` if the scope has all groups.
-    pub fn get_groups(&self) -> Option<&[Name]> {
-        match self {
-            Self::Admin | Self::AllGroups => None,
-            Self::Groups(groups) => Some(groups),
-        }
-    }
-
-    pub fn includes(&self, group: &Name) -> bool {
-        self.get_groups()
-            .is_none_or(|groups| groups.contains(group))
-    }
-
-    /// Returns an equivalent of [`Self::includes`] that takes constant time for each call.
-    pub fn create_filter(&self) -> impl Fn(&Name) -> bool {
-        let groups: Option<HashSet<_>> = self.get_groups().map(HashSet::from_iter);
-        move |group| groups.as_ref().is_none_or(|groups| groups.contains(group))
-    }
 }
 
 /// Totals over the whole history.

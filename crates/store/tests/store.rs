@@ -282,6 +282,7 @@ fn late_duplicate_does_not_restore_a_revoked_token() {
     let (_directory, mut store) = open_store();
     let token_hash = Hash([1; 32]);
     let add = Command::AddToken(TokenRecord {
+        limits: TokenLimits::default(),
         token_hash,
         id: "i".into(),
         name: "n".into(),
@@ -330,10 +331,10 @@ fn pages_cover_each_filter_and_retention_stops_at_a_pending_request() {
         [24, 14, 4]
     );
     let filter = RequestFilter {
-        ids: None,
         group: Some(parse_name("g")),
         release: Some("release-1".into()),
         state: Some(RequestState::Signed),
+        ..Default::default()
     };
     assert_eq!(list_sequences(filter.clone()), [8, 6, 2, 0]);
     apply(
@@ -394,6 +395,7 @@ fn damaged_sealed_journal_is_refused_or_leaves_a_prefix() {
     for index in 0..100 {
         // Tokens are stored in the index, so these fill more than one of its journals.
         let token = TokenRecord {
+            limits: TokenLimits::default(),
             token_hash: Hash([index; 32]),
             id: index.to_string(),
             name: "n".repeat(1 << 20),

@@ -165,11 +165,11 @@ class Client:
         group: str | None = None,
         release: str | None = None,
         state: Literal["pending", "signed", "refused"] | None = None,
+        token_id: str | None = None,
     ) -> Iterator[RequestStatus]:
         """Iterate over the matching requests, newest first."""
-        return self._iterate_pages(
-            Page[RequestStatus], "requests", group=group, release=release, state=state
-        )
+        filters = {"group": group, "release": release, "state": state, "token_id": token_id}
+        return self._iterate_pages(Page[RequestStatus], "requests", **filters)
 
     def list_groups(self) -> Iterator[Group]:
         return self._iterate_pages(Page[Group], "groups")
@@ -184,13 +184,22 @@ class Client:
         return self._iterate_pages(Page[Token], "tokens")
 
     def issue_token(
-        self, name: str, groups: list[str] | None, *, admin: bool = False
+        self,
+        name: str,
+        groups: list[str] | None,
+        *,
+        admin: bool = False,
+        read_only: bool = False,
+        expires_in_seconds: int | None = None,
     ) -> IssuedToken:
         """Issue a token for `groups`, or for all groups if that is `None`.
 
         A retry after a lost response leaves a second token of that `name`, which nobody holds.
         """
-        call = Call("POST", ["tokens"], body={"name": name, "groups": groups, "admin": admin})
+        body: dict[str, object] = {"name": name, "groups": groups, "admin": admin}
+        if read_only or expires_in_seconds is not None:
+            body |= {"read_only": read_only, "expires_in_seconds": expires_in_seconds}
+        call = Call("POST", ["tokens"], body=body)
         return parse_body(IssuedToken, self._execute_call(call))
 
     def revoke_token(self, token_id: str) -> None:

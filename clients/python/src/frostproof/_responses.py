@@ -42,6 +42,7 @@ class RequestStatus(ResponseBody):
     state: Literal["pending", "signed", "refused"]
     idempotency_key: str | None = None
     release: str | None = None
+    token_id: str | None = None
     priority: str
     accepted_at_unix_ms: int
     deadline_unix_ms: int
@@ -115,6 +116,8 @@ class Token(ResponseBody):
     name: str
     groups: list[str] | None = None
     admin: bool
+    read_only: bool = False
+    expires_at_unix_ms: int | None = None
 
 
 class IssuedToken(Token):

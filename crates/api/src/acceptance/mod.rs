@@ -32,7 +32,10 @@ use self::{
     proposal::{ProposalQueue, ProposedRequest},
     submission::ValidRequest,
 };
-use crate::{AdmissionLimits, group_binding::create_mismatch_problem, problem::Problem};
+use crate::{
+    AdmissionLimits, authentication::create_revoked_problem,
+    group_binding::create_mismatch_problem, problem::Problem,
+};
 
 /// A request that is durable (D1).
 #[derive(Debug)]
@@ -210,6 +213,7 @@ impl<Call> Acceptor<Call> {
                 group,
                 is_replayed: false,
             })),
+            Response::Unauthorized => Err(create_revoked_problem()),
             Response::Unchanged | Response::Conflict => {
                 first_call.rejection = (response == Response::Conflict)
                     .then(|| create_mismatch_problem(&header.group));

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use frostproof_flow::{FairQueue, compute_cost};
-use frostproof_protocol::{Group, Name, Priority};
+use frostproof_protocol::{Group, Hash, Name, Priority};
 use frostproof_store::{Command, Request, RequestHeader, RequestOrigin};
 
 use super::{Authorizer, submission::ValidRequest};
@@ -57,6 +57,7 @@ pub(super) struct ProposedRequest {
     /// `None` at command version 1.
     pub origin: Option<RequestOrigin>,
     pub group: Arc<Group>,
+    token_hash: Hash,
 }
 
 impl ProposalQueue {
@@ -143,6 +144,7 @@ impl Proposal {
                     token_id: token.id.clone(),
                 }),
                 group,
+                token_hash: token.token_hash,
             }
         };
         AuthorizedProposal {
@@ -158,7 +160,9 @@ impl AuthorizedProposal {
         self.requests.iter().map(|proposed| {
             let request = proposed.request.clone();
             match proposed.origin.clone() {
-                Some(origin) => Command::Accept { request, origin },
+                Some(origin) => {
+                    Command::Accept { request, origin }.require_token(proposed.token_hash)
+                }
                 None => Command::Submit(request),
             }
         })

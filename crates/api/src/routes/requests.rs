@@ -114,10 +114,13 @@ pub(super) async fn cancel_request(
             finished_at_unix_ms: get_unix_ms(),
             result,
         };
-        api.propose_command(&Command::Finish {
-            request_id: stored.header.id,
-            outcome,
-        })
+        api.propose_command(
+            &caller,
+            Command::Finish {
+                request_id: stored.header.id,
+                outcome,
+            },
+        )
         .await?;
         // The first committed outcome wins, and this gateway may not have applied it.
         caller.received_at = Instant::now();
@@ -199,6 +202,8 @@ pub(super) async fn list_attempts(
 pub(super) struct ListQuery {
     group: Option<String>,
     release: Option<String>,
+    /// The id of the token that submitted the request, even if it is revoked.
+    token_id: Option<String>,
     /// The first 8 to 32 hex digits of a request id.
     #[param(pattern = "^([0-9a-fA-F]{8,32})?$")]
     id_prefix: Option<String>,
@@ -243,6 +248,7 @@ pub(super) async fn list_requests(
     let filter = RequestFilter {
         group: group.map(|group| group.get_id().clone()),
         release: query.release,
+        token_id: query.token_id,
         ids: query
             .id_prefix
             .as_deref()

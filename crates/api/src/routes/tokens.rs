@@ -1,6 +1,6 @@
 //! Issuing, listing and revoking tokens.
 
-use std::sync::Arc;
+use std::{num::NonZeroU32, sync::Arc};
 
 use axum::{
     Json,
@@ -9,7 +9,8 @@ use axum::{
     http::{StatusCode, header},
     response::IntoResponse,
 };
-use frostproof_store::{Command, TokenRecord, TokenScope};
+use frostproof_node::get_unix_ms;
+use frostproof_store::{Command, TokenLimits, TokenRecord, TokenScope};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -38,6 +39,12 @@ struct NewToken {
     /// An admin token also manages tokens. Its `groups` must be null.
     #[serde(default)]
     admin: bool,
+    /// Allows only GET calls.
+    #[serde(default)]
+    read_only: bool,
+    /// Without it, the token does not expire.
+    #[schema(value_type = Option<u64>, minimum = 1, maximum = 4294967295u64)]
+    expires_in_seconds: Option<NonZeroU32>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -48,7 +55,9 @@ pub(super) struct TokenView {
     /// Null means all groups.
     groups: Option<Vec<String>>,
     admin: bool,
+    read_only: bool,
     created_at_unix_ms: u64,
+    expires_at_unix_ms: Option<u64>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -71,7 +80,9 @@ impl From<&TokenRecord> for TokenView {
                 TokenScope::Admin | TokenScope::AllGroups => None,
             },
             admin: record.scope == TokenScope::Admin,
+            read_only: record.limits.is_read_only,
             created_at_unix_ms: record.created_at_unix_ms,
+            expires_at_unix_ms: record.limits.expires_at_unix_ms,
         }
     }
 }
@@ -107,10 +118,26 @@ pub(super) async fn create_token(
     let (bytes, _body_permit) = api.read_body(&caller, body, MAX_TOKEN_BODY_BYTES).await?;
     let request: NewToken = parse_body(&bytes)?;
     validate_label("name", &request.name)?;
+    let limits = TokenLimits {
+        is_read_only: request.read_only,
+        expires_at_unix_ms: (request.expires_in_seconds)
+            .map(|seconds| get_unix_ms() + 1000 * u64::from(seconds.get())),
+    };
+    if limits != TokenLimits::default() && api.context.reader.get_command_version() < 2 {
+        let detail =
+            "read_only and expires_in_seconds are available once all gateways are upgraded";
+        return Err(Problem::new(ErrorCode::Unavailable, detail));
+    }
     let token = generate_token();
-    let record = create_token_record(&token, &request.name, resolve_scope(&api, &request)?);
+    let record = create_token_record(
+        &token,
+        &request.name,
+        resolve_scope(&api, &request)?,
+        limits,
+    );
     let view = TokenView::from(&record);
-    api.propose_command(&Command::AddToken(record)).await?;
+    api.propose_command(&caller, Command::AddToken(record))
+        .await?;
     tracing::info!(token_id = view.id, name = ?view.name, admin_token_id = caller.token.id, "issued a token");
     Ok((
         StatusCode::CREATED,
@@ -122,7 +149,7 @@ pub(super) async fn create_token(
 /// List tokens, oldest first
 #[utoipa::path(
     get, path = "/v1/tokens", tag = "tokens", params(PageQuery),
-    responses((status = 200, description = "Tokens that are not revoked", body = Page<TokenView>), (status = 403)),
+    responses((status = 200, description = "Tokens that are not revoked, including expired ones", body = Page<TokenView>), (status = 403)),
 )]
 pub(super) async fn list_tokens(
     State(api): State<Arc<Api>>,
@@ -167,9 +194,12 @@ pub(super) async fn revoke_token(
             format!("no token has the id {id:?}, or it is revoked"),
         ));
     };
-    api.propose_command(&Command::RevokeToken {
-        token_hash: record.token_hash,
-    })
+    api.propose_command(
+        &caller,
+        Command::RevokeToken {
+            token_hash: record.token_hash,
+        },
+    )
     .await?;
     tracing::info!(
         token_id = id,

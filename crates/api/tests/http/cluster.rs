@@ -63,6 +63,8 @@ pub struct ModelReplica {
     pub is_blocking: AtomicBool,
     /// Commits each proposal twice and returns the second response, as after a retry.
     pub is_duplicating: AtomicBool,
+    /// Is committed just before the next proposal.
+    pub overtaking_command: Mutex<Option<Command>>,
     /// Commits each request first as the equal request of another call.
     pub is_racing: AtomicBool,
 }
@@ -102,6 +104,9 @@ impl CommandLog for ModelReplica {
     fn propose(&self, commands: Vec<Bytes>) -> BoxFuture<'_, Result<Vec<Bytes>, LogError>> {
         Box::pin(async move {
             self.reach_leader().await?;
+            if let Some(command) = self.overtaking_command.lock().unwrap().take() {
+                self.log.lock().unwrap().commit_command(command);
+            }
             Ok(commands
                 .into_iter()
                 .map(|command| self.commit_command(command))
@@ -351,6 +356,7 @@ impl Cluster {
             is_partitioned: false.into(),
             is_blocking: false.into(),
             is_duplicating: false.into(),
+            overtaking_command: Mutex::default(),
             is_racing: false.into(),
         });
         let mut registry = Registry::default();

@@ -11,3 +11,4 @@ mod requests;
 mod server;
 mod slow_clients;
 mod status;
+mod tokens;

@@ -40,6 +40,7 @@ impl Arguments {
                     group: self.group,
                     release,
                     state: Some("pending".to_owned()),
+                    ..RequestFilter::default()
                 };
                 list_request_ids(&client, &filter).await?
             }

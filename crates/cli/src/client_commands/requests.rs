@@ -10,7 +10,7 @@ use super::{connection::Connection, output::*};
 #[derive(clap::Args)]
 pub struct Arguments {
     /// Show this request
-    #[arg(conflicts_with_all = ["group", "release", "state", "limit"])]
+    #[arg(conflicts_with_all = ["group", "release", "state", "token_id", "limit"])]
     id: Option<RequestId>,
     /// Only requests of this group
     #[arg(long)]
@@ -21,6 +21,9 @@ pub struct Arguments {
     /// Only requests in this state
     #[arg(long, value_parser = ["pending", "signed", "refused"])]
     state: Option<String>,
+    /// Only requests that this token submitted, even if it is revoked
+    #[arg(long, value_name = "ID")]
+    token_id: Option<String>,
     /// The most requests to list, newest first
     #[arg(long, value_name = "COUNT", default_value_t = 100)]
     limit: usize,
@@ -43,6 +46,7 @@ impl Arguments {
             group: self.group,
             release: self.release,
             state: self.state,
+            token_id: self.token_id,
         };
         let (mut requests, mut cursor) = (Vec::new(), None);
         loop {
@@ -70,11 +74,11 @@ impl Arguments {
 }
 
 pub(super) fn format_requests(requests: &[RequestStatus]) -> String {
-    let headings = ["ID", "GROUP", "STATE", "ACCEPTED", "RELEASE"];
+    let headings = ["ID", "GROUP", "STATE", "ACCEPTED", "TOKEN ID", "RELEASE"];
     format_table(headings, requests.iter().map(format_row))
 }
 
-fn format_row(request: &RequestStatus) -> [String; 5] {
+fn format_row(request: &RequestStatus) -> [String; 6] {
     let fields = &request.other_fields;
     [
         request.id.to_string(),
@@ -85,6 +89,7 @@ fn format_row(request: &RequestStatus) -> [String; 5] {
             RequestState::Refused { code, .. } => format!("refused ({code})"),
         },
         format_time(fields.get("accepted_at_unix_ms").and_then(Value::as_u64)),
+        format_value(fields.get("token_id")),
         format_value(fields.get("release")),
     ]
 }

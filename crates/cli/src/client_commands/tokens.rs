@@ -1,7 +1,7 @@
 //! `frostproof tokens`.
 
 use anyhow::Result;
-use frostproof_client::{TokenInfo, TokenScope};
+use frostproof_client::{TokenInfo, TokenLimits, TokenScope};
 use frostproof_protocol::Name;
 use serde_json::{Value, json};
 
@@ -16,6 +16,12 @@ pub enum Command {
         name: String,
         #[command(flatten)]
         scope: ScopeArguments,
+        /// Allow only look-ups, as for the console
+        #[arg(long)]
+        read_only: bool,
+        /// Let the token expire after this long [default: never]
+        #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..))]
+        expires_in_seconds: Option<u32>,
         #[command(flatten)]
         output: OutputOptions,
         #[command(flatten)]
@@ -57,6 +63,8 @@ impl Command {
             Self::Issue {
                 name,
                 scope,
+                read_only,
+                expires_in_seconds,
                 output,
                 connection,
             } => {
@@ -67,9 +75,13 @@ impl Command {
                     } => TokenScope::AllGroups,
                     ScopeArguments { groups, .. } => TokenScope::Groups(groups),
                 };
+                let limits = TokenLimits {
+                    is_read_only: read_only,
+                    expires_in_seconds,
+                };
                 let issued = connection
                     .create_client()?
-                    .issue_token(&name, &scope)
+                    .issue_limited_token(&name, &scope, limits)
                     .await?;
                 eprintln!("Issued the token with the id {:?}.", issued.id);
                 output.print_result(&issued, || format!("{}\n", issued.token))
@@ -78,7 +90,7 @@ impl Command {
                 let tokens = connection.create_client()?.list_tokens().await?;
                 output.print_result(&json!({"items": tokens}), || {
                     format_table(
-                        ["ID", "NAME", "ISSUED", "SCOPE"],
+                        ["ID", "NAME", "ISSUED", "EXPIRES", "ACCESS", "SCOPE"],
                         tokens.iter().map(format_row),
                     )
                 })
@@ -92,16 +104,20 @@ impl Command {
     }
 }
 
-fn format_row(token: &TokenInfo) -> [String; 4] {
+fn format_row(token: &TokenInfo) -> [String; 6] {
+    let format_field = |name| format_time(token.other_fields.get(name).and_then(Value::as_u64));
+    let is_read_only = token.other_fields.get("read_only") == Some(&Value::Bool(true));
     [
         token.id.clone(),
         token.name.clone(),
-        format_time(
-            token
-                .other_fields
-                .get("created_at_unix_ms")
-                .and_then(Value::as_u64),
-        ),
+        format_field("created_at_unix_ms"),
+        format_field("expires_at_unix_ms"),
+        if is_read_only {
+            "read-only"
+        } else {
+            "read-write"
+        }
+        .to_owned(),
         match &token.groups {
             Some(groups) => format_value(Some(&json!(groups))),
             None if token.admin => "(admin)".to_owned(),

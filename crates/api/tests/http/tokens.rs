@@ -1,0 +1,178 @@
+use std::time::Duration;
+
+use frostproof_node::get_unix_ms;
+use frostproof_protocol::Hash;
+use frostproof_store::Command;
+use reqwest::Method;
+use serde_json::{Value, json};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
+
+use crate::cluster::*;
+
+/// Returns `client` with the new token, and the response that issued it.
+async fn issue_token(client: &Client, fields: Value) -> (Client, Value) {
+    let body = merge_fields(json!({"name": "test", "groups": null}), fields);
+    let issued = client.post("/v1/tokens", body).await.expect_status(201);
+    (client.with_token(issued["token"].as_str().unwrap()), issued)
+}
+
+async fn revoke_token(client: &Client, issued: &Value) -> Reply {
+    let path = format!("/v1/tokens/{}", get_id(issued));
+    Reply::fetch(client.build_call(Method::DELETE, &path)).await
+}
+
+#[tokio::test]
+async fn command_after_the_revocation_of_its_token_has_no_effect() {
+    let (cluster, leader, follower) = Cluster::start(Default::default()).await;
+    let (_, other_admin) = issue_token(&leader.client, json!({"admin": true})).await;
+    let body = create_dsse_body("release");
+    let request = leader
+        .client
+        .submit_request("group-0", "key", &body, 0)
+        .await
+        .json;
+    for (method, path, body) in [
+        (
+            Method::DELETE,
+            format!("/v1/tokens/{}", get_id(&other_admin)),
+            Value::Null,
+        ),
+        (
+            Method::POST,
+            "/v1/tokens".to_owned(),
+            json!({"name": "late", "groups": null, "admin": true}),
+        ),
+        (Method::POST, "/v1/groups/group-0/requests".to_owned(), body),
+        (
+            Method::POST,
+            format!("/v1/requests/{}/cancel", get_id(&request)),
+            Value::Null,
+        ),
+    ] {
+        let (client, issued) = issue_token(&follower.client, json!({"admin": true})).await;
+        let token_hash = Hash::digest(issued["token"].as_str().unwrap().as_bytes());
+        *follower.replica.overtaking_command.lock().unwrap() =
+            Some(Command::RevokeToken { token_hash });
+        let call = client.build_call(method, &path).body(body.to_string());
+        Reply::fetch(call)
+            .await
+            .expect_problem(401, "unauthenticated");
+        assert_eq!(cluster.reader.list_tokens().len(), 2, "{path}");
+        assert_eq!(cluster.reader.get_total_pending_load().request_count, 1);
+    }
+}
+
+#[tokio::test]
+async fn body_that_arrives_after_the_revocation_gets_no_stored_request() {
+    let (_cluster, leader, _) = Cluster::start(Default::default()).await;
+    let (client, issued) = issue_token(&leader.client, json!({})).await;
+    let body = create_dsse_body("release");
+    client
+        .submit_request("group-0", "key", &body, 0)
+        .await
+        .expect_status(202);
+    let body = body.to_string();
+    let head = format!(
+        "POST /v1/groups/group-0/requests HTTP/1.1\r\nHost: gateway\r\nAuthorization: Bearer {}\r\n\
+         Idempotency-Key: key\r\nExpect: 100-continue\r\nContent-Length: {}\r\n\r\n",
+        issued["token"].as_str().unwrap(),
+        body.len()
+    );
+    let mut stream = TcpStream::connect(leader.server.get_local_address())
+        .await
+        .unwrap();
+    let mut exchange = async |sent: &str, expected: &str| {
+        stream.write_all(sent.as_bytes()).await.unwrap();
+        let mut received = vec![0; expected.len()];
+        stream.read_exact(&mut received).await.unwrap();
+        assert_eq!(String::from_utf8_lossy(&received), expected);
+    };
+    exchange(&head, "HTTP/1.1 100 Continue\r\n\r\n").await;
+    revoke_token(&leader.client, &issued)
+        .await
+        .expect_status(204);
+    exchange(&body, "HTTP/1.1 401").await;
+}
+
+#[tokio::test]
+async fn read_only_token_is_refused_by_every_operation_that_writes() {
+    let (_cluster, _leader, follower) = Cluster::start(Default::default()).await;
+    let (client, _) =
+        issue_token(&follower.client, json!({"admin": true, "read_only": true})).await;
+    let document = client.get("/openapi.json").await.json;
+    let mut refusal_count = 0;
+    for (path, operations) in document["paths"].as_object().unwrap() {
+        for (method, operation) in operations.as_object().unwrap() {
+            if method != "get" && operation.get("security").is_none() {
+                let call = client.build_call(method.to_uppercase().parse().unwrap(), path);
+                let detail = Reply::fetch(call).await.expect_problem(403, "forbidden");
+                assert!(detail.contains("read-only"), "{detail}");
+                refusal_count += 1;
+            }
+        }
+    }
+    assert!(refusal_count >= 5);
+    for path in ["/v1/status", "/v1/requests", "/v1/tokens", "/metrics"] {
+        client.get(path).await.expect_status(200);
+    }
+}
+
+#[tokio::test]
+async fn token_expires_and_stays_listed() {
+    let (_cluster, leader, follower) = Cluster::start(Default::default()).await;
+    let (valid, _) = issue_token(&follower.client, json!({"expires_in_seconds": 3600})).await;
+    let (expired, issued) = issue_token(&follower.client, json!({"expires_in_seconds": 1})).await;
+    while get_unix_ms() < issued["expires_at_unix_ms"].as_u64().unwrap() {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    for path in ["/v1/groups", "/v1/status"] {
+        valid.get(path).await.expect_status(200);
+        let detail = expired
+            .get(path)
+            .await
+            .expect_problem(401, "unauthenticated");
+        assert!(detail.contains("expired"), "{detail}");
+    }
+    assert!(
+        leader
+            .client
+            .get("/v1/tokens")
+            .await
+            .text
+            .contains(get_id(&issued))
+    );
+}
+
+#[tokio::test]
+async fn requests_of_a_revoked_token_are_listed_by_its_id() {
+    let (_cluster, leader, _) = Cluster::start(Default::default()).await;
+    let (leaked, issued) = issue_token(&leader.client, json!({})).await;
+    let body = create_dsse_body("release");
+    for (client, key) in [
+        (&leaked, "first"),
+        (&leader.client, "other"),
+        (&leaked, "second"),
+    ] {
+        client
+            .submit_request("group-0", key, &body, 0)
+            .await
+            .expect_status(202);
+    }
+    revoke_token(&leader.client, &issued)
+        .await
+        .expect_status(204);
+    let page = leader
+        .client
+        .get(&format!("/v1/requests?token_id={}", get_id(&issued)))
+        .await
+        .json;
+    let keys = page["items"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(|item| &item["idempotency_key"]);
+    assert_eq!(Vec::from_iter(keys), ["second", "first"]);
+}
