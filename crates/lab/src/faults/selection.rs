@@ -14,14 +14,22 @@ pub fn depends_on_leader(selector: &str) -> bool {
 
 /// Returns the names of the nodes that `selector` stands for while `leader` leads.
 pub fn select_nodes(cluster: &Cluster, selector: &str, leader: &str) -> Result<Vec<String>> {
-    let leader_zone = get_zone(cluster.get_node(leader)?);
+    let gateway_count = cluster.gateway_urls.len();
+    let leader_index = get_registry_index(cluster.get_node(leader)?).unwrap_or_default();
     let follower = (cluster.nodes.iter())
         .find(|node| node.role == NodeRole::Gateway && node.name != leader)
         .map(|node| &node.name);
     let is_selected = |node: &&Node| match selector {
         "leader" => node.name == leader,
         "follower" => Some(&node.name) == follower,
-        "leader-zone" => get_zone(node) == leader_zone,
+        // Gateways are counted from the leader, so that its zone is always one of the largest.
+        "leader-zone" => get_registry_index(node).is_some_and(|index| {
+            match node.role {
+                NodeRole::Gateway => (index + gateway_count - leader_index) % gateway_count,
+                _ => index,
+            }
+            .is_multiple_of(ZONE_COUNT)
+        }),
         _ => {
             node.name == selector
                 || get_zone(node).as_deref() == Some(selector)
@@ -47,6 +55,11 @@ pub fn select_peers(cluster: &Cluster, selectors: &[String], leader: &str) -> Re
 }
 
 fn get_zone(node: &Node) -> Option<String> {
-    let index: usize = node.name.rsplit_once('-')?.1.parse().ok()?;
-    (node.role != NodeRole::Signer).then(|| format!("zone-{}", index % ZONE_COUNT))
+    Some(format!("zone-{}", get_registry_index(node)? % ZONE_COUNT))
+}
+
+/// Returns the index of a gateway or coordinator within its role.
+fn get_registry_index(node: &Node) -> Option<usize> {
+    let index = node.name.rsplit_once('-')?.1.parse().ok();
+    index.filter(|_| node.role != NodeRole::Signer)
 }
