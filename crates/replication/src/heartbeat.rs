@@ -37,7 +37,7 @@ pub(crate) struct ReplicaState {
     pub can_lead: bool,
     /// What the replica's links and disk add to a commit. `None` until enough samples exist.
     pub delay_us: Option<u64>,
-    /// `delay_us` is an outlier among the replicas.
+    /// `delay_us` was an outlier among the replicas within the last second.
     pub is_slow: bool,
 }
 

@@ -10,6 +10,7 @@ use frostproof_flow::compute_outlier_threshold;
 use super::election::ElectionTimer;
 use super::handover::{Handover, HandoverCause};
 use super::peer_monitor::{LinkState, PeerMonitor};
+use super::sample_window::WINDOW_DURATION;
 use super::storage_monitor::{StorageMonitor, StorageSample};
 use crate::heartbeat::{HEARTBEAT_INTERVAL, Heartbeat, ReplicaState};
 use crate::types::{LogId, Vote};
@@ -61,6 +62,7 @@ pub(super) struct ClusterMonitor {
     delay: Option<Duration>,
     lowest_delay: Option<Duration>,
     outlier_since: Option<Duration>,
+    slow_until: Duration,
     /// As of the last `poll_action`.
     state: Option<ReplicaState>,
     pub follower_report: Bytes,
@@ -79,6 +81,7 @@ impl ClusterMonitor {
             delay: None,
             lowest_delay: None,
             outlier_since: None,
+            slow_until: Duration::ZERO,
             state: None,
             follower_report: Bytes::new(),
         }
@@ -132,6 +135,9 @@ impl ClusterMonitor {
         self.lowest_delay = self.lowest_delay.into_iter().chain(self.delay).min();
         self.outlier_since = is_outlier(self.delay, &self.list_peer_delays())
             .then(|| self.outlier_since.unwrap_or(now));
+        if (self.outlier_since).is_some_and(|since| now >= since + MIN_OUTLIER_DURATION) {
+            self.slow_until = now + WINDOW_DURATION;
+        }
     }
 
     /// Returns the delay of the link that completes the fastest quorum.
@@ -187,6 +193,8 @@ impl ClusterMonitor {
     }
 
     pub fn poll_action(&mut self, now: Duration, local: &LocalState) -> Option<Action> {
+        // Raft reports no membership until it has loaded its state.
+        local.voter_sets.first()?;
         let state = self.compute_state(now, local);
         self.state = Some(state);
         let highest_ballot = (self.iter_peer_states())
@@ -256,7 +264,7 @@ impl ClusterMonitor {
             has_leader: vote.is_committed && is_leader_working && !is_superseded,
             can_lead: is_voter && has_quorum && !local.storage.is_blocked && !is_leaving,
             delay_us: self.delay.map(|delay| delay.as_micros() as u64),
-            is_slow: (self.outlier_since).is_some_and(|since| now >= since + MIN_OUTLIER_DURATION),
+            is_slow: now < self.slow_until,
         }
     }
 

@@ -13,9 +13,9 @@ const TIMEOUT_HALF_LIFE: Duration = Duration::from_secs(15);
 /// Few gaps have been seen after a start. The timeout is at its maximum for this long, and then
 /// falls in inverse proportion to the time observed.
 const WARM_UP_DURATION: Duration = Duration::from_secs(1);
-/// The delay at a loss rate of 100%. A request crosses the leader's links about five times, and
+/// The delay at a loss rate of 100%. A request crosses the leader's links about eight times, and
 /// TCP waits 200 ms before it repeats the last packet of a message.
-const LOSS_PENALTY: Duration = Duration::from_secs(1);
+const LOSS_PENALTY: Duration = Duration::from_millis(8 * 200);
 /// Above the median, because a starved process answers at once whenever it does run.
 const ROUND_TRIP_PERCENTILE: usize = 67;
 const TIMER_RESOLUTION: Duration = Duration::from_millis(1);

@@ -1,9 +1,13 @@
 //! The latest samples of a quantity that is measured once per heartbeat.
 
 use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::heartbeat::HEARTBEAT_INTERVAL;
 
 /// One second of heartbeats. A percentile of them ignores a short disturbance of any size.
 pub(super) const WINDOW_SIZE: usize = 100;
+pub(super) const WINDOW_DURATION: Duration = HEARTBEAT_INTERVAL.saturating_mul(WINDOW_SIZE as u32);
 
 #[derive(Default)]
 pub(super) struct SampleWindow<T>(VecDeque<T>);

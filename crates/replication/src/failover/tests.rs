@@ -158,7 +158,7 @@ fn successor_that_is_slow_from_the_start_keeps_the_leadership() {
     leader.storage.write_age = SECOND / 10;
     assert_eq!(leader.run_for(SECOND * 60), None);
     leader.storage.write_age = Duration::ZERO;
-    assert_eq!(leader.run_for(SECOND * 6), None);
+    assert_eq!(leader.run_for(SECOND * 7), None);
     leader.storage.write_age = SECOND / 10;
     assert_eq!(leader.run_for(SECOND), SLOW_HANDOVER);
 }

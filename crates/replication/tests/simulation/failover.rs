@@ -81,6 +81,19 @@ fn distant_replicas_keep_their_leader_until_it_fails() {
 }
 
 #[test]
+fn restart_of_a_follower_causes_no_election() {
+    let mut cluster = Cluster::launch(3, 9);
+    let (leader, followers) = cluster.wait_for_leader();
+    let term = cluster.get_status(leader).term;
+    for follower in followers {
+        cluster.crash_node(follower);
+        cluster.start_node(follower);
+        cluster.assert_all_replicas_serve();
+    }
+    assert_eq!(cluster.get_status(leader).leading_term, Some(term));
+}
+
+#[test]
 fn silent_followers_delay_no_call_and_are_not_ready() {
     let mut cluster = Cluster::launch_with_latency(5, 4, SITE_LATENCY);
     let (leader, followers) = cluster.wait_for_leader();
