@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use frostproof_frost::{MessageSigner, Round};
 use frostproof_protocol::{
-    Canonical, CommitmentPackage, Group, Member, MemberIndex, PackageCommitment, Point,
-    RoundHeader, RoundId, ScalarBytes, Signature, Signed,
+    Canonical, CommitmentPackage, Group, Member, MemberIndex, PackageBuilder, RoundHeader, RoundId,
+    Signature, Signed,
     wire::{Dispatch, SignRequest, WireCommitment},
 };
 
@@ -34,30 +34,19 @@ impl RoundInput {
     /// Decodes all commitments in one batch, computes the challenge and signs the header.
     pub fn prepare(&self, signer: &MessageSigner) -> frostproof_frost::Result<PreparedRound> {
         let message = frostproof_formats::build_message(&self.dispatch.statement);
-        let participants: Vec<_> = (self.commitments.iter())
-            .map(|(member, commitment)| (self.get_member(*member).identifier.0, *commitment))
-            .collect();
-        let round = Round::from_wire(&self.group.descriptor.group_key.0, &message, &participants)?;
-        let commitments = (self.commitments.iter())
-            .zip(round.get_encoded_commitments())
-            .map(|((member, _), [hiding, binding])| PackageCommitment {
-                identifier: self.get_member(*member).identifier,
-                hiding: Point(*hiding),
-                binding: Point(*binding),
-            })
-            .collect();
-        let package = CommitmentPackage {
-            descriptor_hash: self.group.descriptor_hash,
-            round_id: self.round_id,
-            request_id: self.dispatch.request_id,
-            message,
-            commitments,
-            challenge: ScalarBytes(round.get_challenge()),
-        };
-        let header = RoundHeader {
-            round_id: self.round_id,
-            package_hash: package.compute_hash(),
-        };
+        let builder = PackageBuilder::new(&self.group, message, &self.commitments)
+            .expect("member indices are those of the group");
+        let round = Round::from_wire(
+            &self.group.descriptor.group_key.0,
+            &builder.message,
+            &builder.participants,
+        )?;
+        let (package, header) = builder.build(
+            self.round_id,
+            self.dispatch.request_id,
+            round.get_encoded_commitments(),
+            round.get_challenge(),
+        );
         Ok(PreparedRound {
             input: self.clone(),
             round,

@@ -9,6 +9,7 @@ mod encoding;
 pub mod json;
 mod manifest;
 mod names;
+mod package_builder;
 mod request;
 mod round;
 mod signed;
@@ -28,6 +29,7 @@ pub use manifest::{
     ManifestDocument, ManifestError, MemberEntry, Peer, RequesterEntry, Role, SignerEntry,
 };
 pub use names::{Name, NameError};
+pub use package_builder::PackageBuilder;
 pub use request::{
     Authorization, DigestAlgorithm, Format, MAX_PAYLOAD_BYTES, PayloadLimit, PolicyDecline,
     PolicyReason, Priority, RequesterSignature, Statement,

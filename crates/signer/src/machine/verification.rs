@@ -6,8 +6,8 @@ use bytes::Bytes;
 use frostproof_formats::{build_message, get_subject_names, validate_statement};
 use frostproof_frost::{KeyShare, Round};
 use frostproof_protocol::{
-    Authorization, Canonical, CommitmentPackage, Group, Hash, Identifier, Name, PackageCommitment,
-    Point, PublicKey, RoundHeader, Signed,
+    Authorization, Canonical, CommitmentPackage, Group, Hash, Name, PackageBuilder, PublicKey,
+    RoundHeader, Signed,
     wire::{DeclineReason, SignRequest, WireCommitment},
 };
 
@@ -175,37 +175,20 @@ fn verify_package(
     let commitment_index = (commitments.iter())
         .position(|(index, _)| *index == membership.member_index)
         .ok_or(DeclineReason::MalformedPackage)?;
-    let participants = (commitments.iter())
-        .map(|(index, commitment)| {
-            let member = group.descriptor.members.get(usize::from(*index))?;
-            Some((member.identifier.0, *commitment))
-        })
-        .collect::<Option<Vec<_>>>()
-        .ok_or(DeclineReason::MalformedPackage)?;
-
-    let round = Round::from_wire_for_signer(key_share, &message, &participants)
+    let builder =
+        PackageBuilder::new(group, message, commitments).ok_or(DeclineReason::MalformedPackage)?;
+    let round = Round::from_wire_for_signer(key_share, &builder.message, &builder.participants)
         .ok()
         .filter(|round| round.get_challenge() == request.challenge.0)
         .ok_or(DeclineReason::MalformedPackage)?;
-    let package = CommitmentPackage {
-        descriptor_hash: group.descriptor_hash,
-        round_id: request.round_id,
-        request_id: request.request_id,
-        message,
-        commitments: (participants.iter().zip(round.get_encoded_commitments()))
-            .map(|((identifier, _), [hiding, binding])| PackageCommitment {
-                identifier: Identifier(*identifier),
-                hiding: Point(*hiding),
-                binding: Point(*binding),
-            })
-            .collect(),
-        challenge: request.challenge,
-    };
+    let (package, body) = builder.build(
+        request.round_id,
+        request.request_id,
+        round.get_encoded_commitments(),
+        round.get_challenge(),
+    );
     let header = Signed {
-        body: RoundHeader {
-            round_id: request.round_id,
-            package_hash: package.compute_hash(),
-        },
+        body,
         signature: request.header_signature,
     };
     if !(coordinator.verifier).verify(&header.body.to_canonical_bytes(), &header.signature.0) {
