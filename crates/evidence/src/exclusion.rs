@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use frostproof_protocol::{
-    Accusation, ExclusionBundle, Group, Hash, Identifier, Manifest, MemberIndex, Name,
+    Accusation, Canonical, ExclusionBundle, Group, Hash, Identifier, Manifest, MemberIndex, Name,
     SignatureError, Signed, SigningKey,
 };
 
@@ -133,6 +133,30 @@ pub fn verify_exclusion(
         Verdict::Valid => return Err(ExclusionError::ValidShare),
         Verdict::Indeterminate(reason) => return Err(ExclusionError::Indeterminate(reason)),
     };
+    verify_accusations(group, conviction, bundle)
+}
+
+/// Like [`verify_exclusion`], but does not judge again a proof for whose hash `find_conviction` has
+/// the judge's earlier result.
+pub fn verify_exclusion_of_known_proof(
+    manifest: &Manifest,
+    bundle: &ExclusionBundle,
+    find_conviction: impl FnOnce(&Hash) -> Option<ProvenInvalid>,
+) -> Result<ProvenExclusion, ExclusionError> {
+    let proof_hash = bundle.proof.compute_hash();
+    let conviction =
+        find_conviction(&proof_hash).filter(|item| item.get_proof_hash() == proof_hash);
+    match conviction.zip(manifest.get_group_by_hash(&bundle.proof.package.descriptor_hash)) {
+        Some((conviction, group)) => verify_accusations(group, conviction, bundle),
+        None => verify_exclusion(manifest, bundle),
+    }
+}
+
+fn verify_accusations(
+    group: &Arc<Group>,
+    conviction: ProvenInvalid,
+    bundle: &ExclusionBundle,
+) -> Result<ProvenExclusion, ExclusionError> {
     let mut accuser_indexes = Vec::new();
     for (index, accusation) in bundle.accusations.iter().enumerate() {
         let accuser_index = verify_accusation(group, &conviction, accusation)

@@ -25,7 +25,7 @@ pub use bundle_file::{
 };
 pub use exclusion::{
     AccusationError, ExclusionError, ProvenExclusion, create_accusation, verify_accusation,
-    verify_exclusion,
+    verify_exclusion, verify_exclusion_of_known_proof,
 };
 pub use header::{
     EquivocationError, HeaderError, ProvenEquivocation, verify_equivocation, verify_header,

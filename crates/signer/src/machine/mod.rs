@@ -28,6 +28,7 @@ use std::{
     time::Duration,
 };
 
+use frostproof_evidence::ProvenInvalid;
 use frostproof_protocol::{
     Accusation, EquivocationProof, Hash, MemberIndex, PublicKey, Role, Signed, get_public_key,
     wire::{SignerToCoordinator, SignerToGateway},
@@ -144,6 +145,8 @@ pub struct Signer {
     exclusions: BTreeSet<(Hash, MemberIndex)>,
     /// By case id: this signer's accusation, or `None` if it abstained.
     case_verdicts: RecentMap<Hash, Option<Box<Signed<Accusation>>>>,
+    /// By case id. The bundle of a case that this signer judged needs no second share verification.
+    convictions: RecentMap<Hash, ProvenInvalid>,
     accused_groups: BTreeSet<Hash>,
 }
 
@@ -180,6 +183,7 @@ impl Signer {
             bans: BTreeMap::new(),
             exclusions: BTreeSet::new(),
             case_verdicts: RecentMap::new(256),
+            convictions: RecentMap::new(256),
             accused_groups: BTreeSet::new(),
         };
         signer.set_policy(options.policy);

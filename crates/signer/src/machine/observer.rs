@@ -4,7 +4,7 @@
 
 use frostproof_evidence::{
     ProvenInvalid, Verdict, create_accusation, encode_bundle_json, judge_share,
-    verify_equivocation, verify_exclusion, verify_header,
+    verify_equivocation, verify_exclusion_of_known_proof, verify_header,
 };
 use frostproof_protocol::{
     Accusation, Canonical, Case, EquivocationProof, Evidence, ExclusionBundle, Group, Hash,
@@ -121,6 +121,8 @@ impl Signer {
             Verdict::Invalid(conviction) => conviction,
             Verdict::Valid | Verdict::Indeterminate(_) => return None,
         };
+        self.convictions
+            .insert(conviction.get_proof_hash(), conviction.clone());
         if conviction.get_accused() == membership.identifier {
             self.record_own_case(&membership.group, &conviction, case);
             return None;
@@ -188,8 +190,18 @@ impl Signer {
             tracing::warn!(%evidence_id, %descriptor_hash, "ignoring an exclusion in an unknown group; the manifest may be stale");
             return false;
         };
-        self.metrics.share_verifications.inc();
-        let exclusion = match verify_exclusion(&keyring.manifest, bundle) {
+        let find_conviction = |case_id: &Hash| {
+            let conviction = self.convictions.get(case_id).cloned();
+            self.metrics
+                .share_verifications
+                .inc_by(conviction.is_none().into());
+            conviction
+        };
+        let exclusion = match verify_exclusion_of_known_proof(
+            &keyring.manifest,
+            bundle,
+            find_conviction,
+        ) {
             Ok(exclusion) => exclusion,
             Err(error) => {
                 tracing::warn!(%evidence_id, %error, "ignoring an exclusion that does not verify");

@@ -1,9 +1,9 @@
-//! Exclusions that a leader has lost.
+//! The exclusions that a signer keeps, and returns to a leader that has lost them.
 
 use std::time::Duration;
 
 use frostproof_protocol::{
-    Canonical, Evidence,
+    Canonical, Evidence, ExclusionBundle,
     wire::{GatewayToSigner, SignerToGateway},
 };
 use frostproof_signer::fixture::Harness;
@@ -58,4 +58,25 @@ fn keeps_one_bundle_for_each_exclusion() {
     let mut harness = start_signer();
     let [_, newer] = [1, 1].map(|accused| announce_exclusion(&mut harness, accused));
     assert_eq!(Vec::from_iter(harness.bundles.into_values()), [newer]);
+}
+
+#[test]
+fn bundle_of_a_judged_case_needs_its_accusations_but_no_second_share_verification() {
+    let mut harness = start_signer();
+    let request = harness.create_request(0, "a");
+    let case = harness.peers.create_case(&request, 1).unwrap();
+    let evidence = harness.peers.create_exclusion(case.proof.clone());
+    let unaccused = ExclusionBundle {
+        proof: case.proof.clone(),
+        accusations: Vec::new(),
+    };
+    harness.send_from_gateway(0, GatewayToSigner::Case(Box::new(case)));
+    harness.send_from_gateway(
+        0,
+        GatewayToSigner::Evidence(Evidence::Exclusion(unaccused.into())),
+    );
+    assert!(harness.bundles.is_empty());
+    harness.send_from_gateway(0, GatewayToSigner::Evidence(evidence));
+    assert_eq!(harness.bundles.len(), 1);
+    assert_eq!(harness.metrics.share_verifications.get(), 1);
 }
