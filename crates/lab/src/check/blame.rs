@@ -7,6 +7,7 @@ use rayon::slice::ParallelSliceMut;
 
 use super::{
     CheckReport, Conditions, Digest, Promise,
+    cheater_attempts::has_honest_set,
     digest::{CheaterSelection, Membership, Observation, RecordedAccusation, RoundFingerprint},
     nodes::{get_coordinator_prefix, get_process_id},
 };
@@ -187,6 +188,8 @@ impl BlameCheck<'_> {
         let cheaters: HashSet<_> = (observed.chain(&self.digest.offenders))
             .map(|(_, member)| member)
             .collect();
+        let is_cheater = |name: &Name| cheaters.contains(name);
+        (self.digest.cheater_attempts).check(self.manifest, is_cheater, report);
         for selection in &self.digest.cheater_selections {
             let CheaterSelection {
                 cheater: (group_id, member),
@@ -198,15 +201,12 @@ impl BlameCheck<'_> {
             let Some(group) = self.manifest.get_group(group_id) else {
                 continue;
             };
-            let usable_count = (group.member_names.iter().enumerate())
-                .filter(|(index, name)| usable_mask >> index & 1 == 1 && !cheaters.contains(name))
-                .count();
             let is_optional = matches!(kind.as_str(), "probe" | "extra");
-            if is_optional || usable_count >= group.descriptor.threshold.into() {
+            if is_optional || has_honest_set(group, *usable_mask, is_cheater) {
                 report.add_violation(
                     Promise::P4Selection,
                     format!(
-                        "{coordinator} selected the proven cheater {member} for the {kind} attempt {round_id} in {group_id}, with {usable_count} other members usable"
+                        "{coordinator} selected the proven cheater {member} for the {kind} attempt {round_id} in {group_id}, with the usable members {usable_mask:#b}"
                     ),
                 );
             } else {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use frostproof_protocol::{Hash, Manifest, Name};
 
-use super::{CheckReport, Conditions, Promise, blame};
+use super::{CheckReport, Conditions, Promise, blame, cheater_attempts::CheaterAttempts};
 
 /// Hashes are truncated, which keeps 6 million envelopes near 40 MB. Among a million requests, an
 /// unauthorized message has the fingerprint of an authorized one with probability 2^-20.
@@ -41,6 +41,7 @@ pub struct Digest {
     pub(super) cheater_selections: Vec<CheaterSelection>,
     /// The request and the start time of each attempt, by process id of an honest coordinator.
     pub(super) attempts: Vec<(String, Vec<(RequestFingerprint, u64)>)>,
+    pub(super) cheater_attempts: CheaterAttempts,
     pub(super) exclusions: Vec<Exclusion>,
     /// The time of each coordinator's ban.
     pub(super) bans: BTreeMap<Name, u64>,
@@ -119,6 +120,7 @@ impl Digest {
         self.observations.extend(other.observations);
         self.cheater_selections.extend(other.cheater_selections);
         self.attempts.extend(other.attempts);
+        self.cheater_attempts.merge(other.cheater_attempts);
         self.exclusions.extend(other.exclusions);
         self.bans.extend(other.bans);
         self

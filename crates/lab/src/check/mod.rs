@@ -7,6 +7,7 @@
 
 mod audit;
 mod blame;
+mod cheater_attempts;
 mod clients;
 mod digest;
 mod evidence;

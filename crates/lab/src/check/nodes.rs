@@ -29,7 +29,9 @@ pub(super) fn digest_records(conditions: &Conditions, node: &str, records: &Node
         super::audit::check_audit_records(&mut digest.report, node, records);
         digest_cases(&mut digest, node, records);
         digest_attempts(&mut digest, node, records);
+        digest.cheater_attempts.add_coordinator(node, records);
     } else if let Ok(name) = node.parse::<frostproof_protocol::Name>() {
+        digest.cheater_attempts.add_cheater(&name, records);
         let envelopes = records.envelopes.iter();
         let invalid_groups =
             envelopes.filter_map(|item| item.injected_invalid.then_some(&item.group));

@@ -30,6 +30,8 @@ pub enum Promise {
     P4Selection,
     /// At most two further attempts start before the case is decided.
     P4Attempts,
+    /// One cheater spoils at most three attempts of a dispatch, unless S2 requires more.
+    P4Spoiled,
     P5,
     P6,
     P7,
@@ -38,7 +40,7 @@ pub enum Promise {
 }
 
 /// Each promise with its label, its summary, and the items that its check counts.
-const DESCRIPTIONS: [(Promise, &str, &str, &str); 11] = [
+const DESCRIPTIONS: [(Promise, &str, &str, &str); 12] = [
     (Promise::P1, "P1", "signatures verify", "signatures"),
     (
         Promise::P2,
@@ -68,6 +70,12 @@ const DESCRIPTIONS: [(Promise, &str, &str, &str); 11] = [
         Promise::P4Attempts,
         "P4c",
         "at most two further attempts",
+        "invalid shares",
+    ),
+    (
+        Promise::P4Spoiled,
+        "P4d",
+        "a cheater spoils at most three",
         "invalid shares",
     ),
     (Promise::P5, "P5", "no nonce is reused", "envelopes"),

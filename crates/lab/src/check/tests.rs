@@ -245,6 +245,7 @@ fn correct_history_exercises_every_promise() {
         P4Exclusion,
         P4Selection,
         P4Attempts,
+        P4Spoiled,
         P5,
         P6,
         P7,
@@ -369,6 +370,23 @@ fn selection_of_a_seen_cheater_breaks_p4_unless_no_other_set_exists() {
     for (usable_mask, expected) in [(0x7ff, &[P4Selection][..]), (0x3ff, &[])] {
         assert_broken(expected, |test| {
             test.add_attempt("coordinator-0", 5000, 0).usable_mask = usable_mask;
+        });
+    }
+}
+
+#[test]
+fn fourth_attempt_with_an_unseen_cheater_breaks_p4_unless_no_other_set_exists() {
+    for (count, usable_mask, expected) in [
+        (3, 0x7ff, &[][..]),
+        (4, 0x7ff, &[P4Spoiled]),
+        (4, 0x3ff, &[]),
+    ] {
+        assert_broken(expected, |test| {
+            for counter in 10..10 + count {
+                test.add_attempt("coordinator-0", counter.into(), 0)
+                    .usable_mask = usable_mask;
+                test.add_envelope("signer-0", counter).injected_invalid = true;
+            }
         });
     }
 }

@@ -1,0 +1,133 @@
+//! P4: unless S2 requires it, an honest coordinator lets one cheater spoil at most three attempts
+//! of a dispatch, whether or not it has seen an invalid share yet.
+
+use std::collections::{BTreeMap, HashMap};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use frostproof_protocol::{Group, Manifest, Name};
+
+use super::{
+    CheckReport, NodeRecords, Promise,
+    digest::{RoundFingerprint, compute_round_fingerprint},
+    nodes::get_process_id,
+};
+
+const MAX_SPOILED_COUNT: usize = 3;
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct CheaterAttempts {
+    /// Each invalid share's round and sender.
+    invalid_shares: Vec<(RoundFingerprint, Name)>,
+    /// Only those with more than `MAX_SPOILED_COUNT` attempts.
+    dispatches: Vec<Dispatch>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Dispatch {
+    coordinator: String,
+    group: Name,
+    first_round_id: String,
+    /// The round and the usable members of each attempt.
+    attempts: Vec<(RoundFingerprint, u64)>,
+}
+
+impl CheaterAttempts {
+    /// Shares that cancel spoil nothing.
+    pub fn add_cheater(&mut self, name: &Name, records: &NodeRecords) {
+        if records
+            .injections
+            .iter()
+            .all(|item| item.behavior != "cancelling_share")
+        {
+            let envelopes = records
+                .envelopes
+                .iter()
+                .filter(|item| item.injected_invalid);
+            self.invalid_shares.extend(
+                envelopes.map(|item| (compute_round_fingerprint(&item.round_id), name.clone())),
+            );
+        }
+    }
+
+    pub fn add_coordinator(&mut self, name: &str, records: &NodeRecords) {
+        let mut requests = BTreeMap::<_, Vec<_>>::new();
+        for attempt in &records.attempts {
+            requests
+                .entry((get_process_id(&attempt.round_id), attempt.request_id))
+                .or_default()
+                .push(attempt);
+        }
+        let dispatches = (requests.values())
+            .flat_map(|attempts| attempts.chunk_by(|_, next| next.kind != "first"))
+            .filter(|attempts| attempts.len() > MAX_SPOILED_COUNT);
+        self.dispatches.extend(dispatches.map(|attempts| {
+            Dispatch {
+                coordinator: name.to_owned(),
+                group: attempts[0].group.clone(),
+                first_round_id: attempts[0].round_id.clone(),
+                attempts: Vec::from_iter(
+                    attempts
+                        .iter()
+                        .map(|item| (compute_round_fingerprint(&item.round_id), item.usable_mask)),
+                ),
+            }
+        }));
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.invalid_shares.extend(other.invalid_shares);
+        self.dispatches.extend(other.dispatches);
+    }
+
+    /// S2 requires a cheater if fewer than t members for which `is_cheater` is false are usable.
+    pub fn check(
+        &self,
+        manifest: &Manifest,
+        is_cheater: impl Fn(&Name) -> bool,
+        report: &mut CheckReport,
+    ) {
+        report.add_checked(Promise::P4Spoiled, self.invalid_shares.len());
+        let mut senders = HashMap::<_, Vec<_>>::new();
+        for (round, name) in &self.invalid_shares {
+            senders.entry(round).or_default().push(name);
+        }
+        for Dispatch {
+            coordinator,
+            group,
+            first_round_id,
+            attempts,
+        } in &self.dispatches
+        {
+            let Some(group) = manifest.get_group(group) else {
+                continue;
+            };
+            for member in &group.member_names {
+                let spoiled = attempts.iter().filter(|(round, usable_mask)| {
+                    senders
+                        .get(round)
+                        .is_some_and(|names| names.contains(&member))
+                        && has_honest_set(group, *usable_mask, &is_cheater)
+                });
+                let count = spoiled.count();
+                if count > MAX_SPOILED_COUNT {
+                    let description = format!(
+                        "{coordinator} let {member} spoil {count} attempts of one request, from round {first_round_id} on"
+                    );
+                    report.add_violation(Promise::P4Spoiled, description);
+                }
+            }
+        }
+    }
+}
+
+pub(super) fn has_honest_set(
+    group: &Group,
+    usable_mask: u64,
+    is_cheater: impl Fn(&Name) -> bool,
+) -> bool {
+    let members = group.member_names.iter().enumerate();
+    members
+        .filter(|(index, name)| usable_mask >> index & 1 == 1 && !is_cheater(name))
+        .count()
+        >= group.descriptor.threshold.into()
+}
