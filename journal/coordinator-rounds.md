@@ -46,4 +46,5 @@ protocol 16.7 ms, so the first round's messages add a third.
 ## Decision
 
 Prefetch is the default: it halves the median and needs less CPU. The plain protocol cannot meet a median of one round trip plus
-10 ms. It stays behind `pool_size = 0`.
+10 ms. It stayed behind `pool_size = 0` in 0.1.0. Its one advantage, the p99, went with covering sets, and it
+needed special cases in four modules, so it is now in `experiments/predicting-coordinator`.

@@ -4,12 +4,15 @@ use std::{
     net::SocketAddr,
     num::NonZeroUsize,
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use anyhow::{Context, ensure};
 use frostproof_node::{LogConfig, deserialize_path, load_config, resolve_path};
-use frostproof_protocol::wire::Credit;
+use frostproof_protocol::{MAX_PAYLOAD_BYTES, wire::Credit};
 use serde::{Deserialize, Serialize};
+
+use crate::signers::MAX_REQUESTED_POOL_SIZE;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -62,23 +65,16 @@ impl Config {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct SchedulingConfig {
-    /// The commitments prefetched from each signer before load grows its pool. 0 selects the plain
-    /// two-round protocol.
+    /// The fewest commitments to hold from each signer. Signers may offer more, and load grows a pool.
     pub pool_size: u16,
-    /// The lower bound of the time that a member's timeout adds to its round trip.
+    /// The lower bound of the time that a member's timeout adds to its latency.
     pub timeout_margin_ms: u64,
-    /// The retries that each started request adds to the retry budget, in percent.
-    pub retry_budget_percent: u32,
     pub extra_sets: ExtraSets,
-    /// The most extra signing sets per second.
+    /// Extra sets start only while all attempts together stay below this many per second. The
+    /// default takes about half of one core.
     pub extra_set_rate: u32,
-    /// With [`ExtraSets::Doubtful`], an extra set is started if the members that it omits have
-    /// not been heard from for this long in total.
-    pub doubt_threshold_ms: u64,
     /// The period of pings to a healthy signer.
     pub ping_interval_ms: u64,
-    /// The most attempts in flight that have not failed or timed out.
-    pub max_live_attempts: usize,
     /// With `max_pending_bytes`, the credit that the gateway leader gets.
     pub max_pending_requests: usize,
     pub max_pending_bytes: usize,
@@ -88,12 +84,14 @@ pub struct SchedulingConfig {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ExtraSets {
-    /// A second attempt starts only after a failure or a timeout.
+    /// A second attempt starts only after a failure or a timeout. This takes the least CPU time,
+    /// but each distant straggler costs a second round trip (journal/covering-sets.md). Use it where
+    /// the signers' CPU time matters more than the tail.
     Never,
-    /// Extra sets omit the distant members that have not been heard from recently. They stop
-    /// while no attempt stalls.
-    Doubtful,
-    /// Extra sets omit every member of the first set: three sets for 10 of 15.
+    /// While capacity is spare, each distant member of the first set is omitted from an extra set.
+    Adaptive,
+    /// Extra sets omit near members too, whatever the queueing. This saves their timeout margin, but
+    /// takes three sets for 10 of 15 (journal/covering-sets.md). Use it with dedicated signer machines.
     Always,
 }
 
@@ -101,13 +99,10 @@ impl Default for SchedulingConfig {
     fn default() -> Self {
         Self {
             pool_size: 8,
-            timeout_margin_ms: 15,
-            retry_budget_percent: 30,
-            extra_sets: ExtraSets::Doubtful,
-            extra_set_rate: 500,
-            doubt_threshold_ms: 2000,
+            timeout_margin_ms: 10,
+            extra_sets: ExtraSets::Adaptive,
+            extra_set_rate: 2500,
             ping_interval_ms: 30_000,
-            max_live_attempts: 1536,
             max_pending_requests: 2048,
             max_pending_bytes: 64 << 20,
         }
@@ -122,23 +117,20 @@ impl SchedulingConfig {
         }
     }
 
+    pub(crate) fn get_min_timeout_margin(&self) -> Duration {
+        Duration::from_millis(self.timeout_margin_ms)
+    }
+
     pub fn validate(&self) -> anyhow::Result<()> {
         for (name, value, range) in [
-            ("pool_size", self.pool_size.into(), 0..=64),
+            (
+                "pool_size",
+                self.pool_size.into(),
+                1..=MAX_REQUESTED_POOL_SIZE as u64,
+            ),
             ("timeout_margin_ms", self.timeout_margin_ms, 1..=2000),
-            (
-                "retry_budget_percent",
-                self.retry_budget_percent.into(),
-                0..=1000,
-            ),
             ("extra_set_rate", self.extra_set_rate.into(), 1..=1_000_000),
-            ("doubt_threshold_ms", self.doubt_threshold_ms, 0..=60_000),
             ("ping_interval_ms", self.ping_interval_ms, 50..=3_600_000),
-            (
-                "max_live_attempts",
-                self.max_live_attempts as u64,
-                1..=1_000_000,
-            ),
             (
                 "max_pending_requests",
                 self.max_pending_requests as u64,
@@ -147,7 +139,7 @@ impl SchedulingConfig {
             (
                 "max_pending_bytes",
                 self.max_pending_bytes as u64,
-                2 << 20..=1 << 40,
+                2 * MAX_PAYLOAD_BYTES as u64..=1 << 40,
             ),
         ] {
             ensure!(

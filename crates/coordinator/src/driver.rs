@@ -3,6 +3,7 @@
 use std::{num::NonZeroUsize, rc::Rc, sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
+use frostproof_flow::{Cost, ROUND_COST};
 use frostproof_node::{
     Dialers, EncodedMessage, LinkTable, PeerEvent, ReloadSignal, VmGeneration, disable_core_dumps,
     init_logging, lock_data_directory, raise_open_file_limit, serve_metrics, wait_for_shutdown,
@@ -19,10 +20,13 @@ use tokio::{
     time::Instant,
 };
 
-use crate::{Config, Coordinator, HookedCoordinator, Hooks, Input, JobResult, Output};
+use crate::{Config, Coordinator, HookedCoordinator, Hooks, Input, Job, JobResult, Output};
 
 const MAX_DEFAULT_WORKER_COUNT: usize = 8;
 const EVENT_QUEUE_LENGTH: usize = 1024;
+/// About half a millisecond of work: ten times the cost of waking another thread, and too little to
+/// delay the other requests.
+const JOB_CHUNK_COST: Cost = 8 * ROUND_COST;
 /// Holds a whole pool of commitments, which is a signer's largest message.
 const MAX_SIGNER_FRAME_BYTES: usize = 128 << 10;
 
@@ -41,6 +45,7 @@ pub fn run(config: Config, hooks: impl Hooks) -> anyhow::Result<()> {
     };
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(worker_count)
+        .max_blocking_threads(worker_count + 1)
         .enable_all()
         .build()
         .context("cannot start the runtime")?;
@@ -116,7 +121,6 @@ async fn serve(config: Config, hooks: impl Hooks) -> anyhow::Result<()> {
         vm_generation,
     };
     let mut timer = std::pin::pin!(tokio::time::sleep_until(driver.started_at));
-    let mut is_timer_set = true;
     loop {
         tokio::select! {
             Some(result) = job_results.recv() => {
@@ -124,16 +128,7 @@ async fn serve(config: Config, hooks: impl Hooks) -> anyhow::Result<()> {
             }
             Some(event) = signer_events.recv() => driver.handle_event(Role::Signer, event),
             Some(event) = gateway_events.recv() => driver.handle_event(Role::Gateway, event),
-            () = &mut timer, if is_timer_set => {
-                is_timer_set = false;
-                // A reply that has already arrived must not count as late.
-                for _ in 0..signer_events.len() {
-                    if let Ok(event) = signer_events.try_recv() {
-                        driver.handle_event(Role::Signer, event);
-                    }
-                }
-                driver.machine.handle_timeout(driver.get_time());
-            }
+            () = &mut timer => {}
             Ok(()) = manifests.changed() => {
                 let manifest = manifests.borrow_and_update().clone();
                 update_dialers(&manifest);
@@ -142,13 +137,26 @@ async fn serve(config: Config, hooks: impl Hooks) -> anyhow::Result<()> {
             }
             () = &mut shutdown => return Ok(()),
         }
-        driver.flush_outputs();
-        if let Some(timeout) = driver.machine.get_next_timeout() {
-            let deadline = driver.started_at + timeout;
-            if !is_timer_set || deadline < timer.deadline() {
-                timer.as_mut().reset(deadline);
-                is_timer_set = true;
+        // All that has arrived meanwhile shares one write per link. It also precedes the timeouts,
+        // so that a reply that has already arrived does not count as late.
+        for (role, events) in [
+            (Role::Signer, &mut signer_events),
+            (Role::Gateway, &mut gateway_events),
+        ] {
+            for event in (0..events.len()).map_while(|_| events.try_recv().ok()) {
+                driver.handle_event(role, event);
             }
+        }
+        while let Ok(result) = job_results.try_recv() {
+            driver.machine.handle_job_result(driver.get_time(), result);
+        }
+        driver.machine.handle_timeout(driver.get_time());
+        driver.run_jobs();
+        driver.flush_outputs();
+        if let Some(timeout) = driver.machine.get_next_timeout()
+            && (timer.is_elapsed() || timer.deadline() != driver.started_at + timeout)
+        {
+            timer.as_mut().reset(driver.started_at + timeout);
         }
     }
 }
@@ -299,10 +307,41 @@ impl<H: Hooks> Driver<H> {
         for messages in signer_messages.chunk_by(|first, second| first.0 == second.0) {
             self.send_to_signer(messages);
         }
+    }
+
+    /// Computes on this thread until it is busy, and gives the rest to the workers in chunks.
+    fn run_jobs(&mut self) {
+        let mut inline_cost = 0;
+        let (mut chunk, mut chunk_cost) = (Vec::new(), 0);
         while let Some(job) = self.machine.poll_job() {
-            let result_sender = self.result_sender.clone();
-            // A send fails only during shutdown.
-            tokio::spawn(async move { result_sender.send(job.run()).ok() });
+            let cost = job.estimate_cost();
+            if inline_cost + cost <= JOB_CHUNK_COST {
+                inline_cost += cost;
+                let result = job.run();
+                self.machine.handle_job_result(self.get_time(), result);
+                continue;
+            }
+            if chunk_cost + cost > JOB_CHUNK_COST {
+                self.spawn_jobs(std::mem::take(&mut chunk));
+                chunk_cost = 0;
+            }
+            chunk.push(job);
+            chunk_cost += cost;
         }
+        self.spawn_jobs(chunk);
+    }
+
+    fn spawn_jobs(&self, jobs: Vec<Job>) {
+        if jobs.is_empty() {
+            return;
+        }
+        let result_sender = self.result_sender.clone();
+        tokio::task::spawn_blocking(move || {
+            let results = Vec::from_iter(jobs.into_iter().map(Job::run));
+            // A send fails only during shutdown.
+            results
+                .into_iter()
+                .all(|result| result_sender.send(result).is_ok())
+        });
     }
 }

@@ -18,6 +18,8 @@ pub const STATUS_INTERVAL: Duration = Duration::from_millis(COORDINATOR_STATUS_I
 /// How long results and requests wait for a new leader. After a longer outage, one more signing
 /// round makes no difference to a client.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
+/// For what only people read.
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct Gateways {
     credit: Credit,
@@ -26,6 +28,7 @@ pub struct Gateways {
     leader: Option<(PublicKey, u64)>,
     leader_lost_at: Duration,
     next_status_at: Duration,
+    next_report_at: Duration,
     has_listed_slow_signers: bool,
     /// Results that the leader may not have committed. A restored registry may reuse a request id,
     /// so each has the authorization that identifies its statement.
@@ -43,6 +46,7 @@ impl Gateways {
             leader: None,
             leader_lost_at: Duration::ZERO,
             next_status_at: Duration::ZERO,
+            next_report_at: Duration::ZERO,
             has_listed_slow_signers: false,
             results: HashMap::new(),
             result_order: VecDeque::new(),
@@ -138,8 +142,13 @@ impl Gateways {
             .extend(keys.map(|key| Output::Gateway(*key, status.clone())));
     }
 
+    pub fn is_report_due(&self, now: Duration) -> bool {
+        self.next_report_at <= now
+    }
+
     /// Sends an empty list only to clear the last one.
-    pub fn send_slow_signers(&mut self, signers: Vec<SlowSigner>) {
+    pub fn send_slow_signers(&mut self, now: Duration, signers: Vec<SlowSigner>) {
+        self.next_report_at = now + REPORT_INTERVAL;
         if self.has_listed_slow_signers || !signers.is_empty() {
             self.has_listed_slow_signers = !signers.is_empty();
             self.send_to_leader(CoordinatorToGateway::SlowSigners(signers));

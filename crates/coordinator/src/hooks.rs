@@ -117,13 +117,6 @@ impl<H: Hooks> HookedCoordinator<H> {
         self.coordinator.poll_job()
     }
 
-    /// Runs all jobs, and those that follow from them, on the calling thread.
-    pub fn run_jobs(&mut self, now: Duration) {
-        while let Some(job) = self.poll_job() {
-            self.handle_job_result(now, job.run());
-        }
-    }
-
     fn forward_messages(&mut self, now: Duration) {
         loop {
             if let Some(output) = self.coordinator.poll_output() {

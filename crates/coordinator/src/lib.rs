@@ -4,20 +4,26 @@
 //! is in memory, and no other role trusts it. This crate depends on the library crates and on no
 //! other role. `docs/scheduling.md` describes the scheduling rules.
 
+mod attempts;
+mod blame;
 mod config;
+mod covering;
 mod driver;
+mod failure;
 mod gateways;
+mod groups;
 mod hooks;
 mod job;
 mod machine;
+mod member_mask;
 mod message;
 mod metrics;
+mod requests;
 mod round;
 mod selection;
-mod signer;
+mod signers;
 #[cfg(test)]
 mod tests;
-mod timeout_margin;
 
 pub use config::{Config, ExtraSets, SchedulingConfig};
 pub use driver::run;

@@ -55,7 +55,7 @@ pub enum AttemptKind {
     Extra,
     /// Started after every earlier attempt failed or timed out, with no member that caused that.
     Retry,
-    /// Started after a backoff. It may reuse members that failed, or use proven cheaters (S2).
+    /// Started after a backoff. It reuses members that failed (S2).
     Fallback,
     /// Lets a demoted member regain its rank. No request waits for it.
     Probe,

@@ -5,7 +5,7 @@ use prometheus_client::{
     registry::Registry,
 };
 
-use crate::AttemptKind;
+use crate::{AttemptKind, failure::Failure};
 
 /// Clones share their values.
 #[derive(Clone, Debug, Default)]
@@ -25,16 +25,28 @@ pub struct Metrics {
     pub retained_attempts: Gauge,
     pub ready_signers: Gauge,
     pub demoted_signers: Gauge,
+    pub queueing_delay_microseconds: Gauge,
     pub timeout_margin_microseconds: Gauge,
     /// 1 while a gateway leader is known.
     pub has_leader: Gauge,
 }
 
 impl Metrics {
+    pub(crate) fn count_failure(&self, failure: Failure) {
+        match failure {
+            Failure::Timeout => self.member_timeouts.inc(),
+            Failure::Decline(_) | Failure::PolicyDecline => self.declines.inc(),
+            Failure::InvalidCommitment | Failure::MalformedEnvelope => {
+                self.malformed_messages.inc()
+            }
+            Failure::Disconnect | Failure::SuspectedShare | Failure::InvalidShare => return,
+        };
+    }
+
     pub fn register(&self, registry: &mut Registry) {
         registry.register(
             "frostproof_share_verifications",
-            "Checks of one member's share; a check of a sum counts one per absent member",
+            "Share equations that were checked, each for one share or one sum of shares",
             self.share_verifications.clone(),
         );
         let registry = registry.sub_registry_with_prefix("frostproof_coordinator");
@@ -52,8 +64,8 @@ impl Metrics {
             ("declines", "Packages that a member declined", &self.declines),
             ("malformed_messages", "Undecodable frames, invalid commitments and unverifiable envelopes", &self.malformed_messages),
             ("invalid_shares", "Shares proven invalid", &self.invalid_shares),
-            ("dropped_share_checks", "Rounds left unchecked because the check queue was full", &self.dropped_share_checks),
-            ("unable_requests", "Dispatches answered as unable", &self.unable_requests),
+            ("dropped_share_checks", "Rounds that were forgotten before their shares were checked", &self.dropped_share_checks),
+            ("unable_requests", "Dispatches answered as unable or blocked", &self.unable_requests),
         ];
         for (name, help, counter) in counters {
             registry.register(name, help, counter.clone());
@@ -65,6 +77,7 @@ impl Metrics {
             ("retained_attempts", "Attempts held in memory", &self.retained_attempts),
             ("ready_signers", "Connected signers that have offered commitments", &self.ready_signers),
             ("demoted_signers", "Signers that rank after the healthy ones", &self.demoted_signers),
+            ("queueing_delay_microseconds", "Median delay of replies beyond their round trips", &self.queueing_delay_microseconds),
             ("timeout_margin_microseconds", "Time that a timeout adds to a member's round trip", &self.timeout_margin_microseconds),
             ("has_leader", "1 while a gateway leader is known", &self.has_leader),
         ];

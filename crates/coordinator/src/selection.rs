@@ -3,79 +3,164 @@
 use std::time::Duration;
 
 use frostproof_protocol::MemberIndex;
+use rand::{Rng, RngExt};
+
+use crate::{
+    attempts::Progress,
+    groups::GroupState,
+    member_mask::{build_mask, has_member},
+    requests::Request,
+    signers::{MAX_MEASURED_TIMEOUT, Signers},
+};
 
 /// Lower is better. A request waits for capacity within a rank, and never moves to a worse rank
 /// only because the better one is busy.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Rank {
-    /// Grows with the member's failures for this request. Proven cheaters start above zero.
-    pub penalty: u16,
+    /// The member's failures for this request, or zero once it has recovered.
+    pub failure_count: u16,
+    pub is_cheater: bool,
     pub health: Health,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Health {
+    #[default]
     Healthy,
     Demoted,
-    /// Nothing has arrived from the signer since it missed a timeout.
-    Unresponsive,
+    /// Nothing has arrived from the signer since it missed a deadline.
+    Silent,
 }
 
 #[derive(Clone, Copy, Debug)]
 pub struct Candidate {
     pub member: MemberIndex,
     pub rank: Rank,
-    /// Orders the members of one rank: the expected latency plus a random term.
+    pub latency: Duration,
+    /// For a package that is not queued behind others.
+    pub timeout: Duration,
+    /// The expected time for the packages that the member has not answered yet.
+    pub queue_time: Duration,
+    /// Orders the members of one rank.
     pub cost: Duration,
-    /// Whether the signer has a commitment and room in its window.
     pub has_capacity: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Selection {
-    /// `worst_rank` is the highest rank in `mask`.
-    Selected { mask: u64, worst_rank: Rank },
-    /// A set exists once some members of `mask` have capacity.
-    Blocked { mask: u64 },
-    /// There are fewer than `count` candidates.
-    Unavailable,
+/// The members that could sign a request now, or soon, best first.
+pub struct Candidates {
+    pub members: Vec<Candidate>,
+    pub threshold: usize,
 }
 
-/// Chooses `count` members, which must be at least 1.
-pub fn select_members(candidates: &mut [Candidate], count: usize) -> Selection {
-    candidates.sort_unstable_by_key(|candidate| (candidate.rank, candidate.cost, candidate.member));
-    let Some(worst_rank) = candidates.get(count - 1).map(|candidate| candidate.rank) else {
-        return Selection::Unavailable;
-    };
-    let (mut selected_mask, mut blocked_mask) = (0_u64, 0);
-    for candidate in candidates.iter() {
-        if candidate.rank > worst_rank {
-            break;
-        }
-        if !candidate.has_capacity {
-            blocked_mask |= 1 << candidate.member;
-            continue;
-        }
-        selected_mask |= 1 << candidate.member;
-        if selected_mask.count_ones() as usize == count {
-            return Selection::Selected {
-                mask: selected_mask,
-                worst_rank,
+impl Candidates {
+    pub fn collect(
+        now: Duration,
+        group: &GroupState,
+        signers: &Signers,
+        request: &Request,
+        progress: &Progress,
+        has_backlog: bool,
+        rng: &mut impl Rng,
+    ) -> Self {
+        let (margin, threshold) = (signers.get_timeout_margin(), group.get_threshold());
+        let barred_mask = group.excluded_mask | request.since_dispatch.policy_declined_mask;
+        let failed_mask = request.since_dispatch.failed_mask | progress.overdue_mask;
+        let describe_member = |(member, signer_index): (MemberIndex, usize)| {
+            let signer = &signers[signer_index];
+            let link = signer
+                .get_ready_link()
+                .filter(|_| !has_member(barred_mask, member))?;
+            let (health, has_capacity) = (signer.get_health(now), link.has_capacity(has_backlog));
+            // Waiting stops the group's queue. So nothing waits for a member that makes no progress,
+            // and a retry does not wait for a member that the requests behind it may not need.
+            let worst_awaited_health = if failed_mask == 0 {
+                Health::Demoted
+            } else {
+                Health::Healthy
             };
+            if !has_capacity && (health > worst_awaited_health || link.pool.has_missed_refill()) {
+                return None;
+            }
+            let (latency, timeout) = (
+                link.latency.reply.get_latency(),
+                link.latency.reply.get_timeout(margin),
+            );
+            // Members rotate unless their latencies differ by more than noise. One that has just
+            // answered is the least likely to stall.
+            let fraction = if has_member(request.answered_mask, member) {
+                0.0
+            } else {
+                rng.random_range(0.0..0.5)
+            };
+            let queue_time = link.get_queue_time(0);
+            Some(Candidate {
+                member,
+                rank: Rank {
+                    failure_count: if has_member(failed_mask, member) {
+                        request.get_failure_count(member).max(1)
+                    } else {
+                        0
+                    },
+                    is_cheater: signer.is_cheater(),
+                    health,
+                },
+                latency,
+                timeout,
+                queue_time,
+                cost: latency + queue_time + (timeout - latency).mul_f32(fraction),
+                has_capacity,
+            })
+        };
+        let mut members = Vec::from_iter(group.iter_members().filter_map(describe_member));
+        // A member may pose as distant, so it gets a long timeout only if no faster set is usable.
+        members.sort_unstable_by_key(|candidate| {
+            (candidate.rank.failure_count > 0, candidate.timeout)
+        });
+        let limit = members
+            .iter()
+            .take(threshold)
+            .map(|candidate| candidate.timeout)
+            .fold(MAX_MEASURED_TIMEOUT, Duration::max);
+        for candidate in &mut members {
+            candidate.timeout = candidate.timeout.min(limit);
         }
+        members
+            .sort_unstable_by_key(|candidate| (candidate.rank, candidate.cost, candidate.member));
+        Self { members, threshold }
     }
-    Selection::Blocked { mask: blocked_mask }
-}
 
-/// Returns the indices of the set bits of `mask`, in ascending order.
-pub fn iter_members(mut mask: u64) -> impl Iterator<Item = MemberIndex> {
-    std::iter::from_fn(move || {
-        let member = (mask != 0).then(|| mask.trailing_zeros() as MemberIndex)?;
-        mask &= mask - 1;
-        Some(member)
-    })
-}
+    pub fn iter_masked(&self, mask: u64) -> impl Iterator<Item = &Candidate> {
+        self.members
+            .iter()
+            .filter(move |candidate| has_member(mask, candidate.member))
+    }
 
-pub fn has_member(mask: u64, member: MemberIndex) -> bool {
-    mask >> member & 1 == 1
+    pub fn build_mask(&self, is_included: impl Fn(&Candidate) -> bool) -> u64 {
+        build_mask(
+            self.members
+                .iter()
+                .filter(|item| is_included(item))
+                .map(|item| item.member),
+        )
+    }
+
+    /// Returns the best t members of `available_mask`. If a set needs others, returns the members
+    /// to wait for. There must be t candidates.
+    pub fn select_set(&self, available_mask: u64) -> Result<u64, u64> {
+        let worst_rank = self.members[self.threshold - 1].rank;
+        let eligible_mask = self.build_mask(|candidate| candidate.rank <= worst_rank);
+        self.fill_set([eligible_mask & available_mask])
+            .ok_or(eligible_mask & !available_mask)
+    }
+
+    /// Returns t members, taken from the best of each of the disjoint `masks` in turn.
+    pub fn fill_set(&self, masks: impl IntoIterator<Item = u64>) -> Option<u64> {
+        let members = masks.into_iter().flat_map(|mask| self.iter_masked(mask));
+        let mask = build_mask(
+            members
+                .take(self.threshold)
+                .map(|candidate| candidate.member),
+        );
+        (mask.count_ones() as usize == self.threshold).then_some(mask)
+    }
 }

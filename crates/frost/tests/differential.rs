@@ -124,18 +124,15 @@ fn compare_round(threshold: usize, participant_count: usize, message: &[u8], see
 
     shares[index] = generate_scalar(&mut rng).to_bytes();
     assert_eq!(round.aggregate(&shares), Err(Error::InvalidSignature));
-    for (other_index, member) in set.members.iter().enumerate() {
-        let is_valid =
-            round.verify_share(other_index, &member.verifying_share, &shares[other_index]);
-        assert_eq!(is_valid, other_index != index);
-    }
-    for absent_count in 0..shares.len() {
-        let absent_participants: Vec<_> = (set.members.iter().take(absent_count))
-            .map(|member| member.verifying_share)
-            .enumerate()
-            .collect();
-        let is_valid = round.verify_share_sum(&shares[absent_count..], &absent_participants);
-        assert_eq!(is_valid, index < absent_count);
+    let entries: Vec<_> = (set.members.iter().zip(shares).enumerate())
+        .map(|(index, (member, share))| (index, member.verifying_share, share))
+        .collect();
+    for start in 0..entries.len() {
+        assert_eq!(
+            round.verify_share_sum(&entries[start..=start]),
+            start != index
+        );
+        assert_eq!(round.verify_share_sum(&entries[start..]), start > index);
     }
 }
 

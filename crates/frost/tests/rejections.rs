@@ -134,10 +134,8 @@ fn malformed_shares_are_rejected() {
         round.aggregate(&[[0xff; 32]; 3]),
         Err(Error::InvalidScalar { field: "share" })
     );
-    assert!(!round.verify_share(0, &set.members[0].verifying_share, &[0xff; 32]));
-    assert!(!round.verify_share(3, &set.members[0].verifying_share, &[1; 32]));
     for (share, index) in [([0xff; 32], 0), ([1; 32], 3)] {
-        assert!(!round.verify_share_sum(&[share; 2], &[(index, set.members[0].verifying_share)]));
+        assert!(!round.verify_share_sum(&[(index, set.members[0].verifying_share, share)]));
     }
 }
 

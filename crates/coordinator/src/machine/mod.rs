@@ -1,123 +1,61 @@
 //! The coordinator's state machine. It has no sockets and reads no clock.
+//!
+//! Each part owns its state and its timers. This module only passes events between them: from the
+//! leader to `scheduler`, from the signers to `replies`, and from failed rounds to `checks`.
 
-mod attempt;
-mod blame;
-mod extra_attempts;
-mod gateway;
-mod package_batch;
-mod queues;
-mod request;
+mod checks;
+mod leader;
+mod replies;
 mod scheduler;
-mod share_checks;
-mod signer_messages;
-mod timeouts;
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap, VecDeque},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use frostproof_frost::MessageSigner;
-use frostproof_protocol::{
-    BootId, Group, Hash, Manifest, MemberIndex, PublicKey, RequestId, SigningKey, get_public_key,
-};
-use rand::{Rng, RngExt, SeedableRng, rngs::StdRng};
+use frostproof_protocol::{BootId, Manifest, PublicKey, Role, SigningKey, get_public_key};
+use rand::{Rng, RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
 
-use self::{
-    attempt::Attempt, blame::Blame, package_batch::PackageBatch, queues::Queues, request::Request,
-    scheduler::Budgets, share_checks::ShareChecks,
-};
 use crate::{
     Input, Job, JobResult, Metrics, Output, SchedulingConfig,
+    attempts::Attempts,
+    blame::{CheckQueue, Holds, Transcripts},
+    covering::Covering,
     gateways::Gateways,
+    groups::Groups,
     job::Outcome,
-    signer::{SignerState, reachability::Reachability},
-    timeout_margin::TimeoutMargin,
+    requests::Requests,
+    signers::Signers,
 };
 
-/// The driver's contract: `now` never decreases. After any `handle_*` call, run every job from
-/// [`Self::poll_job`] (or call [`Self::run_jobs`]), deliver every output from [`Self::poll_output`]
-/// in order, and call [`Self::handle_timeout`] at [`Self::get_next_timeout`]. Jobs may finish in
-/// any order.
-pub struct Coordinator {
-    config: SchedulingConfig,
+struct Identity {
     key: SigningKey,
     header_signer: Arc<MessageSigner>,
     public_key: PublicKey,
     boot_id: BootId,
-    rng: StdRng,
+    is_banned: bool,
+}
+
+/// The driver's contract: `now` never decreases. After any `handle_*` call, run every job from
+/// [`Self::poll_job`], deliver every output from [`Self::poll_output`] in order, and call
+/// [`Self::handle_timeout`] at [`Self::get_next_timeout`]. Jobs may finish in any order.
+pub struct Coordinator {
+    identity: Identity,
     manifest: Arc<Manifest>,
     metrics: Metrics,
-
-    signers: Vec<SignerState>,
-    signer_indices: HashMap<PublicKey, usize>,
-    ready_signer_count: u32,
-    /// A superset of the signers that are demoted now.
-    demoted_signers: BTreeSet<usize>,
-    margin: TimeoutMargin,
-    groups: Vec<GroupState>,
-    group_indices: HashMap<Hash, usize>,
+    rng: StdRng,
 
     gateways: Gateways,
-    reachability: Reachability,
-    next_report_at: Duration,
-    is_banned: bool,
-    /// By serial number. A request that is dropped and dispatched again gets a new one.
-    requests: HashMap<u64, Request>,
-    request_serials: HashMap<RequestId, u64>,
-    next_request_serial: u64,
-    pending_bytes: usize,
-    queues: Queues,
-    budgets: Budgets,
+    signers: Signers,
+    groups: Groups,
+    requests: Requests,
+    attempts: Attempts,
+    covering: Covering,
+    checks: CheckQueue,
+    transcripts: Transcripts,
+    holds: Holds,
 
-    /// By round counter.
-    attempts: BTreeMap<u64, Box<Attempt>>,
-    next_round_counter: u64,
-    live_attempt_count: usize,
-    preparing_count: usize,
-    batch: PackageBatch,
-    retained_bytes: usize,
-    share_checks: ShareChecks,
-    blame: Blame,
-
-    /// Timers are never removed. Each handler checks whether its timer still applies.
-    timers: BinaryHeap<Reverse<(Duration, Timer)>>,
-    /// When an empty token bucket lets queued work continue.
-    refill_at: Option<Duration>,
     jobs: VecDeque<Job>,
+    preparing_count: usize,
     outputs: VecDeque<Output>,
-}
-
-struct GroupState {
-    group: Arc<Group>,
-    /// By member index.
-    signer_indices: Vec<usize>,
-    excluded_mask: u64,
-    /// The members whose `waiting_groups` list this group.
-    waiting_mask: u64,
-    live_attempt_count: usize,
-    last_attempt_at: Duration,
-}
-
-impl GroupState {
-    fn get_threshold(&self) -> usize {
-        usize::from(self.group.descriptor.threshold)
-    }
-
-    fn get_signer_index(&self, member: MemberIndex) -> usize {
-        self.signer_indices[usize::from(member)]
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Timer {
-    Attempt { round_counter: u64 },
-    Backoff { request_serial: u64 },
-    Ping { signer_index: usize },
-    CommitmentRequest { signer_index: usize },
-    Hold { request_id: RequestId },
 }
 
 impl Coordinator {
@@ -129,45 +67,30 @@ impl Coordinator {
         rng: &mut impl Rng,
     ) -> Self {
         let mut coordinator = Self {
-            public_key: get_public_key(&key),
-            header_signer: Arc::new(MessageSigner::new(key.as_bytes())),
-            key,
-            boot_id: BootId(rng.random()),
-            rng: StdRng::from_rng(rng),
-            manifest,
+            identity: Identity {
+                public_key: get_public_key(&key),
+                header_signer: Arc::new(MessageSigner::new(key.as_bytes())),
+                key,
+                boot_id: BootId(rng.random()),
+                is_banned: false,
+            },
+            manifest: manifest.clone(),
             metrics: Metrics::default(),
-            signers: Vec::new(),
-            signer_indices: HashMap::new(),
-            ready_signer_count: 0,
-            demoted_signers: BTreeSet::new(),
-            margin: TimeoutMargin::new(Duration::from_millis(config.timeout_margin_ms)),
-            groups: Vec::new(),
-            group_indices: HashMap::new(),
+            rng: StdRng::from_rng(rng),
             gateways: Gateways::new(config.get_credit()),
-            reachability: Reachability::default(),
-            next_report_at: Duration::ZERO,
-            is_banned: false,
-            requests: HashMap::new(),
-            request_serials: HashMap::new(),
-            next_request_serial: 0,
-            pending_bytes: 0,
-            queues: Queues::default(),
-            budgets: Budgets::new(&config),
-            attempts: BTreeMap::new(),
-            next_round_counter: 0,
-            live_attempt_count: 0,
-            preparing_count: 0,
-            batch: PackageBatch::default(),
-            retained_bytes: 0,
-            share_checks: ShareChecks::default(),
-            blame: Blame::default(),
-            timers: BinaryHeap::new(),
-            refill_at: None,
+            groups: Groups::default(),
+            requests: Requests::new(config.get_credit()),
+            attempts: Attempts::default(),
+            covering: Covering::new(&config),
+            signers: Signers::new(config, StdRng::from_rng(rng)),
+            checks: CheckQueue::default(),
+            transcripts: Transcripts::default(),
+            holds: Holds::default(),
             jobs: VecDeque::new(),
+            preparing_count: 0,
             outputs: VecDeque::new(),
-            config,
         };
-        coordinator.index_manifest();
+        coordinator.handle_manifest(Duration::ZERO, manifest);
         coordinator
     }
 
@@ -176,23 +99,27 @@ impl Coordinator {
     }
 
     pub fn get_signing_key(&self) -> &SigningKey {
-        &self.key
+        &self.identity.key
     }
 
-    /// The gauges are updated with each heartbeat.
+    /// The gauges are updated with the heartbeats.
     pub fn get_metrics(&self) -> &Metrics {
         &self.metrics
     }
 
     /// `manifest` must be a valid update of the current one: entries are never deleted.
     pub fn handle_manifest(&mut self, now: Duration, manifest: Arc<Manifest>) {
-        self.manifest = manifest;
-        self.index_manifest();
-        for signer_index in 0..self.signers.len() {
-            if self.is_retired(signer_index) {
-                self.disconnect_signer(now, signer_index);
-            }
+        self.signers.index_manifest(&manifest);
+        self.groups.index_manifest(&manifest, &mut self.signers);
+        for signer in manifest
+            .get_document()
+            .signers
+            .iter()
+            .filter(|signer| signer.retired)
+        {
+            self.disconnect_peer(now, signer.key);
         }
+        self.manifest = manifest;
         self.start_queued_work(now);
     }
 
@@ -201,15 +128,11 @@ impl Coordinator {
         match input {
             Input::Connected(key) => {
                 self.disconnect_peer(now, key);
-                if let Some(&signer_index) = self.signer_indices.get(&key) {
-                    self.connect_signer(now, signer_index);
-                } else if self.is_gateway(&key) {
-                    self.gateways.connect_gateway(now, key);
-                }
+                self.connect_peer(now, key);
             }
             Input::Disconnected(key) => self.disconnect_peer(now, key),
             Input::Signer(key, message) => {
-                if let Some(&signer_index) = self.signer_indices.get(&key) {
+                if let Some(signer_index) = self.signers.find_index(&key) {
                     self.handle_signer_message(now, signer_index, message);
                 }
             }
@@ -221,135 +144,93 @@ impl Coordinator {
     pub fn handle_job_result(&mut self, now: Duration, result: JobResult) {
         let round_counter = result.round_counter;
         match result.outcome {
-            Outcome::Prepared(prepared) => {
-                self.preparing_count -= 1;
-                self.batch.push_package(now, round_counter, prepared);
-            }
-            Outcome::InvalidCommitments(mask) => {
-                self.preparing_count -= 1;
-                self.abort_attempt(now, round_counter, mask);
-            }
+            Outcome::Prepared(prepared) => self.handle_prepared_round(now, round_counter, prepared),
             Outcome::Aggregated(signature) => self.handle_aggregate(now, round_counter, signature),
-            Outcome::SharesChecked(statuses) => {
-                self.handle_share_statuses(now, round_counter, statuses);
-            }
-            Outcome::ShareSumChecked { is_valid } => self.handle_share_sum(is_valid),
+            Outcome::SharesChecked(findings) => self.handle_findings(now, round_counter, findings),
         }
         self.start_queued_work(now);
     }
 
     pub fn handle_timeout(&mut self, now: Duration) {
-        while let Some(&Reverse((deadline, timer))) = self.timers.peek()
-            && deadline <= now
+        while let Some(round_counter) = self
+            .attempts
+            .pop_expired(now, self.signers.get_timeout_margin())
         {
-            self.timers.pop();
-            match timer {
-                Timer::Attempt { round_counter } => {
-                    self.handle_attempt_timer(now, deadline, round_counter);
-                }
-                Timer::Backoff { request_serial } => self.end_backoff(deadline, request_serial),
-                Timer::Ping { signer_index } => self.handle_ping_timer(now, deadline, signer_index),
-                Timer::CommitmentRequest { signer_index } => {
-                    self.handle_commitment_timer(now, deadline, signer_index);
-                }
-                Timer::Hold { request_id } => {
-                    self.remove_holds(request_id, |hold| hold.expires_at <= now);
-                }
-            }
+            self.handle_attempt_timeout(now, round_counter);
         }
+        while let Some(id) = self.holds.pop_expired(now) {
+            self.release_hold(id);
+        }
+        let mut group_indices = self.signers.handle_timeout(now);
+        // The first group gets the capacity that was freed, so no group may always be first.
+        group_indices.shuffle(&mut self.rng);
+        for group_index in group_indices {
+            self.requests.resume_group(group_index);
+        }
+        self.requests.handle_timeout(now);
+        self.transcripts.handle_timeout(now);
         if self.gateways.get_next_status_time() <= now {
             self.send_status(now);
         }
         self.start_queued_work(now);
     }
 
+    /// Returns a time that may be in the past.
     pub fn get_next_timeout(&self) -> Option<Duration> {
-        let timer_at = self.timers.peek().map(|Reverse((deadline, _))| *deadline);
-        [
-            timer_at,
+        let deadlines = [
             Some(self.gateways.get_next_status_time()),
-            self.refill_at,
-            self.batch.deadline,
-        ]
-        .into_iter()
-        .flatten()
-        .min()
+            self.signers.get_next_timeout(),
+            self.requests.get_next_timeout(),
+            self.attempts.get_next_timeout(),
+            self.checks.get_next_timeout(),
+            self.transcripts.get_next_timeout(),
+            self.holds.get_next_timeout(),
+        ];
+        deadlines.into_iter().flatten().min()
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.outputs
-            .pop_front()
+        (self.outputs.pop_front())
             .or_else(|| self.gateways.poll_output())
+            .or_else(|| self.signers.poll_output())
     }
 
     pub fn poll_job(&mut self) -> Option<Job> {
         self.jobs.pop_front()
     }
 
-    /// Runs all jobs, and those that follow from them, on the calling thread.
-    pub fn run_jobs(&mut self, now: Duration) {
-        while let Some(job) = self.poll_job() {
-            self.handle_job_result(now, job.run());
-        }
-    }
-
     fn start_queued_work(&mut self, now: Duration) {
-        let checks_refill_at = self.start_share_checks(now);
-        let mut attempts_refill_at = self.start_attempts(now);
-        if self.is_batch_due(now) {
-            self.send_batch(now);
-            // An attempt that was aborted instead of sent has queued its request again.
-            attempts_refill_at = self.start_attempts(now);
+        while let Some(round_counter) = self.attempts.find_evictable() {
+            self.expire_attempt(round_counter);
         }
-        self.refill_at = checks_refill_at.into_iter().chain(attempts_refill_at).min();
+        self.start_check(now);
+        self.send_transcripts(now);
+        self.start_attempts(now);
     }
 
-    fn set_timer(&mut self, deadline: Duration, timer: Timer) {
-        self.timers.push(Reverse((deadline, timer)));
+    fn is_gateway(&self, key: &PublicKey) -> bool {
+        self.manifest
+            .get_peer(key)
+            .is_some_and(|peer| peer.role == Role::Gateway)
+    }
+
+    fn connect_peer(&mut self, now: Duration, key: PublicKey) {
+        if self.is_gateway(&key) {
+            self.gateways.connect_gateway(now, key);
+        } else if self
+            .manifest
+            .get_signer(&key)
+            .is_some_and(|signer| !signer.retired)
+            && let Some(signer_index) = self.signers.find_index(&key)
+        {
+            self.signers.connect_signer(now, signer_index);
+        }
     }
 
     fn disconnect_peer(&mut self, now: Duration, key: PublicKey) {
-        match self.signer_indices.get(&key) {
-            Some(&signer_index) => self.disconnect_signer(now, signer_index),
+        match self.signers.find_index(&key) {
+            Some(signer_index) => self.disconnect_signer(now, signer_index),
             None => self.gateways.disconnect_gateway(now, key),
-        }
-    }
-
-    fn is_retired(&self, signer_index: usize) -> bool {
-        (self.manifest.get_signer(&self.signers[signer_index].key))
-            .is_none_or(|signer| signer.retired)
-    }
-
-    /// Adds the manifest's new signers and groups. Existing indices stay valid.
-    fn index_manifest(&mut self) {
-        let manifest = self.manifest.clone();
-        for signer in &manifest.get_document().signers {
-            self.signer_indices.entry(signer.key).or_insert_with(|| {
-                self.signers.push(SignerState::new(signer.key));
-                self.signers.len() - 1
-            });
-        }
-        for group in manifest.get_groups().values() {
-            if let Some(&group_index) = self.group_indices.get(&group.descriptor_hash) {
-                self.groups[group_index].group = group.clone();
-                continue;
-            }
-            self.group_indices
-                .insert(group.descriptor_hash, self.groups.len());
-            self.groups.push(GroupState {
-                group: group.clone(),
-                signer_indices: (group.descriptor.members.iter())
-                    .map(|member| self.signer_indices[&member.operator_key])
-                    .collect(),
-                excluded_mask: 0,
-                waiting_mask: 0,
-                live_attempt_count: 0,
-                last_attempt_at: Duration::ZERO,
-            });
-            self.queues.add_group();
-        }
-        for (descriptor_hash, member) in std::mem::take(&mut self.blame.unresolved_exclusions) {
-            self.exclude_member(descriptor_hash, member);
         }
     }
 }

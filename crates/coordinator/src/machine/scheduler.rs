@@ -1,295 +1,347 @@
-//! Decides which queued request starts an attempt next, and with which members.
+//! Decides what the next queued request does, and starts its attempts.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
-use frostproof_node::TokenBucket;
-use rand::RngExt;
-
-use super::{
-    Coordinator,
-    extra_attempts::DOUBTFUL_SETS_PER_STALL,
-    queues::{CLASSES, Class},
-    request::RequestState,
+use frostproof_flow::Cost;
+use frostproof_protocol::{
+    Priority, RoundId,
+    wire::{CoordinatorToGateway, CoordinatorToSigner},
 };
+
+use super::Coordinator;
 use crate::{
-    AttemptKind, SchedulingConfig,
-    selection::{Candidate, Health, Rank, Selection, has_member, iter_members, select_members},
-    signer::{MAX_DOUBT, SERVICE_TIME},
+    AttemptKind, Event, Job, Output, PreparedRound, RoundInput,
+    attempts::{Aggregation, Attempt, Progress, Slot},
+    covering::{MAX_COVERED_BYTES, MAX_SET_COUNT},
+    failure::Failure,
+    job::Work,
+    member_mask::{build_mask, has_member, iter_members},
+    selection::{Candidates, Health, Rank},
 };
 
-/// Bounds the unfinished prepare jobs, so that under CPU saturation requests wait in the fair
-/// queues and not in the thread pool.
-const MAX_PREPARING_COUNT: usize = 8;
-/// A group with fewer live attempts may use the signers' reserved capacity.
-const LIGHT_GROUP_ATTEMPT_COUNT: usize = 16;
-/// While both wait, backfill requests get one start in this many.
-const BACKFILL_TURN_INTERVAL: u32 = 16;
-/// A proven cheater ranks like a member with this many failures, so it is tried only after every
-/// other set has failed repeatedly.
-const CHEATER_FAILURE_COUNT: u16 = 4;
-/// Members whose latencies differ by less than this, or by less than a quarter, rotate.
-const MIN_ROTATION_RANGE: Duration = Duration::from_millis(5);
-/// Among distant members, doubt replaces this part of the random term. A member that was heard
-/// from recently is less likely to be paused, so fewer requests need an extra set.
-const DOUBT_WEIGHT: f32 = 0.75;
-/// Selection ignores doubt in a group whose last attempt is more recent than this, and at random in
-/// one of `RANDOM_SELECTION_INTERVAL` other cases, so that idle members rotate in too (S2).
-const BUSY_GROUP_INTERVAL: Duration = Duration::from_millis(125);
-const RANDOM_SELECTION_INTERVAL: u32 = 8;
-/// Under overload a retry displaces a request, so the budget earns less.
-const OVERLOAD_RETRY_BUDGET_PERCENT: u32 = 5;
-
-pub struct Budgets {
-    retries: TokenBucket,
-    fallbacks: TokenBucket,
-    pub extra_sets: TokenBucket,
-    /// The extra sets for doubtful members that may start before an attempt stalls again.
-    pub doubtful_set_count: u32,
-    pub probes: TokenBucket,
-    normal_turn_count: u32,
-}
-
-impl Budgets {
-    pub fn new(config: &SchedulingConfig) -> Self {
-        let extra_set_rate = f64::from(config.extra_set_rate);
-        Self {
-            retries: TokenBucket::new(50.0, 1000.0),
-            // Separate, so that groups that cannot sign do not use up the retries of the others.
-            fallbacks: TokenBucket::new(200.0, 500.0),
-            extra_sets: TokenBucket::new(extra_set_rate, (extra_set_rate / 10.0).max(2.0)),
-            doubtful_set_count: DOUBTFUL_SETS_PER_STALL,
-            probes: TokenBucket::new(50.0, 50.0),
-            normal_turn_count: 0,
-        }
-    }
-
-    fn get_bucket(&mut self, class: Class) -> Option<&mut TokenBucket> {
-        match class {
-            Class::Retry => Some(&mut self.retries),
-            Class::Fallback => Some(&mut self.fallbacks),
-            Class::Normal | Class::Backfill => None,
-        }
-    }
-}
+/// Enough to keep all worker threads busy. Further requests wait in the fair queue, and not in the
+/// thread pool.
+const MAX_PREPARING_COUNT: usize = 64;
 
 impl Coordinator {
-    /// Returns when an empty budget allows the next attempt, if one waits for that.
-    pub(super) fn start_attempts(&mut self, now: Duration) -> Option<Duration> {
-        'next_request: while self.preparing_count < MAX_PREPARING_COUNT {
-            let mut refill_at = None;
-            let mut classes = CLASSES;
-            if self.budgets.normal_turn_count + 1 >= BACKFILL_TURN_INTERVAL {
-                classes.swap(Class::Normal as usize, Class::Backfill as usize);
-            }
-            for class in classes {
-                let Some((group_index, request_serial)) = self.queues.peek_request(class) else {
-                    continue;
-                };
-                if !self.requests.contains_key(&request_serial) {
-                    self.queues.pop_request(class);
-                    continue 'next_request;
+    pub(super) fn start_attempts(&mut self, now: Duration) {
+        while self.preparing_count < MAX_PREPARING_COUNT
+            && let Some(serial) = self.requests.peek_next()
+        {
+            match self.serve_request(now, serial) {
+                Ok(()) => {
+                    self.requests.pop_next();
+                    self.report_policy_declines(serial);
                 }
-                match self.budgets.get_bucket(class) {
-                    Some(bucket) if !bucket.has_tokens(now, 1.0) => {
-                        let time = bucket.get_refill_time(1.0);
-                        refill_at = Some(time.min(refill_at.unwrap_or(time)));
-                    }
-                    None if self.live_attempt_count >= self.config.max_live_attempts => {}
-                    _ => {
-                        self.serve_request(now, class, group_index, request_serial);
-                        continue 'next_request;
+                Err(awaited_mask) => {
+                    self.requests.pause_group(serial);
+                    let group_index = self.requests[serial].group_index;
+                    for member in iter_members(awaited_mask) {
+                        let signer_index = self.groups[group_index].get_signer_index(member);
+                        self.signers[signer_index]
+                            .waiting_groups
+                            .insert(group_index);
                     }
                 }
             }
-            return refill_at;
-        }
-        None
-    }
-
-    pub(super) fn is_overloaded(&self) -> bool {
-        self.live_attempt_count > self.config.max_live_attempts / 4 * 3
-    }
-
-    pub(super) fn is_light_group(&self, group_index: usize) -> bool {
-        self.groups[group_index].live_attempt_count < LIGHT_GROUP_ATTEMPT_COUNT
-    }
-
-    /// A group's limit is proportional to the unused part of `max_live_attempts`, so any number of
-    /// bursts leave room for the other groups.
-    fn has_group_capacity(&self, group_index: usize, class: Class) -> bool {
-        let group_count = self.groups[group_index].live_attempt_count;
-        let free_count = (self.config.max_live_attempts).saturating_sub(self.live_attempt_count);
-        match class {
-            Class::Retry | Class::Fallback => true,
-            Class::Normal => group_count < 2 * free_count,
-            Class::Backfill => 2 * group_count < free_count,
         }
     }
 
-    /// Removes the request that is next in `class` from its queue, or blocks that queue.
-    fn serve_request(&mut self, now: Duration, class: Class, group_index: usize, serial: u64) {
-        if !self.has_group_capacity(group_index, class) {
-            // The group has a live attempt, whose end wakes it.
-            return self.queues.block_queue(class);
+    /// Starts an attempt, unless the request waits for an attempt, a check, a hold or a backoff,
+    /// each of which queues it again. The error has the members whose capacity it waits for.
+    fn serve_request(&mut self, now: Duration, serial: u64) -> Result<(), u64> {
+        let progress = self.attempts.compute_progress(serial);
+        let hold = self
+            .holds
+            .get_remaining_attempt_count(self.requests[serial].dispatch.request_id);
+        if progress.is_live || hold == Some(0) {
+            return Ok(());
         }
-        if self.is_held(self.requests[&serial].dispatch.request_id) {
-            self.queues.pop_request(class);
-            self.set_request_state(serial, RequestState::Held);
-            return;
-        }
-        let may_use_reserve = self.config.pool_size == 0
-            || (class != Class::Backfill && self.is_light_group(group_index));
-        let mut candidates = self.collect_candidates(now, serial, may_use_reserve);
-        match select_members(&mut candidates, self.groups[group_index].get_threshold()) {
-            Selection::Unavailable => {
-                self.queues.pop_request(class);
-                self.handle_unavailable_group(now, serial);
-            }
-            Selection::Blocked { mask } => {
-                self.queues.block_queue(class);
-                self.wait_for_members(group_index, mask);
-            }
-            Selection::Selected { worst_rank, .. }
-                if class == Class::Retry && worst_rank.penalty > 0 =>
-            {
-                self.queues.pop_request(class);
-                self.start_backoff(now, serial);
-            }
-            Selection::Selected { mask, .. } => {
-                self.queues.pop_request(class);
-                self.set_request_state(serial, RequestState::Running);
-                let kind = self.charge_budgets(now, class);
-                self.start_attempt(now, serial, mask, kind);
-                if class == Class::Normal {
-                    self.start_extra_sets(now, serial, mask);
+        self.refill_pools(now, self.requests[serial].group_index);
+        let candidates = self.collect_candidates(now, serial, &progress);
+        let capacity_mask = candidates.build_mask(|candidate| candidate.has_capacity);
+        let usable_mask = candidates.build_mask(|candidate| candidate.rank.failure_count == 0);
+        if usable_mask.count_ones() as usize >= candidates.threshold {
+            candidates.select_set(capacity_mask)?;
+            match candidates.select_set(capacity_mask & !progress.unverified_mask) {
+                Err(_) => self.expedite_checks(serial),
+                Ok(mask) if self.requests[serial].since_dispatch.has_started => {
+                    self.start_attempt(now, serial, &candidates, mask, AttemptKind::Retry);
                 }
-                if kind == AttemptKind::First {
-                    self.start_probe(now, serial, mask);
+                Ok(mask) => {
+                    self.start_attempt(now, serial, &candidates, mask, AttemptKind::First);
+                    if hold.is_none() && self.requests[serial].attempt_count == 1 {
+                        self.start_optional_attempts(now, serial, &candidates, mask);
+                    }
                 }
             }
+        } else if self.requests[serial].is_fallback_due(now)
+            && candidates.members.len() >= candidates.threshold
+        {
+            let mask = candidates.select_set(capacity_mask)?;
+            self.start_attempt(now, serial, &candidates, mask, AttemptKind::Fallback);
+        } else if !progress.is_awaiting_reply {
+            self.report_blocked_request(serial, usable_mask);
+            self.requests.start_backoff(now, serial);
         }
+        Ok(())
     }
 
-    fn set_request_state(&mut self, request_serial: u64, state: RequestState) {
-        if let Some(request) = self.requests.get_mut(&request_serial) {
-            request.state = state;
-        }
-    }
-
-    fn charge_budgets(&mut self, now: Duration, class: Class) -> AttemptKind {
-        let mut earned_percent = self.config.retry_budget_percent;
-        if self.is_overloaded() {
-            earned_percent = earned_percent.min(OVERLOAD_RETRY_BUDGET_PERCENT);
-        }
-        let budgets = &mut self.budgets;
-        match budgets.get_bucket(class) {
-            Some(bucket) => bucket.add_tokens(now, -1.0),
-            None => (budgets.retries).add_tokens(now, f64::from(earned_percent) / 100.0),
-        }
-        match class {
-            Class::Retry => return AttemptKind::Retry,
-            Class::Fallback => return AttemptKind::Fallback,
-            Class::Normal => {
-                budgets.normal_turn_count = budgets.normal_turn_count.saturating_add(1)
-            }
-            Class::Backfill => budgets.normal_turn_count = 0,
-        }
-        AttemptKind::First
-    }
-
-    /// Returns the members that could sign the request now, or soon.
-    pub(super) fn collect_candidates(
+    /// Starts a probe and covering sets beside a request's first set.
+    fn start_optional_attempts(
         &mut self,
         now: Duration,
-        request_serial: u64,
-        may_use_reserve: bool,
-    ) -> Vec<Candidate> {
-        let request = &self.requests[&request_serial];
-        let group_index = request.group_index;
+        serial: u64,
+        candidates: &Candidates,
+        first_mask: u64,
+    ) {
+        let set_count = 1 + usize::from(
+            self.start_probe(now, serial, candidates, first_mask)
+                .is_some(),
+        );
+        let request = &self.requests[serial];
+        if request.dispatch.priority == Priority::Backfill
+            || request.get_size_bytes() > MAX_COVERED_BYTES
+            || self.requests.has_backlog(request.group_index)
+        {
+            return;
+        }
+        let covered_mask = (self.covering).select_covered_members(
+            &self.signers,
+            candidates,
+            first_mask,
+            &mut self.rng,
+        );
+        let mut common_mask = first_mask;
+        for _ in set_count..MAX_SET_COUNT {
+            if common_mask & covered_mask == 0 {
+                return;
+            }
+            let candidates = self.collect_candidates(now, serial, &Progress::default());
+            let Some(mask) = self
+                .covering
+                .select_set(now, &candidates, common_mask, covered_mask)
+            else {
+                return;
+            };
+            common_mask &= mask;
+            self.start_attempt(now, serial, &candidates, mask, AttemptKind::Extra);
+        }
+    }
+
+    /// S2: starts an attempt of healthy members and one demoted member, if one is due.
+    fn start_probe(
+        &mut self,
+        now: Duration,
+        serial: u64,
+        candidates: &Candidates,
+        first_mask: u64,
+    ) -> Option<()> {
+        let group = &self.groups[self.requests[serial].group_index];
+        let (member, signer_index) = (candidates.iter_masked(!first_mask))
+            .filter(|item| {
+                item.has_capacity && item.rank.health == Health::Demoted && !item.rank.is_cheater
+            })
+            .map(|candidate| (candidate.member, group.get_signer_index(candidate.member)))
+            .find(|(_, signer_index)| self.signers[*signer_index].demotion.is_probe_due(now))?;
+        let candidates = self.collect_candidates(now, serial, &Progress::default());
+        let healthy_mask =
+            candidates.build_mask(|item| item.has_capacity && item.rank == Rank::default());
+        let mask = candidates.fill_set([1 << member, healthy_mask])?;
+        self.signers[signer_index].demotion.restart_backoff(now);
+        self.start_attempt(now, serial, &candidates, mask, AttemptKind::Probe);
+        Some(())
+    }
+
+    fn collect_candidates(
+        &mut self,
+        now: Duration,
+        serial: u64,
+        progress: &Progress,
+    ) -> Candidates {
+        let request = &self.requests[serial];
+        let has_backlog = self.requests.has_backlog(request.group_index);
+        Candidates::collect(
+            now,
+            &self.groups[request.group_index],
+            &self.signers,
+            request,
+            progress,
+            has_backlog,
+            &mut self.rng,
+        )
+    }
+
+    pub(super) fn refill_pools(&mut self, now: Duration, group_index: usize) {
         let group = &self.groups[group_index];
-        let margin = self.margin.get_margin(now);
-        let unusable_mask = group.excluded_mask | request.recent_decline_mask;
-        let is_two_round = self.config.pool_size == 0;
-        let mut candidates = Vec::with_capacity(group.signer_indices.len());
-        let mut starved_mask = 0;
-        let prefers_recent = now >= group.last_attempt_at + BUSY_GROUP_INTERVAL
-            && !self.rng.random_ratio(1, RANDOM_SELECTION_INTERVAL);
-        for (member, &signer_index) in (0..).zip(&group.signer_indices) {
-            let signer = &self.signers[signer_index];
-            let link = &signer.link;
-            if !link.is_ready || has_member(unusable_mask, member) {
-                continue;
+        let queued_count = self.requests.count_queued(group_index) * group.get_threshold()
+            / group.group.descriptor.members.len();
+        for (member, signer_index) in group.iter_members() {
+            if !has_member(group.excluded_mask, member) {
+                self.signers.refill_pool(now, signer_index, queued_count);
             }
-            let has_answered = has_member(request.answered_mask, member);
-            let mut health = signer.get_health(now, margin);
-            if is_two_round && !has_answered {
-                health = Health::Unresponsive;
+        }
+    }
+
+    /// Every member of `mask` must be a candidate with capacity.
+    fn start_attempt(
+        &mut self,
+        now: Duration,
+        serial: u64,
+        candidates: &Candidates,
+        mask: u64,
+        kind: AttemptKind,
+    ) {
+        let request = &mut self.requests[serial];
+        let (group, cost) = (&self.groups[request.group_index], request.get_cost());
+        assert_eq!(mask & group.excluded_mask, 0);
+        let mut slots = Vec::from_iter(candidates.iter_masked(mask).map(|candidate| {
+            let signer_index = group.get_signer_index(candidate.member);
+            let link = self.signers[signer_index].get_link_mut();
+            let payload_cost = request.get_size_bytes() as Cost;
+            Slot {
+                member: candidate.member,
+                signer_index,
+                timeout: candidate.timeout + link.get_queue_allowance(payload_cost),
+                queue_time: link.get_queue_time(payload_cost),
             }
-            let has_capacity = link.has_capacity(may_use_reserve);
-            if !has_capacity {
-                starved_mask |= 1 << member;
-                // No request waits for a signer that is not known to make progress.
-                if link.has_timed_out || link.has_missed_refill {
-                    continue;
-                }
-            }
-            let failure_count = (request.get_failure_count(member))
-                .saturating_add(CHEATER_FAILURE_COUNT * u16::from(signer.is_cheater));
-            let is_overdue = has_member(request.overdue_mask, member);
-            let latency = link.latency.get_share_latency(now);
-            let mut cost = latency + SERVICE_TIME * link.outstanding_rounds.len() as u32;
-            // A member that has just answered is the least likely to be paused.
-            if !has_answered {
-                let mut fraction: f32 = self.rng.random();
-                if prefers_recent && latency / 4 > MIN_ROTATION_RANGE {
-                    let doubt = link.get_doubt(now).div_duration_f32(MAX_DOUBT);
-                    fraction += (doubt - fraction) * DOUBT_WEIGHT;
-                }
-                cost += (MIN_ROTATION_RANGE.max(latency / 4)).mul_f32(fraction);
-            }
-            candidates.push(Candidate {
+        }));
+        assert_eq!(slots.len(), group.get_threshold());
+        slots.sort_unstable_by_key(|slot| slot.member);
+        let round_counter = self.attempts.insert(Attempt {
+            request_serial: serial,
+            summary_index: request.record_attempt(now, mask, kind),
+            group_index: request.group_index,
+            cost,
+            envelopes: Vec::with_capacity(slots.len()),
+            slots,
+            prepared: None,
+            sent_at: now,
+            is_live: kind != AttemptKind::Probe,
+            aggregation: Aggregation::NotStarted,
+            pending_mask: mask,
+            late_mask: 0,
+            unchecked_mask: 0,
+            has_culprit: false,
+        });
+        let commitments = iter_members(mask).map(|member| {
+            let link = self.signers[group.get_signer_index(member)].get_link_mut();
+            link.add_round(round_counter, cost);
+            (
                 member,
-                rank: Rank {
-                    penalty: failure_count.saturating_mul(2) | u16::from(is_overdue),
-                    health,
-                },
-                cost,
-                has_capacity,
-            });
-        }
-        self.refill_pools(now, group_index, starved_mask);
-        candidates
+                link.pool
+                    .take_commitment()
+                    .expect("a member with capacity has a commitment"),
+            )
+        });
+        let input = RoundInput {
+            group: group.group.clone(),
+            dispatch: request.dispatch.clone(),
+            round_id: RoundId {
+                coordinator_key: self.identity.public_key,
+                boot_id: self.identity.boot_id,
+                counter: round_counter,
+            },
+            commitments: commitments.collect(),
+        };
+        self.holds.record_attempt(request.dispatch.request_id);
+        self.covering.record_attempt(now);
+        self.metrics.attempts[kind as usize].inc();
+        self.outputs.push_back(Output::Event(Event::AttemptStarted {
+            request_id: request.dispatch.request_id,
+            descriptor_hash: request.dispatch.descriptor_hash,
+            round_id: input.round_id,
+            selected_mask: mask,
+            usable_mask: candidates.build_mask(|item| {
+                item.rank.failure_count == 0 && item.rank.health != Health::Silent
+            }),
+            kind,
+        }));
+        self.preparing_count += 1;
+        let work = Work::Prepare(input, self.identity.header_signer.clone());
+        self.jobs.push_back(Job {
+            round_counter,
+            work,
+        });
     }
 
-    /// See [`Event::AttemptStarted`](crate::Event::AttemptStarted).
-    pub(super) fn compute_usable_mask(&self, request_serial: u64) -> u64 {
-        let request = &self.requests[&request_serial];
+    pub(super) fn handle_prepared_round(
+        &mut self,
+        now: Duration,
+        round_counter: u64,
+        result: Result<Arc<PreparedRound>, u64>,
+    ) {
+        self.preparing_count -= 1;
+        let Some(attempt) = self.attempts.get_mut(round_counter) else {
+            return;
+        };
+        let is_connected = attempt.pending_mask.count_ones() as usize == attempt.slots.len();
+        match result {
+            Ok(prepared) if is_connected => {
+                let keys = attempt
+                    .slots
+                    .iter()
+                    .map(|slot| self.signers[slot.signer_index].key);
+                let message = CoordinatorToSigner::Sign(Box::new(prepared.build_sign_request()));
+                self.outputs
+                    .push_back(Output::Signers(keys.collect(), message));
+                (attempt.prepared, attempt.sent_at) = (Some(prepared), now);
+                self.attempts.update_timer(round_counter);
+            }
+            _ => {
+                for member in iter_members(result.err().unwrap_or(0)) {
+                    self.fail_member(now, round_counter, member, Failure::InvalidCommitment);
+                }
+                self.remove_attempt(round_counter);
+            }
+        }
+    }
+
+    fn report_blocked_request(&mut self, serial: u64, usable_mask: u64) {
+        if self.is_declined_by_policy(serial)
+            || std::mem::replace(
+                &mut self.requests[serial].since_dispatch.has_reported_blocked,
+                true,
+            )
+        {
+            return;
+        }
+        let request = &self.requests[serial];
         let group = &self.groups[request.group_index];
-        let mut usable_mask = 0;
-        for (member, &signer_index) in (0..).zip(&group.signer_indices) {
-            let link = &self.signers[signer_index].link;
-            let is_responsive = link.is_ready && !link.has_timed_out && !link.has_missed_refill;
-            usable_mask |=
-                u64::from(is_responsive && request.get_failure_count(member) == 0) << member;
-        }
-        usable_mask
-            & !(group.excluded_mask | request.get_policy_declined_mask() | request.overdue_mask)
+        let [offline_mask, unusable_mask] = [false, true].map(|is_ready| {
+            let members = group
+                .iter_members()
+                .filter(|(_, index)| self.signers[*index].get_ready_link().is_some() == is_ready);
+            build_mask(members.map(|(member, _)| member)) & !(group.excluded_mask | usable_mask)
+        });
+        self.metrics.unable_requests.inc();
+        self.gateways
+            .send_to_leader(request.build_blocked_message(offline_mask, unusable_mask));
     }
 
-    fn wait_for_members(&mut self, group_index: usize, mask: u64) {
-        let group = &mut self.groups[group_index];
-        for member in iter_members(mask & !group.waiting_mask) {
-            let signer = &mut self.signers[group.get_signer_index(member)];
-            signer.waiting_groups.push((group_index, member));
-        }
-        group.waiting_mask |= mask;
+    /// Returns whether signed policy declines and exclusions leave fewer than t members.
+    fn is_declined_by_policy(&self, serial: u64) -> bool {
+        let request = &self.requests[serial];
+        let group = &self.groups[request.group_index];
+        let declined_mask = build_mask(request.policy_declines.iter().map(|entry| entry.0));
+        declined_mask != 0
+            && (declined_mask | group.excluded_mask).count_ones() as usize
+                > group.group.descriptor.get_fault_tolerance()
     }
 
-    /// Called whenever the signer's capacity or rank may have changed.
-    pub(super) fn wake_waiting_groups(&mut self, signer_index: usize) {
-        for (group_index, member) in self.signers[signer_index].waiting_groups.drain(..) {
-            self.groups[group_index].waiting_mask &= !(1 << member);
-            self.queues.wake_group(group_index);
+    fn report_policy_declines(&mut self, serial: u64) {
+        if self.is_declined_by_policy(serial)
+            && let Some(request) = self.requests.remove(serial)
+        {
+            let (request_id, mut declines) = (request.dispatch.request_id, request.policy_declines);
+            declines.retain(|(member, _)| {
+                !has_member(self.groups[request.group_index].excluded_mask, *member)
+            });
+            self.gateways
+                .send_to_leader(CoordinatorToGateway::PolicyDeclined {
+                    request_id,
+                    declines,
+                });
         }
     }
 }

@@ -1,7 +1,5 @@
 //! Invalid shares, failure reports and the limits of P4.
 
-use std::time::Duration;
-
 use frostproof_evidence::{PackageJudge, Verdict, verify_header};
 use frostproof_protocol::{
     Hash, MemberIndex, Transcript,
@@ -12,7 +10,7 @@ use super::{
     network::{Cryptography, Network, create_single_set_config, ms},
     scripted_signer::Behavior,
 };
-use crate::{Event, selection::has_member};
+use crate::{Event, member_mask::has_member};
 
 /// Members 0 to 9 are the first choice.
 fn start_network() -> Network {
@@ -233,41 +231,25 @@ fn share_checks_stay_within_the_token_bucket() {
     assert!((300..=900).contains(&check_count), "{check_count} checks");
 }
 
-/// Pauses five members for `pause`, and drops the check of an attempt with an invalid share of member 1.
-fn drop_check_of_invalid_share(pause: Duration) -> Network {
-    let mut network = start_network();
-    network.submit_requests(0, 50);
-    network.run_for(ms(1000));
-    for signer in &mut network.signers[5..10] {
-        signer.busy_until = network.now + pause;
+/// After the longer pause the attempt never completes, so no joint signature shows the invalid share.
+#[test]
+fn reports_a_cheater_behind_a_backlog_of_stalled_attempts() {
+    for pause in [ms(2000), ms(60_000)] {
+        let mut network = start_network();
+        network.submit_requests(0, 50);
+        network.run_for(ms(1000));
+        for signer in &mut network.signers[5..10] {
+            signer.busy_until = network.now + pause;
+        }
+        network.submit_requests(0, 45);
+        network.run_for(ms(15));
+        network.set_behavior(1..2, Behavior::InvalidShare);
+        network.submit_requests(0, 1);
+        network.run_for(ms(8));
+        network.set_behavior(1..2, Behavior::Honest);
+        network.run_for(ms(1000));
+        assert_eq!(list_convicted_members(&network), [1]);
     }
-    // These attempts stall, use up the background budget at 5 tokens each, and fill the group's
-    // part of the queue.
-    network.submit_requests(0, 45);
-    network.run_for(ms(15));
-    network.set_behavior(1..2, Behavior::InvalidShare);
-    network.submit_requests(0, 1);
-    network.run_for(ms(8));
-    network.set_behavior(1..2, Behavior::Honest);
-    network.run_for(ms(1000));
-    assert!(network.get_metrics().dropped_share_checks.get() > 0);
-    assert!(list_transcripts(&network).is_empty());
-    network
-}
-
-#[test]
-fn reports_a_cheater_whose_background_check_was_dropped() {
-    let mut network = drop_check_of_invalid_share(ms(2000));
-    network.run_for(ms(2000));
-    assert_eq!(list_convicted_members(&network), [1]);
-}
-
-/// The attempt never completes, so no joint signature shows the invalid share.
-#[test]
-fn repeats_a_dropped_background_check_when_its_attempt_expires() {
-    let mut network = drop_check_of_invalid_share(ms(60_000));
-    network.run_for(ms(15_000));
-    assert_eq!(list_convicted_members(&network), [1]);
 }
 
 #[test]

@@ -29,12 +29,12 @@ fn errors_name_the_setting() {
     for (setting, expected) in [
         ("pool_sise = 4", "pool_sise"),
         (
-            "pool_size = 65",
-            "`scheduling.pool_size` is 65, expected 0 to 64",
+            "pool_size = 0",
+            "`scheduling.pool_size` is 0, expected 1 to 512",
         ),
         (
-            "max_live_attempts = 0",
-            "`scheduling.max_live_attempts` is 0",
+            "max_pending_requests = 0",
+            "`scheduling.max_pending_requests` is 0",
         ),
     ] {
         let message = format!("{:#}", load_with_setting(setting).unwrap_err());

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use frostproof_protocol::{
     Hash, Manifest, get_public_key,
-    wire::{CoordinatorToGateway, GatewayToCoordinator},
+    wire::{CoordinatorToGateway, DeclineReason, GatewayToCoordinator},
 };
 use frostproof_provision::dealer::{DealerOptions, Deployment};
 
@@ -50,7 +50,7 @@ fn only_the_gateway_with_the_highest_term_dispatches() {
 }
 
 #[test]
-fn reports_unable_once_and_signs_when_a_tenth_member_connects() {
+fn reports_blocked_once_and_signs_when_a_tenth_member_connects() {
     let mut network = Network::new(create_single_set_config());
     network.start();
     for signer_index in 0..6 {
@@ -58,12 +58,46 @@ fn reports_unable_once_and_signs_when_a_tenth_member_connects() {
     }
     network.submit_requests(0, 1);
     network.run_for(ms(10_000));
-    assert_eq!(
-        (count_unable_messages(&network), network.signed_count),
-        (1, 0)
-    );
+    assert!(matches!(
+        network.gateway_messages[..],
+        [CoordinatorToGateway::Blocked {
+            offline_mask: 0b11_1111,
+            ..
+        }]
+    ));
+    assert_eq!(network.signed_count, 0);
     network.connect_signer(0);
     network.wait_until_signed();
+}
+
+#[test]
+fn blocked_report_names_each_member_and_its_reason() {
+    let mut network = Network::new(create_single_set_config());
+    network.start();
+    network.deliver_input(0, Input::Disconnected(network.get_signer_key(0)));
+    network.set_behavior(1..2, Behavior::Decline);
+    network.set_behavior(2..3, Behavior::PolicyDecline);
+    network.set_behavior(3..6, Behavior::WithholdShares);
+    network.submit_requests(0, 1);
+    network.run_for(ms(10_000));
+    network
+        .gateway_messages
+        .retain(|message| !matches!(message, CoordinatorToGateway::SlowSigners(_)));
+    let [
+        CoordinatorToGateway::Blocked {
+            offline_mask: 0b1,
+            declined_mask: 0b110,
+            silent_mask: 0b11_1000,
+            declines,
+            decline_reasons,
+            ..
+        },
+    ] = &network.gateway_messages[..]
+    else {
+        panic!("unexpected messages {:?}", network.gateway_messages);
+    };
+    assert!(matches!(declines[..], [(2, _)]));
+    assert_eq!(decline_reasons, &[(1, DeclineReason::HookUnavailable)]);
 }
 
 #[test]

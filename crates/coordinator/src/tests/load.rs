@@ -3,7 +3,7 @@
 use frostproof_protocol::{Priority, wire::SignerToCoordinator};
 
 use super::{
-    network::{Cryptography, Network, PREPARE_TIME, create_single_set_config, ms},
+    network::{Cryptography, Network, create_single_set_config, ms},
     scripted_signer::Behavior,
 };
 use crate::{Input, SchedulingConfig};
@@ -26,28 +26,6 @@ fn burst_far_deeper_than_the_pool_takes_few_round_trips() {
     // A commitment that is used twice would be declined.
     assert_eq!(network.get_metrics().declines.get(), 0);
     assert_eq!(network.get_metrics().member_timeouts.get(), 0);
-}
-
-#[test]
-fn packages_wait_for_their_batch_for_at_most_10_ms() {
-    let config = create_single_set_config();
-    let mut network = Network::with_groups(config, 1000, 1000, Cryptography::Modelled);
-    network.start();
-    network.submit_requests(0, 1);
-    let started_at = network.now;
-    network.wait_until_signed();
-    assert_eq!(network.package_send_times, [started_at + PREPARE_TIME]);
-
-    network.package_send_times.clear();
-    let started_at = network.now;
-    for group_index in 0..1000 {
-        network.submit_requests(group_index, 1);
-    }
-    network.wait_until_signed();
-    network.package_send_times.dedup();
-    let first_deadline = started_at + PREPARE_TIME + ms(10);
-    assert_eq!(network.package_send_times[0], first_deadline);
-    assert!(network.package_send_times.len() < 10);
 }
 
 #[test]
@@ -119,7 +97,7 @@ fn saturated_signers_cause_no_retry_storm() {
     network.run_for(ms(3000));
     assert_eq!(
         network.get_metrics().timeout_margin_microseconds.get(),
-        15_000
+        10_000
     );
 }
 

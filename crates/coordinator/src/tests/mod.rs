@@ -2,6 +2,7 @@
 
 mod blame;
 mod config;
+mod covering;
 mod gateway;
 mod handover;
 mod load;

@@ -24,10 +24,10 @@ use super::scripted_signer::{Behavior, INITIAL_POOL_SIZE, MODEL_VALID_SHARE, Scr
 use crate::{
     AttemptKind, Coordinator, Event, ExtraSets, Input, Job, JobResult, Metrics, Output,
     PreparedRound, RoundInput, SchedulingConfig,
-    job::{Outcome, ShareStatus, Work},
+    job::{Outcome, Work},
 };
 
-pub const PREPARE_TIME: Duration = Duration::from_micros(150);
+const PREPARE_TIME: Duration = Duration::from_micros(150);
 const OTHER_JOB_TIME: Duration = Duration::from_micros(50);
 
 pub fn ms(milliseconds: u64) -> Duration {
@@ -407,7 +407,7 @@ impl Network {
             let duration = match job.work {
                 Work::Prepare(..) => PREPARE_TIME,
                 Work::Aggregate(..) => OTHER_JOB_TIME,
-                Work::CheckShares(..) | Work::CheckShareSum(..) => {
+                Work::CheckShares(..) => {
                     let replied_at = self.last_reply_times[&(coordinator_index, job.round_counter)];
                     self.share_check_delays.push(self.now - replied_at);
                     OTHER_JOB_TIME
@@ -417,7 +417,7 @@ impl Network {
                 Cryptography::Real => job.run(),
                 Cryptography::Modelled => self.model_job(job),
             };
-            if let (Cryptography::Real, Outcome::Prepared(round)) =
+            if let (Cryptography::Real, Outcome::Prepared(Ok(round))) =
                 (self.cryptography, &result.outcome)
             {
                 (self.rounds).insert((coordinator_index, result.round_counter), round.clone());
@@ -496,27 +496,20 @@ impl Network {
                     };
                     Arc::new(input.prepare(&header_signer).unwrap())
                 });
-                Outcome::Prepared(Arc::new(PreparedRound {
+                Outcome::Prepared(Ok(Arc::new(PreparedRound {
                     input,
                     ..(**template).clone()
-                }))
+                })))
             }
             Work::Aggregate(_, shares) => {
                 let is_valid = shares.iter().all(|share| *share == MODEL_VALID_SHARE);
                 Outcome::Aggregated(is_valid.then_some(Signature([0; 64])))
             }
-            Work::CheckShareSum(_, envelopes) => Outcome::ShareSumChecked {
-                is_valid: (envelopes.iter())
-                    .all(|(_, envelope)| envelope.body.share.0 == MODEL_VALID_SHARE),
-            },
-            Work::CheckShares(_, envelopes) => Outcome::SharesChecked(
-                (envelopes.iter())
-                    .map(|(_, envelope)| match envelope.body.share.0 {
-                        MODEL_VALID_SHARE => ShareStatus::Valid,
-                        _ => ShareStatus::Malformed,
-                    })
-                    .collect(),
-            ),
+            Work::CheckShares(check) => Outcome::SharesChecked(check.find_culprits(|mask| {
+                check
+                    .iter_envelopes(mask)
+                    .all(|(_, envelope)| envelope.body.share.0 == MODEL_VALID_SHARE)
+            })),
         };
         JobResult {
             round_counter: job.round_counter,

@@ -67,11 +67,11 @@ fn signs_everything_and_frees_all_attempts_after_random_faults() {
     for seed in 0..60 {
         println!("seed {seed}");
         let mut rng = StdRng::seed_from_u64(seed);
-        let extra_sets = [ExtraSets::Never, ExtraSets::Doubtful, ExtraSets::Always];
+        let extra_sets = [ExtraSets::Never, ExtraSets::Adaptive, ExtraSets::Always];
         let config = SchedulingConfig {
-            pool_size: *[0, 1, 8, 64].choose(&mut rng).unwrap(),
+            pool_size: *[1, 2, 8, 64].choose(&mut rng).unwrap(),
             extra_sets: *extra_sets.choose(&mut rng).unwrap(),
-            max_live_attempts: *[1, 20, 1536].choose(&mut rng).unwrap(),
+            max_pending_requests: *[100, 400, 2048].choose(&mut rng).unwrap(),
             ..SchedulingConfig::default()
         };
         let mut network =

@@ -43,6 +43,7 @@ pub struct ScriptedSigner {
     /// Messages are processed after this time. Setting it pauses the signer.
     pub busy_until: Duration,
     pub package_count: usize,
+    pub ignored_ping_tokens: Vec<u64>,
     pub nonces: HashMap<WireCommitment, Nonce>,
     /// `None` replaces the cryptography with constants.
     shares: Option<Vec<SecretShare>>,
@@ -56,6 +57,7 @@ impl ScriptedSigner {
             behavior: Behavior::Honest,
             busy_until: Duration::ZERO,
             package_count: 0,
+            ignored_ping_tokens: Vec::new(),
             nonces: HashMap::new(),
             shares,
         }
@@ -82,6 +84,10 @@ impl ScriptedSigner {
     ) -> Option<SignerToCoordinator> {
         self.package_count += usize::from(package.is_some());
         match (message, self.behavior) {
+            (&CoordinatorToSigner::Ping { token }, Behavior::Silent) => {
+                self.ignored_ping_tokens.push(token);
+                None
+            }
             (CoordinatorToSigner::SignBatch(_), _) => unreachable!("only the driver merges"),
             (_, Behavior::Silent)
             | (CoordinatorToSigner::Sign(_), Behavior::WithholdShares)

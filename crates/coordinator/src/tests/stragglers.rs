@@ -6,7 +6,7 @@ use super::{
     network::{Network, create_single_set_config, ms},
     scripted_signer::Behavior,
 };
-use crate::{AttemptKind, ExtraSets, Input, SchedulingConfig, selection::has_member};
+use crate::{AttemptKind, ExtraSets, Input, SchedulingConfig, member_mask::has_member};
 
 fn start_network(config: SchedulingConfig) -> Network {
     let mut network = Network::new(config);
@@ -29,18 +29,6 @@ fn signs_in_one_round_trip_and_rotates_members() {
             .all(|signer| signer.package_count >= 5)
     );
     assert_eq!(network.get_metrics().share_verifications.get(), 0);
-}
-
-#[test]
-fn signs_in_two_round_trips_without_a_pool() {
-    let mut network = start_network(SchedulingConfig {
-        pool_size: 0,
-        ..create_single_set_config()
-    });
-    network.set_behavior(0..5, Behavior::Silent);
-    let request = network.sign_request();
-    assert_eq!(request.attempt_count, 1);
-    assert!((ms(160)..ms(165)).contains(&request.latency.unwrap()));
 }
 
 #[test]
@@ -227,7 +215,7 @@ fn pause_of_the_coordinator_demotes_no_member() {
 
 #[test]
 fn extra_sets_hide_any_one_distant_straggler() {
-    for (extra_sets, expected_count) in [(ExtraSets::Always, 3), (ExtraSets::Doubtful, 2)] {
+    for (extra_sets, expected_count) in [(ExtraSets::Always, 3), (ExtraSets::Adaptive, 2)] {
         for straggler_index in 5..15 {
             let mut network = Network::new(SchedulingConfig {
                 extra_sets,
@@ -247,7 +235,7 @@ fn extra_sets_hide_any_one_distant_straggler() {
 #[test]
 fn fast_network_gets_no_extra_set() {
     let mut network = Network::new(SchedulingConfig {
-        extra_sets: ExtraSets::Doubtful,
+        extra_sets: ExtraSets::Adaptive,
         ..SchedulingConfig::default()
     });
     network.set_round_trip(0..15, ms(2));
@@ -256,41 +244,45 @@ fn fast_network_gets_no_extra_set() {
 }
 
 #[test]
-fn extra_sets_stop_without_stalls_and_resume_after_one() {
-    let mut network = start_network(SchedulingConfig::default());
-    let sign_after_silence = |network: &mut Network| {
-        network.run_for(ms(3000));
-        network.sign_request().attempt_count
+fn late_pongs_do_not_lengthen_a_running_timeout() {
+    let mut network = Network::new(create_single_set_config());
+    network.set_round_trip(10..15, ms(160));
+    network.start();
+    network.set_behavior(0..1, Behavior::Silent);
+    network.run_for(ms(60_000));
+    let key = network.get_signer_key(0);
+    let offer = SignerToCoordinator::Commitments {
+        commitments: Vec::new(),
+        replaces_pool: false,
     };
-    assert!(sign_after_silence(&mut network) > 1);
-    for _ in 0..200 {
-        sign_after_silence(&mut network);
+    network.deliver_input(0, Input::Signer(key, offer));
+    network.submit_requests(0, 1);
+    network.run_for(ms(1));
+    assert!(has_member(network.list_attempts()[0].1, 0));
+    assert!(network.signers[0].ignored_ping_tokens.len() > 8);
+    for token in network.signers[0].ignored_ping_tokens.clone() {
+        network.deliver_input(0, Input::Signer(key, SignerToCoordinator::Pong { token }));
     }
-    assert_eq!(sign_after_silence(&mut network), 1);
-
-    // Every set has one of these six members.
-    for signer in &mut network.signers[..6] {
-        signer.busy_until = network.now + ms(500);
-    }
-    network.sign_request();
-    assert!(sign_after_silence(&mut network) > 1);
+    network.wait_until_signed();
+    assert!(network.get_max_latency(0..1) < ms(255));
 }
 
 #[test]
-fn selection_prefers_distant_members_that_answered_recently() {
-    let mut network = start_network(create_single_set_config());
-    let mut repeat_count = 0;
-    for _ in 0..50 {
-        network.run_for(ms(3000));
-        network.sign_request();
-        network.run_for(ms(200));
-        network.sign_request();
-        let attempts = network.list_attempts();
-        let [.., first, second] = attempts[..] else {
-            panic!("expected at least 2 attempts");
-        };
-        repeat_count += u32::from(first.1 == second.1);
+fn members_that_pose_as_distant_delay_a_request_by_one_second_at_most() {
+    let mut network = Network::new(create_single_set_config());
+    network.set_round_trip(0..1, ms(30_000));
+    network.start();
+    network.run_for(ms(60_000));
+    for signer_index in 1..5 {
+        network.deliver_input(0, Input::Disconnected(network.get_signer_key(signer_index)));
     }
-    // Two uniformly random sets are equal once in 3,003 pairs.
-    assert!((25..50).contains(&repeat_count), "{repeat_count} repeats");
+    // An honest member is demoted, and then ranks after the distant one.
+    network.set_behavior(5..6, Behavior::Decline);
+    network.submit_requests(0, 1);
+    network.run_for(ms(100));
+    network.set_behavior(5..6, Behavior::Honest);
+    network.submit_requests(0, 1);
+    assert!(has_member(network.list_attempts().pop().unwrap().1, 0));
+    network.run_for(ms(1100));
+    assert!(network.requests[1].latency.is_some());
 }

@@ -291,31 +291,10 @@ fn print_runs(
 fn every_design_signs_the_whole_reference_wave() {
     let deployment = generate_deployment();
     type Change = fn(&mut SchedulingConfig);
-    let designs: [(&str, Change); 12] = [
-        ("two rounds", |config| config.pool_size = 0),
-        ("timeout", |_| {}),
-        ("timeout, margin 5", |config| config.timeout_margin_ms = 5),
-        ("timeout, margin 40", |config| config.timeout_margin_ms = 40),
-        ("timeout, budget 0%", |config| {
-            config.retry_budget_percent = 0
-        }),
-        ("pings 1000 ms", |config| config.ping_interval_ms = 1000),
-        ("pings 250 ms", |config| config.ping_interval_ms = 250),
-        ("three sets", |config| {
-            (config.extra_sets, config.extra_set_rate) = (ExtraSets::Always, 10_000);
-        }),
-        ("doubtful 500", |config| {
-            (config.extra_sets, config.doubt_threshold_ms) = (ExtraSets::Doubtful, 500);
-        }),
-        ("doubtful 1000", |config| {
-            (config.extra_sets, config.doubt_threshold_ms) = (ExtraSets::Doubtful, 1000);
-        }),
-        ("doubtful 2000", |config| {
-            (config.extra_sets, config.doubt_threshold_ms) = (ExtraSets::Doubtful, 2000);
-        }),
-        ("doubtful 4000", |config| {
-            (config.extra_sets, config.doubt_threshold_ms) = (ExtraSets::Doubtful, 4000);
-        }),
+    let designs: [(&str, Change); 3] = [
+        ("never", |_| {}),
+        ("adaptive", |config| config.extra_sets = ExtraSets::Adaptive),
+        ("always", |config| config.extra_sets = ExtraSets::Always),
     ];
     println!("{HEADER}");
     for (name, change) in designs {

@@ -2,8 +2,6 @@
 
 use std::hint::black_box;
 
-use curve25519_dalek::edwards::CompressedEdwardsY;
-use curve25519_dalek::traits::VartimeMultiscalarMul;
 use curve25519_dalek::{EdwardsPoint, Scalar};
 
 use crate::commitment::decode_points;
@@ -232,51 +230,33 @@ impl Round {
         Ok(signature)
     }
 
-    /// Returns whether `share` is valid for the participant at `index` of the commitment list.
-    pub fn verify_share(&self, index: usize, verifying_share: &[u8; 32], share: &[u8; 32]) -> bool {
-        let (Some(key), Ok(share)) = (
-            get_backend().decode_key(verifying_share),
-            decode_scalar(share, "share"),
-        ) else {
-            return false;
-        };
-        index < self.identifiers.len() && {
-            let coefficient = lagrange::compute_coefficient(&self.identifiers, index);
-            self.verify_share_equation(index, &key, &(self.challenge * coefficient), &share)
-        }
-    }
-
-    /// Returns whether `shares` have the sum that valid ones have. `absent_participants` lists the
-    /// index and the verifying share of each participant that has no share in `shares`.
+    /// Returns whether shares have the sum that valid ones have. Each entry is a participant's index
+    /// in the commitment list, its verifying share, and its signature share.
     ///
-    /// The share equations of all participants add up to the signature's equation, so this subtracts
-    /// those of the absent ones from it. The cost is at most that of verifying their shares. As in
-    /// `aggregate`, invalid shares that cancel are not detected.
-    pub fn verify_share_sum(
-        &self,
-        shares: &[[u8; 32]],
-        absent_participants: &[(usize, [u8; 32])],
-    ) -> bool {
-        let mut terms = vec![
-            (Scalar::ONE, self.group_commitment),
-            (self.challenge, self.group_key),
-        ];
-        for &(index, verifying_share) in absent_participants {
-            let Some(&[hiding, binding]) = self.encoded_commitments.get(index) else {
+    /// This adds up their share equations, and costs about as much as one of them. As in `aggregate`,
+    /// invalid shares that cancel are not detected.
+    pub fn verify_share_sum(&self, entries: &[(usize, [u8; 32], [u8; 32])]) -> bool {
+        let backend = get_backend();
+        let (keys, shares): (Vec<_>, Vec<_>) =
+            entries.iter().map(|entry| (entry.1, entry.2)).unzip();
+        // A group commitment adds the first point of each pair to a multiple of the second.
+        let (mut pairs, mut factors) = (Vec::new(), Vec::new());
+        for (&(index, ..), key) in entries.iter().zip(backend.decode_wire_points(&keys)) {
+            let (Some(commitment), Ok(key_times_8)) = (self.commitments.get(index), key) else {
                 return false;
             };
-            let coefficient = lagrange::compute_coefficient(&self.identifiers, index);
-            terms.extend([
-                (-Scalar::ONE, hiding),
-                (-self.binding_factors[index], binding),
-                (-self.challenge * coefficient, verifying_share),
+            let weight = self.challenge * lagrange::compute_coefficient(&self.identifiers, index);
+            pairs.extend([*commitment, [key_times_8; 2]]);
+            factors.extend([
+                self.binding_factors[index],
+                weight.div_by_2().div_by_2().div_by_2() - Scalar::ONE,
             ]);
         }
-        let expected_point = EdwardsPoint::optional_multiscalar_mul(
-            terms.iter().map(|term| term.0),
-            (terms.iter()).map(|term| CompressedEdwardsY(term.1).decompress()),
-        );
-        sum_shares(shares).is_ok_and(|sum| expected_point == Some(EdwardsPoint::mul_base(&sum)))
+        entries.is_empty()
+            || sum_shares(&shares).is_ok_and(|sum| {
+                let expected = backend.compute_group_commitment(&pairs, &factors, 0).point;
+                backend.encode_point(&expected) == EdwardsPoint::mul_base(&sum).compress().0
+            })
     }
 
     fn verify_share_equation(

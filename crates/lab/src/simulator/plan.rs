@@ -58,12 +58,12 @@ impl Plan {
                 ..DealerOptions::default()
             },
             scheduling: SchedulingConfig {
-                pool_size: choose_item(rng, &[0, 1, 2, 2, 2, 8]),
+                pool_size: choose_item(rng, &[1, 1, 2, 2, 2, 8]),
                 extra_sets: choose_item(
                     rng,
-                    &[ExtraSets::Never, ExtraSets::Doubtful, ExtraSets::Always],
+                    &[ExtraSets::Never, ExtraSets::Adaptive, ExtraSets::Always],
                 ),
-                max_live_attempts: choose_item(rng, &[2, 1536, 1536, 1536]),
+                max_pending_requests: choose_item(rng, &[2, 2048, 2048, 2048]),
                 ..SchedulingConfig::default()
             },
             initial_pool_size: NonZeroU16::new(choose_item(rng, &[1, 2, 2, 4, 16]))

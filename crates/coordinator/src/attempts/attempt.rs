@@ -1,0 +1,120 @@
+//! One attempt: prepared, sent, answered, and then aggregated or checked.
+//!
+//! As in ROAST, a timeout cancels nothing. It only ends the attempt's *live* state, in which its
+//! request starts no other attempt.
+
+use std::{sync::Arc, time::Duration};
+
+use frostproof_flow::Cost;
+use frostproof_protocol::{MemberIndex, ShareEnvelope, Signed};
+
+use crate::{
+    PreparedRound,
+    job::MemberEnvelope,
+    member_mask::{build_mask, has_member},
+};
+
+/// How long an attempt waits for late shares and for its checks, after its last timeout. Nonces
+/// that a signer has replaced stay valid for as long.
+const RETENTION_TIME: Duration = Duration::from_secs(10);
+
+pub struct Slot {
+    pub member: MemberIndex,
+    pub signer_index: usize,
+    /// Fixed at the member's selection, so that the member cannot lengthen it.
+    pub timeout: Duration,
+    /// The expected time for the payload, and for the packages before this one.
+    pub queue_time: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Aggregation {
+    NotStarted,
+    Running,
+    Failed,
+}
+
+pub struct Attempt {
+    pub request_serial: u64,
+    pub summary_index: usize,
+    pub group_index: usize,
+    pub cost: Cost,
+    /// In ascending member index.
+    pub slots: Vec<Slot>,
+    /// `None` until the package is sent.
+    pub prepared: Option<Arc<PreparedRound>>,
+    pub sent_at: Duration,
+    pub is_live: bool,
+    pub aggregation: Aggregation,
+    /// The members that have neither replied nor disconnected.
+    pub pending_mask: u64,
+    /// The members that missed their timeout.
+    pub late_mask: u64,
+    /// The members whose shares have arrived and have no verdict.
+    pub unchecked_mask: u64,
+    /// A share has been found invalid, or was skipped as a known cheater's.
+    pub has_culprit: bool,
+    pub envelopes: Vec<MemberEnvelope>,
+}
+
+impl Attempt {
+    pub fn get_slot(&self, member: MemberIndex) -> &Slot {
+        (self.slots.iter().find(|slot| slot.member == member)).expect("the member was selected")
+    }
+
+    pub fn find_pending_member(&self, signer_index: usize) -> Option<MemberIndex> {
+        (self
+            .iter_slots(self.pending_mask)
+            .find(|slot| slot.signer_index == signer_index))
+        .map(|slot| slot.member)
+    }
+
+    pub fn iter_slots(&self, mask: u64) -> impl Iterator<Item = &Slot> {
+        self.slots
+            .iter()
+            .filter(move |slot| has_member(mask, slot.member))
+    }
+
+    /// Returns the pending members whose timeout has not been handled.
+    pub fn get_awaited_mask(&self) -> u64 {
+        self.pending_mask & !self.late_mask
+    }
+
+    pub fn compute_timed_out_mask(&self, now: Duration) -> u64 {
+        let slots = self.iter_slots(self.get_awaited_mask());
+        build_mask(
+            slots
+                .filter(|slot| self.sent_at + slot.timeout <= now)
+                .map(|slot| slot.member),
+        )
+    }
+
+    /// Returns false for an envelope of another package or member, which counts as silence (B4).
+    pub fn try_add_envelope(
+        &mut self,
+        member: MemberIndex,
+        envelope: Signed<ShareEnvelope>,
+    ) -> bool {
+        assert!(has_member(self.pending_mask, member));
+        let is_matching = self.prepared.as_ref().is_some_and(|prepared| {
+            envelope.body.package_hash == prepared.header.body.package_hash
+                && envelope.body.identifier == prepared.input.get_member(member).identifier
+        });
+        if is_matching {
+            self.envelopes.push((member, envelope));
+            self.unchecked_mask |= 1 << member;
+        }
+        is_matching
+    }
+
+    /// Returns the next member's timeout, or else the end of the retention.
+    pub(super) fn get_deadline(&self) -> Option<Duration> {
+        self.prepared.as_ref()?;
+        let iter_timeouts = |mask| self.iter_slots(mask).map(|slot| slot.timeout);
+        let timeout = iter_timeouts(self.get_awaited_mask()).min();
+        Some(
+            self.sent_at
+                + timeout.or_else(|| Some(iter_timeouts(u64::MAX).max()? + RETENTION_TIME))?,
+        )
+    }
+}

@@ -1,0 +1,155 @@
+//! The attempts in memory, by round counter, with their timers.
+
+mod attempt;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::{Index, IndexMut},
+    time::Duration,
+};
+
+use frostproof_flow::{Cost, Timers};
+
+pub use self::attempt::{Aggregation, Attempt, Slot};
+use crate::covering::MAX_SET_COUNT;
+
+/// A package's cost is about its size in memory. Above this, attempts that are not live are
+/// forgotten early.
+const MAX_RETAINED_COST: Cost = 256 << 20;
+
+/// The state of all attempts of one request.
+#[derive(Default)]
+pub struct Progress {
+    pub is_live: bool,
+    /// Some member's timeout is still running.
+    pub is_awaiting_reply: bool,
+    pub overdue_mask: u64,
+    /// The members with `MAX_SET_COUNT` shares that are pending or unchecked. Any of them may be a
+    /// cheater, and P4 allows a cheater no further attempt.
+    pub unverified_mask: u64,
+}
+
+#[derive(Default)]
+pub struct Attempts {
+    attempts: BTreeMap<u64, Box<Attempt>>,
+    /// The request serial number and the round counter of each attempt.
+    by_request: BTreeSet<(u64, u64)>,
+    next_round_counter: u64,
+    total_cost: Cost,
+    timers: Timers<u64>,
+    /// No timer fires before this.
+    resume_at: Duration,
+}
+
+impl Index<u64> for Attempts {
+    type Output = Attempt;
+
+    fn index(&self, round_counter: u64) -> &Attempt {
+        &self.attempts[&round_counter]
+    }
+}
+
+impl IndexMut<u64> for Attempts {
+    fn index_mut(&mut self, round_counter: u64) -> &mut Attempt {
+        self.get_mut(round_counter)
+            .expect("the attempt is retained")
+    }
+}
+
+impl Attempts {
+    pub fn len(&self) -> usize {
+        self.attempts.len()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (u64, &Attempt)> {
+        self.attempts
+            .iter()
+            .map(|(counter, attempt)| (*counter, &**attempt))
+    }
+
+    pub fn get_mut(&mut self, round_counter: u64) -> Option<&mut Attempt> {
+        Some(self.attempts.get_mut(&round_counter)?)
+    }
+
+    /// Returns the attempt's round counter, which no other attempt of this process has.
+    pub fn insert(&mut self, attempt: Attempt) -> u64 {
+        let round_counter = self.next_round_counter;
+        self.next_round_counter += 1;
+        self.total_cost += attempt.cost;
+        self.by_request
+            .insert((attempt.request_serial, round_counter));
+        self.attempts.insert(round_counter, Box::new(attempt));
+        round_counter
+    }
+
+    pub fn remove(&mut self, round_counter: u64) -> Box<Attempt> {
+        let attempt = self
+            .attempts
+            .remove(&round_counter)
+            .expect("the attempt is retained");
+        assert!(
+            self.by_request
+                .remove(&(attempt.request_serial, round_counter))
+        );
+        self.total_cost -= attempt.cost;
+        assert_eq!(self.attempts.is_empty(), self.total_cost == 0);
+        self.timers.cancel(round_counter);
+        attempt
+    }
+
+    pub fn iter_round_counters(&self, request_serial: u64) -> impl Iterator<Item = u64> {
+        (self
+            .by_request
+            .range((request_serial, 0)..=(request_serial, u64::MAX)))
+        .map(|entry| entry.1)
+    }
+
+    pub fn compute_progress(&self, request_serial: u64) -> Progress {
+        let mut progress = Progress::default();
+        // Entry i has the members that are unverified in more than i attempts.
+        let mut masks = [0; MAX_SET_COUNT];
+        for attempt in self
+            .iter_round_counters(request_serial)
+            .map(|counter| &self[counter])
+        {
+            progress.is_live |= attempt.is_live;
+            progress.is_awaiting_reply |= attempt.get_awaited_mask() != 0;
+            progress.overdue_mask |= attempt.pending_mask & attempt.late_mask;
+            let mut carry_mask = attempt.pending_mask | attempt.unchecked_mask;
+            for mask in &mut masks {
+                (*mask, carry_mask) = (*mask | carry_mask, *mask & carry_mask);
+            }
+        }
+        progress.unverified_mask = masks[MAX_SET_COUNT - 1];
+        progress
+    }
+
+    /// Returns the oldest attempt that is not live, if the attempts take too much memory.
+    pub fn find_evictable(&self) -> Option<u64> {
+        (self
+            .iter()
+            .take_while(|_| self.total_cost > MAX_RETAINED_COST))
+        .find(|(_, attempt)| !attempt.is_live)
+        .map(|(round_counter, _)| round_counter)
+    }
+
+    /// Call it after the attempt was sent, and after each reply or timeout.
+    pub fn update_timer(&mut self, round_counter: u64) {
+        self.timers
+            .set_or_cancel(round_counter, self[round_counter].get_deadline());
+    }
+
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        Some(self.timers.get_next_deadline()?.max(self.resume_at))
+    }
+
+    /// Returns an attempt whose deadline has passed. A timer that fires late shows that the
+    /// coordinator itself was not running, so the replies in its sockets get `margin` to be read.
+    pub fn pop_expired(&mut self, now: Duration, margin: Duration) -> Option<u64> {
+        let deadline = self.timers.get_next_deadline()?;
+        if deadline > self.resume_at && now > deadline + margin / 2 {
+            self.resume_at = now + margin;
+        }
+        (now >= self.resume_at).then(|| self.timers.pop_expired(now))?
+    }
+}

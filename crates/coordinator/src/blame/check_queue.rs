@@ -1,0 +1,91 @@
+//! Attempts whose shares wait for a check. A token bucket bounds what cheaters can make that cost.
+
+use std::{collections::HashMap, time::Duration};
+
+use frostproof_flow::{FairQueue, ROUND_COST};
+use frostproof_node::TokenBucket;
+
+/// With their judgements, this many equations take about a tenth of a core.
+const EQUATIONS_PER_SECOND: f64 = 600.0;
+
+/// In order of priority.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Urgency {
+    /// No retry can avoid the culprit before the check.
+    Retry,
+    /// The check will probably yield evidence.
+    Evidence,
+    /// A cheater could hide behind a silent or declining accomplice, or behind another cheater.
+    Background,
+}
+
+pub struct CheckQueue {
+    /// Round counters, by urgency and group index.
+    queues: [FairQueue<usize, u64>; 3],
+    /// The urgency and the group index of each queued round.
+    entries: HashMap<u64, (Urgency, usize)>,
+    /// One check runs at a time, so that each knows the suspects that the last one found.
+    is_running: bool,
+    budget: TokenBucket,
+}
+
+impl Default for CheckQueue {
+    fn default() -> Self {
+        Self {
+            queues: Default::default(),
+            entries: HashMap::new(),
+            is_running: false,
+            budget: TokenBucket::new(EQUATIONS_PER_SECOND, EQUATIONS_PER_SECOND / 2.0),
+        }
+    }
+}
+
+impl CheckQueue {
+    /// Queues the round, unless it is queued with at least this urgency.
+    pub fn push(&mut self, round_counter: u64, group_index: usize, urgency: Urgency) {
+        if self
+            .entries
+            .get(&round_counter)
+            .is_none_or(|entry| urgency < entry.0)
+        {
+            self.remove(round_counter);
+            self.entries.insert(round_counter, (urgency, group_index));
+            self.queues[urgency as usize].push_sorted(group_index, round_counter, ROUND_COST);
+        }
+    }
+
+    pub fn remove(&mut self, round_counter: u64) {
+        if let Some((urgency, group_index)) = self.entries.remove(&round_counter) {
+            self.queues[urgency as usize].remove_sorted(&group_index, &round_counter);
+        }
+    }
+
+    /// Returns when the budget allows the next check. Background checks leave half of the burst.
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        let index = self
+            .queues
+            .iter()
+            .position(FairQueue::is_ready)
+            .filter(|_| !self.is_running)?;
+        let is_background = index == Urgency::Background as usize;
+        Some(self.budget.get_refill_time(if is_background {
+            EQUATIONS_PER_SECOND / 4.0
+        } else {
+            1.0
+        }))
+    }
+
+    /// Returns the round to check now. Follow with [`Self::finish_check`].
+    pub fn start_check(&mut self, now: Duration) -> Option<u64> {
+        self.get_next_timeout().filter(|time| *time <= now)?;
+        let (_, round_counter) = self.queues.iter_mut().find_map(FairQueue::pop)?;
+        assert!(self.entries.remove(&round_counter).is_some());
+        self.is_running = true;
+        Some(round_counter)
+    }
+
+    pub fn finish_check(&mut self, now: Duration, equation_count: u32) {
+        assert!(std::mem::take(&mut self.is_running));
+        self.budget.add_tokens(now, -f64::from(equation_count));
+    }
+}

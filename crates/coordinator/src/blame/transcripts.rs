@@ -1,0 +1,145 @@
+//! Reports of invalid shares, which are sent until the leader acknowledges them.
+
+use std::{collections::HashMap, time::Duration};
+
+use frostproof_flow::{Cost, FairQueue, Timers, compute_cost};
+use frostproof_protocol::{Hash, Identifier, MemberIndex, ShareEnvelope, Signed, Transcript};
+
+use crate::PreparedRound;
+
+/// Several times what a leader needs to judge and commit a report. For this long, further shares
+/// of the reported member in that group would add nothing.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+/// With one more transcript of the largest size, this fits the send queue of a link.
+const WINDOW: Cost = 16 << 20;
+/// Beyond this, a report is dropped. Its member stays the last choice of this coordinator.
+const MAX_QUEUED_COST: Cost = 16 * WINDOW;
+
+#[derive(Default)]
+pub struct Transcripts {
+    /// By package hash.
+    transcripts: HashMap<Hash, Transcript>,
+    /// Package hashes by descriptor hash. Each transcript is either here or in `in_flight`.
+    queue: FairQueue<Hash, Hash>,
+    in_flight: Timers<Hash>,
+    in_flight_cost: Cost,
+    /// By descriptor hash and member index.
+    recent_reports: Timers<(Hash, MemberIndex)>,
+}
+
+fn get_cost(transcript: &Transcript) -> Cost {
+    compute_cost(transcript.package.message.len())
+}
+
+impl Transcripts {
+    pub fn is_recently_reported(&self, descriptor_hash: Hash, member: MemberIndex) -> bool {
+        self.recent_reports.contains(&(descriptor_hash, member))
+    }
+
+    pub fn add_envelope(
+        &mut self,
+        now: Duration,
+        prepared: &PreparedRound,
+        member: MemberIndex,
+        envelope: Signed<ShareEnvelope>,
+    ) {
+        self.recent_reports.set(
+            (prepared.package.descriptor_hash, member),
+            now + REPORT_TIMEOUT,
+        );
+        if self.queue.get_total_cost() < MAX_QUEUED_COST {
+            let earlier = self.remove_transcript(prepared.header.body.package_hash);
+            let envelopes = earlier
+                .into_iter()
+                .flat_map(|transcript| transcript.envelopes);
+            self.queue_transcript(Transcript {
+                header: prepared.header,
+                package: prepared.package.clone(),
+                envelopes: envelopes.chain([envelope]).collect(),
+            });
+        }
+    }
+
+    /// Returns whether no envelope of the transcript remains unacknowledged.
+    pub fn acknowledge_envelopes(
+        &mut self,
+        package_hash: Hash,
+        identifiers: &[Identifier],
+    ) -> bool {
+        if let Some(transcript) = self.transcripts.get_mut(&package_hash) {
+            transcript
+                .envelopes
+                .retain(|item| !identifiers.contains(&item.body.identifier));
+            if !transcript.envelopes.is_empty() {
+                return false;
+            }
+        }
+        self.remove_transcript(package_hash);
+        true
+    }
+
+    /// Returns the next transcript to send, if the window has room.
+    pub fn poll_transcript(&mut self, now: Duration) -> Option<Transcript> {
+        if self.in_flight_cost >= WINDOW {
+            return None;
+        }
+        let (_, package_hash) = self.queue.pop()?;
+        let transcript = self.transcripts[&package_hash].clone();
+        self.in_flight_cost += get_cost(&transcript);
+        // A full window takes about as long again to transfer.
+        let timeout = REPORT_TIMEOUT.mul_f64(1.0 + self.in_flight_cost as f64 / WINDOW as f64);
+        self.in_flight.set(package_hash, now + timeout);
+        Some(transcript)
+    }
+
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        (self.in_flight.get_next_deadline().into_iter())
+            .chain(self.recent_reports.get_next_deadline())
+            .min()
+    }
+
+    pub fn handle_timeout(&mut self, now: Duration) {
+        while self.recent_reports.pop_expired(now).is_some() {}
+        self.requeue_in_flight(now);
+    }
+
+    pub fn handle_new_leader(&mut self) {
+        self.requeue_in_flight(Duration::MAX);
+        assert_eq!(self.in_flight_cost, 0);
+    }
+
+    fn requeue_in_flight(&mut self, until: Duration) {
+        while let Some(package_hash) = self.in_flight.pop_expired(until) {
+            let transcript = self
+                .transcripts
+                .remove(&package_hash)
+                .expect("a timer has its transcript");
+            self.in_flight_cost -= get_cost(&transcript);
+            self.queue_transcript(transcript);
+        }
+    }
+
+    fn queue_transcript(&mut self, transcript: Transcript) {
+        let package_hash = transcript.header.body.package_hash;
+        self.queue.push_back(
+            transcript.package.descriptor_hash,
+            package_hash,
+            get_cost(&transcript),
+        );
+        assert!(self.transcripts.insert(package_hash, transcript).is_none());
+    }
+
+    fn remove_transcript(&mut self, package_hash: Hash) -> Option<Transcript> {
+        let transcript = self.transcripts.remove(&package_hash)?;
+        if self.in_flight.contains(&package_hash) {
+            self.in_flight.cancel(package_hash);
+            self.in_flight_cost -= get_cost(&transcript);
+        } else {
+            self.queue
+                .remove_items(&transcript.package.descriptor_hash, |hash| {
+                    *hash == package_hash
+                });
+        }
+        Some(transcript)
+    }
+}

@@ -1,0 +1,185 @@
+//! Checks the shares of attempts that have failed or stalled, and reports the invalid ones.
+
+use std::time::Duration;
+
+use super::Coordinator;
+use crate::{
+    Event, Job, Output,
+    attempts::{Aggregation, Attempt},
+    blame::{Culprit, Findings, ShareCheck, Urgency},
+    failure::Failure,
+    job::Work,
+    member_mask::{build_mask, has_member, iter_members},
+};
+
+impl Coordinator {
+    /// A known suspect most likely explains an invalid signature, so the request retries without it
+    /// at once. The budget then goes first to the attempts that have an unknown culprit.
+    pub(super) fn triage_failed_attempt(&mut self, now: Duration, round_counter: u64) {
+        let attempt = &self.attempts[round_counter];
+        let suspect_mask = self.compute_suspect_mask(attempt);
+        let is_explained = suspect_mask != 0 || attempt.has_culprit;
+        for member in iter_members(suspect_mask) {
+            self.fail_member(now, round_counter, member, Failure::SuspectedShare);
+        }
+        self.checks.remove(round_counter);
+        self.queue_check(
+            round_counter,
+            if is_explained {
+                Urgency::Background
+            } else {
+                Urgency::Retry
+            },
+        );
+        self.advance_attempt(round_counter);
+    }
+
+    /// A suspect's share that may yield new evidence raises `urgency`.
+    pub(super) fn queue_check(&mut self, round_counter: u64, mut urgency: Urgency) {
+        let attempt = &self.attempts[round_counter];
+        if self.compute_suspect_mask(attempt) & !self.compute_reported_mask(attempt) != 0 {
+            urgency = urgency.min(Urgency::Evidence);
+        }
+        if attempt.unchecked_mask != 0 {
+            self.checks
+                .push(round_counter, attempt.group_index, urgency);
+        }
+    }
+
+    /// P4: the request's next attempt needs members whose earlier shares must first prove valid.
+    pub(super) fn expedite_checks(&mut self, request_serial: u64) {
+        for round_counter in Vec::from_iter(self.attempts.iter_round_counters(request_serial)) {
+            self.queue_check(round_counter, Urgency::Retry);
+        }
+    }
+
+    pub(super) fn start_check(&mut self, now: Duration) {
+        let Some(round_counter) = self.checks.start_check(now) else {
+            return;
+        };
+        let attempt = &self.attempts[round_counter];
+        let (suspect_mask, reported_mask) = (
+            self.compute_suspect_mask(attempt),
+            self.compute_reported_mask(attempt),
+        );
+        let attempt = &mut self.attempts[round_counter];
+        attempt.unchecked_mask &= !reported_mask;
+        attempt.has_culprit |= reported_mask != 0;
+        let work = Work::CheckShares(ShareCheck {
+            prepared: attempt
+                .prepared
+                .clone()
+                .expect("only a sent package has shares"),
+            envelopes: attempt.envelopes.clone(),
+            mask: attempt.unchecked_mask,
+            suspect_mask,
+            is_sum_invalid: attempt.aggregation == Aggregation::Failed && !attempt.has_culprit,
+        });
+        self.jobs.push_back(Job {
+            round_counter,
+            work,
+        });
+    }
+
+    pub(super) fn handle_findings(
+        &mut self,
+        now: Duration,
+        round_counter: u64,
+        findings: Findings,
+    ) {
+        self.checks.finish_check(now, findings.equation_count);
+        self.metrics
+            .share_verifications
+            .inc_by(findings.equation_count.into());
+        let has_new_suspect = self.report_culprits(now, &findings);
+        if let Some(attempt) = self.attempts.get_mut(round_counter) {
+            attempt.unchecked_mask &= !findings.checked_mask;
+            attempt.has_culprit |= !findings.culprits.is_empty();
+            if attempt.unchecked_mask == 0 {
+                self.checks.remove(round_counter);
+            }
+            for (member, culprit) in findings.culprits {
+                let failure = match culprit {
+                    Culprit::Malformed => Failure::MalformedEnvelope,
+                    Culprit::Proven(_) => Failure::InvalidShare,
+                };
+                self.fail_member(now, round_counter, member, failure);
+            }
+            self.advance_attempt(round_counter);
+        }
+        if has_new_suspect {
+            let explained = self.attempts.iter().filter(|(_, attempt)| {
+                attempt.is_live
+                    && attempt.aggregation == Aggregation::Failed
+                    && self.compute_suspect_mask(attempt) != 0
+            });
+            for round_counter in Vec::from_iter(explained.map(|entry| entry.0)) {
+                self.triage_failed_attempt(now, round_counter);
+            }
+        }
+    }
+
+    /// Updates the signers' records and the transcripts. Returns whether there is a new suspect.
+    fn report_culprits(&mut self, now: Duration, findings: &Findings) -> bool {
+        let (prepared, package) = (&findings.prepared, &findings.prepared.package);
+        let group = &self.groups[self
+            .groups
+            .find_index(&prepared.input.group.descriptor_hash)
+            .expect("no group is removed")];
+        let culprit_mask = build_mask(findings.culprits.iter().map(|entry| entry.0));
+        let mut has_new_suspect = false;
+        for member in iter_members(findings.checked_mask) {
+            let signer = &mut self.signers[group.get_signer_index(member)];
+            has_new_suspect |= has_member(culprit_mask, member) && !signer.is_suspect();
+            signer.has_failed_check = has_member(culprit_mask, member);
+        }
+        for (_, culprit) in &findings.culprits {
+            let Culprit::Proven(conviction) = culprit else {
+                continue;
+            };
+            let (member, envelope) = (conviction.0.get_accused_index(), conviction.1);
+            tracing::warn!(
+                group = %group.group.get_id(),
+                signer = %group.group.member_names[usize::from(member)],
+                request_id = %package.request_id,
+                "a member signed an invalid share"
+            );
+            let package_hash = prepared.header.body.package_hash;
+            self.metrics.invalid_shares.inc();
+            self.signers.mark_cheater(group.get_signer_index(member));
+            self.transcripts
+                .add_envelope(now, prepared, member, envelope);
+            self.holds
+                .add_hold(now, package_hash, package.request_id, true);
+            self.outputs
+                .push_back(Output::Event(Event::InvalidShareObserved {
+                    request_id: package.request_id,
+                    descriptor_hash: package.descriptor_hash,
+                    round_id: package.round_id,
+                    package_hash,
+                    member,
+                }));
+        }
+        has_new_suspect
+    }
+
+    fn compute_suspect_mask(&self, attempt: &Attempt) -> u64 {
+        let slots = attempt.iter_slots(attempt.unchecked_mask);
+        build_mask(
+            slots
+                .filter(|slot| self.signers[slot.signer_index].is_suspect())
+                .map(|slot| slot.member),
+        )
+    }
+
+    /// Returns the members with an unchecked share against whom another proof would add nothing now.
+    fn compute_reported_mask(&self, attempt: &Attempt) -> u64 {
+        let group = &self.groups[attempt.group_index];
+        build_mask(iter_members(attempt.unchecked_mask).filter(|member| {
+            has_member(group.excluded_mask, *member)
+                || self
+                    .transcripts
+                    .is_recently_reported(group.group.descriptor_hash, *member)
+        }))
+    }
+}

@@ -1,0 +1,144 @@
+//! The gateway leader's messages, and the periodic reports to the gateways.
+
+use std::time::Duration;
+
+use frostproof_protocol::{
+    Hash, PublicKey,
+    wire::{CoordinatorToGateway, Dispatch, GatewayToCoordinator},
+};
+
+use super::Coordinator;
+
+impl Coordinator {
+    pub(super) fn handle_gateway_message(
+        &mut self,
+        now: Duration,
+        key: PublicKey,
+        message: GatewayToCoordinator,
+    ) {
+        match message {
+            GatewayToCoordinator::Leader { term } => {
+                if self.is_gateway(&key) && self.gateways.accept_leader(key, term) {
+                    self.send_status(now);
+                    self.gateways.send_handover(now, self.requests.list_ids());
+                    self.transcripts.handle_new_leader();
+                }
+            }
+            _ if self.gateways.get_leader() != Some(key) => {}
+            GatewayToCoordinator::Dispatch(dispatch) => self.handle_dispatch(now, *dispatch),
+            GatewayToCoordinator::Cancel { request_id } => {
+                if let Some(serial) = self.requests.find_serial(&request_id) {
+                    self.requests.remove(serial);
+                }
+            }
+            GatewayToCoordinator::CaseOpened {
+                case_id,
+                descriptor_hash,
+                accused,
+                request_id,
+            } => {
+                if let Some(signer_index) = self.groups.find_signer_index(&descriptor_hash, accused)
+                {
+                    self.signers.mark_cheater(signer_index);
+                }
+                self.holds.add_hold(now, case_id, request_id, false);
+            }
+            GatewayToCoordinator::CaseClosed { case_id } => self.release_hold(case_id),
+            GatewayToCoordinator::Excluded {
+                descriptor_hash,
+                member,
+            } => {
+                self.groups
+                    .exclude_member(descriptor_hash, member, &mut self.signers);
+            }
+            GatewayToCoordinator::Banned { coordinator_key } => {
+                if coordinator_key == self.identity.public_key && !self.identity.is_banned {
+                    tracing::error!("this coordinator's key is banned for equivocation");
+                    self.identity.is_banned = true;
+                    self.requests.clear();
+                }
+            }
+            GatewayToCoordinator::TranscriptAcknowledged {
+                package_hash,
+                identifiers,
+            } => {
+                if self
+                    .transcripts
+                    .acknowledge_envelopes(package_hash, &identifiers)
+                {
+                    self.release_hold(package_hash);
+                }
+            }
+        }
+    }
+
+    fn handle_dispatch(&mut self, now: Duration, dispatch: Dispatch) {
+        if self.requests.try_repeat(&dispatch) || self.gateways.resend_result(&dispatch) {
+            return;
+        }
+        let request_id = dispatch.request_id;
+        if let Some(group_index) = self.groups.find_index(&dispatch.descriptor_hash)
+            && !self.identity.is_banned
+            && self.requests.try_insert(now, dispatch, group_index)
+        {
+            self.refill_pools(now, group_index);
+        } else {
+            self.metrics.unable_requests.inc();
+            self.gateways
+                .send_to_leader(CoordinatorToGateway::Unable { request_id });
+        }
+    }
+
+    pub(super) fn release_hold(&mut self, id: Hash) {
+        if let Some(request_id) = self.holds.remove_hold(id)
+            && let Some(serial) = self.requests.find_serial(&request_id)
+        {
+            self.requests.enqueue(serial);
+        }
+    }
+
+    pub(super) fn send_transcripts(&mut self, now: Duration) {
+        while let Some(transcript) = self.transcripts.poll_transcript(now) {
+            self.gateways
+                .send_to_leader(CoordinatorToGateway::Transcript(Box::new(transcript)));
+        }
+    }
+
+    pub(super) fn send_status(&mut self, now: Duration) {
+        let Self {
+            gateways,
+            signers,
+            attempts,
+            requests,
+            metrics,
+            ..
+        } = self;
+        let is_working = signers.check_reachability(now) && !self.identity.is_banned;
+        gateways.send_status(now, signers.get_ready_count() * u32::from(is_working));
+        if gateways.is_handover_expired(now) {
+            requests.clear();
+        }
+        metrics
+            .has_leader
+            .set(gateways.get_leader().is_some().into());
+        metrics.ready_signers.set(signers.get_ready_count().into());
+        metrics.pending_requests.set(requests.len() as i64);
+        metrics.retained_attempts.set(attempts.len() as i64);
+        metrics
+            .queueing_delay_microseconds
+            .set(signers.get_queueing_delay().as_micros() as i64);
+        metrics
+            .timeout_margin_microseconds
+            .set(signers.get_timeout_margin().as_micros() as i64);
+        if gateways.is_report_due(now) {
+            gateways.send_slow_signers(now, signers.list_slow_signers());
+            metrics.demoted_signers.set(signers.count_demoted() as i64);
+            metrics.live_attempts.set(
+                attempts
+                    .iter()
+                    .filter(|(_, attempt)| attempt.is_live)
+                    .count() as i64,
+            );
+        }
+    }
+}

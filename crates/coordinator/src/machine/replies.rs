@@ -1,0 +1,282 @@
+//! Advances an attempt on each reply, timeout and disconnect of its members.
+
+use std::time::Duration;
+
+use frostproof_protocol::{
+    MemberIndex, Signature,
+    wire::{CoordinatorToGateway, RoundOutcome, SignerToCoordinator},
+};
+
+use super::Coordinator;
+use crate::{
+    Job, Output,
+    attempts::Aggregation,
+    blame::Urgency,
+    failure::Failure,
+    job::Work,
+    member_mask::{has_member, iter_members},
+};
+
+impl Coordinator {
+    pub(super) fn handle_signer_message(
+        &mut self,
+        now: Duration,
+        signer_index: usize,
+        message: SignerToCoordinator,
+    ) {
+        if !self.signers.record_message(now, signer_index) {
+            return;
+        }
+        let unsolicited_bytes = match message {
+            SignerToCoordinator::Pong { token } => {
+                (!self.signers.handle_pong(now, signer_index, token)).then_some(0)
+            }
+            SignerToCoordinator::Commitments {
+                commitments,
+                replaces_pool,
+            } => {
+                let size_bytes = size_of_val(&commitments[..]);
+                if self
+                    .signers
+                    .handle_offer(now, signer_index, commitments, replaces_pool)
+                {
+                    self.requests.enqueue_blocked(|group_index| {
+                        self.groups[group_index]
+                            .iter_members()
+                            .any(|entry| entry.1 == signer_index)
+                    });
+                }
+                Some(size_bytes)
+            }
+            SignerToCoordinator::Reply {
+                round_counter,
+                outcome,
+                replacement,
+            } => {
+                if let Some(commitment) = replacement {
+                    self.signers[signer_index]
+                        .get_link_mut()
+                        .pool
+                        .add_commitment(commitment);
+                }
+                self.handle_reply(now, signer_index, round_counter, outcome)
+                    .is_none()
+                    .then_some(0)
+            }
+        };
+        let signer = &mut self.signers[signer_index];
+        if unsolicited_bytes.is_some_and(|size_bytes| !signer.try_charge_message(now, size_bytes)) {
+            self.outputs.push_back(Output::CloseLink(signer.key));
+            self.disconnect_signer(now, signer_index);
+        }
+    }
+
+    pub(super) fn disconnect_signer(&mut self, now: Duration, signer_index: usize) {
+        for round_counter in self.signers[signer_index].list_pending_rounds() {
+            let member = (self.attempts[round_counter].find_pending_member(signer_index))
+                .expect("a link lists only the rounds that await it");
+            self.settle_member(now, round_counter, member, Some(Failure::Disconnect));
+        }
+        self.signers.disconnect_signer(signer_index);
+    }
+
+    /// Returns `None` if no attempt awaits this reply.
+    fn handle_reply(
+        &mut self,
+        now: Duration,
+        signer_index: usize,
+        round_counter: u64,
+        outcome: RoundOutcome,
+    ) -> Option<()> {
+        let attempt = self
+            .attempts
+            .get_mut(round_counter)
+            .filter(|attempt| attempt.prepared.is_some())?;
+        let member = attempt.find_pending_member(signer_index)?;
+        let request = self.requests.get_mut(attempt.request_serial);
+        let signer = &mut self.signers[signer_index];
+        signer.refund_message(now);
+        let failure = match outcome {
+            RoundOutcome::Share(envelope) if attempt.try_add_envelope(member, envelope) => {
+                if has_member(attempt.late_mask, member) && signer.is_demoted_for_timeout() {
+                    signer.demotion.record_late_share(now);
+                }
+                self.signers.record_share_latency(
+                    now,
+                    signer_index,
+                    attempt.sent_at,
+                    attempt.get_slot(member).queue_time,
+                );
+                if let Some(request) = request {
+                    request.record_share(attempt.summary_index, member);
+                }
+                None
+            }
+            RoundOutcome::Share(_) => Some(Failure::MalformedEnvelope),
+            RoundOutcome::PolicyDecline(decline) => {
+                if let Some(request) = request {
+                    request.add_policy_decline(member, &signer.key, *decline);
+                }
+                Some(Failure::PolicyDecline)
+            }
+            RoundOutcome::Decline(reason) => {
+                tracing::debug!(round_counter, member, ?reason, "a member declined");
+                Some(Failure::Decline(reason))
+            }
+        };
+        self.settle_member(now, round_counter, member, failure);
+        Some(())
+    }
+
+    pub(super) fn handle_attempt_timeout(&mut self, now: Duration, round_counter: u64) {
+        let timed_out_mask = self.attempts[round_counter].compute_timed_out_mask(now);
+        if timed_out_mask == 0 {
+            return self.expire_attempt(round_counter);
+        }
+        for member in iter_members(timed_out_mask) {
+            let signer_index = self.attempts[round_counter].get_slot(member).signer_index;
+            self.mark_late(now, round_counter, signer_index);
+            // The timeouts of its later packages allow for a queue that is not moving.
+            if self.signers.has_stalled(now, signer_index) {
+                for other_counter in self.signers[signer_index].list_pending_rounds() {
+                    self.mark_late(now, other_counter, signer_index);
+                }
+            }
+        }
+    }
+
+    fn mark_late(&mut self, now: Duration, round_counter: u64, signer_index: usize) {
+        let attempt = &mut self.attempts[round_counter];
+        if let Some(member) = attempt.find_pending_member(signer_index)
+            && attempt.prepared.is_some()
+            && !has_member(attempt.late_mask, member)
+        {
+            attempt.late_mask |= 1 << member;
+            self.fail_member(now, round_counter, member, Failure::Timeout);
+            self.advance_attempt(round_counter);
+        }
+    }
+
+    /// Stops waiting for a member that has replied or disconnected.
+    fn settle_member(
+        &mut self,
+        now: Duration,
+        round_counter: u64,
+        member: MemberIndex,
+        failure: Option<Failure>,
+    ) {
+        let attempt = &mut self.attempts[round_counter];
+        attempt.pending_mask &= !(1 << member);
+        self.signers.release_round(
+            attempt.get_slot(member).signer_index,
+            round_counter,
+            attempt.cost,
+        );
+        if let Some(failure) = failure {
+            self.fail_member(now, round_counter, member, failure);
+        }
+        self.advance_attempt(round_counter);
+    }
+
+    /// Counts a failure for the request, demotes the signer, and ends the attempt's live state.
+    pub(super) fn fail_member(
+        &mut self,
+        now: Duration,
+        round_counter: u64,
+        member: MemberIndex,
+        failure: Failure,
+    ) {
+        let attempt = &mut self.attempts[round_counter];
+        attempt.is_live = false;
+        self.metrics.count_failure(failure);
+        self.signers.record_failure(
+            now,
+            attempt.get_slot(member).signer_index,
+            attempt.sent_at,
+            failure,
+        );
+        if let Some(request) = self.requests.get_mut(attempt.request_serial) {
+            request.record_failure(attempt.summary_index, member, failure);
+        }
+    }
+
+    /// Takes the next step after any change to the attempt.
+    pub(super) fn advance_attempt(&mut self, round_counter: u64) {
+        self.attempts.update_timer(round_counter);
+        let attempt = &mut self.attempts[round_counter];
+        if !attempt.is_live {
+            self.requests.enqueue(attempt.request_serial);
+        }
+        let is_settled =
+            attempt.get_awaited_mask() == 0 && attempt.aggregation != Aggregation::Running;
+        let Some(prepared) = attempt.prepared.as_ref().filter(|_| is_settled) else {
+            return;
+        };
+        if attempt.aggregation == Aggregation::NotStarted
+            && attempt.envelopes.len() == attempt.slots.len()
+        {
+            attempt.aggregation = Aggregation::Running;
+            let shares = attempt
+                .envelopes
+                .iter()
+                .map(|(_, envelope)| envelope.body.share.0);
+            let work = Work::Aggregate(prepared.clone(), shares.collect());
+            self.jobs.push_back(Job {
+                round_counter,
+                work,
+            });
+        } else if attempt.unchecked_mask != 0 {
+            self.queue_check(round_counter, Urgency::Background);
+        } else if attempt.pending_mask == 0 {
+            self.remove_attempt(round_counter);
+        }
+    }
+
+    pub(super) fn handle_aggregate(
+        &mut self,
+        now: Duration,
+        round_counter: u64,
+        signature: Option<Signature>,
+    ) {
+        let Some(attempt) = self.attempts.get_mut(round_counter) else {
+            return;
+        };
+        let Some(signature) = signature else {
+            attempt.aggregation = Aggregation::Failed;
+            return self.triage_failed_attempt(now, round_counter);
+        };
+        for slot in attempt.iter_slots(!attempt.late_mask) {
+            self.signers[slot.signer_index]
+                .demotion
+                .record_valid_share(now, attempt.sent_at);
+        }
+        if let Some(request) = self.requests.remove(attempt.request_serial) {
+            self.metrics.signatures.inc();
+            let result = CoordinatorToGateway::Signed {
+                request_id: request.dispatch.request_id,
+                signature,
+                attempt_count: request.attempt_count,
+                attempts: request.summaries,
+            };
+            self.gateways.send_result(now, &request.dispatch, result);
+        }
+        self.remove_attempt(round_counter);
+    }
+
+    pub(super) fn expire_attempt(&mut self, round_counter: u64) {
+        self.metrics
+            .dropped_share_checks
+            .inc_by((self.attempts[round_counter].unchecked_mask != 0).into());
+        self.remove_attempt(round_counter);
+    }
+
+    pub(super) fn remove_attempt(&mut self, round_counter: u64) {
+        let attempt = self.attempts.remove(round_counter);
+        for slot in attempt.iter_slots(attempt.pending_mask) {
+            self.signers
+                .release_round(slot.signer_index, round_counter, attempt.cost);
+        }
+        self.checks.remove(round_counter);
+        self.requests.enqueue(attempt.request_serial);
+    }
+}

@@ -1,0 +1,201 @@
+//! One dispatched request, and what its members have done so far.
+
+use std::{cell::OnceCell, collections::BTreeMap, sync::Arc, time::Duration};
+
+use frostproof_flow::{Cost, compute_cost};
+use frostproof_protocol::{
+    Canonical, Hash, MemberIndex, PolicyDecline, PublicKey, Signed,
+    wire::{AttemptSummary, CoordinatorToGateway, Dispatch, MAX_ATTEMPT_SUMMARY_COUNT},
+};
+
+use crate::{
+    AttemptKind,
+    failure::Failure,
+    member_mask::{build_mask, has_member},
+};
+
+pub struct Request {
+    pub dispatch: Arc<Dispatch>,
+    pub group_index: usize,
+    /// Probes are not counted.
+    pub attempt_count: u32,
+    pub summaries: Vec<AttemptSummary>,
+    /// The verified ones. Each stays until its member sends a share.
+    pub policy_declines: Vec<(MemberIndex, Signed<PolicyDecline>)>,
+    pub answered_mask: u64,
+    pub since_dispatch: SinceDispatch,
+    /// Each member's failure count and last failure.
+    failures: BTreeMap<MemberIndex, (u16, Failure)>,
+    /// The members whose next share would not show that they have recovered.
+    distrusted_mask: u64,
+    statement_hash: OnceCell<Hash>,
+    received_at: Duration,
+    pub(super) is_queued: bool,
+    /// From when an attempt may include members that have failed.
+    pub(super) fallback_at: Option<Duration>,
+    pub(super) backoff: Duration,
+}
+
+/// What a repeated dispatch resets, so that all members are asked again.
+#[derive(Default)]
+pub struct SinceDispatch {
+    pub has_started: bool,
+    pub has_reported_blocked: bool,
+    /// The members that have failed, and have not recovered.
+    pub failed_mask: u64,
+    /// These are not selected at all.
+    pub policy_declined_mask: u64,
+}
+
+impl Request {
+    pub(super) fn new(now: Duration, dispatch: Dispatch, group_index: usize) -> Self {
+        Self {
+            dispatch: Arc::new(dispatch),
+            group_index,
+            attempt_count: 0,
+            summaries: Vec::new(),
+            policy_declines: Vec::new(),
+            answered_mask: 0,
+            since_dispatch: SinceDispatch::default(),
+            failures: BTreeMap::new(),
+            distrusted_mask: 0,
+            statement_hash: OnceCell::new(),
+            received_at: now,
+            is_queued: false,
+            fallback_at: None,
+            backoff: Duration::ZERO,
+        }
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        self.dispatch.statement.get_size_bytes()
+    }
+
+    pub fn get_cost(&self) -> Cost {
+        compute_cost(self.get_size_bytes())
+    }
+
+    pub fn get_failure_count(&self, member: MemberIndex) -> u16 {
+        self.failures.get(&member).map_or(0, |(count, _)| *count)
+    }
+
+    pub fn is_fallback_due(&self, now: Duration) -> bool {
+        self.fallback_at.is_some_and(|time| time <= now)
+    }
+
+    /// Returns the index of the attempt's summary.
+    pub fn record_attempt(
+        &mut self,
+        now: Duration,
+        selected_mask: u64,
+        kind: AttemptKind,
+    ) -> usize {
+        self.since_dispatch.has_started = true;
+        self.fallback_at = None;
+        self.attempt_count = self
+            .attempt_count
+            .saturating_add((kind != AttemptKind::Probe).into());
+        let summary_index = self.summaries.len();
+        if summary_index < MAX_ATTEMPT_SUMMARY_COUNT {
+            self.summaries.push(AttemptSummary {
+                start_offset_ms: (now - self.received_at)
+                    .as_millis()
+                    .try_into()
+                    .unwrap_or(u32::MAX),
+                selected_mask,
+                silent_mask: selected_mask,
+                declined_mask: 0,
+                invalid_mask: 0,
+            });
+        }
+        summary_index
+    }
+
+    pub fn record_share(&mut self, summary_index: usize, member: MemberIndex) {
+        self.answered_mask |= 1 << member;
+        // Members that are only late thus rank before those that never answer, in the end.
+        if let Some((count, _)) = self.failures.get_mut(&member)
+            && !has_member(self.distrusted_mask, member)
+        {
+            *count = count.saturating_sub(1);
+        }
+        self.since_dispatch.failed_mask &= !(1 << member) | self.distrusted_mask;
+        self.policy_declines.retain(|entry| entry.0 != member);
+        if let Some(summary) = self.summaries.get_mut(summary_index) {
+            summary.silent_mask &= !(1 << member);
+        }
+    }
+
+    pub fn record_failure(&mut self, summary_index: usize, member: MemberIndex, failure: Failure) {
+        let count = self.get_failure_count(member).saturating_add(1);
+        self.failures.insert(member, (count, failure));
+        let to_mask = |holds: bool| u64::from(holds) << member;
+        let invalid_mask = to_mask(failure == Failure::InvalidShare);
+        let declined_mask = to_mask(is_decline(failure));
+        self.since_dispatch.failed_mask |= 1 << member;
+        self.since_dispatch.policy_declined_mask |= to_mask(failure == Failure::PolicyDecline);
+        self.distrusted_mask |= invalid_mask
+            | to_mask(matches!(
+                failure,
+                Failure::MalformedEnvelope | Failure::SuspectedShare
+            ));
+        if let Some(summary) = self.summaries.get_mut(summary_index) {
+            summary.silent_mask = summary.silent_mask & !declined_mask
+                | to_mask(failure == Failure::MalformedEnvelope);
+            summary.declined_mask |= declined_mask;
+            summary.invalid_mask |= invalid_mask;
+        }
+    }
+
+    /// Keeps `decline` for the gateway, if it verifies.
+    pub fn add_policy_decline(
+        &mut self,
+        member: MemberIndex,
+        operator_key: &PublicKey,
+        decline: Signed<PolicyDecline>,
+    ) {
+        let (dispatch, body) = (&self.dispatch, &decline.body);
+        if self.policy_declines.iter().all(|entry| entry.0 != member)
+            && body.descriptor_hash == dispatch.descriptor_hash
+            && body.requester_key == dispatch.authorization.requester_key
+            && body.request_id == dispatch.request_id
+            && body.statement_hash
+                == *self
+                    .statement_hash
+                    .get_or_init(|| dispatch.statement.compute_hash())
+            && decline.verify(operator_key).is_ok()
+        {
+            self.policy_declines.push((member, decline));
+        }
+    }
+
+    /// `unusable_mask` has the connected members that no attempt could select.
+    pub fn build_blocked_message(
+        &self,
+        offline_mask: u64,
+        unusable_mask: u64,
+    ) -> CoordinatorToGateway {
+        let failed_mask = unusable_mask & self.since_dispatch.failed_mask;
+        let declines = (self.failures.iter())
+            .map(|(member, (_, failure))| (*member, *failure))
+            .filter(|(member, failure)| has_member(failed_mask, *member) && is_decline(*failure));
+        let declined_mask = build_mask(declines.clone().map(|entry| entry.0));
+        CoordinatorToGateway::Blocked {
+            request_id: self.dispatch.request_id,
+            offline_mask,
+            declined_mask,
+            silent_mask: unusable_mask & !declined_mask,
+            declines: self.policy_declines.clone(),
+            decline_reasons: declines
+                .filter_map(|(member, failure)| match failure {
+                    Failure::Decline(reason) => Some((member, reason)),
+                    _ => None,
+                })
+                .collect(),
+        }
+    }
+}
+
+fn is_decline(failure: Failure) -> bool {
+    matches!(failure, Failure::Decline(_) | Failure::PolicyDecline)
+}

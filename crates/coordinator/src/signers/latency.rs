@@ -1,0 +1,65 @@
+//! One link's measured latency, and its pings.
+
+use std::{ops::RangeInclusive, time::Duration};
+
+use frostproof_flow::LatencyEstimator;
+
+/// The interval doubles from here, so that a new or failing link is measured soon.
+const MIN_PING_INTERVAL: Duration = Duration::from_secs(1);
+/// Keeps one busy signer from supplying most samples of the common queueing delay.
+const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Debug, Default)]
+pub struct Latency {
+    /// From pings only.
+    pub round_trip: LatencyEstimator,
+    /// From shares. Pings count too, so that a member that was slow is selected and measured again.
+    pub reply: LatencyEstimator,
+    next_sample_at: Duration,
+    /// The send times of the unanswered pings. A ping's token is its send time.
+    pending_pings: Option<RangeInclusive<Duration>>,
+    ping_interval: Duration,
+}
+
+impl Latency {
+    /// `queue_time` is the part of the latency that this coordinator's own packages explain. Returns
+    /// the delay beyond the round trip, if the sample is used. One stall yields one sample.
+    pub fn record_share(
+        &mut self,
+        now: Duration,
+        sent_at: Duration,
+        queue_time: Duration,
+    ) -> Option<Duration> {
+        if sent_at < self.next_sample_at {
+            return None;
+        }
+        self.next_sample_at = now + MIN_SAMPLE_INTERVAL;
+        let excess = (now - sent_at).saturating_sub(self.round_trip.get_latency());
+        self.reply.record(now - sent_at - excess.min(queue_time));
+        Some(excess.saturating_sub(queue_time))
+    }
+
+    pub fn reset_ping_interval(&mut self) {
+        self.ping_interval = Duration::ZERO;
+    }
+
+    /// Returns the token of a new ping, and the interval until the next.
+    pub fn start_ping(&mut self, now: Duration, max_interval: Duration) -> (u64, Duration) {
+        let oldest_at = (self.pending_pings.as_ref()).map_or(now, |times| *times.start());
+        self.pending_pings = Some(oldest_at..=now);
+        self.ping_interval = (self.ping_interval * 2)
+            .max(MIN_PING_INTERVAL)
+            .min(max_interval);
+        (now.as_nanos() as u64, self.ping_interval)
+    }
+
+    /// One pong answers all pending pings. Returns its delay beyond the round trip, if any is pending.
+    pub fn record_pong(&mut self, now: Duration, token: u64) -> Option<Duration> {
+        let sent_at = Duration::from_nanos(token);
+        self.pending_pings
+            .take_if(|times| times.contains(&sent_at))?;
+        self.round_trip.record(now - sent_at);
+        self.reply.record(now - sent_at);
+        Some((now - sent_at).saturating_sub(self.round_trip.get_latency()))
+    }
+}

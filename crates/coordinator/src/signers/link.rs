@@ -1,0 +1,83 @@
+//! The state that ends with a signer's connection.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use frostproof_flow::{Cost, ROUND_COST};
+
+use super::{latency::Latency, pool::Pool};
+
+/// The expected time of one round at a signer, on one core.
+const SERVICE_TIME: Duration = Duration::from_micros(300);
+/// A timeout allows this multiple of the expected queue time, since the signer also serves the
+/// other coordinators.
+const QUEUE_TIME_FACTOR: u32 = 6;
+/// With one more package of the largest size, this fits the send queue of a link.
+const WINDOW: Cost = 20 << 20;
+
+/// Returns the time that a signer is expected to need for `cost`.
+pub fn estimate_service_time(cost: Cost) -> Duration {
+    Duration::from_nanos(SERVICE_TIME.as_nanos() as u64 * cost / ROUND_COST)
+}
+
+#[derive(Debug, Default)]
+pub struct Link {
+    /// The signer has offered commitments.
+    pub is_ready: bool,
+    pub pool: Pool,
+    pub latency: Latency,
+    /// The earliest deadline since the last message.
+    pub silent_at: Option<Duration>,
+    /// The round counters of the attempts that await this signer's reply.
+    pending_rounds: BTreeSet<u64>,
+    pending_cost: Cost,
+}
+
+impl Link {
+    pub fn is_silent(&self, now: Duration) -> bool {
+        self.silent_at.is_some_and(|time| time <= now)
+    }
+
+    pub fn expect_message(&mut self, deadline: Duration) {
+        self.silent_at = Some(deadline.min(self.silent_at.unwrap_or(deadline)));
+    }
+
+    /// Groups with a backlog leave half of the window to the others.
+    pub fn has_capacity(&self, has_backlog: bool) -> bool {
+        self.pool.has_commitment(has_backlog)
+            && self.pending_cost < WINDOW >> u32::from(has_backlog)
+    }
+
+    pub fn get_pending_rounds(&self) -> &BTreeSet<u64> {
+        &self.pending_rounds
+    }
+
+    /// Returns the expected time for the pending packages and `added_cost`.
+    pub fn get_queue_time(&self, added_cost: Cost) -> Duration {
+        estimate_service_time(self.pending_cost + added_cost)
+    }
+
+    /// Returns what the pending packages, the requested commitments and `added_cost` add to a timeout.
+    pub fn get_queue_allowance(&self, added_cost: Cost) -> Duration {
+        QUEUE_TIME_FACTOR * self.get_queue_time(added_cost)
+            + SERVICE_TIME * self.pool.get_requested_count() as u32
+    }
+
+    /// Returns the packages that keep the signer busy for a whole timeout. More would only queue.
+    pub fn compute_useful_pool_size(&self, margin: Duration) -> usize {
+        self.latency
+            .reply
+            .get_timeout(margin)
+            .div_duration_f32(SERVICE_TIME) as usize
+    }
+
+    pub fn add_round(&mut self, round_counter: u64, cost: Cost) {
+        assert!(self.pending_rounds.insert(round_counter));
+        self.pending_cost += cost;
+    }
+
+    pub fn remove_round(&mut self, round_counter: u64, cost: Cost) {
+        assert!(self.pending_rounds.remove(&round_counter));
+        self.pending_cost -= cost;
+        assert_eq!(self.pending_rounds.is_empty(), self.pending_cost == 0);
+    }
+}

@@ -1,0 +1,355 @@
+//! What the coordinator knows about each signer, across all of its groups.
+
+mod demotion;
+mod latency;
+mod link;
+mod pool;
+mod reachability;
+mod state;
+
+use std::{
+    collections::{BTreeSet, HashMap, VecDeque},
+    ops::{Index, IndexMut},
+    time::Duration,
+};
+
+use frostproof_flow::{Cost, LatencyEstimator, Timers, compute_outlier_threshold};
+use frostproof_protocol::{
+    Manifest, PublicKey,
+    wire::{CoordinatorToSigner, MAX_POOL_SIZE, MAX_SLOW_SIGNER_COUNT, SlowSigner, WireCommitment},
+};
+use rand::{RngExt, rngs::StdRng};
+
+pub use self::state::Signer;
+use self::{
+    link::Link,
+    pool::Pool,
+    reachability::{Reachability, SILENCE_TIMEOUT},
+};
+use crate::{Output, SchedulingConfig, failure::Failure};
+
+/// Measurements may lengthen a timeout up to this. Beyond it, only the members that a group needs can.
+pub const MAX_MEASURED_TIMEOUT: Duration = Duration::from_secs(1);
+/// The other half is for a signer's own offers, and for nonces whose commitments were lost.
+pub const MAX_REQUESTED_POOL_SIZE: usize = MAX_POOL_SIZE / 2;
+/// Distance alone rarely makes a signer this much slower than the median one.
+const MIN_SLOW_SIGNER_MARGIN: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Timer {
+    Ping(usize),
+    Refill(usize),
+}
+
+pub struct Signers {
+    signers: Vec<Signer>,
+    indices: HashMap<PublicKey, usize>,
+    ready_count: u32,
+    /// The delay of replies beyond their round trips. It is measured over all signers, because
+    /// saturated machines delay them together, and an idle signer has too few samples of its own.
+    queueing_delay: LatencyEstimator<64>,
+    reachability: Reachability,
+    /// The groups that waited for a signer whose capacity or rank has changed since.
+    woken_groups: Vec<usize>,
+    timers: Timers<Timer>,
+    outputs: VecDeque<Output>,
+    config: SchedulingConfig,
+    rng: StdRng,
+}
+
+impl Index<usize> for Signers {
+    type Output = Signer;
+
+    fn index(&self, index: usize) -> &Signer {
+        &self.signers[index]
+    }
+}
+
+impl IndexMut<usize> for Signers {
+    fn index_mut(&mut self, index: usize) -> &mut Signer {
+        &mut self.signers[index]
+    }
+}
+
+impl Signers {
+    pub fn new(config: SchedulingConfig, rng: StdRng) -> Self {
+        Self {
+            signers: Vec::new(),
+            indices: HashMap::new(),
+            ready_count: 0,
+            queueing_delay: LatencyEstimator::with_latency(Duration::ZERO),
+            reachability: Reachability::default(),
+            woken_groups: Vec::new(),
+            timers: Timers::default(),
+            outputs: VecDeque::new(),
+            config,
+            rng,
+        }
+    }
+
+    /// Adds the manifest's new signers. Existing indices stay valid.
+    pub fn index_manifest(&mut self, manifest: &Manifest) {
+        for entry in &manifest.get_document().signers {
+            self.indices.entry(entry.key).or_insert_with(|| {
+                self.signers.push(Signer::new(entry.key));
+                self.signers.len() - 1
+            });
+        }
+    }
+
+    pub fn find_index(&self, key: &PublicKey) -> Option<usize> {
+        self.indices.get(key).copied()
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    pub fn get_ready_count(&self) -> u32 {
+        self.ready_count
+    }
+
+    pub fn count_demoted(&self) -> usize {
+        self.signers
+            .iter()
+            .filter(|signer| signer.demotion.is_demoted() && !signer.is_cheater)
+            .count()
+    }
+
+    pub fn get_queueing_delay(&self) -> Duration {
+        self.queueing_delay.get_latency()
+    }
+
+    /// Returns the least time that a timeout adds to a member's latency.
+    pub fn get_timeout_margin(&self) -> Duration {
+        // A retry adds to the queueing, so it waits longer than an outlier takes to show.
+        (self.queueing_delay.get_timeout(Duration::ZERO) * 3 / 2)
+            .min(MAX_MEASURED_TIMEOUT)
+            .max(self.config.get_min_timeout_margin())
+    }
+
+    pub fn connect_signer(&mut self, now: Duration, index: usize) {
+        assert!(self[index].link.replace(Link::default()).is_none());
+        self.send_ping(now, index);
+    }
+
+    /// No attempt may await the signer's reply.
+    pub fn disconnect_signer(&mut self, index: usize) {
+        if let Some(link) = self[index].link.take() {
+            assert!(link.get_pending_rounds().is_empty());
+            self.ready_count -= u32::from(link.is_ready);
+            self.timers.cancel(Timer::Ping(index));
+            self.timers.cancel(Timer::Refill(index));
+            self.wake_groups(index);
+        }
+    }
+
+    /// Returns false if the signer is not connected.
+    pub fn record_message(&mut self, now: Duration, index: usize) -> bool {
+        let Some(link) = &mut self[index].link else {
+            return false;
+        };
+        link.silent_at = None;
+        self.reachability.record_message(now);
+        true
+    }
+
+    /// Returns whether a ping was pending.
+    pub fn handle_pong(&mut self, now: Duration, index: usize, token: u64) -> bool {
+        (self[index].get_link_mut().latency.record_pong(now, token))
+            .map(|delay| self.queueing_delay.record(delay))
+            .is_some()
+    }
+
+    pub fn record_share_latency(
+        &mut self,
+        now: Duration,
+        index: usize,
+        sent_at: Duration,
+        queue_time: Duration,
+    ) {
+        if let Some(delay) =
+            (self[index].get_link_mut().latency).record_share(now, sent_at, queue_time)
+        {
+            self.queueing_delay.record(delay);
+        }
+    }
+
+    /// Returns whether the signer has just become ready.
+    pub fn handle_offer(
+        &mut self,
+        now: Duration,
+        index: usize,
+        commitments: Vec<WireCommitment>,
+        replaces_pool: bool,
+    ) -> bool {
+        let link = self[index].get_link_mut();
+        let is_new = !std::mem::replace(&mut link.is_ready, true);
+        if replaces_pool {
+            link.pool = Pool::default();
+        }
+        link.pool.add_offer(commitments);
+        self.ready_count += u32::from(is_new);
+        if is_new || replaces_pool {
+            self.refill_pool(now, index, 0);
+        }
+        self.wake_groups(index);
+        is_new
+    }
+
+    /// Requests commitments if the signer's pool is too small for `queued_count` more packages.
+    pub fn refill_pool(&mut self, now: Duration, index: usize, queued_count: usize) {
+        let (min_size, margin) = (self.config.pool_size.into(), self.get_timeout_margin());
+        let link = self[index].link.as_mut();
+        let Some(link) = link.filter(|link| link.is_ready && !link.is_silent(now)) else {
+            return;
+        };
+        let max_size = link
+            .compute_useful_pool_size(margin)
+            .min(MAX_REQUESTED_POOL_SIZE);
+        let count = link.pool.start_refill(
+            min_size..=max_size,
+            link.get_pending_rounds().len(),
+            queued_count,
+        );
+        if count > 0 {
+            let count = u16::try_from(count).expect("the count is below MAX_POOL_SIZE");
+            let allowance = link.get_queue_allowance(0);
+            let deadline =
+                now + link.latency.reply.get_timeout(margin) + allowance + SILENCE_TIMEOUT;
+            self.timers.set(Timer::Refill(index), deadline);
+            self.send_message(index, CoordinatorToSigner::RequestCommitments { count });
+        }
+    }
+
+    /// Frees the capacity that an attempt took.
+    pub fn release_round(&mut self, index: usize, round_counter: u64, cost: Cost) {
+        self[index].get_link_mut().remove_round(round_counter, cost);
+        self.wake_groups(index);
+    }
+
+    /// Demotes a signer for the failure of a package that was sent at `sent_at`.
+    pub fn record_failure(
+        &mut self,
+        now: Duration,
+        index: usize,
+        sent_at: Duration,
+        failure: Failure,
+    ) {
+        let signer = &mut self[index];
+        signer.last_failure = Some(failure);
+        let is_new = signer.demotion.record_failure(now, sent_at);
+        if let Some(link) = &mut signer.link {
+            match failure {
+                Failure::Timeout => link.expect_message(now),
+                Failure::InvalidCommitment => link.pool = Pool::default(),
+                _ => {}
+            }
+            if is_new && failure != Failure::Disconnect {
+                link.latency.reset_ping_interval();
+                self.send_ping(now, index);
+            }
+        }
+        self.wake_groups(index);
+    }
+
+    /// Returns whether the signer has stayed silent well past a deadline.
+    pub fn has_stalled(&self, now: Duration, index: usize) -> bool {
+        (self[index].link.as_ref())
+            .is_some_and(|link| link.is_silent(now.saturating_sub(SILENCE_TIMEOUT)))
+    }
+
+    /// Makes the signer the last choice in all of its groups.
+    pub fn mark_cheater(&mut self, index: usize) {
+        self[index].is_cheater = true;
+        self.wake_groups(index);
+    }
+
+    /// Groups are woken by the next timeout, so that a batch of replies wakes each of them once.
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        (!self.woken_groups.is_empty())
+            .then_some(Duration::ZERO)
+            .or(self.timers.get_next_deadline())
+    }
+
+    /// Returns the indices of the groups that may be able to continue.
+    pub fn handle_timeout(&mut self, now: Duration) -> Vec<usize> {
+        while let Some(timer) = self.timers.pop_expired(now) {
+            match timer {
+                Timer::Ping(index) => self.send_ping(now, index),
+                Timer::Refill(index) => {
+                    self[index].get_link_mut().pool.expire_refill();
+                    self.wake_groups(index);
+                }
+            }
+        }
+        std::mem::take(&mut self.woken_groups)
+    }
+
+    /// Returns whether any signer answers. Call it with each heartbeat.
+    pub fn check_reachability(&mut self, now: Duration) -> bool {
+        let (signers, margin) = (&self.signers, self.get_timeout_margin());
+        let get_timeout = |index: usize| {
+            Some(
+                signers[index]
+                    .get_ready_link()?
+                    .latency
+                    .reply
+                    .get_timeout(margin),
+            )
+        };
+        if let Some(index) = (self.reachability).select_signer(now, signers.len(), get_timeout) {
+            self.send_ping(now, index);
+        }
+        !self.reachability.is_isolated(now)
+    }
+
+    /// Returns the signers that miss their timeouts, or whose latency is an outlier.
+    pub fn list_slow_signers(&self) -> Vec<SlowSigner> {
+        let latencies = self.signers.iter().filter_map(|signer| {
+            let estimator = &signer.get_ready_link()?.latency.reply;
+            (estimator.has_samples() && !signer.is_cheater)
+                .then(|| (signer, estimator.get_latency()))
+        });
+        let threshold = compute_outlier_threshold(
+            latencies.clone().map(|entry| entry.1),
+            MIN_SLOW_SIGNER_MARGIN,
+        );
+        latencies
+            .filter(|(signer, latency)| {
+                signer.is_demoted_for_timeout() || Some(*latency) > threshold
+            })
+            .take(MAX_SLOW_SIGNER_COUNT)
+            .map(|(signer, latency)| SlowSigner {
+                operator_key: signer.key,
+                round_trip_ms: latency.as_millis() as u32,
+                failure_count: signer.demotion.failure_count,
+            })
+            .collect()
+    }
+
+    fn wake_groups(&mut self, index: usize) {
+        self.woken_groups.extend(std::mem::take::<BTreeSet<_>>(
+            &mut self.signers[index].waiting_groups,
+        ));
+    }
+
+    fn send_ping(&mut self, now: Duration, index: usize) {
+        let margin = self.get_timeout_margin();
+        let max_interval = Duration::from_millis(self.config.ping_interval_ms);
+        let link = self[index].get_link_mut();
+        let (token, interval) = link.latency.start_ping(now, max_interval);
+        link.expect_message(
+            now + link.latency.reply.get_timeout(margin) + link.get_queue_allowance(0),
+        );
+        // The jitter spreads the pings of signers that connected together.
+        let interval = interval.mul_f64(self.rng.random_range(0.75..1.25));
+        self.timers.set(Timer::Ping(index), now + interval);
+        self.send_message(index, CoordinatorToSigner::Ping { token });
+    }
+
+    fn send_message(&mut self, index: usize, message: CoordinatorToSigner) {
+        self.outputs
+            .push_back(Output::Signers(vec![self[index].key], message));
+    }
+}
