@@ -111,6 +111,10 @@ impl Problem {
             .map(|seconds| [(header::RETRY_AFTER, seconds)])
     }
 
+    pub fn from_unavailable(detail: impl Display) -> Self {
+        Self::new(ErrorCode::Unavailable, detail)
+    }
+
     pub fn from_malformed(detail: impl Display) -> Self {
         Self::new(ErrorCode::MalformedRequest, detail)
     }

@@ -1,14 +1,16 @@
-//! The clients, and the stand-in for the HTTP API. A client repeats its call, at any gateway and
-//! with the same idempotency key, until it has a result.
+//! The clients. A client repeats its call, at any gateway and with the same idempotency key, until
+//! it has a result.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use base64::{Engine, engine::general_purpose::STANDARD};
+use frostproof_api::{NewRequest, acceptance::Answer, create_admin_token_command};
 use frostproof_protocol::{
-    Authorization, Canonical, Priority, RequesterSignature, Signed, Statement, get_public_key,
+    Authorization, Canonical, Priority, RequestId, RequesterSignature, Signed, Statement,
+    get_public_key,
 };
 use frostproof_store::{
-    Command, Request, RequestHeader, RequestResult, RequestStatus, derive_request_id,
+    Command, Outcome, RefusalCode, RequestHeader, RequestResult, derive_request_id,
 };
 use rand::{RngExt, seq::IteratorRandom};
 
@@ -26,23 +28,34 @@ use crate::{
 pub(super) const ALLOWED_NAME_PATTERN: &str = "allowed-*";
 const PAYLOAD_BYTES: usize = 200;
 /// No run reaches it, whatever the clocks do.
-const LONG_DEADLINE_MS: u64 = 86_400_000;
-const SHORT_DEADLINE_MS: u64 = 1000;
+const LONG_DEADLINE_SECONDS: u64 = 86_400;
+const SHORT_DEADLINE_SECONDS: u64 = 1;
 
 #[derive(Default)]
 pub(super) struct Clients {
     pub requests: Vec<ClientRequest>,
     pub history: Vec<HistoryEvent>,
+    /// Describes an answer that contradicts an earlier one.
+    pub wrong_answer: Option<String>,
 }
 
 pub(super) struct ClientRequest {
-    /// The gateway that is called sets the two times.
-    pub request: Request,
+    pub id: RequestId,
+    request: NewRequest,
     pub key: String,
     pub is_allowed: bool,
-    deadline_ms: u64,
+    is_cancelled: bool,
     is_acknowledged: bool,
+    /// The answers to submissions that lacked `replayed`.
+    original_answer_count: usize,
     pub is_finished: bool,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Call {
+    request_index: usize,
+    /// Whether the client knew the result when it started this call.
+    follows_result: bool,
 }
 
 impl ClientRequest {
@@ -51,14 +64,15 @@ impl ClientRequest {
         match stored.code.as_deref() {
             None => self.is_allowed,
             Some("policy_declined") => !self.is_allowed,
-            Some("deadline_exceeded") => self.deadline_ms == SHORT_DEADLINE_MS,
+            Some("deadline_exceeded") => self.request.deadline_seconds == SHORT_DEADLINE_SECONDS,
+            Some("cancelled") => self.is_cancelled,
             Some(_) => false,
         }
     }
 }
 
-pub(super) fn convert_status(status: RequestStatus) -> StoredRequest {
-    let (state, signature, code) = match status.outcome.map(|outcome| outcome.result) {
+pub(super) fn convert_status(header: RequestHeader, outcome: Option<Outcome>) -> StoredRequest {
+    let (state, signature, code) = match outcome.map(|outcome| outcome.result) {
         None => (RequestState::Pending, None, None),
         Some(RequestResult::Signed { signature, .. }) => (
             RequestState::Signed,
@@ -70,9 +84,9 @@ pub(super) fn convert_status(status: RequestStatus) -> StoredRequest {
         }
     };
     StoredRequest {
-        id: status.header.id,
-        group: status.header.group,
-        idempotency_key: status.header.idempotency_key,
+        id: header.id,
+        group: header.group,
+        idempotency_key: header.idempotency_key,
         state,
         signature,
         code,
@@ -81,6 +95,11 @@ pub(super) fn convert_status(status: RequestStatus) -> StoredRequest {
 
 impl Simulation {
     pub fn schedule_requests(&mut self) {
+        let mut add_token = create_admin_token_command("token");
+        if let Command::AddToken(record) = &mut add_token {
+            record.created_at_unix_ms = to_unix_ms(self.now);
+        }
+        self.append_command(0, add_token);
         let mut delay = Duration::ZERO;
         for request_index in 0..self.plan.request_count {
             // The others arrive in a burst with the previous request.
@@ -90,7 +109,7 @@ impl Simulation {
             let request = self.create_request(request_index);
             self.clients.history.push(HistoryEvent::Sent {
                 unix_ms: to_unix_ms(delay),
-                group: request.request.header.group.to_string(),
+                group: request.request.group.clone(),
                 key: request.key.clone(),
                 payload_bytes: PAYLOAD_BYTES,
             });
@@ -101,49 +120,105 @@ impl Simulation {
 
     pub fn call_gateway(&mut self, request_index: usize) {
         let gateway_index = self.rng.random_range(0..self.plan.dealer.gateway_count);
-        let retry_delay = draw_duration(&mut self.rng, 50..1000);
-        let Some(reader) = self.read_replica(gateway_index) else {
-            return self.schedule_event(retry_delay, Event::CallGateway { request_index });
-        };
-        let client = &mut self.clients.requests[request_index];
-        let status = reader.get_request(&client.request.header.id);
-        let stored = status.expect("memory does not fail").map(convert_status);
-        let is_submitted = !client.is_acknowledged && stored.is_none() || self.rng.random_bool(0.1);
-        if stored.is_some() || client.is_acknowledged {
-            let reply = stored.map_or(
-                Reply {
-                    status: 404,
-                    ..Reply::default()
-                },
-                |stored| Reply {
-                    status: 200,
-                    id: Some(stored.id.to_string()),
-                    state: Some(stored.state),
-                    signature: stored.signature,
-                    attempt_count: None,
-                    code: stored.code,
-                },
-            );
-            client.is_acknowledged = true;
-            client.is_finished = reply.state != Some(RequestState::Pending);
-            self.clients.history.push(HistoryEvent::Received {
-                unix_ms: to_unix_ms(self.now),
-                key: client.key.clone(),
-                gateway_index,
-                reply,
-            });
+        let client = &self.clients.requests[request_index];
+        let (id, call) = (
+            client.id,
+            Call {
+                request_index,
+                follows_result: client.is_finished,
+            },
+        );
+        if !client.is_acknowledged || self.rng.random_bool(0.3) {
+            self.submit_request(gateway_index, call, client.request.clone());
+        } else if let Some(reader) = self.read_replica(gateway_index) {
+            let status = reader.get_request(&id).expect("memory does not fail");
+            let stored = status.map(|status| convert_status(status.header, status.outcome));
+            self.record_reply(gateway_index, call, stored);
+            if self.now < self.plan.heal_time && self.rng.random_bool(0.01) {
+                self.cancel_request(gateway_index, request_index);
+            }
         }
-        let is_repeated = !client.is_finished || is_submitted || self.rng.random_bool(0.3);
-        if is_submitted {
-            let (time, _) = self.nodes[gateway_index].read_clocks(self.now);
-            let mut request = client.request.clone();
-            request.header.accepted_at_unix_ms = time.unix_ms;
-            request.header.deadline_unix_ms = time.unix_ms + client.deadline_ms;
-            self.propose_command(gateway_index, None, Command::Submit(Arc::new(request)));
-        }
-        if is_repeated {
+        if !call.follows_result || self.rng.random_bool(0.3) {
+            let retry_delay = draw_duration(&mut self.rng, 20..1000);
             self.schedule_event(retry_delay, Event::CallGateway { request_index });
         }
+    }
+
+    pub fn receive_answer(&mut self, gateway_index: usize, call: Call, answer: Answer) {
+        let client = &mut self.clients.requests[call.request_index];
+        match answer {
+            Ok(request) => {
+                client.original_answer_count += usize::from(!request.is_replayed);
+                if client.original_answer_count > 1 {
+                    self.clients.wrong_answer = Some(format!(
+                        "two answers for key {} lack `replayed`",
+                        client.key
+                    ));
+                }
+                self.record_reply(
+                    gateway_index,
+                    call,
+                    Some(convert_status(request.header, request.outcome)),
+                );
+            }
+            Err(problem) => {
+                let status = problem.get_status();
+                if status != 503 && (status != 429 || call.follows_result) {
+                    self.clients.wrong_answer = Some(format!("key {} got {problem:?}", client.key));
+                }
+                self.record_occurrence(&format!("submission: {status}"), gateway_index);
+            }
+        }
+    }
+
+    /// `None` is a 404.
+    fn record_reply(&mut self, gateway_index: usize, call: Call, stored: Option<StoredRequest>) {
+        let client = &mut self.clients.requests[call.request_index];
+        let reply = stored.map_or(
+            Reply {
+                status: 404,
+                ..Reply::default()
+            },
+            |stored| Reply {
+                status: 200,
+                id: Some(stored.id.to_string()),
+                state: Some(stored.state),
+                signature: stored.signature,
+                attempt_count: None,
+                code: stored.code,
+            },
+        );
+        let is_pending = reply.state == Some(RequestState::Pending);
+        if is_pending && call.follows_result {
+            self.clients.wrong_answer =
+                Some(format!("key {} is pending after its result", client.key));
+        }
+        client.is_acknowledged = true;
+        client.is_finished |= !is_pending;
+        self.clients.history.push(HistoryEvent::Received {
+            unix_ms: to_unix_ms(self.now),
+            key: client.key.clone(),
+            gateway_index,
+            reply,
+        });
+    }
+
+    fn cancel_request(&mut self, gateway_index: usize, request_index: usize) {
+        let client = &mut self.clients.requests[request_index];
+        client.is_cancelled = true;
+        let result = RequestResult::Refused {
+            code: RefusalCode::Cancelled,
+            detail: String::new(),
+        };
+        let outcome = Outcome {
+            finished_at_unix_ms: to_unix_ms(self.now),
+            result,
+        };
+        let command = Command::Finish {
+            request_id: client.id,
+            outcome,
+        };
+        self.propose_command(gateway_index, None, command);
     }
 
     fn create_request(&mut self, request_index: usize) -> ClientRequest {
@@ -163,32 +238,32 @@ impl Simulation {
             statement_hash: statement.compute_hash(),
         };
         let requester_key = &self.deployment.client_key;
-        let header = RequestHeader {
-            id: derive_request_id(group.get_id(), &key),
-            group: group.get_id().clone(),
+        let request = NewRequest {
+            group: group.get_id().to_string(),
             idempotency_key: Some(key.clone()),
+            statement,
             release: None,
             priority: choose_item(
                 &mut self.rng,
                 &[Priority::Normal, Priority::Normal, Priority::Backfill],
             ),
-            statement_hash: authorization.statement_hash,
-            authorization: RequesterSignature {
+            authorization: self.rng.random_bool(0.5).then(|| RequesterSignature {
                 requester_key: get_public_key(requester_key),
                 signature: Signed::sign(authorization, requester_key).signature,
+            }),
+            deadline_seconds: match self.rng.random_bool(0.2) {
+                true => SHORT_DEADLINE_SECONDS,
+                false => LONG_DEADLINE_SECONDS,
             },
-            accepted_at_unix_ms: 0,
-            deadline_unix_ms: 0,
         };
         ClientRequest {
-            request: Request { header, statement },
+            id: derive_request_id(group.get_id(), &key),
+            request,
             key,
             is_allowed,
-            deadline_ms: match self.rng.random_bool(0.2) {
-                true => SHORT_DEADLINE_MS,
-                false => LONG_DEADLINE_MS,
-            },
+            is_cancelled: false,
             is_acknowledged: false,
+            original_answer_count: 0,
             is_finished: false,
         }
     }

@@ -83,7 +83,8 @@ fn apply_suffix(
 
 fn get_command_name(command: &Command) -> &'static str {
     match command {
-        Command::Submit(_) => "submit",
+        Command::Accept { .. } => "submit",
+        Command::Authorized { command, .. } => get_command_name(command),
         Command::Finish { .. } => "finish",
         Command::OpenCase(_) => "open case",
         Command::Exclude { .. } => "exclude",
@@ -261,7 +262,7 @@ impl Simulation {
         gateways
     }
 
-    fn is_log_available(&self) -> bool {
+    pub fn is_log_available(&self) -> bool {
         (self.log.leader).is_some_and(|leader| self.list_running_majority().contains(&leader))
     }
 
@@ -282,7 +283,7 @@ impl Simulation {
         self.flush_outputs(index);
     }
 
-    fn append_command(&mut self, proposer: NodeIndex, command: Command) {
+    pub fn append_command(&mut self, proposer: NodeIndex, command: Command) -> Response {
         self.hash_trace(command.encode());
         self.print_trace(format_args!("commit {command:?}"));
         let (name, is_ban) = (
@@ -323,5 +324,6 @@ impl Simulation {
                 self.schedule_node_event(delay, index, NodeEvent::ApplyLog);
             }
         }
+        responses[0]
     }
 }

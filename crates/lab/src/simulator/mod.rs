@@ -5,6 +5,7 @@
 //! fault phase is followed by a healed phase, in which the behaviors stay active and all work must
 //! finish. The history checker then decides the promises.
 
+mod acceptance;
 mod behaviors;
 mod clients;
 mod faults;

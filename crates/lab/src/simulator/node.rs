@@ -23,6 +23,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use super::{
     Counters,
+    acceptance::AcceptanceEvent,
     clients::ALLOWED_NAME_PATTERN,
     log::Replica,
     network::SocketIndex,
@@ -56,6 +57,7 @@ pub(super) enum NodeEvent {
     /// With the term that started the verification.
     Verified(u64, gateway::Verdict),
     ApplyLog,
+    Acceptance(AcceptanceEvent),
     /// A gateway learns that a later term than this one exists.
     EndTerm(u64),
 }
@@ -259,6 +261,7 @@ impl Simulation {
                     replica.gateway.handle_verdict(now, verdict);
                 }
             }),
+            NodeEvent::Acceptance(event) => self.handle_acceptance_event(index, event),
             NodeEvent::ApplyLog => self.apply_log(index),
             NodeEvent::EndTerm(number) => self.end_term(index, number),
         }

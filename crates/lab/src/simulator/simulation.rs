@@ -14,6 +14,7 @@ use rand::{SeedableRng, rngs::StdRng};
 
 use super::{
     Counters, SeedReport,
+    acceptance::ApiProcess,
     behaviors::draw_behaviors,
     clients::Clients,
     log::{Log, Proposal},
@@ -59,6 +60,7 @@ pub(super) struct Simulation {
     pub network: Network,
     pub log: Log,
     pub clients: Clients,
+    pub apis: BTreeMap<NodeIndex, ApiProcess>,
     pub counters: Counters,
     /// By time, then in order of scheduling.
     events: BTreeMap<(Duration, u64), Box<Event>>,
@@ -88,6 +90,7 @@ impl Simulation {
             network: Network::default(),
             log: Log::new(),
             clients: Clients::default(),
+            apis: BTreeMap::new(),
             counters: Counters::default(),
             now: Duration::ZERO,
             events: BTreeMap::new(),

@@ -29,6 +29,7 @@ fn quick_seeds_pass_and_reach_rare_branches() {
         "commit: exclude, Applied",
         "commit: exclude, Unchanged",
         "commit: finish, Unchanged",
+        "commit: submit, Unchanged",
         "decline: BannedCoordinator",
         "decline: ExcludedMember",
         "decline: UnknownCommitment",
@@ -42,9 +43,12 @@ fn quick_seeds_pass_and_reach_rare_branches() {
         "log: term started with an open case",
         "log: two leaders at once",
         "note: attempts for which S2 required a cheater",
+        "note: requests refused as cancelled",
         "note: requests refused as policy_declined",
         "seed: 10-of-15",
         "signer: nonces dropped on a clock jump",
+        "submission: 429",
+        "submission: 503",
     ] {
         assert!(
             summary.counters.0.contains_key(name),

@@ -33,6 +33,9 @@ impl Simulation {
                 deadline = self.now + CONVERGENCE_TIMEOUT;
                 continue;
             }
+            if let Some(description) = self.clients.wrong_answer.take() {
+                return Err(description);
+            }
             let unfinished_work = self.find_unfinished_work();
             let is_overdue = self.now >= deadline;
             if unfinished_work.is_some() && !is_overdue {
@@ -101,8 +104,10 @@ impl Simulation {
             (unix_ms, bundle_json.unwrap_or_default())
         };
         let requests = self.clients.requests.iter().filter_map(|client| {
-            let status = reader.get_request(&client.request.header.id);
-            status.expect("memory does not fail").map(convert_status)
+            let status = reader.get_request(&client.id);
+            status
+                .expect("memory does not fail")
+                .map(|status| convert_status(status.header, status.outcome))
         });
         let exclusions = reader.read_exclusions(<[_]>::to_vec).into_iter();
         let exclusions = exclusions.map(|record| {

@@ -1,0 +1,164 @@
+//! Drives each gateway's [`Acceptor`] over the modelled log, from that gateway's lagging state.
+
+use frostproof_api::{
+    AdmissionLimits, NewRequest, Problem,
+    acceptance::{Acceptor, AuthorizedProposal, Authorizer, CallSize, LookUp, Output, Submission},
+};
+use frostproof_store::{Response, StoreReader};
+use rand::RngExt;
+
+use super::{
+    clients::Call,
+    node::{NodeEvent, NodeIndex},
+    plan::{choose_item, draw_delay},
+    simulation::Simulation,
+};
+
+/// The part of one gateway process that serves submissions.
+pub(super) struct ApiProcess {
+    boot_count: u32,
+    acceptor: Acceptor<Call>,
+    authorizer: Authorizer,
+    reader: StoreReader,
+}
+
+pub(super) enum AcceptanceEvent {
+    Commit(AuthorizedProposal),
+    Respond(AuthorizedProposal, Result<Vec<Response>, Problem>),
+    LookUp(LookUp<Call>),
+}
+
+impl Simulation {
+    /// A gateway that is stopped, paused or not ready drops the call.
+    pub fn submit_request(&mut self, index: NodeIndex, call: Call, request: NewRequest) {
+        if !self.nodes[index].is_running() || !self.start_api(index) {
+            return;
+        }
+        let (time, _) = self.nodes[index].read_clocks(self.now);
+        let api = self.apis.get_mut(&index).expect("the API has started");
+        let token = &api.reader.list_tokens()[0];
+        let submission = Submission::new(
+            request,
+            token,
+            &self.manifest,
+            &api.reader,
+            &api.authorizer,
+            time.unix_ms,
+            &mut self.rng,
+        );
+        let call_size = choose_item(&mut self.rng, &[CallSize::Small, CallSize::Large]);
+        (api.acceptor).handle_submission(
+            call,
+            call_size,
+            submission.expect("the token covers all groups"),
+        );
+        self.flush_acceptor(index);
+    }
+
+    pub fn handle_acceptance_event(&mut self, index: NodeIndex, event: AcceptanceEvent) {
+        match event {
+            AcceptanceEvent::Commit(proposal) => {
+                let result = self.commit_requests(index, &proposal);
+                self.schedule_acceptance_event(index, AcceptanceEvent::Respond(proposal, result));
+            }
+            AcceptanceEvent::Respond(proposal, result) => {
+                if self.rng.random_bool(0.8) {
+                    self.apply_log(index);
+                }
+                self.get_api(index).acceptor.handle_commit(proposal, result);
+            }
+            AcceptanceEvent::LookUp(look_up) => {
+                let reader = self.read_replica(index).ok_or_else(create_log_problem);
+                for (call, answer) in look_up.run(reader, &self.manifest.clone()) {
+                    self.receive_answer(index, call, answer);
+                }
+                self.get_api(index).acceptor.handle_look_up_end();
+            }
+        }
+        self.flush_acceptor(index);
+    }
+
+    /// Returns whether this process has passed its first read barrier.
+    fn start_api(&mut self, index: NodeIndex) -> bool {
+        let boot_count = self.nodes[index].boot_count;
+        if self
+            .apis
+            .get(&index)
+            .is_some_and(|api| api.boot_count == boot_count)
+        {
+            return true;
+        }
+        let Some(reader) = self.read_replica(index) else {
+            return false;
+        };
+        let mut limits = AdmissionLimits::default();
+        if self.rng.random_bool(0.2) {
+            limits.max_pending_requests_per_group = self.plan.request_count.div_ceil(3);
+        }
+        let api = ApiProcess {
+            boot_count,
+            acceptor: Acceptor::new(limits, reader.clone()),
+            authorizer: Authorizer::new(&self.deployment.gateway_keys[index]),
+            reader,
+        };
+        self.apis.insert(index, api);
+        true
+    }
+
+    fn commit_requests(
+        &mut self,
+        index: NodeIndex,
+        proposal: &AuthorizedProposal,
+    ) -> Result<Vec<Response>, Problem> {
+        let is_faulty = self.now < self.plan.heal_time;
+        if !self.is_log_available() || is_faulty && self.rng.random_bool(0.05) {
+            // The outcome is unknown.
+            (proposal.create_commands())
+                .for_each(|command| self.propose_command(index, None, command));
+            return Err(create_log_problem());
+        }
+        let is_repeated = is_faulty && self.rng.random_bool(0.1);
+        let mut append_commands = || {
+            Vec::from_iter(proposal.create_commands().map(|command| {
+                self.trigger_fault(&command);
+                self.append_command(index, command)
+            }))
+        };
+        if is_repeated {
+            append_commands();
+        }
+        Ok(append_commands())
+    }
+
+    fn flush_acceptor(&mut self, index: NodeIndex) {
+        while let Some(output) = self.get_api(index).acceptor.poll_output() {
+            match output {
+                Output::Answer(call, answer) => self.receive_answer(index, call, answer),
+                Output::Propose(proposal) => {
+                    let ApiProcess {
+                        authorizer, reader, ..
+                    } = self.get_api(index);
+                    let proposal =
+                        proposal.authorize_requests(authorizer, reader.get_command_version());
+                    self.schedule_acceptance_event(index, AcceptanceEvent::Commit(proposal));
+                }
+                Output::LookUp(look_up) => {
+                    self.schedule_acceptance_event(index, AcceptanceEvent::LookUp(look_up))
+                }
+            }
+        }
+    }
+
+    fn schedule_acceptance_event(&mut self, index: NodeIndex, event: AcceptanceEvent) {
+        let delay = draw_delay(&mut self.rng, self.plan.max_commit_delay);
+        self.schedule_node_event(delay, index, NodeEvent::Acceptance(event));
+    }
+
+    fn get_api(&mut self, index: NodeIndex) -> &mut ApiProcess {
+        self.apis.get_mut(&index).expect("the API has started")
+    }
+}
+
+fn create_log_problem() -> Problem {
+    Problem::from_unavailable("the log has no leader with a majority")
+}
