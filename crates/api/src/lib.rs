@@ -12,7 +12,6 @@ mod command_log;
 mod config;
 mod context;
 mod disk_space;
-mod executor;
 mod extract;
 mod group_binding;
 mod isolation;
@@ -37,7 +36,8 @@ pub use problem::Problem;
 pub use request_body::NewRequest;
 pub use server::{ApiServer, ServeError};
 
-/// Binds `config.listen` and serves in background tasks.
+/// Binds `config.listen` and serves on a runtime of its own, with as many threads as the caller's.
+/// No load of calls can then delay the caller's tasks by more than their share of the cores.
 pub async fn serve(config: HttpConfig, context: ApiContext) -> Result<ApiServer, ServeError> {
-    ApiServer::start(&config, context::Api::new(context, &config.options))
+    ApiServer::start(&config, context)
 }

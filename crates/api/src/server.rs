@@ -27,24 +27,20 @@ use hyper::{
     service::{Service, service_fn},
 };
 use hyper_util::{
-    rt::{TokioIo, TokioTimer},
+    rt::{TokioExecutor, TokioIo, TokioTimer},
     server::conn::auto,
     service::TowerToHyperService,
 };
 use tokio::{
     net::TcpStream,
+    runtime::{Builder, Handle, Runtime},
     time::{sleep, timeout},
 };
 use tokio_util::{sync::DropGuard, task::TaskTracker};
 
 use crate::{
-    HttpConfig,
-    authentication::hash_bearer_token,
-    context::Api,
-    executor::{ConnectionThreads, StreamExecutor},
-    lingering_stream::LingeringStream,
-    response_meter::ConnectionCloser,
-    tls::TlsServer,
+    ApiContext, HttpConfig, authentication::hash_bearer_token, context::Api,
+    lingering_stream::LingeringStream, response_meter::ConnectionCloser, tls::TlsServer,
 };
 
 /// How long a client may make no progress: in the TLS handshake, before its first request, in a
@@ -82,15 +78,33 @@ pub struct ApiServer {
     local_address: SocketAddr,
     server: Arc<Server>,
     stop_on_drop: DropGuard,
+    _runtime: BackgroundRuntime,
+}
+
+/// Unlike a bare runtime, it may be dropped by a task.
+struct BackgroundRuntime(Option<Runtime>);
+
+impl Drop for BackgroundRuntime {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.0.take() {
+            runtime.shutdown_background();
+        }
+    }
 }
 
 impl ApiServer {
-    pub(crate) fn start(config: &HttpConfig, api: Arc<Api>) -> Result<Self, ServeError> {
+    pub(crate) fn start(config: &HttpConfig, context: ApiContext) -> Result<Self, ServeError> {
         let HttpConfig { listen, options } = config;
         if options.tls.is_none() && !options.tls_terminated_by_proxy && !listen.ip().is_loopback() {
             return Err(ServeError::PlaintextOnPublicAddress(*listen));
         }
         let tls = options.tls.clone().map(TlsServer::load).transpose()?;
+        let mut builder = Builder::new_multi_thread();
+        builder.worker_threads(Handle::current().metrics().num_workers());
+        let runtime = builder.thread_name("http").enable_all().build()?;
+        let (handle, runtime) = (runtime.handle().clone(), BackgroundRuntime(Some(runtime)));
+        let _runtime_context = handle.enter();
+        let api = Api::new(context, options);
         let listener = bind_tcp_listener(*listen)?;
         let local_address = listener.local_addr()?;
 
@@ -99,7 +113,6 @@ impl ApiServer {
 
         let shutdown = api.shutdown.clone();
         let server = Arc::new(Server {
-            threads: ConnectionThreads::start()?,
             tls,
             service: TowerToHyperService::new(crate::routes::build_router(api.clone())),
             tasks: TaskTracker::new(),
@@ -113,6 +126,7 @@ impl ApiServer {
             local_address,
             server,
             stop_on_drop: shutdown.drop_guard(),
+            _runtime: runtime,
         })
     }
 
@@ -177,7 +191,6 @@ fn limit_connections(max_connections: usize, api: &Api) -> io::Result<usize> {
 }
 
 struct Server {
-    threads: ConnectionThreads,
     tls: Option<TlsServer>,
     service: TowerToHyperService<Router>,
     tasks: TaskTracker,
@@ -186,7 +199,7 @@ struct Server {
 
 impl Server {
     async fn accept_connections(self: Arc<Self>, mut listener: BoundedListener) {
-        for runtime in self.threads.cycle_runtimes() {
+        loop {
             let (stream, address, permit) = listener.accept_connection().await;
             let server = self.clone();
             let connection = async move {
@@ -195,7 +208,7 @@ impl Server {
                     tracing::debug!(%address, %error, "HTTP connection failed");
                 }
             };
-            self.tasks.spawn_on(connection, runtime);
+            self.tasks.spawn(connection);
         }
     }
 
@@ -210,9 +223,11 @@ impl Server {
         stream: TcpStream,
         permit: &ConnectionPermit,
     ) -> Result<(), axum::BoxError> {
-        // Registers the socket with this thread's runtime.
-        let stream = TcpStream::from_std(stream.into_std()?)?;
         stream.set_nodelay(true)?;
+        // Otherwise megabytes of one HTTP/2 response wait in the kernel, ahead of a probe's answer.
+        #[cfg(target_os = "linux")]
+        socket2::SockRef::from(&stream)
+            .set_tcp_notsent_lowat(crate::body::SMALL_BODY_BYTES as u32)?;
         let stream = LingeringStream::new(stream);
         let stream: BoxedStream = match &self.tls {
             Some(tls) => {
@@ -241,7 +256,7 @@ impl Server {
                 response
             })
         });
-        let http = configure_http(self.threads.create_executor());
+        let http = configure_http();
         let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service));
         // A child token has its own lock, so connections do not contend when they poll it.
         let shutdown = self.api.shutdown.child_token();
@@ -261,8 +276,8 @@ impl Server {
     }
 }
 
-fn configure_http(executor: StreamExecutor) -> auto::Builder<StreamExecutor> {
-    let mut http = auto::Builder::new(executor);
+fn configure_http() -> auto::Builder<TokioExecutor> {
+    let mut http = auto::Builder::new(TokioExecutor::new());
     http.http1()
         .timer(TokioTimer::new())
         .header_read_timeout(IDLE_TIMEOUT);

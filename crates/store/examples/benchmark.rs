@@ -1,5 +1,6 @@
 //! Applies an open-loop stream of requests to stores that share a disk, each beside an imitation
-//! of its log. Reports the time in `fdatasync` and in `apply`, CPU time and written bytes. Linux only.
+//! of its log. Reports the time in `fdatasync`, `apply` and look-ups, CPU time and written bytes.
+//! Linux only.
 //!
 //! Arguments: DIRECTORY REPLICA_COUNT STORED_REQUEST_COUNT REQUESTS_PER_S DURATION_S
 
@@ -34,6 +35,7 @@ const WRITE_PATH_DIVISOR: u64 = 25;
 const BATCH_INTERVAL: Duration = Duration::from_millis(2);
 /// A request finishes this many batches after its submission.
 const SIGNING_BATCH_COUNT: usize = 10;
+const LOOK_UP_COUNT: usize = 20_000;
 const LOG_FILE_BYTES: u64 = 8 << 20;
 /// The default `retained_log_bytes`.
 const PERSIST_INTERVAL_BYTES: u64 = 128 << 20;
@@ -44,6 +46,8 @@ struct Samples {
     log_ms: Vec<f64>,
     apply_ms: Vec<f64>,
     total_ms: Vec<f64>,
+    /// For an id that is not stored, and for a random stored one.
+    look_up_ms: [Vec<f64>; 2],
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
@@ -64,11 +68,15 @@ fn main() -> Result<(), Box<dyn Error>> {
             builder.spawn(move || {
                 let mut store = fill_store(&path, stored_count).expect("cannot fill the store");
                 barrier.wait();
-                let samples = apply_load(&mut store, &path, stored_count, rate, duration_s)
+                let mut samples = apply_load(&mut store, &path, stored_count, rate, duration_s)
                     .expect("cannot apply the load");
                 // The main thread reads this thread's CPU time between the two waits.
                 barrier.wait();
                 barrier.wait();
+                let request_count = stored_count + rate * duration_s;
+                samples.look_up_ms = [false, true].map(|is_stored| {
+                    time_look_ups(&store, request_count, is_stored).expect("cannot read the store")
+                });
                 samples
             })
         })
@@ -92,10 +100,16 @@ fn main() -> Result<(), Box<dyn Error>> {
         all.log_ms.extend(samples.log_ms);
         all.apply_ms.extend(samples.apply_ms);
         all.total_ms.extend(samples.total_ms);
+        for (all_ms, replica_ms) in all.look_up_ms.iter_mut().zip(samples.look_up_ms) {
+            all_ms.extend(replica_ms);
+        }
     }
     print_percentiles("log", all.log_ms);
     print_percentiles("apply", all.apply_ms);
     print_percentiles("total with queueing", all.total_ms);
+    let [absent_ms, stored_ms] = all.look_up_ms;
+    print_percentiles("look-up of an absent id", absent_ms);
+    print_percentiles("look-up of a stored id", stored_ms);
     Ok(())
 }
 
@@ -160,6 +174,18 @@ fn apply_load(
         }
     }
     Ok(samples)
+}
+
+fn time_look_ups(store: &Store, request_count: u64, is_stored: bool) -> io::Result<Vec<f64>> {
+    let reader = store.get_reader();
+    let time_look_up = |_| {
+        let offset = if is_stored { 0 } else { request_count };
+        let (request, ..) = create_request(offset + rand::random_range(0..request_count), Some(0));
+        let started_at = Instant::now();
+        assert_eq!(reader.get_request(&request.header.id)?.is_some(), is_stored);
+        Ok(started_at.elapsed().as_secs_f64() * 1000.0)
+    };
+    (0..LOOK_UP_COUNT).map(time_look_up).collect()
 }
 
 fn apply_batch(store: &mut Store, commands: &[Bytes]) -> io::Result<()> {
@@ -254,5 +280,5 @@ fn print_percentiles(name: &str, mut samples_ms: Vec<f64>) {
     samples_ms.sort_by(f64::total_cmp);
     let [p50, p99, p999, max] = [0.5, 0.99, 0.999, 1.0]
         .map(|fraction| samples_ms[((samples_ms.len() - 1) as f64 * fraction) as usize]);
-    println!("{name} ms: p50 {p50:.2}, p99 {p99:.2}, p99.9 {p999:.2}, max {max:.1}");
+    println!("{name} ms: p50 {p50:.3}, p99 {p99:.3}, p99.9 {p999:.3}, max {max:.1}");
 }

@@ -92,7 +92,7 @@ async fn serves_http2_without_tls() {
 }
 
 #[tokio::test]
-async fn one_http2_connection_serves_more_streams_than_its_thread_takes() {
+async fn one_http2_connection_serves_hundreds_of_waiting_calls() {
     const CALL_COUNT: usize = 300;
     let (cluster, leader, _) = Cluster::start(Default::default()).await;
     let client = create_client_builder()
@@ -196,4 +196,20 @@ async fn stock_tool_schemathesis_passes_against_openapi_document() {
         String::from_utf8_lossy(&output.stderr)
     );
     assert!(cluster.reader.get_totals().accepted_count > 1);
+}
+
+/// The caller's runtime, which in a gateway runs the leader's task, shares no thread with the API.
+#[tokio::test(flavor = "current_thread")]
+async fn answers_a_probe_while_the_callers_runtime_is_blocked() {
+    use std::io::{Read, Write};
+
+    let (_cluster, leader, _) = Cluster::start(Default::default()).await;
+    let mut stream = std::net::TcpStream::connect(leader.server.get_local_address()).unwrap();
+    stream
+        .set_read_timeout(Some(std::time::Duration::from_secs(120)))
+        .unwrap();
+    stream.write_all(b"GET /readyz HTTP/1.0\r\n\r\n").unwrap();
+    let mut response = String::new();
+    stream.read_to_string(&mut response).unwrap();
+    assert!(response.ends_with("ready\n"), "{response}");
 }
