@@ -10,12 +10,17 @@
 //! - The first sweep takes no time. What remains of G2 is that a sweep starts again when a peer
 //!   restarts before it is probed.
 //! - A copy may read from any peer, and may be abandoned at any time.
+//! - G5 accepts any committed entry that was created after the start, whoever asked for it.
+//! - A sweep needs only the voters and learners of the highest log, and not the configured peers too.
+//! - A replica that is not yet a voter is a learner, and may be promoted with an empty log.
 //!
 //! Replicas do not refer to each other by index, so sorting them removes all symmetric states.
 
 use stateright::{Model, Property};
 
-use crate::state::{Ballot, EntryId, MAX_ENTRY_COUNT, Phase, Replica, State};
+use crate::state::{
+    BOTH, Ballot, EntryId, Halves, MAX_ENTRY_COUNT, NEW, OLD, Phase, Replica, State,
+};
 
 pub const NOTHING_LOST: &str = "no committed entry is lost";
 pub const ONE_LEADER: &str = "no ballot is won twice";
@@ -51,6 +56,35 @@ pub enum Action {
         peer: usize,
     },
     AbandonCopy(usize),
+    JoinAtEntry {
+        index: usize,
+        entry: EntryId,
+    },
+    Stop(usize),
+    Start(usize),
+    DeclareLost(usize),
+    ReceiveDeclaration(usize),
+    ReturnEmpty(usize),
+}
+
+/// The committed entries through which a replica may join without a sweep.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum JoinRule {
+    Never,
+    /// G5.
+    NewEntry,
+    AnyEntry,
+}
+
+/// The peer that a sweep may leave out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SkipRule {
+    Never,
+    StoppedPeer,
+    /// G6, if `is_fenced`. The peer counts against `max_stale_count`.
+    LostPeer {
+        is_fenced: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -63,6 +97,15 @@ pub struct GateModel<const N: usize> {
     pub persists_vote: bool,
     /// G4.
     pub copies_log: bool,
+    pub join_rule: JoinRule,
+    pub skip_rule: SkipRule,
+    /// A peer with a closed gate does not answer probes.
+    pub probes_only_open_peers: bool,
+    /// The voter sets of each replica. If they differ, leaders change the membership.
+    pub halves: [Halves; N],
+    pub uses_joint_consensus: bool,
+    /// Under a joint membership, a candidate must be in all of these voter sets.
+    pub candidate_halves: Halves,
     pub max_stale_count: usize,
     pub ballot_count: u8,
     pub entries_per_ballot: u8,
@@ -75,13 +118,19 @@ pub struct GateModel<const N: usize> {
 }
 
 impl<const N: usize> GateModel<N> {
-    /// The gate as implemented, with a minority of stale disks.
+    /// Rules G1 to G4, with a minority of stale disks.
     pub fn new(ballot_count: u8, restart_count: u8) -> Self {
         Self {
             probe_count: N - 1,
             sweeps_twice: true,
             persists_vote: true,
             copies_log: true,
+            join_rule: JoinRule::Never,
+            skip_rule: SkipRule::Never,
+            probes_only_open_peers: false,
+            halves: [BOTH; N],
+            uses_joint_consensus: true,
+            candidate_halves: NEW,
             max_stale_count: N / 2,
             ballot_count,
             entries_per_ballot: 1,
@@ -97,6 +146,10 @@ impl<const N: usize> GateModel<N> {
 
     fn list_raft_actions(&self, state: &State<N>, index: usize, actions: &mut Vec<Action>) {
         let replica = &state.replicas[index];
+        let may_campaign = match state.memberships[replica.last as usize] {
+            BOTH => replica.halves & self.candidate_halves == self.candidate_halves,
+            membership => replica.halves & membership != 0,
+        };
         for ballot in replica.vote + 1..=self.ballot_count {
             let is_unused = state.count_replicas(|other| other.owned & (1 << ballot) != 0) == 0;
             let is_allowed = if self.has_serial_elections {
@@ -104,7 +157,7 @@ impl<const N: usize> GateModel<N> {
             } else {
                 is_unused || replica.owned & (1 << ballot) != 0
             };
-            if is_allowed {
+            if is_allowed && may_campaign {
                 actions.push(Action::Campaign(index, ballot));
             }
         }
@@ -114,6 +167,7 @@ impl<const N: usize> GateModel<N> {
             .filter(|other| other.phase == Phase::Candidate)
         {
             if candidate.vote >= replica.vote
+                && replica.can_reach(candidate)
                 && candidate.last >= replica.last
                 && replica.granted & (1 << candidate.vote) == 0
             {
@@ -121,15 +175,25 @@ impl<const N: usize> GateModel<N> {
             }
         }
         if let Phase::Leader { flushed } = replica.phase {
+            // Until the new membership is in effect, each proposal is the next step towards it.
+            let may_propose = match state.memberships[replica.last as usize] {
+                NEW => true,
+                OLD if replica.halves != BOTH => false,
+                _ => state.has_quorum(replica.last, |other| {
+                    other.acknowledged & (1 << replica.last) != 0
+                }),
+            };
             actions.extend((flushed != replica.last).then_some(Action::Flush(index)));
             actions.extend(
-                (!replica.last.is_multiple_of(self.entries_per_ballot))
+                (may_propose && !replica.last.is_multiple_of(self.entries_per_ballot))
                     .then_some(Action::Propose(index)),
             );
         }
         for entry in state.list_created_entries().skip(1) {
             let ballot = self.get_ballot(entry);
-            if ballot >= replica.vote && replica.owned & (1 << ballot) == 0 {
+            let is_fenced = (state.replicas.iter())
+                .any(|leader| leader.owned & (1 << ballot) != 0 && !replica.can_reach(leader));
+            if !is_fenced && ballot >= replica.vote && replica.owned & (1 << ballot) == 0 {
                 actions.extend(state.list_entries(entry).map(|last| Action::Append {
                     index,
                     ballot,
@@ -163,11 +227,25 @@ impl<const N: usize> GateModel<N> {
 
     fn restart_replica(&self, state: &mut State<N>, index: usize) {
         state.restart_count += 1;
+        Self::stop_replica(state, index);
+        self.start_replica(state, index);
+    }
+
+    fn stop_replica(state: &mut State<N>, index: usize) {
         if let Phase::Leader { flushed } = state.replicas[index].phase {
             // An applied entry outlives the log's unflushed tail.
             state.replicas[index].last = flushed.max(state.replicas[index].purged);
         }
-        state.replicas[index].phase = Phase::Follower;
+        state.replicas[index].phase = Phase::Stopped;
+        state.replicas[index].skips_lost_peer = false;
+    }
+
+    fn start_replica(&self, state: &mut State<N>, index: usize) {
+        if self.join_rule == JoinRule::NewEntry {
+            state.replicas[index].earlier_entries = state
+                .list_created_entries()
+                .fold(0, |bits, entry| bits | 1 << entry);
+        }
         for other in 0..N {
             if let Phase::Probing { sweep_bit, .. } = state.replicas[other].phase
                 && self.sweeps_twice
@@ -189,14 +267,25 @@ impl<const N: usize> GateModel<N> {
             unreachable!()
         };
         state.replicas[peer].probed_by |= sweep_bit;
-        let highest_vote = highest_vote
-            .max(state.replicas[peer].vote)
-            .max(state.replicas[index].vote);
-        let target = target
-            .max(state.replicas[peer].last)
-            .max(state.replicas[index].last);
+        state.replicas[peer].has_fence |= state.replicas[index].has_fence;
+        state.replicas[index].has_fence |= state.replicas[peer].has_fence;
+        let (peer_vote, peer_last) = match state.replicas[peer] {
+            Replica {
+                phase: Phase::Stopped,
+                ..
+            } => (0, 0),
+            Replica { vote, last, .. } => (vote, last),
+        };
+        let highest_vote = highest_vote.max(peer_vote).max(state.replicas[index].vote);
+        let target = target.max(peer_last).max(state.replicas[index].last);
+        let is_missing = |(other_index, other): &(usize, &Replica)| {
+            *other_index != index
+                && other.probed_by & sweep_bit == 0
+                && other.halves & (state.memberships[target as usize] | NEW) != 0
+                && !(other.is_lost && state.replicas[index].skips_lost_peer)
+        };
         let is_complete =
-            state.count_replicas(|replica| replica.probed_by & sweep_bit != 0) == self.probe_count;
+            state.replicas.iter().enumerate().filter(is_missing).count() < N - self.probe_count;
         let replica = &mut state.replicas[index];
         if !is_complete {
             replica.phase = Phase::Probing {
@@ -230,6 +319,10 @@ impl<const N: usize> GateModel<N> {
             Action::Propose(index) => {
                 let last = state.replicas[index].last;
                 state.parents[last as usize + 1] = Some(last);
+                state.memberships[last as usize + 1] = match state.memberships[last as usize] {
+                    OLD if self.uses_joint_consensus => BOTH,
+                    _ => NEW,
+                };
                 state.replicas[index].last += 1;
             }
             Action::Flush(index) => {
@@ -280,6 +373,37 @@ impl<const N: usize> GateModel<N> {
                 state.replicas[index].purged = snapshot;
             }
             Action::AbandonCopy(index) => state.start_sweep(index, state.find_free_sweep_bit()),
+            Action::JoinAtEntry { index, entry } => {
+                let replica = &mut state.replicas[index];
+                replica.vote = replica.vote.max(self.get_ballot(entry));
+                replica.phase = Phase::Copying { target: entry };
+            }
+            Action::Stop(index) => {
+                state.has_removed_replica = true;
+                Self::stop_replica(state, index);
+            }
+            Action::Start(index) => self.start_replica(state, index),
+            Action::DeclareLost(index) => {
+                state.has_removed_replica = true;
+                state.replicas[index].is_lost = true;
+            }
+            Action::ReceiveDeclaration(index) => {
+                let replica = &mut state.replicas[index];
+                replica.skips_lost_peer = true;
+                replica.has_fence = self.skip_rule == SkipRule::LostPeer { is_fenced: true };
+                replica.phase = Phase::Stopped;
+                state.start_sweep(index, state.find_free_sweep_bit());
+            }
+            Action::ReturnEmpty(index) => {
+                Self::stop_replica(state, index);
+                self.start_replica(state, index);
+                let replica = &mut state.replicas[index];
+                (replica.vote, replica.last, replica.purged) = (0, 0, 0);
+                (replica.is_lost, replica.is_stale) = (false, true);
+                for replica in &mut state.replicas {
+                    (replica.has_fence, replica.skips_lost_peer) = (false, false);
+                }
+            }
         }
     }
 
@@ -299,7 +423,7 @@ impl<const N: usize> GateModel<N> {
         } = state.replicas[index];
         match phase {
             Phase::Candidate
-                if state.count_replicas(|replica| replica.granted & (1 << vote) != 0) > N / 2 =>
+                if state.has_quorum(last, |replica| replica.granted & (1 << vote) != 0) =>
             {
                 let entry = (vote - 1) * self.entries_per_ballot + 1;
                 if state.parents[entry as usize].is_some() || entry <= last {
@@ -307,12 +431,13 @@ impl<const N: usize> GateModel<N> {
                     return;
                 }
                 state.parents[entry as usize] = Some(last);
+                state.memberships[entry as usize] = state.memberships[last as usize];
                 (state.replicas[index].phase, state.replicas[index].last) =
                     (Phase::Leader { flushed: last }, entry);
             }
             Phase::Leader { .. } => {
                 let has_majority = |entry: &EntryId| {
-                    state.count_replicas(|replica| replica.acknowledged & (1 << entry) != 0) > N / 2
+                    state.has_quorum(last, |replica| replica.acknowledged & (1 << entry) != 0)
                 };
                 let entry = state
                     .list_entries(last)
@@ -331,6 +456,7 @@ impl<const N: usize> GateModel<N> {
             Phase::Copying { target } if last >= target => {
                 (state.replicas[index].phase, state.replicas[index].is_stale) =
                     (Phase::Follower, false);
+                state.replicas[index].earlier_entries = 0;
             }
             _ => {}
         }
@@ -345,7 +471,9 @@ impl<const N: usize> GateModel<N> {
                 Phase::Leader { .. } => {
                     let is_open = |entry: &EntryId| {
                         self.get_ballot(*entry) == replica.vote
-                            && !state.contains_entry(state.committed, *entry)
+                            && (!state.contains_entry(state.committed, *entry)
+                                || *entry == replica.last
+                                    && state.memberships[*entry as usize] != NEW)
                     };
                     acknowledged |= state
                         .list_entries(replica.last)
@@ -353,7 +481,7 @@ impl<const N: usize> GateModel<N> {
                         .fold(0, |bits, entry| bits | 1 << entry);
                 }
                 Phase::Probing { sweep_bit, .. } => probed_by |= sweep_bit,
-                Phase::Follower | Phase::Copying { .. } => {}
+                Phase::Follower | Phase::Copying { .. } | Phase::Stopped => {}
             }
         }
         for replica in &mut state.replicas {
@@ -381,9 +509,17 @@ impl<const N: usize> Model for GateModel<N> {
             granted: 0,
             acknowledged: 0,
             probed_by: 0,
+            earlier_entries: 0,
+            halves: BOTH,
+            is_lost: false,
+            has_fence: false,
+            skips_lost_peer: false,
         };
+        let membership = if self.halves == [BOTH; N] { NEW } else { OLD };
         vec![State {
-            replicas: [replica; N],
+            replicas: self.halves.map(|halves| Replica { halves, ..replica }),
+            memberships: [membership; MAX_ENTRY_COUNT],
+            has_removed_replica: false,
             parents: [None; MAX_ENTRY_COUNT],
             committed: 0,
             restart_count: 0,
@@ -401,12 +537,44 @@ impl<const N: usize> Model for GateModel<N> {
             if index > 0 && state.replicas[index - 1] == *replica {
                 continue;
             }
-            let peers = (0..N).filter(|peer| *peer != index);
+            let peers =
+                (0..N).filter(|peer| *peer != index && replica.can_reach(&state.replicas[*peer]));
+            let may_become_stale = replica.is_stale
+                || replica.is_lost
+                || state.count_replicas(|other| other.is_stale || other.is_lost)
+                    < self.max_stale_count;
+            match self.skip_rule {
+                _ if replica.is_lost => actions.push(Action::ReturnEmpty(index)),
+                _ if state.has_removed_replica => {}
+                SkipRule::StoppedPeer => actions.push(Action::Stop(index)),
+                SkipRule::LostPeer { .. } if may_become_stale => {
+                    actions.push(Action::DeclareLost(index))
+                }
+                _ => {}
+            }
             match replica.phase {
                 Phase::Probing { sweep_bit, .. } => {
-                    let unprobed =
-                        peers.filter(|peer| state.replicas[*peer].probed_by & sweep_bit == 0);
+                    let unprobed = peers.filter(|peer| {
+                        let peer = &state.replicas[*peer];
+                        peer.probed_by & sweep_bit == 0
+                            && (peer.is_open() || !self.probes_only_open_peers)
+                    });
                     actions.extend(unprobed.map(|peer| Action::Probe { index, peer }));
+                    if self.join_rule != JoinRule::Never {
+                        let entries = (state.list_entries(state.committed)).filter(|entry| {
+                            *entry > 0 && replica.earlier_entries & (1 << entry) == 0
+                        });
+                        actions.extend(entries.map(|entry| Action::JoinAtEntry { index, entry }));
+                    }
+                    if !replica.is_lost
+                        && !replica.skips_lost_peer
+                        && state.replicas.iter().any(|other| other.is_lost)
+                    {
+                        actions.push(Action::ReceiveDeclaration(index));
+                    }
+                }
+                Phase::Stopped => {
+                    actions.push(Action::Start(index));
                 }
                 Phase::Copying { target } => {
                     actions.extend(
@@ -424,9 +592,7 @@ impl<const N: usize> Model for GateModel<N> {
                 && (!self.has_serial_elections || is_between_elections())
             {
                 actions.push(Action::Restart(index));
-                if replica.is_stale
-                    || state.count_replicas(|other| other.is_stale) < self.max_stale_count
-                {
+                if may_become_stale {
                     let logs = state
                         .list_created_entries()
                         .filter(|last| self.get_ballot(*last) <= replica.vote);
@@ -467,6 +633,7 @@ impl<const N: usize> Model for GateModel<N> {
                 |model, state| {
                     state.restart_count == model.restart_count
                         && model.get_ballot(state.committed) == model.ballot_count
+                        && state.memberships[state.committed as usize] == NEW
                         && state.replicas.iter().all(Replica::is_open)
                 },
             ),

@@ -8,6 +8,12 @@ pub type EntryId = u8;
 
 pub const MAX_ENTRY_COUNT: usize = 8;
 
+/// A bit set of the two voter sets of a membership change.
+pub type Halves = u8;
+pub const OLD: Halves = 1;
+pub const NEW: Halves = 2;
+pub const BOTH: Halves = OLD | NEW;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Phase {
     Follower,
@@ -24,6 +30,7 @@ pub enum Phase {
     Copying {
         target: EntryId,
     },
+    Stopped,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -40,11 +47,28 @@ pub struct Replica {
     /// Bit set of the entries whose leader holds this replica's acknowledgement.
     pub acknowledged: u8,
     pub probed_by: u8,
+    /// Bit set of the entries that existed when it started, until its gate opens.
+    pub earlier_entries: u8,
+    /// The voter sets that contain it.
+    pub halves: Halves,
+    /// Declared lost, although it may still run.
+    pub is_lost: bool,
+    /// It exchanges no message with the lost replica.
+    pub has_fence: bool,
+    /// It has received the declaration since its start.
+    pub skips_lost_peer: bool,
 }
 
 impl Replica {
+    pub fn can_reach(&self, other: &Self) -> bool {
+        !(self.is_lost && other.has_fence || other.is_lost && self.has_fence)
+    }
+
     pub fn is_open(&self) -> bool {
-        !matches!(self.phase, Phase::Probing { .. } | Phase::Copying { .. })
+        !matches!(
+            self.phase,
+            Phase::Probing { .. } | Phase::Copying { .. } | Phase::Stopped
+        )
     }
 }
 
@@ -53,6 +77,10 @@ pub struct State<const N: usize> {
     pub replicas: [Replica; N],
     /// The predecessor of each entry that exists.
     pub parents: [Option<EntryId>; MAX_ENTRY_COUNT],
+    /// The voter sets in effect for the log that ends at each entry.
+    pub memberships: [Halves; MAX_ENTRY_COUNT],
+    /// A replica has been stopped or declared lost.
+    pub has_removed_replica: bool,
     pub committed: EntryId,
     pub restart_count: u8,
     pub compaction_count: u8,
@@ -75,6 +103,19 @@ impl<const N: usize> State<N> {
             .iter()
             .filter(|replica| is_match(replica))
             .count()
+    }
+
+    /// Returns whether the matching replicas are a majority of each voter set in effect at `last`.
+    pub fn has_quorum(&self, last: EntryId, is_match: impl Fn(&Replica) -> bool) -> bool {
+        let membership = self.memberships[last as usize];
+        [OLD, NEW]
+            .into_iter()
+            .filter(|half| membership & half != 0)
+            .all(|half| {
+                let is_voter = |replica: &Replica| replica.halves & half != 0;
+                2 * self.count_replicas(|replica| is_voter(replica) && is_match(replica))
+                    > self.count_replicas(is_voter)
+            })
     }
 
     pub fn list_created_entries(&self) -> impl Iterator<Item = EntryId> {
