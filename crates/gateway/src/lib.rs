@@ -20,7 +20,10 @@ pub use config::Config;
 pub use context::{Now, Output};
 pub use dispatch::StalledGroup;
 pub use document::Document;
-pub use driver::{import_commands, initialize, initialize_with_token, run};
+pub use driver::{
+    BackupSummary, declare_lost, import_commands, initialize, initialize_with_token,
+    recover_admin_token, restore_backup, run, write_backup,
+};
 pub use gateway::Gateway;
 pub use handover::{REACHABILITY_INTERVAL, Reachability};
 pub use hooks::{Hooks, NoHooks};

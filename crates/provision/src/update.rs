@@ -11,7 +11,7 @@ use crate::{
     files::{FILE_VERSION, hash_json},
 };
 
-/// Succeeds if `new` equals `old`, or has a higher serial, the same gateway keys, and every group,
+/// Succeeds if `new` equals `old`, or has a higher serial, and every group,
 /// coordinator and signer of `old` under the same key and descriptor.
 ///
 /// A requester may be absent: it leaves an extract when no group in it lists that requester.
@@ -28,7 +28,6 @@ pub(crate) struct EditionSummary {
     deployment_id: Name,
     serial: u64,
     document_hash: Hash,
-    gateway_keys: Vec<PublicKey>,
     coordinator_keys: BTreeMap<Name, PublicKey>,
     signer_keys: BTreeMap<Name, PublicKey>,
     /// By group id.
@@ -43,7 +42,7 @@ impl EditionSummary {
             deployment_id: document.deployment_id.clone(),
             serial: document.serial,
             document_hash: hash_json(document),
-            gateway_keys: document.gateways.iter().map(|node| node.key).collect(),
+
             coordinator_keys: (document.coordinators.iter())
                 .map(|node| (node.name.clone(), node.key))
                 .collect(),
@@ -63,11 +62,6 @@ impl EditionSummary {
             "changed from {} to {}",
             self.deployment_id,
             new.deployment_id
-        );
-        ensure!(
-            new.gateway_keys == self.gateway_keys,
-            "gateways",
-            "the keys or their order changed, but Raft membership is fixed"
         );
         ensure!(
             new.serial > self.serial || new.document_hash == self.document_hash,

@@ -152,17 +152,12 @@ fn start_and_reload_may_add_and_retire_but_not_delete_or_redefine() {
         assert_eq!(load(current).err(), load(current).err());
         load(current)
     };
-    let cases: [(Change, &str); 13] = [
+    let cases: [(Change, &str); 11] = [
         (|d| d.serial = 1, "needs a serial above 2"),
         (|d| d.serial = 2, "needs a serial above 2"),
         (
             |d| d.deployment_id = "other".parse().unwrap(),
             "deployment_id",
-        ),
-        (|d| d.gateways.swap(0, 1), "Raft membership"),
-        (
-            |d| d.gateways[1].key = d.groups[0].group_key,
-            "Raft membership",
         ),
         (|d| d.coordinators.truncate(1), "was deleted"),
         (|d| d.groups.truncate(1), "group-1: the entry was deleted"),

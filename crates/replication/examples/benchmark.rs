@@ -92,6 +92,7 @@ fn build_configs(directory: &Path) -> io::Result<Vec<ReplicaConfig>> {
         peers: (0..3).map(build_peer).collect(),
         listen: addresses[node_index],
         signing_key: keys[node_index].clone(),
+        peers_serial: 1,
         cluster_id: [0; 32],
         settings: ReplicaSettings::default(),
     };

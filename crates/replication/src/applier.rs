@@ -16,9 +16,10 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::blocking::run_blocking;
+use crate::membership::Membership;
 use crate::stall_timer::StallTimer;
 use crate::state_machine::{AppliedPosition, SnapshotSink, SnapshotSource, StateMachine};
-use crate::types::{ClusterIdentity, Entry, LogId, Payload, TypeConfig, build_membership};
+use crate::types::{ClusterIdentity, Entry, LogId, Payload, TypeConfig};
 
 const METADATA_VERSION: u8 = 1;
 
@@ -30,7 +31,16 @@ const APPLY_BATCH_BYTES: u64 = 4 << 20;
 pub(crate) struct AppliedState {
     pub identity: ClusterIdentity,
     pub log_id: LogId,
-    membership: Option<(LogId, Vec<u64>)>,
+    membership: AppliedMembership,
+}
+
+/// The last applied entry that holds a membership.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+enum AppliedMembership {
+    #[default]
+    None,
+    VoterIds(LogId, Vec<u64>),
+    Membership(LogId, Arc<Membership>),
 }
 
 impl AppliedState {
@@ -51,13 +61,25 @@ impl AppliedState {
         }
     }
 
+    pub fn get_membership(&self) -> Option<(LogId, Arc<Membership>)> {
+        match &self.membership {
+            AppliedMembership::None => None,
+            AppliedMembership::VoterIds(log_id, ids) => {
+                Some((*log_id, Arc::new(Membership::from_voter_ids(ids))))
+            }
+            AppliedMembership::Membership(log_id, membership) => {
+                Some((*log_id, membership.clone()))
+            }
+        }
+    }
+
     pub fn to_snapshot_meta(&self) -> SnapshotMetaOf<TypeConfig> {
-        let to_stored = |(log_id, voter_ids): &(LogId, Vec<u64>)| {
-            StoredMembership::new(Some((*log_id).into()), build_membership(voter_ids))
+        let to_stored = |(log_id, membership): (LogId, Arc<Membership>)| {
+            StoredMembership::new(Some(log_id.into()), (&*membership).into())
         };
         SnapshotMeta {
             last_log_id: Some(self.log_id.into()),
-            last_membership: self.membership.as_ref().map(to_stored).unwrap_or_default(),
+            last_membership: self.get_membership().map(to_stored).unwrap_or_default(),
         }
     }
 }
@@ -251,7 +273,10 @@ impl Applier {
             return Ok(Vec::new());
         };
         let mut machine = self.0.machine.lock();
-        let mut membership = self.get_applied_state().and_then(|state| state.membership);
+        let mut membership = self
+            .get_applied_state()
+            .map(|state| state.membership)
+            .unwrap_or_default();
         let mut commands = Vec::new();
         let mut command_counts = Vec::with_capacity(entries.len());
         for entry in entries {
@@ -259,7 +284,12 @@ impl Applier {
             match entry.payload {
                 Payload::Blank => {}
                 Payload::Commands(batch) => commands.extend_from_slice(&batch.0),
-                Payload::Membership { voter_ids } => membership = Some((entry.log_id, voter_ids)),
+                Payload::VoterIds(ids) => {
+                    membership = AppliedMembership::VoterIds(entry.log_id, ids)
+                }
+                Payload::Membership(next) => {
+                    membership = AppliedMembership::Membership(entry.log_id, next)
+                }
             }
             command_counts.push(commands.len() - start);
         }

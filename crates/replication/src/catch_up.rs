@@ -7,7 +7,7 @@ use std::io;
 
 use crate::log::{ENTRY_BATCH_BYTES, LogStore, Record};
 use crate::node::Node;
-use crate::rpc::{CallError, FetchResponse, Request, Response};
+use crate::rpc::{CallError, FetchResponse, PeerClient, Request, Response};
 use crate::snapshot_transfer::download_snapshot;
 use crate::storage::Storage;
 use crate::types::{ClusterIdentity, Entry, LogId, get_next_index};
@@ -59,14 +59,15 @@ pub(crate) async fn answer_fetch(
 pub(crate) async fn copy_log(
     node: &Node,
     identity: ClusterIdentity,
-    peer_index: usize,
+    source: &PeerClient,
     target: LogId,
 ) -> Result<(), CopyError> {
-    let Storage { log, applier, .. } = &node.storage;
+    let Storage { log, applier, .. } = &*node.storage;
     // Applied entries are committed, so the peer's log agrees with them.
     let mut first_index = get_next_index(applier.get_applied_log_id());
     while log.lock_index().get_last_log_id() < Some(target) {
-        let Response::Fetch(response) = node.network.0[&peer_index]
+        node.storage.check_free_space()?;
+        let Response::Fetch(response) = source
             .call(Request::Fetch {
                 first_index,
                 target,
@@ -101,7 +102,7 @@ pub(crate) async fn copy_log(
                 }
             }
             FetchResponse::Purged => {
-                let (state, sink) = download_snapshot(node, peer_index).await?;
+                let (state, sink) = download_snapshot(node, source).await?;
                 if state.log_id.index < first_index {
                     return Err(build_peer_error(format!(
                         "the snapshot ends before index {first_index}"

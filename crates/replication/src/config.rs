@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use ed25519_dalek::SigningKey;
 use frostproof_transport::LinkOptions;
 use openraft::SnapshotPolicy;
@@ -21,7 +22,7 @@ pub(crate) const DISK_TIMEOUT: Duration = Duration::from_secs(3);
 pub(crate) const LEADER_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// One replica of the cluster.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Peer {
     pub name: String,
     /// `host:port` of the peer's replication listener.
@@ -35,8 +36,10 @@ pub struct ReplicaConfig {
     pub data_dir: PathBuf,
     /// The index of this replica in `peers`.
     pub node_index: usize,
-    /// All replicas, including this one, in the same order on every replica.
+    /// The replicas that the cluster should have, including this one.
     pub peers: Vec<Peer>,
+    /// Increases with every change to `peers`.
+    pub peers_serial: u64,
     pub listen: SocketAddr,
     pub signing_key: SigningKey,
     pub cluster_id: [u8; 32],
@@ -62,6 +65,8 @@ pub struct ReplicaSettings {
     pub max_log_bytes: u64,
     /// The size of a log file.
     pub segment_bytes: u64,
+    /// With less free space in `data_dir`, the replica stores no further commands.
+    pub reserved_disk_bytes: u64,
 }
 
 impl Default for ReplicaSettings {
@@ -74,6 +79,7 @@ impl Default for ReplicaSettings {
             retained_log_bytes: 128 << 20,
             max_log_bytes: 1 << 30,
             segment_bytes: 8 << 20,
+            reserved_disk_bytes: 0,
         }
     }
 }

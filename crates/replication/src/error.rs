@@ -16,12 +16,16 @@ pub enum Error {
     AlreadyStarted(PathBuf),
     #[error("{0} is in use by another process")]
     DirectoryLocked(PathBuf),
-    /// The stored state belongs to another cluster or another number of replicas.
+    /// The stored state belongs to another cluster.
     #[error("the stored state cannot be used: {0}")]
     IdentityMismatch(String),
     /// Only a single replica fails this way. One with peers recovers from them.
     #[error("the stored state is damaged and no peer has a copy: {0}")]
     Damaged(String),
+    #[error(
+        "an operator has declared this replica lost; it can rejoin only with an empty data directory"
+    )]
+    DeclaredLost,
     #[error("replication I/O error: {0}")]
     Io(String),
     #[error("{0}")]

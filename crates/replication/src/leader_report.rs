@@ -11,7 +11,7 @@ pub(crate) async fn broadcast_reports(node: &Node) {
             continue;
         }
         let report = reports.borrow_and_update().clone();
-        for peer in node.network.0.values() {
+        for (_, peer) in node.peers.list_members() {
             peer.data
                 .try_send_notification(&Request::LeaderReport(report.clone()));
         }

@@ -14,11 +14,14 @@ use crate::applier::{Raft, RaftApplier};
 use crate::compaction::compact_log;
 use crate::config::LEADER_TIMEOUT;
 use crate::failover::{FailoverDriver, FailoverHandle, HandoverCause};
-use crate::gate::pass_gate;
+use crate::gate::{pass_gate, probe_periodically};
 use crate::leader_report::broadcast_reports;
+use crate::membership::PublicKey;
+use crate::membership_change::change_membership;
+use crate::peer_table::PeerTable;
 use crate::proposals::{Proposal, commit_proposals};
 use crate::read_barrier::{BarrierSender, serve_barriers, wait_for_barrier};
-use crate::rpc::{CallError, PeerClient, RaftNetwork, serve_requests};
+use crate::rpc::{CallError, PeerDialer, RaftNetwork, serve_requests};
 use crate::status::StatusPublisher;
 use crate::storage::Storage;
 use crate::{Error, GateState, ReplicaConfig, Status};
@@ -27,15 +30,14 @@ const LEADER_RETRY_DELAY: Duration = Duration::from_millis(10);
 
 pub(crate) struct Node {
     pub config: ReplicaConfig,
-    /// The current address of each of `config.peers`.
-    pub addresses: Arc<[watch::Sender<String>]>,
     pub boot_id: u128,
-    pub storage: Storage,
-    pub connector: Arc<dyn Connector>,
-    pub network: RaftNetwork,
+    pub storage: Arc<Storage>,
+    pub peers: Arc<PeerTable>,
+    /// The replicas that were declared lost since this start.
+    pub lost_keys: parking_lot::Mutex<Vec<PublicKey>>,
     /// Weak, so that the queue closes with the last handle of the replica.
     pub proposals: mpsc::WeakSender<Proposal>,
-    /// Set after rules G1 to G4 of the boot gate.
+    /// Set after the boot gate.
     pub raft: OnceLock<Raft>,
     pub status: StatusPublisher,
     /// The last report that this replica published or received.
@@ -65,28 +67,19 @@ impl Node {
         connector: Arc<dyn Connector>,
         proposals: mpsc::WeakSender<Proposal>,
     ) -> Self {
-        let peers = config.peers.iter();
-        let addresses: Arc<[_]> = peers
-            .map(|peer| watch::Sender::new(peer.address.clone()))
-            .collect();
-        let clients = (0..config.peers.len())
-            .filter(|peer_index| *peer_index != config.node_index)
-            .map(|peer_index| {
-                let address = addresses[peer_index].subscribe();
-                let client = PeerClient::connect(&config, peer_index, address, connector.clone());
-                (peer_index, Arc::new(client))
-            });
+        let peers = PeerTable::new(
+            &config,
+            PeerDialer::new(&config.signing_key, &config.settings, connector),
+        );
+        peers.update(storage.get_membership());
         Self {
-            network: RaftNetwork(clients.collect()),
-            addresses,
-            status: StatusPublisher::new(
-                config.peers.iter().map(|peer| peer.name.clone()).collect(),
-            ),
+            peers: Arc::new(peers),
+            lost_keys: Default::default(),
+            status: StatusPublisher::default(),
             failover: Arc::new(FailoverHandle::new(&config)),
             config,
             boot_id: rand::random(),
-            storage,
-            connector,
+            storage: Arc::new(storage),
             proposals,
             raft: OnceLock::new(),
             leader_report: watch::Sender::default(),
@@ -121,6 +114,9 @@ impl Node {
         self.spawn_task(&mut tasks, |node| async move {
             serve_barriers(&node, barriers).await;
             None
+        });
+        self.spawn_task(&mut tasks, |node| async move {
+            Some(probe_periodically(&node).await)
         });
         self.spawn_task(&mut tasks, |node| async move {
             broadcast_reports(&node).await;
@@ -158,11 +154,15 @@ impl Node {
 
     /// Passes the boot gate, then takes part in Raft until it fails.
     async fn run_raft(&self) -> Result<(), Error> {
-        let identity = pass_gate(self).await?;
+        let (identity, node_id) = pass_gate(self).await?;
+        self.failover.set_node_id(node_id);
         let raft = Raft::new(
-            self.config.node_index as u64,
+            node_id as u64,
             Arc::new(self.config.settings.build_raft_config()?),
-            self.network.clone(),
+            RaftNetwork {
+                peers: self.peers.clone(),
+                storage: self.storage.clone(),
+            },
             self.storage.log.clone(),
             RaftApplier {
                 applier: self.storage.applier.clone(),
@@ -177,12 +177,13 @@ impl Node {
                 tokio::time::sleep(LEADER_RETRY_DELAY).await;
             }
             self.set_gate_state(GateState::Open);
+            change_membership(raft, &self.peers, &self.failover, &self.status).await;
             std::future::pending().await
         };
         let failover = FailoverDriver {
             handle: &self.failover,
             raft,
-            network: &self.network,
+            peers: &self.peers,
             storage: &self.storage,
             status: &self.status,
         };
@@ -243,15 +244,23 @@ impl Node {
         }
     }
 
+    pub fn update_peers(&self) {
+        self.peers.update(self.storage.get_membership());
+    }
+
     pub fn set_gate_state(&self, gate: GateState) {
         self.status.update(|status| status.gate = gate);
     }
 
     /// If this replica leads, waits until a peer has taken over.
     async fn transfer_leadership(&self) {
-        let own_index = self.config.node_index;
+        let Some(own_index) = self.peers.find_node_id(&self.peers.own_key) else {
+            return;
+        };
         self.failover.request_handover(HandoverCause::Shutdown);
-        if self.status.borrow().leader_index != Some(own_index) || self.network.0.is_empty() {
+        if self.status.borrow().leader_index != Some(own_index)
+            || self.status.borrow().voter_names.len() == 1
+        {
             return;
         }
         let mut status = self.status.subscribe();

@@ -162,7 +162,8 @@ async fn commit_at(
     leader_index: usize,
     batch: CommandBatch,
 ) -> Result<AppliedBatch, CallError> {
-    let Some(leader) = node.network.0.get(&leader_index) else {
+    let Some(leader) = node.peers.get_member(leader_index) else {
+        node.storage.check_free_space()?;
         return commit_locally(raft, batch).await;
     };
     match leader.data.send_request(Request::Propose(batch)).await? {

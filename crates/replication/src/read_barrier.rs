@@ -42,7 +42,7 @@ pub(crate) async fn wait_for_barrier(node: &Node) -> Result<(), ReadBarrierError
 }
 
 async fn get_read_index(node: &Node, raft: &Raft, leader_index: usize) -> Result<u64, CallError> {
-    let Some(leader) = node.network.0.get(&leader_index) else {
+    let Some(leader) = node.peers.get_member(leader_index) else {
         return get_local_read_index(raft).await;
     };
     match leader.control.send_request(Request::ReadIndex).await? {

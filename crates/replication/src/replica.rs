@@ -12,13 +12,15 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::failover::{FailoverHandle, HandoverCause};
 use crate::node::{Node, NodeInputs, StopMode};
+use crate::peer_table::PeerList;
 use crate::proposals::{MAX_QUEUED_PROPOSALS, Proposal, submit_proposal};
 use crate::read_barrier::{BarrierSender, MAX_QUEUED_BARRIERS};
 use crate::rpc::CallError;
 use crate::rpc::LINK_EVENT_CAPACITY;
 use crate::storage::Storage;
 use crate::{
-    Error, MAX_COMMAND_BYTES, ProposeError, ReadBarrierError, ReplicaConfig, StateMachine, Status,
+    Error, MAX_COMMAND_BYTES, Peer, ProposeError, ReadBarrierError, ReplicaConfig, StateMachine,
+    Status,
 };
 
 pub(crate) const STOPPED_CAUSE: &str = "the replica has stopped";
@@ -36,7 +38,7 @@ pub struct Replica {
     running: watch::Receiver<()>,
     request_timeout: Duration,
     failover: Arc<FailoverHandle>,
-    peer_addresses: Arc<[watch::Sender<String>]>,
+    configured_peers: watch::Sender<PeerList>,
 }
 
 impl Replica {
@@ -110,16 +112,6 @@ impl Replica {
         config.validate()?;
         let storage = Storage::open(&config, state_machine).await?;
 
-        let (event_sender, link_events) = mpsc::channel(LINK_EVENT_CAPACITY);
-        let peers = config.peers.clone();
-        let listener = spawn_listener_with_acceptor(
-            Identity::new(&config.signing_key),
-            acceptor,
-            Arc::new(move |key| peers.iter().any(|peer| peer.public_key == *key)),
-            config.settings.build_link_options(),
-            event_sender,
-        )?;
-
         let (proposal_sender, proposals) = mpsc::channel(MAX_QUEUED_PROPOSALS);
         let (barrier_sender, barriers) = mpsc::channel(MAX_QUEUED_BARRIERS);
         let (stop_sender, stop) = mpsc::channel(1);
@@ -131,6 +123,16 @@ impl Replica {
             connector,
             proposal_sender.downgrade(),
         ));
+        let (event_sender, link_events) = mpsc::channel(LINK_EVENT_CAPACITY);
+        let peers = node.peers.clone();
+        let listener = spawn_listener_with_acceptor(
+            Identity::new(&node.config.signing_key),
+            acceptor,
+            Arc::new(move |key| peers.is_authorized(key)),
+            node.config.settings.build_link_options(),
+            event_sender,
+        )?;
+
         let replica = Self {
             proposals: proposal_sender,
             barriers: barrier_sender,
@@ -141,7 +143,7 @@ impl Replica {
             running,
             request_timeout: node.config.settings.request_timeout,
             failover: node.failover.clone(),
-            peer_addresses: node.addresses.clone(),
+            configured_peers: node.peers.configured.clone(),
         };
         tokio::spawn(async move {
             node.run(
@@ -200,13 +202,10 @@ impl Replica {
             .unwrap_or_else(|_| Err(ReadBarrierError(STOPPED_CAUSE.to_owned())))
     }
 
-    /// Replaces the addresses of `config.peers`, in order. Only a changed peer is dialed again.
-    pub fn set_peer_addresses(&self, addresses: impl IntoIterator<Item = String>) {
-        for (current, address) in self.peer_addresses.iter().zip(addresses) {
-            if *current.borrow() != address {
-                current.send_replace(address);
-            }
-        }
+    /// Replaces `config.peers_serial` and `config.peers`. A leader then changes the membership to match.
+    pub fn set_peers(&self, serial: u64, peers: Vec<Peer>) {
+        self.configured_peers
+            .send_replace(PeerList { serial, peers });
     }
 
     /// If this replica leads, hands over to the peer at `successor_index`, or to a fast peer.

@@ -13,7 +13,7 @@ use tokio::sync::{Mutex, mpsc, oneshot};
 use crate::applier::{AppliedState, Applier, Raft};
 use crate::blocking::run_blocking;
 use crate::node::Node;
-use crate::rpc::{CallError, PeerConnection, Request, Response};
+use crate::rpc::{CallError, PeerClient, PeerConnection, Request, Response};
 use crate::state_machine::{SnapshotSink, SnapshotSource};
 use crate::types::{LogId, Vote};
 
@@ -99,10 +99,10 @@ impl Write for ChunkWriter<'_> {
 /// Downloads the current state of a peer.
 pub(crate) async fn download_snapshot(
     node: &Node,
-    peer_index: usize,
+    source: &PeerClient,
 ) -> Result<(AppliedState, Box<dyn SnapshotSink>), CallError> {
-    let address = node.addresses[peer_index].subscribe();
-    let client = PeerConnection::connect(&node.config, peer_index, address, node.connector.clone());
+    node.storage.check_free_space()?;
+    let client = source.connect_again(&node.peers.dialer);
     client
         .wait_for_link(node.config.settings.build_link_options().handshake_timeout)
         .await;
@@ -114,7 +114,7 @@ pub(crate) async fn download_snapshot(
             "the snapshot belongs to another cluster".to_owned(),
         ));
     }
-    let peer = &node.config.peers[peer_index].name;
+    let peer = &source.name;
     tracing::info!(peer, index = state.log_id.index, "downloading a snapshot");
 
     let applier = node.storage.applier.clone();
@@ -132,16 +132,17 @@ pub(crate) async fn download_snapshot(
             });
             let _ = result_sender.send(result.map(|()| sink));
         })?;
-    let length = forward_chunks(&client, chunk_sender).await?;
+    let length = forward_chunks(&client, chunk_sender, || node.storage.check_free_space()).await?;
     let sink = result.await.map_err(io::Error::other)??;
     tracing::info!(peer, length, "downloaded a snapshot");
     Ok((state, sink))
 }
 
 /// Returns the number of bytes, after the empty last chunk or once the receiver stops reading.
-async fn forward_chunks(
+pub(crate) async fn forward_chunks(
     client: &PeerConnection,
     chunks: mpsc::Sender<Bytes>,
+    check_free_space: impl Fn() -> Result<(), CallError>,
 ) -> Result<u64, CallError> {
     let mut responses = futures::stream::repeat_with(|| client.call(Request::ReadSnapshot))
         .buffered(CHUNKS_IN_FLIGHT);
@@ -151,6 +152,7 @@ async fn forward_chunks(
             Some(Response::SnapshotChunk { offset, bytes }) if offset == length => bytes,
             _ => return Err(CallError::from_unexpected_response()),
         };
+        check_free_space()?;
         length += bytes.len() as u64;
         let is_last = bytes.is_empty();
         if chunks.send(bytes).await.is_err() || is_last {
@@ -179,7 +181,7 @@ impl Read for ChunkReader {
 pub(crate) async fn install_leader_snapshot(
     node: &Node,
     raft: &Raft,
-    leader_index: usize,
+    leader_key: &[u8; 32],
     vote: Vote,
     last_log_id: Option<LogId>,
 ) -> Result<Response, CallError> {
@@ -207,7 +209,9 @@ pub(crate) async fn install_leader_snapshot(
             snapshot: None,
         }
     } else {
-        let (state, sink) = download_snapshot(node, leader_index).await?;
+        let leader = (node.peers.find_client(leader_key))
+            .ok_or_else(|| CallError::Rejected("the sender is not a peer".to_owned()))?;
+        let (state, sink) = download_snapshot(node, &leader).await?;
         if Some(state.log_id) < last_log_id || state.log_id.ballot > vote.ballot {
             return Err(CallError::Rejected(
                 "the sender of the request no longer leads".to_owned(),

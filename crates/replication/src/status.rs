@@ -1,6 +1,8 @@
 //! The status that a replica publishes, derived from the boot gate, Raft and the heartbeats.
 
+use std::collections::BTreeMap;
 use std::fmt;
+use std::sync::Arc;
 
 use tokio::sync::watch;
 
@@ -10,7 +12,7 @@ pub enum GateState {
     /// Asking all peers for their votes and logs.
     #[default]
     Probing,
-    /// `peer` does not answer. It must be started, or replaced by an empty replica.
+    /// `peer` does not answer. Without a leader, it must be started, replaced or declared lost.
     WaitingForPeer {
         peer: String,
     },
@@ -25,6 +27,10 @@ pub enum GateState {
     Copying {
         peer: String,
     },
+    /// The copy would use the disk's reserve.
+    WaitingForDiskSpace,
+    /// The leader has not added this replica's key.
+    WaitingForMembership,
     /// Taking part in Raft, and waiting for the first read barrier.
     WaitingForLeader,
     Open,
@@ -48,6 +54,10 @@ impl fmt::Display for GateState {
                 write!(formatter, "refusing peer {peer}: {cause}")
             }
             Self::Copying { peer } => write!(formatter, "copying from peer {peer}"),
+            Self::WaitingForDiskSpace => write!(formatter, "waiting for free disk space"),
+            Self::WaitingForMembership => {
+                write!(formatter, "waiting for the leader to add this replica")
+            }
             Self::WaitingForLeader => write!(formatter, "waiting for a leader"),
             Self::Open => write!(formatter, "open"),
         }
@@ -56,8 +66,11 @@ impl fmt::Display for GateState {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Status {
-    /// `None` during an election, and while this replica is cut off from a leader or a majority.
+    /// The leader's node id. `None` during an election, and while this replica is cut off from a
+    /// leader or a majority.
     pub leader_index: Option<usize>,
+    /// The names of the voters, by node id.
+    pub voter_names: Arc<BTreeMap<usize, String>>,
     /// Increases with every election, by varying steps. No two leaders share a term.
     pub term: u64,
     /// `Some(term)` while this replica leads and has applied the entries of all earlier terms.
@@ -66,7 +79,8 @@ pub struct Status {
     /// contact resumes before an election.
     pub leading_term: Option<u64>,
     pub gate: GateState,
-    /// A write to the log or to the state machine has been outstanding for seconds.
+    /// A write to the log or to the state machine has been outstanding for seconds, or the disk is
+    /// down to its reserve.
     pub is_disk_blocked: bool,
     /// This follower's links, disk or CPU have become much slower than those of the other replicas.
     pub is_slow: bool,
@@ -77,24 +91,21 @@ pub struct Status {
 }
 
 impl Status {
+    pub fn get_leader_name(&self) -> Option<&str> {
+        Some(self.voter_names.get(&self.leader_index?)?)
+    }
+
     pub fn is_ready(&self) -> bool {
         self.gate.is_open() && self.leader_index.is_some() && !self.is_disk_blocked && !self.is_slow
     }
 }
 
+#[derive(Default)]
 pub(crate) struct StatusPublisher {
     sender: watch::Sender<Status>,
-    peer_names: Vec<String>,
 }
 
 impl StatusPublisher {
-    pub fn new(peer_names: Vec<String>) -> Self {
-        Self {
-            sender: watch::Sender::default(),
-            peer_names,
-        }
-    }
-
     pub fn subscribe(&self) -> watch::Receiver<Status> {
         self.sender.subscribe()
     }
@@ -110,8 +121,8 @@ impl StatusPublisher {
             update(status);
             let is_modified = *status != previous;
             if is_modified {
-                let Status { gate, leader_index, term, is_disk_blocked, is_slow, .. } = &status;
-                let leader = leader_index.and_then(|index| self.peer_names.get(index));
+                let Status { gate, term, is_disk_blocked, is_slow, .. } = &status;
+                let leader = status.get_leader_name();
                 tracing::info!(%gate, leader, term, is_disk_blocked, is_slow, "replication status changed");
             }
             is_modified

@@ -2,21 +2,24 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
 
 use crate::applier::Applier;
 use crate::blocking::run_blocking;
+use crate::gate_record::{GATE_FILE_NAME, GateRecord};
 use crate::log::{LogStore, Record};
+use crate::membership::Membership;
+use crate::rpc::CallError;
 use crate::types::{
     Ballot, ClusterIdentity, CommandBatch, Entry, LogId, Payload, Vote, get_next_index,
 };
 use crate::{Error, MAX_COMMAND_BYTES, ReplicaConfig, StateMachine};
 
 const LOCK_FILE_NAME: &str = "lock";
-const LOG_DIRECTORY_NAME: &str = "log";
+pub(crate) const LOG_DIRECTORY_NAME: &str = "log";
 const DAMAGED_LOG_DIRECTORY_NAME: &str = "log.damaged";
 
 /// Creates a cluster whose first commands are `initial_commands`. Blocks.
@@ -38,10 +41,10 @@ pub fn initialize(config: &ReplicaConfig, initial_commands: Vec<Bytes>) -> Resul
     }
     let not_empty = || Error::DirectoryNotEmpty(config.data_dir.clone());
     let lock = lock_directory(&config.data_dir)?;
-    // A replica that was started before any cluster existed leaves a lock file and an empty log.
+    // A replica that was started before any cluster existed leaves these, with an empty log.
     for entry in fs::read_dir(&config.data_dir)? {
         let name = entry?.file_name();
-        if name != LOCK_FILE_NAME && name != LOG_DIRECTORY_NAME {
+        if name != LOCK_FILE_NAME && name != LOG_DIRECTORY_NAME && name != GATE_FILE_NAME {
             return Err(not_empty());
         }
     }
@@ -58,9 +61,10 @@ pub fn initialize(config: &ReplicaConfig, initial_commands: Vec<Bytes>) -> Resul
         term: 0,
         node_id: config.node_index as u64,
     };
-    let membership = Payload::Membership {
-        voter_ids: (0..u64::from(replica_count)).collect(),
-    };
+    let membership = Payload::Membership(Arc::new(Membership::new(
+        &config.peers,
+        config.peers_serial,
+    )));
     let commands = initial_commands
         .into_iter()
         .map(|command| Payload::Commands(CommandBatch(Arc::new(vec![command]))));
@@ -91,6 +95,7 @@ pub fn initialize(config: &ReplicaConfig, initial_commands: Vec<Bytes>) -> Resul
     ]);
     log.write_records_blocking(&records)?;
     drop(log);
+    GateRecord::open(&config.data_dir)?.update_record(|record| *record = Default::default())?;
     // A child that another thread is spawning would keep a merely closed file locked until `exec`.
     Ok(lock.unlock()?)
 }
@@ -110,6 +115,9 @@ fn lock_directory(data_dir: &Path) -> Result<File, Error> {
 pub(crate) struct Storage {
     pub log: LogStore,
     pub applier: Applier,
+    pub gate: Arc<GateRecord>,
+    directory: PathBuf,
+    reserved_bytes: u64,
 }
 
 impl Storage {
@@ -128,6 +136,7 @@ impl Storage {
                 get_next_index(purged)
             );
             ensure_peers_can_repair(config, &cause)?;
+            storage.set_incomplete(true).await?;
         }
         storage.align_log().await?;
         Ok(storage)
@@ -135,6 +144,7 @@ impl Storage {
 
     fn open_files(config: &ReplicaConfig, machine: impl StateMachine) -> Result<Self, Error> {
         let lock = lock_directory(&config.data_dir)?;
+        let gate = Arc::new(GateRecord::open(&config.data_dir)?);
         let log_directory = config.data_dir.join(LOG_DIRECTORY_NAME);
         let open_log = || LogStore::open(&log_directory, config.settings.segment_bytes);
         let log = match open_log() {
@@ -153,6 +163,9 @@ impl Storage {
         Ok(Self {
             log,
             applier: Applier::open(machine)?,
+            gate,
+            directory: config.data_dir.clone(),
+            reserved_bytes: config.settings.reserved_disk_bytes,
         })
     }
 
@@ -160,6 +173,9 @@ impl Storage {
         let log_identity = self.log.lock_index().metadata.identity;
         let state_identity = self.applier.get_applied_state().map(|state| state.identity);
         let is_single_replica = config.peers.len() == 1;
+        if log_identity.is_none() && !is_single_replica {
+            self.set_incomplete(true).await?;
+        }
         let Some(identity) = state_identity.or(log_identity) else {
             if is_single_replica {
                 return Err(Error::NotInitialized(config.data_dir.clone()));
@@ -171,28 +187,13 @@ impl Storage {
             }
             return Ok(());
         };
-        let reject = |message: String| Err(Error::IdentityMismatch(message));
-        if identity.cluster_id != config.cluster_id {
-            let (stored, configured) = (
-                hex::encode(identity.cluster_id),
-                hex::encode(config.cluster_id),
-            );
-            return reject(format!(
-                "its cluster_id is {stored}, but the configuration has {configured}"
-            ));
-        }
-        if identity.replica_count as usize != config.peers.len() {
-            let (stored, configured) = (identity.replica_count, config.peers.len());
-            return reject(format!(
-                "it was created for {stored} replicas, but the configuration has {configured}"
-            ));
-        }
+        check_cluster_id(config, identity)?;
         match log_identity {
             Some(log_identity) if log_identity == identity => Ok(()),
-            Some(_) => reject(format!(
+            Some(_) => Err(Error::IdentityMismatch(format!(
                 "the log in {} and the applied state come from different initializations",
                 config.data_dir.display()
-            )),
+            ))),
             None => {
                 ensure_peers_can_repair(config, "the applied state has no log")?;
                 Ok(self
@@ -204,6 +205,34 @@ impl Storage {
                     .await?)
             }
         }
+    }
+
+    pub async fn set_incomplete(&self, is_incomplete: bool) -> io::Result<()> {
+        let gate = self.gate.clone();
+        run_blocking(move || gate.update_record(|record| record.is_incomplete = is_incomplete))
+            .await
+    }
+
+    /// Returns the last membership in the log, committed or not.
+    pub fn get_membership(&self) -> Option<Arc<Membership>> {
+        let retained = self.log.lock_index().get_last_membership();
+        retained.or_else(|| Some(self.applier.get_applied_state()?.get_membership()?.1))
+    }
+
+    /// Fails while the disk has no room for further commands.
+    pub fn check_free_space(&self) -> Result<(), CallError> {
+        if self.reserved_bytes == 0 {
+            return Ok(());
+        }
+        let statistics = rustix::fs::statvfs(&self.directory).map_err(io::Error::from)?;
+        let free_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
+        if free_bytes < self.reserved_bytes {
+            return Err(CallError::Rejected(format!(
+                "the disk has {free_bytes} bytes free, below its reserve of {}",
+                self.reserved_bytes
+            )));
+        }
+        Ok(())
     }
 
     /// Empties the log unless it contains or directly follows the last applied entry.
@@ -239,4 +268,17 @@ fn ensure_peers_can_repair(config: &ReplicaConfig, cause: &str) -> Result<(), Er
         "the stored state is damaged; discarding the log and recovering from peers"
     );
     Ok(())
+}
+
+pub(crate) fn check_cluster_id(
+    config: &ReplicaConfig,
+    identity: ClusterIdentity,
+) -> Result<(), Error> {
+    if identity.cluster_id == config.cluster_id {
+        return Ok(());
+    }
+    let [stored, configured] = [identity.cluster_id, config.cluster_id].map(hex::encode);
+    Err(Error::IdentityMismatch(format!(
+        "its cluster_id is {stored}, but the configuration has {configured}"
+    )))
 }

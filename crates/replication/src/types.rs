@@ -7,21 +7,24 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use openraft::EntryPayload;
 use openraft::impls::leader_id_adv::LeaderId;
-use openraft::type_config::alias::{EntryOf, LogIdOf, MembershipOf, VoteOf};
-use openraft::{EmptyNode, EntryPayload};
+use openraft::type_config::alias::{EntryOf, LogIdOf, VoteOf};
+
+use crate::membership::{Membership, RaftNode};
 
 openraft::declare_raft_types!(
     pub(crate) TypeConfig:
         D = CommandBatch,
         R = Vec<Bytes>,
-        Node = EmptyNode,
+        Node = Option<RaftNode>,
 );
 
-/// Binds stored state to one run of `initialize`.
+/// Binds stored state to one run of `initialize` or `restore`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct ClusterIdentity {
     pub cluster_id: [u8; 32],
+    /// At the cluster's creation. It stays the same when the membership changes.
     pub replica_count: u32,
     /// Random, so two clusters with the same configuration never exchange log entries.
     pub incarnation: u128,
@@ -73,7 +76,19 @@ impl fmt::Debug for CommandBatch {
 pub(crate) enum Payload {
     Blank,
     Commands(CommandBatch),
-    Membership { voter_ids: Vec<u64> },
+    /// The membership under feature version 1.
+    VoterIds(Vec<u64>),
+    Membership(Arc<Membership>),
+}
+
+impl Payload {
+    pub fn get_membership(&self) -> Option<Arc<Membership>> {
+        match self {
+            Self::Blank | Self::Commands(_) => None,
+            Self::VoterIds(voter_ids) => Some(Arc::new(Membership::from_voter_ids(voter_ids))),
+            Self::Membership(membership) => Some(membership.clone()),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -97,14 +112,10 @@ impl Entry {
                 .iter()
                 .map(|command| command.len() + COMMAND_OVERHEAD_BYTES)
                 .sum(),
-            Payload::Blank | Payload::Membership { .. } => 0,
+            Payload::Blank | Payload::VoterIds(_) | Payload::Membership(_) => 0,
         };
         ENTRY_OVERHEAD_BYTES + command_bytes as u64
     }
-}
-
-pub(crate) fn build_membership(voter_ids: &[u64]) -> MembershipOf<TypeConfig> {
-    openraft::Membership::new_with_defaults(vec![voter_ids.iter().copied().collect()], [])
 }
 
 impl From<LeaderId<u64, u64>> for Ballot {
@@ -157,8 +168,9 @@ impl From<EntryOf<TypeConfig>> for Entry {
         let payload = match entry.payload {
             EntryPayload::Blank => Payload::Blank,
             EntryPayload::Normal(batch) => Payload::Commands(batch),
-            EntryPayload::Membership(membership) => Payload::Membership {
-                voter_ids: membership.voter_ids().collect(),
+            EntryPayload::Membership(membership) => match Membership::from(&membership) {
+                converted if converted.has_keys() => Payload::Membership(Arc::new(converted)),
+                _ => Payload::VoterIds(membership.voter_ids().collect()),
             },
         };
         Self {
@@ -173,9 +185,10 @@ impl From<Entry> for EntryOf<TypeConfig> {
         let payload = match entry.payload {
             Payload::Blank => EntryPayload::Blank,
             Payload::Commands(batch) => EntryPayload::Normal(batch),
-            Payload::Membership { voter_ids } => {
-                EntryPayload::Membership(build_membership(&voter_ids))
+            Payload::VoterIds(voter_ids) => {
+                EntryPayload::Membership((&Membership::from_voter_ids(&voter_ids)).into())
             }
+            Payload::Membership(membership) => EntryPayload::Membership((&*membership).into()),
         };
         Self {
             log_id: entry.log_id.into(),

@@ -40,10 +40,7 @@ impl StoreReader {
         }
     }
 
-    pub(crate) fn get_request_by_sequence(
-        &self,
-        sequence: u64,
-    ) -> io::Result<Option<RequestStatus>> {
+    pub fn get_request_by_sequence(&self, sequence: u64) -> io::Result<Option<RequestStatus>> {
         // The outcome is read first: retention between the two reads then yields no request
         // instead of a pending one.
         let outcome = self

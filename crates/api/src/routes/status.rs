@@ -4,7 +4,7 @@ use std::{collections::HashSet, sync::Arc};
 
 use axum::{Json, extract::State, http::header, response::IntoResponse};
 use frostproof_node::{METRICS_CONTENT_TYPE, encode_metrics, get_unix_ms};
-use frostproof_protocol::{Manifest, Name, get_public_key};
+use frostproof_protocol::{Name, get_public_key};
 use frostproof_store::{ClusterView, RATE_WINDOW_MS};
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -25,6 +25,8 @@ pub(super) struct Status {
     /// The name of the answering gateway.
     gateway: Option<String>,
     gateways: Vec<String>,
+    /// The gateways that vote. They differ from `gateways` until a change is complete.
+    voters: Vec<String>,
     ready: bool,
     /// `open`, or what this gateway is waiting for before it joins the cluster.
     boot_gate: String,
@@ -55,17 +57,6 @@ pub(super) struct Status {
     /// What the leader observes: `connected_signer_count`, `coordinators` and `slow_signers`.
     #[schema(value_type = Object)]
     cluster: Value,
-}
-
-fn list_gateway_names(
-    manifest: &Manifest,
-    indexes: impl IntoIterator<Item = usize>,
-) -> Vec<String> {
-    let gateways = &manifest.get_document().gateways;
-    indexes
-        .into_iter()
-        .filter_map(|index| Some(gateways.get(index)?.name.to_string()))
-        .collect()
 }
 
 /// Removes what describes signers other than `members`, or the load of all groups.
@@ -116,11 +107,14 @@ pub(super) async fn get_status(
             .is_some_and(|group| is_visible(group.get_id()))
     });
     Json(Status {
-        leader: list_gateway_names(&manifest, log.leader_index).pop(),
+        leader: log.get_leader_name().map(str::to_owned),
         gateway: manifest
             .get_peer(&get_public_key(&api.context.node_key))
             .map(|peer| peer.name.to_string()),
-        gateways: list_gateway_names(&manifest, 0..document.gateways.len()),
+        gateways: (document.gateways.iter())
+            .map(|gateway| gateway.name.to_string())
+            .collect(),
+        voters: log.voter_names.values().cloned().collect(),
         ready: check_readiness(&log).is_ok(),
         boot_gate: log.gate.to_string(),
         term: log.term,

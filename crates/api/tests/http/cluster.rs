@@ -134,6 +134,7 @@ impl CommandLog for ModelReplica {
         }
         Status {
             leader_index: Some(0),
+            voter_names: Arc::new([(0, "gateway-0".to_owned())].into()),
             gate: GateState::Open,
             ..Status::default()
         }

@@ -2,6 +2,7 @@
 
 pub mod audit;
 pub mod dev;
+mod gateway;
 pub mod keys;
 pub mod manifest;
 pub mod node;

@@ -7,6 +7,8 @@ use frostproof_coordinator as coordinator;
 use frostproof_gateway as gateway;
 use frostproof_signer as signer;
 
+use super::gateway::GatewayCommand;
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Run a gateway: the HTTP API and the replicated log
@@ -27,25 +29,14 @@ pub enum Command {
 pub struct NodeArguments {
     /// The node's TOML configuration
     #[arg(long, value_name = "FILE")]
-    config: PathBuf,
-}
-
-#[derive(clap::Subcommand)]
-pub enum GatewayCommand {
-    /// Create the gateway cluster and print its admin token; run it once, on one stopped gateway
-    Init(NodeArguments),
+    pub(super) config: PathBuf,
 }
 
 impl Command {
     pub fn run(self) -> Result<ExitCode> {
         match self {
             Self::Gateway { arguments, command } => match (arguments, command) {
-                (_, Some(GatewayCommand::Init(NodeArguments { config }))) => {
-                    println!("{}", gateway::initialize(gateway::Config::load(config)?)?);
-                    eprintln!(
-                        "Created the cluster. Store this admin token: it is shown only once."
-                    );
-                }
+                (_, Some(command)) => command.run()?,
                 (Some(NodeArguments { config }), None) => {
                     gateway::run(gateway::Config::load(config)?, gateway::NoHooks)?;
                 }

@@ -31,7 +31,6 @@ const MAX_OUTPUTS_PER_PASS: usize = 256;
 
 pub(super) struct DriverInputs<H> {
     pub(super) replica: Replica,
-    pub(super) node_index: usize,
     pub(super) reader: StoreReader,
     pub(super) manifest: watch::Receiver<Arc<Manifest>>,
     pub(super) cluster_view: watch::Sender<Arc<ClusterView>>,
@@ -180,11 +179,14 @@ impl<H: Hooks> LeaderDriver<H> {
             return replica
                 .publish_follower_report(encode_message(self.gateway.update_reachability(now)));
         }
+        let Some(node_id) = replica.watch_status().borrow().leader_index else {
+            return;
+        };
         let reports = (replica.get_follower_reports().into_iter())
             .filter_map(|(index, report)| Some((index, decode_message(&report).ok()?)));
-        if let Some(index) =
-            self.gateway
-                .select_successor(now, self.inputs.node_index, reports.collect())
+        if let Some(index) = self
+            .gateway
+            .select_successor(now, node_id, reports.collect())
         {
             tracing::warn!(
                 index,

@@ -1,9 +1,11 @@
 //! The gateway process: starts the store, the replica, the links and the HTTP API.
 
+mod backup;
 mod command_version;
 mod documents;
 mod leadership;
 mod link_events;
+mod operator;
 mod setup;
 mod state_metrics;
 mod term;
@@ -16,7 +18,7 @@ use frostproof_node::{
     ReloadSignal, disable_core_dumps, init_logging, lock_data_directory, raise_open_file_limit,
     serve_metrics, wait_for_shutdown,
 };
-use frostproof_protocol::{Manifest, PublicKey, Role, SigningKey, wire::MAX_FRAME_BYTES};
+use frostproof_protocol::{Manifest, PublicKey, Role, wire::MAX_FRAME_BYTES};
 use frostproof_provision::load_signing_key;
 use frostproof_replication::Replica;
 use frostproof_store::Store;
@@ -27,12 +29,14 @@ use tokio::{
     sync::watch,
 };
 
+pub use self::backup::{BackupSummary, restore_backup, write_backup};
+pub use self::operator::{declare_lost, recover_admin_token};
 pub use self::setup::{import_commands, initialize, initialize_with_token};
 use self::{
     documents::DocumentSender,
     leadership::{DriverInputs, LeaderDriver},
     link_events::create_link_channels,
-    setup::{STATE_DIRECTORY_NAME, load_gateway_manifest},
+    setup::{STATE_DIRECTORY_NAME, list_peers, load_gateway_manifest, load_replica_config},
 };
 use crate::{Config, Hooks, Metrics, dispatch::MAX_CREDIT_BYTES};
 
@@ -71,13 +75,13 @@ async fn serve(config: Config, hooks: impl Hooks, driver_runtime: &Handle) -> an
     let mut shutdown = pin!(wait_for_shutdown());
     let mut reload_signal = ReloadSignal::install();
     let node_key = load_signing_key(&config.key_file)?;
-    let (manifest, replica_config) = load_gateway_manifest(&config, &node_key, None)?;
+    let (manifest, replica_config) = load_replica_config(&config, &node_key)?;
     let manifest = watch::Sender::new(manifest);
-    let node_index = replica_config.node_index;
 
     let describe_failure = || {
         format!(
-            "cannot use the data in {}; an emptied directory is refilled from the other gateways",
+            "cannot use the data in {}. If its disk is full, enlarge it and delete nothing in this directory. \
+             If it is damaged and the other gateways hold the data, move it aside, and they refill it",
             config.data_dir.display()
         )
     };
@@ -161,7 +165,6 @@ async fn serve(config: Config, hooks: impl Hooks, driver_runtime: &Handle) -> an
 
     let driver = LeaderDriver::new(DriverInputs {
         replica: replica.clone(),
-        node_index,
         documents: DocumentSender::new(reader.clone(), Handle::current()),
         reader,
         manifest: manifest.subscribe(),
@@ -183,7 +186,7 @@ async fn serve(config: Config, hooks: impl Hooks, driver_runtime: &Handle) -> an
             error = &mut damage => return Err(error).with_context(describe_failure),
             result = &mut driver_task => return Ok(result?),
             () = reload_signal.wait_for_reload() => {
-                reload_manifest(&config, &node_key, &manifest, &replica);
+                reload_manifest(&config, &manifest, &replica);
                 listener.close_unauthorized_links();
                 if let Err(error) = api_server.reload_certificate() {
                     tracing::error!(%error, "reload refused; keeping the previous certificate");
@@ -206,17 +209,12 @@ fn create_authorizer(manifest: watch::Receiver<Arc<Manifest>>) -> Authorizer {
 }
 
 /// Blocks only the main thread, which serves no traffic.
-fn reload_manifest(
-    config: &Config,
-    node_key: &SigningKey,
-    manifest: &watch::Sender<Arc<Manifest>>,
-    replica: &Replica,
-) {
+fn reload_manifest(config: &Config, manifest: &watch::Sender<Arc<Manifest>>, replica: &Replica) {
     let current = manifest.borrow().clone();
-    match load_gateway_manifest(config, node_key, Some(&current)) {
-        Ok((update, replica_config)) => {
+    match load_gateway_manifest(config, Some(&current), Ok) {
+        Ok(update) => {
             let serial = update.get_document().serial;
-            replica.set_peer_addresses(replica_config.peers.into_iter().map(|peer| peer.address));
+            replica.set_peers(serial, list_peers(&update));
             manifest.send_replace(update);
             tracing::info!(serial, "reloaded");
         }

@@ -14,7 +14,7 @@ use frostproof_store::{COMMAND_VERSION, Command, Store};
 use crate::Config;
 
 pub(super) const STATE_DIRECTORY_NAME: &str = "state";
-const LOG_DIRECTORY_NAME: &str = "log";
+pub(super) const LOG_DIRECTORY_NAME: &str = "log";
 
 /// Creates the gateway cluster and returns its admin token. Run it once, on one stopped gateway.
 pub fn initialize(config: Config) -> anyhow::Result<String> {
@@ -26,7 +26,7 @@ pub fn initialize(config: Config) -> anyhow::Result<String> {
 pub fn initialize_with_token(config: Config, admin_token: &str) -> anyhow::Result<()> {
     let _lock = lock_data_directory(&config.data_dir)?;
     let node_key = load_signing_key(&config.key_file)?;
-    let (_, replica_config) = load_gateway_manifest(&config, &node_key, None)?;
+    let (_, replica_config) = load_replica_config(&config, &node_key)?;
     frostproof_replication::initialize(
         &replica_config,
         vec![
@@ -46,26 +46,46 @@ pub async fn import_commands(
 ) -> anyhow::Result<()> {
     let _lock = lock_data_directory(&config.data_dir)?;
     let node_key = load_signing_key(&config.key_file)?;
-    let (_, replica_config) = load_gateway_manifest(&config, &node_key, None)?;
+    let (_, replica_config) = load_replica_config(&config, &node_key)?;
     let mut store = Store::open(&config.data_dir.join(STATE_DIRECTORY_NAME))?;
     prepare_store(&mut store)?;
     Ok(frostproof_replication::import_commands(&replica_config, store, batches).await?)
 }
 
 /// Refuses a manifest under which an exclusion bundle would not be checkable (P3).
-pub(super) fn load_gateway_manifest(
+pub(super) fn load_gateway_manifest<T>(
     config: &Config,
-    node_key: &SigningKey,
     current: Option<&Manifest>,
-) -> anyhow::Result<(Arc<Manifest>, ReplicaConfig)> {
+    accept: impl FnOnce(Arc<Manifest>) -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
     load_node_manifest(&config.manifest, &config.data_dir, current, |manifest| {
         check_enrollments(&manifest).with_context(|| config.manifest.display().to_string())?;
+        accept(manifest)
+    })
+}
+
+/// Unlike a reload, a start needs a manifest that lists this gateway.
+pub(super) fn load_replica_config(
+    config: &Config,
+    node_key: &SigningKey,
+) -> anyhow::Result<(Arc<Manifest>, ReplicaConfig)> {
+    load_gateway_manifest(config, None, |manifest| {
         let replica_config = build_replica_config(config, &manifest, node_key.clone())?;
         Ok((manifest, replica_config))
     })
 }
 
-fn build_replica_config(
+pub(super) fn list_peers(manifest: &Manifest) -> Vec<Peer> {
+    (manifest.get_document().gateways.iter())
+        .map(|entry| Peer {
+            name: entry.name.to_string(),
+            address: entry.replication_address.clone(),
+            public_key: entry.key.0,
+        })
+        .collect()
+}
+
+pub(super) fn build_replica_config(
     config: &Config,
     manifest: &Manifest,
     signing_key: SigningKey,
@@ -82,20 +102,18 @@ fn build_replica_config(
         );
     };
     let document = manifest.get_document();
-    let peers = (document.gateways.iter())
-        .map(|entry| Peer {
-            name: entry.name.to_string(),
-            address: entry.replication_address.clone(),
-            public_key: entry.key.0,
-        })
-        .collect();
     Ok(ReplicaConfig {
         data_dir: config.data_dir.join(LOG_DIRECTORY_NAME),
         node_index: own_entry.index,
-        peers,
+        peers: list_peers(manifest),
+        peers_serial: document.serial,
         listen: config.replication_listen,
         signing_key,
         cluster_id: Hash::digest(document.deployment_id.as_bytes()).0,
-        settings: ReplicaSettings::default(),
+        settings: ReplicaSettings {
+            // The other half lets pending requests finish after admission has stopped.
+            reserved_disk_bytes: config.http.admission.min_free_disk_bytes / 2,
+            ..ReplicaSettings::default()
+        },
     })
 }

@@ -1,6 +1,7 @@
 //! Connects the [`ClusterMonitor`] to Raft, the links and the clock, and keeps the status current.
 
 use std::pin::pin;
+use std::sync::Arc;
 
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant as _, LogIdOptionExt, RaftMetrics};
@@ -14,8 +15,10 @@ use crate::applier::Raft;
 use crate::config::{DISK_TIMEOUT, LEADER_TIMEOUT};
 use crate::error::Error;
 use crate::heartbeat::HEARTBEAT_INTERVAL;
+use crate::membership::{Membership, NODE_ID_LIMIT};
+use crate::peer_table::PeerTable;
 use crate::rpc::messages::FEATURE_VERSION;
-use crate::rpc::{PeerClient, RaftNetwork, Request};
+use crate::rpc::{PeerClient, Request};
 use crate::status::{Status, StatusPublisher};
 use crate::storage::Storage;
 use crate::types::{TypeConfig, get_next_index};
@@ -23,7 +26,7 @@ use crate::types::{TypeConfig, get_next_index};
 pub(crate) struct FailoverDriver<'a> {
     pub handle: &'a FailoverHandle,
     pub raft: &'a Raft,
-    pub network: &'a RaftNetwork,
+    pub peers: &'a PeerTable,
     pub storage: &'a Storage,
     pub status: &'a StatusPublisher,
 }
@@ -35,6 +38,7 @@ impl FailoverDriver<'_> {
         let mut votes = self.raft.watch_vote_progress();
         let mut status = self.status.subscribe();
         let mut timer = pin!(sleep_until(Instant::now()));
+        let mut membership_log_id = None;
         let mut counted_term = None;
         let mut is_settled = false;
         loop {
@@ -54,6 +58,12 @@ impl FailoverDriver<'_> {
                 let metrics = metrics.borrow_and_update();
                 if metrics.running_state.is_err() {
                     break;
+                }
+                if membership_log_id != *metrics.membership_config.log_id() {
+                    membership_log_id = *metrics.membership_config.log_id();
+                    if let Err(error) = self.handle_membership(&metrics) {
+                        return error;
+                    }
                 }
                 let local = self.read_local_state(&metrics);
                 let mut monitor = self.handle.monitor.lock();
@@ -92,6 +102,25 @@ impl FailoverDriver<'_> {
         )
     }
 
+    fn handle_membership(&self, metrics: &RaftMetrics<TypeConfig>) -> Result<(), Error> {
+        self.peers.update(Some(
+            Membership::from(metrics.membership_config.membership()).into(),
+        ));
+        let membership = self.peers.get_membership();
+        if (membership.find_node_id(&self.peers.own_key))
+            .is_some_and(|node_id| node_id != metrics.id)
+        {
+            return Err(Error::from_fatal(
+                "it was removed and added again, and must be restarted",
+            ));
+        }
+        let voter_names = (metrics.membership_config.voter_ids())
+            .map(|node_id| (node_id as usize, membership.members[&node_id].name.clone()));
+        self.status
+            .update(|status| status.voter_names = Arc::new(voter_names.collect()));
+        Ok(())
+    }
+
     fn read_local_state<'m>(&self, metrics: &'m RaftMetrics<TypeConfig>) -> LocalState<'m> {
         let Storage { log, applier, .. } = self.storage;
         let write_age = log.get_stall_time();
@@ -104,14 +133,15 @@ impl FailoverDriver<'_> {
             storage: StorageSample {
                 applied_end_index: get_next_index(applier.get_applied_log_id()),
                 write_age,
-                is_blocked: write_age.max(applier.get_stall_time()) >= DISK_TIMEOUT,
+                is_blocked: write_age.max(applier.get_stall_time()) >= DISK_TIMEOUT
+                    || self.storage.check_free_space().is_err(),
             },
         }
     }
 
     fn handle_tick(&self, monitor: &mut ClusterMonitor, local: &LocalState) -> Option<Action> {
         let now = self.handle.get_now();
-        let peers = &self.network.0;
+        let peers = &self.peers.list_members();
         let links: Vec<_> = (peers.iter())
             .map(|(index, peer)| (*index, get_link_state(peer)))
             .collect();
@@ -168,15 +198,21 @@ impl FailoverDriver<'_> {
             (metrics.last_applied).is_some_and(|log_id| log_id.leader_id == ballot);
 
         // openraft orders ballots by (term, node id), and two of them may win in one term.
-        status.term = ballot.term * (self.network.0.len() as u64 + 1) + ballot.node_id;
+        // Until the membership has keys, a replica of feature version 1 may lead next.
+        let membership = metrics.membership_config.membership();
+        let node_id_limit = match membership.nodes().any(|(_, node)| node.is_some()) {
+            true => NODE_ID_LIMIT,
+            false => membership.nodes().count() as u64,
+        };
+        status.term = ballot.term * node_id_limit + ballot.node_id;
         status.leader_index = has_leader.then_some(ballot.node_id as usize);
         status.leading_term =
             (is_leader && has_leader && has_applied_own_entry && status.gate.is_open())
                 .then_some(status.term);
         // Every call passes through the leader, so avoiding it would gain nothing.
         status.is_slow = monitor.has_turned_slow() && !is_leader;
-        status.common_feature_version = (self.network.0.values())
-            .map(|peer| peer.get_feature_version())
+        status.common_feature_version = (self.peers.list_members().iter())
+            .map(|(_, peer)| peer.get_feature_version())
             .fold(FEATURE_VERSION, u32::min);
     }
 }

@@ -40,6 +40,15 @@ impl FailoverHandle {
         }
     }
 
+    /// Call it before Raft starts.
+    pub fn set_node_id(&self, node_id: usize) {
+        self.monitor.lock().node_index = node_id;
+    }
+
+    pub fn is_reachable(&self, node_id: usize) -> bool {
+        self.monitor.lock().is_reachable(node_id)
+    }
+
     pub fn handle_succession(&self) {
         self.monitor.lock().handle_succession(self.get_now());
     }

@@ -52,7 +52,7 @@ pub(super) enum Action {
 /// The driver calls `handle_tick`, `poll_action` and `build_heartbeat` once per heartbeat interval,
 /// and `poll_action` also when the vote changes or `handle_heartbeat` asks for it.
 pub(super) struct ClusterMonitor {
-    node_index: usize,
+    pub node_index: usize,
     timeout_range: RangeInclusive<Duration>,
     peers: BTreeMap<usize, PeerMonitor>,
     storage: StorageMonitor,
@@ -162,7 +162,7 @@ impl ClusterMonitor {
         })
     }
 
-    fn is_reachable(&self, peer_index: usize) -> bool {
+    pub fn is_reachable(&self, peer_index: usize) -> bool {
         self.peers
             .get(&peer_index)
             .is_some_and(PeerMonitor::is_reachable)
@@ -250,12 +250,12 @@ impl ClusterMonitor {
         };
         let is_superseded =
             (self.iter_peer_states()).any(|(_, peer)| peer.has_leader && peer.vote > vote);
-        // A voter of only one half of a joint membership must not campaign.
+        // A leaving voter must not campaign.
         let node_id = self.node_index as u64;
         let is_voter = local
             .voter_sets
-            .iter()
-            .all(|voters| voters.contains(&node_id));
+            .last()
+            .is_some_and(|voters| voters.contains(&node_id));
         let is_leaving = resigned_at.is_some() || self.is_stopping();
         ReplicaState {
             vote,

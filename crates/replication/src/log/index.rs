@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::segment::{LogMetadata, Record, Segment};
+use crate::membership::Membership;
 use crate::types::{Entry, LogId, Payload, get_next_index};
 
 const CACHE_BYTES: u64 = 32 << 20;
@@ -62,6 +63,8 @@ pub(crate) struct LogIndex {
     slots: VecDeque<Slot>,
     /// The number of leading slots whose payload was evicted.
     evicted_count: usize,
+    /// Of the retained entries, by ascending index.
+    memberships: Vec<(u64, Arc<Membership>)>,
 }
 
 impl LogIndex {
@@ -70,6 +73,10 @@ impl LogIndex {
             .back()
             .map(|slot| slot.log_id)
             .or(self.metadata.purged)
+    }
+
+    pub fn get_last_membership(&self) -> Option<Arc<Membership>> {
+        (self.memberships.last()).map(|(_, membership)| membership.clone())
     }
 
     /// Returns the id of the retained or last purged entry at `index`.
@@ -152,6 +159,9 @@ impl LogIndex {
         }
         self.evicted_count = self.evicted_count.min(self.slots.len());
         self.metadata.apply_record(record);
+        let retained = self.get_first_index()..get_next_index(self.get_last_log_id());
+        self.memberships
+            .retain(|(index, _)| retained.contains(index));
         Ok(())
     }
 
@@ -165,6 +175,9 @@ impl LogIndex {
             );
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }
+        let membership = entry.payload.get_membership();
+        self.memberships
+            .extend(membership.map(|membership| (entry.log_id.index, membership)));
         let start = self.get_end_byte();
         self.slots.push_back(Slot {
             log_id: entry.log_id,

@@ -1,15 +1,15 @@
 //! The two connections to one peer.
 
-use std::sync::Arc;
-
-use frostproof_transport::Connector;
 use tokio::sync::watch;
 
-use super::connection::{CallError, PeerConnection};
+use super::connection::{CallError, PeerConnection, PeerDialer};
 use super::messages::{Request, Response};
-use crate::config::ReplicaConfig;
+use crate::config::Peer;
 
 pub(crate) struct PeerClient {
+    pub name: String,
+    pub public_key: [u8; 32],
+    address: watch::Sender<String>,
     /// For everything that holds commands.
     pub data: PeerConnection,
     /// For heartbeats, votes and read barriers, which must not wait behind commands.
@@ -17,16 +17,27 @@ pub(crate) struct PeerClient {
 }
 
 impl PeerClient {
-    /// Dials the current value of `address`, and dials again when it changes.
-    pub fn connect(
-        config: &ReplicaConfig,
-        peer_index: usize,
-        address: watch::Receiver<String>,
-        connector: Arc<dyn Connector>,
-    ) -> Self {
+    pub fn connect(dialer: &PeerDialer, peer: &Peer) -> Self {
+        let address = watch::Sender::new(peer.address.clone());
+        let connect = || dialer.connect(&peer.name, peer.public_key, address.subscribe());
         Self {
-            data: PeerConnection::connect(config, peer_index, address.clone(), connector.clone()),
-            control: PeerConnection::connect(config, peer_index, address, connector),
+            name: peer.name.clone(),
+            public_key: peer.public_key,
+            data: connect(),
+            control: connect(),
+            address,
+        }
+    }
+
+    /// Opens a third connection.
+    pub fn connect_again(&self, dialer: &PeerDialer) -> PeerConnection {
+        dialer.connect(&self.name, self.public_key, self.address.subscribe())
+    }
+
+    /// Dials again if `address` is new.
+    pub fn set_address(&self, address: &str) {
+        if *self.address.borrow() != address {
+            self.address.send_replace(address.to_owned());
         }
     }
 

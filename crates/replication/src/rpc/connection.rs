@@ -6,7 +6,8 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use frostproof_transport::{Connector, Identity, Link, LinkEvent, spawn_dialer};
+use ed25519_dalek::SigningKey;
+use frostproof_transport::{Connector, Identity, Link, LinkEvent, LinkOptions, spawn_dialer};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -15,7 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::LINK_EVENT_CAPACITY;
 use super::messages::{NOTIFICATION_ID, Request, Response, decode_frame, encode_frame};
-use crate::ReplicaConfig;
+use crate::ReplicaSettings;
 
 /// The link's idle timeout detects a dead peer sooner. This one covers a peer with a blocked disk.
 pub(super) const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -62,20 +63,42 @@ impl Drop for PendingCallGuard<'_> {
     }
 }
 
-impl PeerConnection {
-    /// Dials the current value of `address`, and dials again when it changes.
-    pub fn connect(
-        config: &ReplicaConfig,
-        peer_index: usize,
-        mut address: watch::Receiver<String>,
+/// What all connections of one replica share.
+#[derive(Clone)]
+pub(crate) struct PeerDialer {
+    identity: Identity,
+    pub options: LinkOptions,
+    connector: Arc<dyn Connector>,
+}
+
+impl PeerDialer {
+    pub fn new(
+        signing_key: &SigningKey,
+        settings: &ReplicaSettings,
         connector: Arc<dyn Connector>,
     ) -> Self {
-        let peer = &config.peers[peer_index];
+        Self {
+            identity: Identity::new(signing_key),
+            options: settings.build_link_options(),
+            connector,
+        }
+    }
+
+    /// Dials the current value of `address`, and dials again when it changes.
+    pub fn connect(
+        &self,
+        name: &str,
+        peer_key: [u8; 32],
+        mut address: watch::Receiver<String>,
+    ) -> PeerConnection {
+        let Self {
+            identity,
+            options,
+            connector,
+        } = self.clone();
         let (link_sender, link) = watch::channel(None);
         let pending_calls = Arc::<PendingCalls>::default();
-        let identity = Identity::new(&config.signing_key);
-        let options = config.settings.build_link_options();
-        let (peer_key, calls) = (peer.public_key, pending_calls.clone());
+        let calls = pending_calls.clone();
         let feature_version = Arc::new(AtomicU32::new(1));
         let version = feature_version.clone();
         let task = tokio::spawn(async move {
@@ -100,8 +123,8 @@ impl PeerConnection {
                 calls.lock().clear();
             }
         });
-        Self {
-            name: peer.name.clone(),
+        PeerConnection {
+            name: name.to_owned(),
             link,
             pending_calls,
             feature_version,
@@ -109,7 +132,9 @@ impl PeerConnection {
             _task: AbortOnDropHandle::new(task),
         }
     }
+}
 
+impl PeerConnection {
     /// Returns the version that the peer announced on the current link, or 1.
     pub fn get_feature_version(&self) -> u32 {
         self.feature_version.load(Ordering::Relaxed)

@@ -1,13 +1,16 @@
 //! The wire format: a version byte, a request id, and a request or its response.
 
 use std::io;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::applier::AppliedState;
+use crate::gate_record::{Fences, Record};
 use crate::heartbeat::Heartbeat;
-use crate::types::{CommandBatch, Entry, LogId, Vote};
+use crate::membership::Membership;
+use crate::types::{ClusterIdentity, CommandBatch, Entry, LogId, Vote};
 
 const PROTOCOL_VERSION: u8 = 1;
 
@@ -64,6 +67,25 @@ pub(crate) enum Request {
     LeaderReport(Bytes),
     /// A notification, from feature version 2.
     Heartbeat(Heartbeat),
+    /// Feature version 2. Answered by `DetailedProbe` once the fences are durable, also while the boot
+    /// gate is closed.
+    DetailedProbe(Fences),
+    /// Feature version 2. Answered by `Committed`.
+    CommitEmptyEntry,
+    /// Feature version 2. Answered by `Done`, also while the boot gate is closed.
+    AcceptDeclaration(Fences),
+    /// Feature version 2. Accepted only from the replica's own key. Answered by `Done`.
+    Operator(OperatorRequest),
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum OperatorRequest {
+    Propose(Bytes),
+    WaitForBarrier,
+    DeclareLost {
+        names: Vec<String>,
+        accepts_data_loss: bool,
+    },
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -94,6 +116,9 @@ pub(crate) enum Response {
     TransferAccepted,
     Applied(AppliedBatch),
     ReadIndex(u64),
+    DetailedProbe(Box<DetailedProbe>),
+    Committed(LogId),
+    Done,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -108,6 +133,30 @@ pub(crate) struct ProbeResponse {
     pub vote: Option<Vote>,
     /// The last accepted entry, flushed or not.
     pub last_log_id: Option<LogId>,
+}
+
+impl ProbeResponse {
+    pub fn get_identity(&self) -> Option<ClusterIdentity> {
+        Some(ClusterIdentity {
+            cluster_id: self.cluster_id,
+            replica_count: self.replica_count,
+            incarnation: self.incarnation?,
+        })
+    }
+
+    /// Returns whether this replica belongs to the cluster of `peer`, or is empty and configured for it.
+    pub fn can_join(&self, peer: &Self) -> bool {
+        self.cluster_id == peer.cluster_id
+            && (self.incarnation.is_none() || self.incarnation == peer.incarnation)
+    }
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct DetailedProbe {
+    pub summary: ProbeResponse,
+    /// The last one in the log.
+    pub membership: Option<Arc<Membership>>,
+    pub record: Record,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

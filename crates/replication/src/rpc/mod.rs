@@ -8,8 +8,10 @@ mod raft_network;
 mod server;
 
 pub(crate) use client::PeerClient;
-pub(crate) use connection::{CallError, PeerConnection};
-pub(crate) use messages::{AppliedBatch, FetchResponse, ProbeResponse, Request, Response};
+pub(crate) use connection::{CallError, PeerConnection, PeerDialer};
+pub(crate) use messages::{
+    AppliedBatch, DetailedProbe, FetchResponse, OperatorRequest, ProbeResponse, Request, Response,
+};
 pub(crate) use raft_network::RaftNetwork;
 pub(crate) use server::serve_requests;
 

@@ -1,6 +1,5 @@
 //! openraft's network interface over [`PeerClient`].
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::{Stream, StreamExt};
@@ -12,31 +11,40 @@ use openraft::raft::{
     TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::type_config::alias::{SnapshotOf, VoteOf};
-use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
+use openraft::{RaftNetworkFactory, RaftNetworkV2};
 
 use super::{CallError, PeerClient, PeerConnection, Request, Response};
 use crate::applier::SnapshotData;
+use crate::membership::RaftNode;
+use crate::peer_table::PeerTable;
+use crate::storage::Storage;
 use crate::types::TypeConfig;
 
 const MAX_APPENDS_IN_FLIGHT: usize = 32;
 
 type RpcResult<T> = Result<T, RPCError<TypeConfig>>;
 
-/// The clients of all other replicas, by node index.
-#[derive(Clone)]
-pub(crate) struct RaftNetwork(pub BTreeMap<usize, Arc<PeerClient>>);
+pub(crate) struct RaftNetwork {
+    pub peers: Arc<PeerTable>,
+    pub storage: Arc<Storage>,
+}
 
 impl RaftNetworkFactory<TypeConfig> for RaftNetwork {
     type Network = RaftPeer;
 
-    async fn new_client(&mut self, target: u64, _node: &EmptyNode) -> RaftPeer {
+    async fn new_client(&mut self, target: u64, node: &Option<RaftNode>) -> RaftPeer {
+        let peer = node.as_ref().map_or_else(
+            || &self.peers.initial_membership.members[&target],
+            |node| &node.peer,
+        );
         RaftPeer {
-            client: self.0[&(target as usize)].clone(),
+            client: self.peers.connect(peer),
+            storage: self.storage.clone(),
             is_for_heartbeats: false,
         }
     }
 
-    async fn new_heartbeat_client(&mut self, target: u64, node: &EmptyNode) -> RaftPeer {
+    async fn new_heartbeat_client(&mut self, target: u64, node: &Option<RaftNode>) -> RaftPeer {
         RaftPeer {
             is_for_heartbeats: true,
             ..self.new_client(target, node).await
@@ -46,6 +54,7 @@ impl RaftNetworkFactory<TypeConfig> for RaftNetwork {
 
 pub(crate) struct RaftPeer {
     client: Arc<PeerClient>,
+    storage: Arc<Storage>,
     is_for_heartbeats: bool,
 }
 
@@ -68,6 +77,17 @@ impl From<AppendEntriesRequest<TypeConfig>> for Request {
 }
 
 impl RaftPeer {
+    /// Called after each response: no vote or acknowledgement of a lost replica may count.
+    fn check_fence(&self, response: Response) -> Result<Response, CallError> {
+        match self.storage.gate.is_fenced(&self.client.public_key) {
+            true => Err(CallError::Failed(format!(
+                "peer {} was declared lost",
+                self.client.name
+            ))),
+            false => Ok(response),
+        }
+    }
+
     fn get_append_connection(&self) -> &PeerConnection {
         match self.is_for_heartbeats {
             true => &self.client.control,
@@ -79,7 +99,7 @@ impl RaftPeer {
         &self,
         request: AppendEntriesRequest<TypeConfig>,
     ) -> RpcResult<AppendResult<TypeConfig>> {
-        match self.get_append_connection().call(request.into()).await? {
+        match self.check_fence(self.get_append_connection().call(request.into()).await?)? {
             Response::Appended(log_id) => Ok(Ok(log_id.map(Into::into))),
             Response::Conflict { log_id, hint } => Ok(Err(AppendError::Conflict {
                 log_id: log_id.into(),
@@ -97,6 +117,14 @@ impl RaftPeer {
         request: VoteRequest<TypeConfig>,
         is_pre_vote: bool,
     ) -> RpcResult<VoteResponse<TypeConfig>> {
+        let candidate_id = request.vote.leader_id.node_id;
+        if (self.storage.get_membership())
+            .is_some_and(|membership| !membership.can_campaign(candidate_id))
+        {
+            return Err(
+                CallError::Rejected("a leaving replica does not campaign".to_owned()).into(),
+            );
+        }
         let request = Request::Vote {
             is_pre_vote,
             vote: request.vote.into(),
@@ -107,7 +135,7 @@ impl RaftPeer {
             vote,
             is_granted,
             last_log_id,
-        } = self.client.control.call(request).await?
+        } = self.check_fence(self.client.control.call(request).await?)?
         else {
             return Err(CallError::from_unexpected_response().into());
         };
@@ -194,7 +222,7 @@ impl RaftNetworkV2<TypeConfig> for RaftPeer {
             result = self.client.data.send_request(request) => result,
             closed = cancel => return Err(closed.into()),
         };
-        let error = match result {
+        let error = match result.and_then(|response| self.check_fence(response)) {
             Ok(Response::CurrentVote(vote)) => return Ok(SnapshotResponse::new(vote.into())),
             Ok(_) => CallError::from_unexpected_response(),
             Err(error) => error,
@@ -212,7 +240,7 @@ impl RaftNetworkV2<TypeConfig> for RaftPeer {
             node_id: *request.to_node_id(),
             last_log_id: request.last_log_id().copied().map(Into::into),
         };
-        match self.client.control.call(request).await? {
+        match self.check_fence(self.client.control.call(request).await?)? {
             Response::TransferAccepted => Ok(Ok(())),
             _ => Err(CallError::from_unexpected_response().into()),
         }

@@ -12,18 +12,17 @@ use tokio::time::timeout;
 
 use super::connection::RESPONSE_TIMEOUT;
 use super::messages::{NOTIFICATION_ID, decode_frame, encode_frame, encode_version_announcement};
-use super::{CallError, Request, Response};
+use super::{CallError, OperatorRequest, Request, Response};
 use crate::applier::Raft;
 use crate::node::Node;
 use crate::snapshot_transfer::{SnapshotExport, install_leader_snapshot};
-use crate::types::TypeConfig;
+use crate::types::{Payload, TypeConfig};
 use crate::{Error, catch_up, gate, proposals, read_barrier};
 
 const MAX_REQUESTS_IN_FLIGHT: usize = 4096;
 
 struct Session {
     link: Link,
-    peer_index: usize,
     snapshot: SnapshotExport,
 }
 
@@ -43,18 +42,11 @@ pub(crate) async fn serve_requests(node: &Node, mut events: mpsc::Receiver<LinkE
         };
         match event {
             Some(LinkEvent::Connected(link)) => {
-                let peer_index = node
-                    .config
-                    .peers
-                    .iter()
-                    .position(|peer| peer.public_key == link.get_peer_key());
-                let peer_index = peer_index.expect("the listener admits only the keys of peers");
                 let _ = link.send(encode_version_announcement());
                 sessions.insert(
                     link.get_id(),
                     Arc::new(Session {
                         link,
-                        peer_index,
                         snapshot: SnapshotExport::default(),
                     }),
                 );
@@ -63,6 +55,10 @@ pub(crate) async fn serve_requests(node: &Node, mut events: mpsc::Receiver<LinkE
                 let Some(session) = sessions.get(&link_id) else {
                     continue;
                 };
+                if !node.peers.is_authorized(&session.link.get_peer_key()) {
+                    session.link.close();
+                    continue;
+                }
                 match decode_frame(&frame) {
                     Ok((request_id, request)) if requests.len() < MAX_REQUESTS_IN_FLIGHT => {
                         requests.push(answer_request(node, session.clone(), request_id, request));
@@ -74,7 +70,7 @@ pub(crate) async fn serve_requests(node: &Node, mut events: mpsc::Receiver<LinkE
                         let _ = session.link.send(encode_frame(request_id, &response));
                     }
                     Err(error) => {
-                        let peer = &node.config.peers[session.peer_index].name;
+                        let peer = hex::encode(session.link.get_peer_key());
                         tracing::warn!(peer, %error, "closing a replication link after an invalid request");
                         session.link.close();
                     }
@@ -92,8 +88,24 @@ async fn answer_request(
     request_id: u64,
     request: Request,
 ) -> Result<(), Error> {
+    let peer_key = session.link.get_peer_key();
     let result = match request {
         Request::Probe => Ok(Response::Probe(gate::answer_probe(node))),
+        Request::DetailedProbe(fences) => Ok(Response::DetailedProbe(Box::new(
+            gate::answer_detailed_probe(node, &fences).await?,
+        ))),
+        Request::Operator(request) if peer_key == node.peers.own_key => {
+            Box::pin(answer_operator(node, request))
+                .await
+                .map(|()| Response::Done)
+        }
+        _ if peer_key != node.peers.own_key && node.storage.gate.is_fenced(&peer_key) => Err(
+            CallError::Rejected("the sender was declared lost".to_owned()),
+        ),
+        Request::AcceptDeclaration(fences) => {
+            gate::accept_declaration(node, &fences).await?;
+            Ok(Response::Done)
+        }
         Request::Fetch {
             first_index,
             target,
@@ -103,14 +115,16 @@ async fn answer_request(
         Request::OpenSnapshot => session.snapshot.open(&node.storage.applier).await,
         Request::ReadSnapshot => session.snapshot.read_chunk().await,
         Request::LeaderReport(report) => {
-            if node.status.borrow().leader_index == Some(session.peer_index) {
+            let node_id = node.peers.find_node_id(&peer_key);
+            if node_id.is_some() && node.status.borrow().leader_index == node_id {
                 node.leader_report.send_replace(report);
             }
             return Ok(());
         }
         Request::Heartbeat(heartbeat) => {
-            node.failover
-                .handle_heartbeat(session.peer_index, heartbeat);
+            if let Some(node_id) = node.peers.find_node_id(&peer_key) {
+                node.failover.handle_heartbeat(node_id, heartbeat);
+            }
             return Ok(());
         }
         request => match (node.raft.get(), request) {
@@ -119,7 +133,7 @@ async fn answer_request(
                 Box::pin(install_leader_snapshot(
                     node,
                     raft,
-                    session.peer_index,
+                    &peer_key,
                     vote,
                     last_log_id,
                 ))
@@ -153,6 +167,27 @@ async fn answer_request(
     Ok(())
 }
 
+async fn answer_operator(node: &Node, request: OperatorRequest) -> Result<(), CallError> {
+    match request {
+        OperatorRequest::Propose(command) => {
+            let queue = node
+                .proposals
+                .upgrade()
+                .ok_or_else(|| build_failure("the replica is stopping"))?;
+            proposals::submit_proposal(&queue, vec![command], node.config.settings.request_timeout)
+                .await
+                .map(drop)
+        }
+        OperatorRequest::WaitForBarrier => read_barrier::wait_for_barrier(node)
+            .await
+            .map_err(build_failure),
+        OperatorRequest::DeclareLost {
+            names,
+            accepts_data_loss,
+        } => gate::declare_lost(node, &names, accepts_data_loss).await,
+    }
+}
+
 fn build_failure(cause: impl ToString) -> CallError {
     CallError::Failed(cause.to_string())
 }
@@ -169,6 +204,10 @@ async fn handle_raft_request(
             committed,
             entries,
         } => {
+            // A new leader's blank entry is accepted, so that reads keep working.
+            if (entries.iter()).any(|entry| matches!(entry.payload, Payload::Commands(_))) {
+                node.storage.check_free_space()?;
+            }
             let request = AppendEntriesRequest::<TypeConfig> {
                 vote: vote.into(),
                 prev_log_id: previous.map(Into::into),
@@ -234,12 +273,9 @@ async fn handle_raft_request(
         Request::ReadIndex => read_barrier::get_local_read_index(raft)
             .await
             .map(Response::ReadIndex),
-        Request::Probe
-        | Request::Fetch { .. }
-        | Request::OpenSnapshot
-        | Request::ReadSnapshot
-        | Request::LeaderReport(_)
-        | Request::Heartbeat(_)
-        | Request::InstallSnapshot { .. } => unreachable!("answer_request handles these requests"),
+        Request::CommitEmptyEntry => gate::commit_empty_entry(raft).await,
+        _ => Err(CallError::Rejected(
+            "the sender may not make this request".to_owned(),
+        )),
     }
 }

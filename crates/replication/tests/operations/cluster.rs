@@ -174,6 +174,10 @@ impl Cluster {
         &self.nodes[index].as_ref().unwrap().0
     }
 
+    pub fn is_running(&self, index: usize) -> bool {
+        self.nodes[index].is_some()
+    }
+
     pub fn get_machine(&self, index: usize) -> &TestMachine {
         &self.nodes[index].as_ref().unwrap().1
     }

@@ -195,3 +195,43 @@ async fn cluster_is_restored_from_the_backup_of_one_replica() {
     cluster.commit_commands(0, 5, 100).await;
     cluster.assert_nothing_lost().await;
 }
+
+#[tokio::test]
+async fn replica_at_its_disk_reserve_stores_no_command_while_its_peers_go_on() {
+    let mut cluster = Cluster::launch(3).await;
+    let index = cluster.wait_for_leader().await.1[0];
+    cluster.assert_nothing_lost().await;
+    cluster.crash_all().await;
+    cluster.configs[index].settings.reserved_disk_bytes = u64::MAX;
+    for index in 0..3 {
+        cluster.start_node(index).await;
+    }
+    wait_until("the replica withdraws", || {
+        let status = cluster.get_status(index);
+        status.is_disk_blocked || status.gate == GateState::WaitingForDiskSpace
+    })
+    .await;
+    // More than the leader's log keeps, so it offers a snapshot too.
+    cluster.commit_commands((index + 1) % 3, 60, 50_000).await;
+    assert!(!cluster.get_status(index).is_ready());
+    assert!(cluster.list_segments(index).len() <= 2);
+    assert!(
+        cluster
+            .get_machine(index)
+            .state
+            .lock()
+            .get_sequence_numbers()
+            .len()
+            <= 1
+    );
+
+    cluster.crash_node(index).await;
+    cluster.start_node(index).await;
+    cluster
+        .wait_for_gate(index, |gate| *gate == GateState::WaitingForDiskSpace)
+        .await;
+    cluster.crash_node(index).await;
+    cluster.configs[index].settings.reserved_disk_bytes = 1;
+    cluster.start_all().await;
+    cluster.assert_nothing_lost().await;
+}

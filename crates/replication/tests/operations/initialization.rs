@@ -114,20 +114,12 @@ async fn new_log_beside_old_applied_state_is_refused() {
 }
 
 #[tokio::test]
-async fn changed_cluster_id_or_replica_count_is_refused() {
+async fn changed_cluster_id_is_refused() {
     let mut cluster = Cluster::new(3);
     cluster.initialize_node(0).unwrap();
-    let original = cluster.configs[0].clone();
     cluster.configs[0].cluster_id = [8; 32];
     assert!(
         matches!(cluster.try_start_node(0).await, Err(Error::IdentityMismatch(cause)) if cause.contains("cluster_id"))
-    );
-    cluster.configs[0] = ReplicaConfig {
-        peers: original.peers[..1].to_vec(),
-        ..original
-    };
-    assert!(
-        matches!(cluster.try_start_node(0).await, Err(Error::IdentityMismatch(cause)) if cause.contains("3 replicas"))
     );
 }
 
@@ -147,10 +139,11 @@ async fn peer_with_another_configuration_is_refused() {
     cluster.configs[2].cluster_id = cluster.configs[0].cluster_id;
     cluster.configs[2].peers.swap(1, 2);
     cluster.configs[2].node_index = 1;
-    cluster.start_node(2).await;
-    cluster
-        .wait_for_gate(0, |gate| is_peer_mismatch(gate, "configured as index 1"))
-        .await;
+    // Node ids come from the log, so the order of the list does not matter.
+    cluster.start_all().await;
+    cluster.crash_node(0).await;
+    cluster.commit_commands(2, 5, 100).await;
+    cluster.assert_nothing_lost().await;
 }
 
 #[tokio::test]

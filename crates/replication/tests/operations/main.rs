@@ -1,9 +1,11 @@
 //! Operating events on real sockets and files.
 
 mod cluster;
+mod dead_peer;
 mod disks;
 mod handover;
 mod initialization;
+mod membership;
 mod service;
 #[path = "../support/mod.rs"]
 mod support;

@@ -99,12 +99,14 @@ async fn rolling_restart_under_load() {
 }
 
 #[tokio::test]
-async fn restart_waits_for_a_dead_peer_until_it_is_replaced() {
+async fn restart_without_a_leader_waits_for_dead_peers_until_they_are_replaced() {
     let mut cluster = Cluster::launch(5).await;
     cluster.commit_commands(0, 10, 100).await;
     cluster.crash_node(4).await;
     cluster.crash_node(3).await;
+    cluster.crash_node(2).await;
     cluster.configs[3].settings.request_timeout = Duration::from_millis(200);
+    cluster.start_node(2).await;
     cluster.start_node(3).await;
     cluster
         .wait_for_gate(3, |gate| {
@@ -121,9 +123,9 @@ async fn restart_waits_for_a_dead_peer_until_it_is_replaced() {
     );
     assert!(cluster.get_replica(3).read_barrier().await.is_err());
 
-    cluster.commit_commands(0, 10, 100).await;
     cluster.erase_disk(4);
     cluster.start_all().await;
+    cluster.commit_commands(0, 10, 100).await;
     cluster.assert_nothing_lost().await;
 }
 

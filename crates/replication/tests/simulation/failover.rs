@@ -23,15 +23,12 @@ fn measure_failover(
     let (leader, followers) = cluster.wait_for_leader();
     let (failed, remaining) = followers.split_at(follower_count);
     let replica_count = followers.len() as u64 + 1;
-    let raft_term = cluster.get_status(leader).term / replica_count;
+    let raft_term = cluster.get_status(leader).term >> 16;
     cluster.take_longest_wait(remaining);
     (failed.iter().chain([&leader])).for_each(|index| fault(&mut cluster, *index));
     cluster.run_for(SECOND);
     cluster.assert_replicas_serve_within(remaining, SECOND * 5);
-    assert_eq!(
-        cluster.get_status(remaining[0]).term / replica_count,
-        raft_term + 1
-    );
+    assert_eq!(cluster.get_status(remaining[0]).term >> 16, raft_term + 1);
     let wait = cluster.take_longest_wait(remaining);
     println!("longest wait with {replica_count} replicas: {wait:?}");
     wait

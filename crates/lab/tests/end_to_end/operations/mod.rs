@@ -1,6 +1,8 @@
 //! What docs/operations.md describes: procedures, monitoring and the console.
 
+mod backups;
 mod console;
+mod dead_gateway;
 mod lost_evidence;
 mod monitoring;
 mod procedures;

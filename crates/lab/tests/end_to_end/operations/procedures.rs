@@ -13,7 +13,7 @@ use super::{create_cheaters, create_request, exhaust_group, run_command};
 use crate::{faults::processes::assert_history_is_stored, support::TestCluster};
 
 /// Sends SIGTERM, and requires exit status 0.
-async fn terminate_node(cluster: &TestCluster, name: &str) -> Result<()> {
+pub async fn terminate_node(cluster: &TestCluster, name: &str) -> Result<()> {
     cluster.supervise(|supervisor| supervisor.send_signal(name, Signal::TERM))?;
     let get_exit =
         async || Ok(cluster.supervise(|supervisor| supervisor.reap_exited_nodes().pop()));
@@ -25,7 +25,7 @@ async fn terminate_node(cluster: &TestCluster, name: &str) -> Result<()> {
     Ok(())
 }
 
-async fn restart_gracefully(cluster: &TestCluster, name: &str) -> Result<()> {
+pub async fn restart_gracefully(cluster: &TestCluster, name: &str) -> Result<()> {
     terminate_node(cluster, name).await?;
     cluster.restart_node(name)?;
     cluster.wait_until_ready().await
@@ -47,7 +47,7 @@ async fn wait_for_gauge(
         .map(drop)
 }
 
-async fn is_request_stored(client: &Client, id: &RequestId) -> bool {
+pub async fn is_request_stored(client: &Client, id: &RequestId) -> bool {
     match client.get_request(id).await {
         Ok(_) => true,
         Err(Error::Rejected(problem)) if problem.status == 404 => false,

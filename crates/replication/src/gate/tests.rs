@@ -89,6 +89,7 @@ async fn gate_persists_the_highest_ballot_of_a_sweep_without_restarts() {
             spawn_scripted_peer(1, &[(1, 1)]).await,
             spawn_scripted_peer(2, &[(1, 2), (2, 3), (2, 7)]).await,
         ],
+        peers_serial: 1,
         listen: ([127, 0, 0, 1], 0).into(),
         signing_key: build_key(0),
         cluster_id: [0; 32],

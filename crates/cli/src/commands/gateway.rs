@@ -1,0 +1,113 @@
+//! The subcommands of `frostproof gateway`, which an operator runs on a gateway's machine.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use frostproof_gateway::{self as gateway, BackupSummary, Config};
+use jiff::Timestamp;
+
+use super::node::NodeArguments;
+
+const DECLARATION_NOTICE: &str = "\
+The declaration is durable, and the gateways that are waiting now start.
+It assumes that the lost gateways, together with any whose disk is empty or was rolled back, are a minority:
+of three gateways, the other two disks must be intact. Otherwise acknowledged requests may be lost.
+A lost gateway can return only with an empty data directory. Until it does, or leaves the manifest, a later start
+without a leader needs a new declaration.";
+
+const RESTORE_NOTICE: &str = "\
+Lost: every later request and outcome. A pipeline that repeats one gets a second, different signature.
+Later exclusions and bans are lost until a signer that holds their bundles connects.
+All tokens are revoked. Store this admin token: it is shown only once.
+Now start all gateways, the others with empty data directories. A disk of the old cluster is refused.";
+
+#[derive(clap::Subcommand)]
+pub enum GatewayCommand {
+    /// Create the gateway cluster and print its admin token; run it once, on one stopped gateway
+    Init(NodeArguments),
+    /// Write a backup through the running gateway, and verify it by a trial restore
+    Backup {
+        #[command(flatten)]
+        node: NodeArguments,
+        /// The new file; its directory needs room for the trial restore too
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+    },
+    /// Create a new cluster from a backup and print its admin token; run it on one stopped, empty gateway
+    Restore {
+        #[command(flatten)]
+        node: NodeArguments,
+        /// A file from `gateway backup`, or a stopped gateway's data directory
+        #[arg(long, value_name = "PATH")]
+        from: PathBuf,
+    },
+    /// Print a new admin token, issued through the running gateway
+    RecoverToken(NodeArguments),
+    /// Let the running gateways pass the boot gate without gateways that are gone
+    ///
+    /// This assumes that the lost gateways, together with any whose disk is empty or was rolled back, are a
+    /// minority. A lost gateway can return only with an empty data directory.
+    DeclareLost {
+        #[command(flatten)]
+        node: NodeArguments,
+        /// The lost gateways, as the manifest names them
+        #[arg(required = true, value_name = "NAME")]
+        names: Vec<String>,
+        /// Continue although a remaining disk was found empty or damaged
+        #[arg(long)]
+        accept_data_loss: bool,
+    },
+}
+
+impl GatewayCommand {
+    #[tokio::main(flavor = "current_thread")]
+    pub async fn run(self) -> Result<()> {
+        match self {
+            Self::Init(node) => {
+                println!("{}", gateway::initialize(Config::load(node.config)?)?);
+                eprintln!("Created the cluster. Store this admin token: it is shown only once.");
+            }
+            Self::Backup { node, output } => {
+                let result = gateway::write_backup(&Config::load(node.config)?, &output).await;
+                let content = describe_backup(&result.context("cannot write the backup")?)?;
+                eprintln!("Wrote and verified {}: {content}.", output.display());
+            }
+            Self::Restore { node, from } => {
+                let result = gateway::restore_backup(&Config::load(node.config)?, &from).await;
+                let (token, summary) =
+                    result.with_context(|| format!("cannot restore {}", from.display()))?;
+                println!("{token}");
+                eprintln!("Restored {}.\n{RESTORE_NOTICE}", describe_backup(&summary)?);
+            }
+            Self::RecoverToken(node) => {
+                println!(
+                    "{}",
+                    gateway::recover_admin_token(&Config::load(node.config)?).await?
+                );
+                eprintln!(
+                    "Store this admin token: it is shown only once. The lost one stays valid until you revoke it."
+                );
+            }
+            Self::DeclareLost {
+                node,
+                names,
+                accept_data_loss,
+            } => {
+                gateway::declare_lost(&Config::load(node.config)?, names, accept_data_loss).await?;
+                eprintln!("{DECLARATION_NOTICE}");
+            }
+        }
+        Ok(())
+    }
+}
+
+fn describe_backup(summary: &BackupSummary) -> Result<String> {
+    Ok(match summary.last_request_unix_ms {
+        Some(unix_ms) => format!(
+            "{} requests, the last accepted at {}",
+            summary.request_count,
+            Timestamp::from_millisecond(unix_ms as i64)?
+        ),
+        None => "no requests".to_owned(),
+    })
+}

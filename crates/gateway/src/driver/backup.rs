@@ -1,0 +1,152 @@
+//! Backups of a running cluster, and their restoration as a new one. A backup is a snapshot stream.
+
+use std::{
+    fs::{self, File},
+    io,
+    path::Path,
+};
+
+use anyhow::{Context, ensure};
+use frostproof_api::{create_admin_token_command, generate_token};
+use frostproof_node::lock_data_directory;
+use frostproof_provision::load_signing_key;
+use frostproof_replication::{SnapshotSink, SnapshotSource, StateMachine};
+use frostproof_store::{COMMAND_VERSION, Command, Store, StoreReader};
+use tempfile::{NamedTempFile, TempDir};
+
+use super::{
+    operator::connect_to_gateway,
+    setup::{LOG_DIRECTORY_NAME, STATE_DIRECTORY_NAME, load_replica_config},
+};
+use crate::Config;
+
+pub struct BackupSummary {
+    pub request_count: u64,
+    /// When the newest request was accepted.
+    pub last_request_unix_ms: Option<u64>,
+}
+
+impl BackupSummary {
+    fn read(reader: &StoreReader) -> io::Result<Self> {
+        let totals = reader.get_totals();
+        let last_request =
+            reader.get_request_by_sequence(totals.accepted_count.saturating_sub(1))?;
+        Ok(Self {
+            request_count: totals.accepted_count - totals.pruned_count,
+            last_request_unix_ms: last_request.map(|request| request.header.accepted_at_unix_ms),
+        })
+    }
+}
+
+/// Writes everything that was acknowledged before the call to the new file `output_path`. The file
+/// appears only after it has been restored into a temporary store.
+pub async fn write_backup(config: &Config, output_path: &Path) -> anyhow::Result<BackupSummary> {
+    ensure!(
+        !output_path.try_exists()?,
+        "{} already exists",
+        output_path.display()
+    );
+    let directory = std::path::absolute(output_path)?.with_file_name("");
+    let mut file = NamedTempFile::new_in(&directory)?;
+    let client = connect_to_gateway(config).await?;
+    let expected_index = client.write_snapshot(file.reopen()?).await?;
+    file.as_file().sync_all()?;
+
+    let store_directory = TempDir::new_in(&directory)?;
+    let store = install_backup(file.as_file_mut(), store_directory.path())
+        .context("the trial restore failed")?;
+    let index = store.get_applied_position()?.map(|position| position.index);
+    ensure!(
+        index == Some(expected_index),
+        "the trial restore ends at log index {index:?}, expected {expected_index}"
+    );
+    file.persist_noclobber(output_path)?;
+    File::open(&directory)?.sync_all()?;
+    Ok(BackupSummary::read(&store.get_reader())?)
+}
+
+fn install_backup(file: &mut File, store_directory: &Path) -> io::Result<Store> {
+    let mut store = Store::open(store_directory)?;
+    let mut sink = store.create_snapshot_sink()?;
+    sink.read_from(file)?;
+    store.install_snapshot(sink)?;
+    Ok(store)
+}
+
+/// Creates a cluster from `source`, which is a backup or a stopped gateway's data directory.
+/// Returns its only token, an admin token. Run it on one stopped gateway without data.
+pub async fn restore_backup(
+    config: &Config,
+    source: &Path,
+) -> anyhow::Result<(String, BackupSummary)> {
+    let data_dir = &config.data_dir;
+    let _lock = lock_data_directory(data_dir)?;
+    // The state is first: without its log it is still of the new cluster, and has no old token.
+    let names = [STATE_DIRECTORY_NAME, LOG_DIRECTORY_NAME];
+    for name in names {
+        ensure!(
+            !data_dir.join(name).try_exists()?,
+            "{} is not empty: move it aside first",
+            data_dir.display()
+        );
+    }
+    let (_, mut replica_config) =
+        load_replica_config(config, &load_signing_key(&config.key_file)?)?;
+    let staging = TempDir::with_prefix_in("restore-", data_dir)?;
+    let [state_directory, log_directory] = names.map(|name| staging.path().join(name));
+    let store = if source.is_dir() {
+        for name in names {
+            copy_directory(&source.join(name), &staging.path().join(name))
+                .with_context(|| format!("cannot copy its directory {name}"))?;
+        }
+        let mut store = Store::open(&state_directory)?;
+        // Verifies the checksum of each record.
+        store.create_snapshot()?.write_to(&mut io::sink())?;
+        store
+    } else {
+        install_backup(&mut File::open(source)?, &state_directory)
+            .context("cannot read it as a complete backup")?
+    };
+
+    let (reader, admin_token) = (store.get_reader(), generate_token());
+    let create_commands = || {
+        let revocations = (reader.list_tokens().into_iter()).map(|token| Command::RevokeToken {
+            token_hash: token.token_hash,
+        });
+        [
+            Command::RaiseCommandVersion(COMMAND_VERSION),
+            create_admin_token_command(&admin_token),
+        ]
+        .into_iter()
+        .chain(revocations)
+        .map(|command| command.encode())
+        .collect()
+    };
+    replica_config.data_dir = log_directory;
+    frostproof_replication::restore(&replica_config, store, create_commands).await?;
+    let summary = BackupSummary::read(&reader)?;
+    // Closes the store.
+    drop(reader);
+    for name in names {
+        fs::rename(staging.path().join(name), data_dir.join(name))?;
+        File::open(data_dir)?.sync_all()?;
+    }
+    Ok((admin_token, summary))
+}
+
+/// The copy is durable on return.
+fn copy_directory(source: &Path, target: &Path) -> io::Result<()> {
+    fs::create_dir(target)?;
+    for entry in fs::read_dir(source)? {
+        let entry = entry?;
+        let copy_path = target.join(entry.file_name());
+        if entry.path().is_dir() {
+            copy_directory(&entry.path(), &copy_path)?;
+        } else {
+            let mut copy = File::create(copy_path)?;
+            io::copy(&mut File::open(entry.path())?, &mut copy)?;
+            copy.sync_all()?;
+        }
+    }
+    File::open(target)?.sync_all()
+}

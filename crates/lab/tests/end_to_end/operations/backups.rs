@@ -1,0 +1,152 @@
+//! `gateway backup`, `gateway restore` and `gateway recover-token`.
+
+use std::fs;
+
+use frostproof_client::{Client, ClientOptions, Error, TokenScope};
+use frostproof_gateway::{recover_admin_token, restore_backup, write_backup};
+use frostproof_lab::harness::WAIT_TIMEOUT;
+use serde_json::json;
+
+use super::{
+    dead_gateway::{load_config, wait_for_log_line},
+    procedures::is_request_stored,
+};
+use crate::support::{TestCluster, create_request};
+
+const GATEWAYS: [&str; 3] = ["gateway-0", "gateway-1", "gateway-2"];
+
+fn connect(cluster: &TestCluster, token: &str) -> Client {
+    Client::new(ClientOptions::new(
+        &cluster.cluster.gateway_urls,
+        Some(token),
+    ))
+    .unwrap()
+}
+
+async fn assert_revoked(cluster: &TestCluster, token: &str) {
+    let result = connect(cluster, token).list_exclusions().await;
+    assert!(
+        matches!(&result, Err(Error::Rejected(problem)) if problem.status == 401),
+        "{result:?}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_revokes_all_tokens_and_refuses_a_surviving_disk() {
+    let cluster = TestCluster::start(json!([])).await;
+    let (client, config) = (&cluster.client, load_config(&cluster, GATEWAYS[0]));
+    let leaked = client
+        .issue_token("leaked", &TokenScope::AllGroups)
+        .await
+        .unwrap();
+    let request = create_request("group-0", "before the backup");
+    let signed = client.sign(&request, WAIT_TIMEOUT).await.unwrap();
+    let path = cluster.cluster.directory.join("backup");
+    assert_eq!(
+        write_backup(&load_config(&cluster, GATEWAYS[1]), &path)
+            .await
+            .unwrap()
+            .request_count,
+        1
+    );
+    assert!(
+        write_backup(&config, &path).await.is_err(),
+        "it replaced a file"
+    );
+    client.revoke_token(&leaked.id).await.unwrap();
+    let lost = client
+        .sign(&create_request("group-0", "after the backup"), WAIT_TIMEOUT)
+        .await
+        .unwrap();
+
+    GATEWAYS
+        .iter()
+        .for_each(|name| cluster.kill_node(name).unwrap());
+    let error = restore_backup(&config, &path).await.err().unwrap();
+    assert!(error.to_string().contains("is not empty"), "{error}");
+    GATEWAYS[..2]
+        .iter()
+        .for_each(|name| cluster.wipe_node(name).unwrap());
+    let mut bytes = fs::read(&path).unwrap();
+    let truncated = bytes[..bytes.len() - 1].to_vec();
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 1;
+    for damaged in [truncated, bytes] {
+        fs::write(path.with_extension("damaged"), damaged).unwrap();
+        assert!(
+            restore_backup(&config, &path.with_extension("damaged"))
+                .await
+                .is_err()
+        );
+    }
+    let (admin_token, _) = restore_backup(&config, &path).await.unwrap();
+    GATEWAYS
+        .iter()
+        .for_each(|name| cluster.restart_node(name).unwrap());
+    for name in GATEWAYS {
+        wait_for_log_line(&cluster, name, "restored or initialized separately")
+            .await
+            .unwrap();
+    }
+    cluster.wipe_node(GATEWAYS[2]).unwrap();
+    cluster.restart_node(GATEWAYS[2]).unwrap();
+    cluster.wait_until_ready().await.unwrap();
+
+    assert_revoked(&cluster, &leaked.token).await;
+    assert_revoked(&cluster, &cluster.cluster.token).await;
+    let client = connect(&cluster, &admin_token);
+    assert_eq!(
+        client.sign(&request, WAIT_TIMEOUT).await.unwrap().signature,
+        signed.signature
+    );
+    assert!(!is_request_stored(&client, &lost.id).await);
+    client
+        .sign(&create_request("group-0", "new"), WAIT_TIMEOUT)
+        .await
+        .unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn last_surviving_disk_is_restored_and_its_admin_token_recovered() {
+    let cluster = TestCluster::start(json!([])).await;
+    let options = ClientOptions::new(
+        &cluster.cluster.gateway_urls[..1],
+        Some(&cluster.cluster.token),
+    );
+    let request = create_request("group-0", "only in the log");
+    let signed = Client::new(options)
+        .unwrap()
+        .sign(&request, WAIT_TIMEOUT)
+        .await
+        .unwrap();
+    GATEWAYS
+        .iter()
+        .for_each(|name| cluster.kill_node(name).unwrap());
+    let (config, source) = (
+        load_config(&cluster, GATEWAYS[0]),
+        cluster.cluster.directory.join("survivor"),
+    );
+    fs::rename(&config.data_dir, &source).unwrap();
+    GATEWAYS[1..]
+        .iter()
+        .for_each(|name| cluster.wipe_node(name).unwrap());
+    restore_backup(&config, &source).await.unwrap();
+    GATEWAYS
+        .iter()
+        .for_each(|name| cluster.restart_node(name).unwrap());
+    cluster.wait_until_ready().await.unwrap();
+
+    assert_revoked(&cluster, &cluster.cluster.token).await;
+    let mut config = load_config(&cluster, GATEWAYS[2]);
+    let client = connect(&cluster, &recover_admin_token(&config).await.unwrap());
+    assert_eq!(
+        client.sign(&request, WAIT_TIMEOUT).await.unwrap().signature,
+        signed.signature
+    );
+    client
+        .issue_token("pipeline", &TokenScope::AllGroups)
+        .await
+        .unwrap();
+    config.key_file = cluster.cluster.client_key_file.clone();
+    assert!(recover_admin_token(&config).await.is_err());
+}

@@ -1,0 +1,118 @@
+//! Rule G6: an operator declares replicas lost, so that the others start without them.
+//!
+//! The quorum stays the same. A sweep carries the fences, so every replica that it counts has
+//! persisted them before it answers.
+
+use super::probe::{probe_peer, store_fences};
+use super::sweep::{Sweep, SweepError};
+use crate::Error;
+use crate::gate_record::{Fence, Fences};
+use crate::node::Node;
+use crate::rpc::{CallError, Request};
+
+impl From<SweepError> for CallError {
+    fn from(error: SweepError) -> Self {
+        match error {
+            SweepError::Blocked(state) => {
+                Self::Rejected(format!("every other gateway must be running: {state}"))
+            }
+            SweepError::Fatal(error) => Self::Failed(error.to_string()),
+        }
+    }
+}
+
+pub(crate) async fn accept_declaration(node: &Node, fences: &Fences) -> Result<(), Error> {
+    store_fences(node, fences).await?;
+    node.lost_keys
+        .lock()
+        .extend(fences.iter().map(|fence| fence.key));
+    Ok(())
+}
+
+/// Checks the declaration, and passes it to all remaining replicas.
+pub(crate) async fn declare_lost(
+    node: &Node,
+    names: &[String],
+    accepts_data_loss: bool,
+) -> Result<(), CallError> {
+    let reject = |cause: String| Err(CallError::Rejected(cause));
+    let own_name = &node.config.peers[node.config.node_index].name;
+    let mut lost_keys = Vec::new();
+    for name in names {
+        let mut clients = node.peers.list_clients();
+        clients.retain(|client| client.name == *name);
+        if clients.is_empty() {
+            return reject(format!("{name} is not a peer of {own_name}"));
+        }
+        // A name has two keys while its key is being replaced.
+        let previous_count = lost_keys.len();
+        for client in clients {
+            if probe_peer(node, &client)
+                .await
+                .map_err(SweepError::Fatal)?
+                .is_none()
+            {
+                lost_keys.push(client.public_key);
+            }
+        }
+        if lost_keys.len() == previous_count {
+            return reject(format!("{name} is running"));
+        }
+    }
+
+    let sweep = Sweep::run(node, &lost_keys).await?;
+    let incarnation = sweep.find_identity(node)?.incarnation;
+    let membership = sweep
+        .find_membership()
+        .unwrap_or_else(|| node.peers.initial_membership.clone());
+    for voters in &membership.voter_sets {
+        let is_remaining =
+            |node_id: &&u64| !lost_keys.contains(&membership.members[*node_id].public_key);
+        let remaining_count = voters.iter().filter(is_remaining).count();
+        if remaining_count * 2 <= voters.len() {
+            return reject(format!(
+                "{remaining_count} of {} voters would remain, which is no majority; restore the cluster from a remaining data directory instead",
+                voters.len()
+            ));
+        }
+    }
+    if let Some((client, _)) =
+        (sweep.peers.iter()).find(|(client, _)| client.get_feature_version() < 2)
+    {
+        return reject(format!("{} must be upgraded first", client.name));
+    }
+    let incomplete = (sweep
+        .peers
+        .iter()
+        .map(|(client, probe)| (&client.name, probe)))
+    .chain([(own_name, &sweep.own)])
+    .find(|(_, probe)| probe.record.is_incomplete);
+    if let Some((name, _)) = incomplete.filter(|_| !accepts_data_loss) {
+        return reject(format!(
+            "the disk of {name} was found empty or damaged, so acknowledged requests may exist only on the lost machine; repeat with --accept-data-loss to continue without them"
+        ));
+    }
+
+    tracing::warn!(
+        ?names,
+        accepts_data_loss,
+        "an operator declared gateways lost"
+    );
+    let declaration_id = rand::random();
+    let fences: Fences = (lost_keys.into_iter())
+        .map(|key| Fence {
+            incarnation,
+            key,
+            declaration_id,
+        })
+        .collect();
+    accept_declaration(node, &fences)
+        .await
+        .map_err(SweepError::Fatal)?;
+    for (client, _) in &sweep.peers {
+        client
+            .call(Request::AcceptDeclaration(fences.clone()))
+            .await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,131 @@
+//! The boot gate: a replica stays out of Raft until it has recovered every promise that its disk
+//! may have lost.
+//!
+//! Raft assumes that a disk never goes back in time, and a replica cannot tell that its own did.
+//! So every start is treated as a possible rollback. `tests/gate_model` checks these rules, and
+//! shows a lost command when any one is weakened:
+//!
+//! - **G1.** Probe all other replicas, not a majority.
+//! - **G2.** Probe twice, and use the second sweep only if no boot id changed.
+//! - **G3.** Persist the highest reported ballot.
+//! - **G4.** Copy the log up to the highest reported log id.
+//! - **G5.** Instead of G1 and G2, have the leader commit a new entry, and use its ballot and log id.
+//! - **G6.** G1 may omit a replica that an operator has declared lost since this start.
+
+mod declaration;
+mod new_entry;
+mod probe;
+mod sweep;
+#[cfg(test)]
+mod tests;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+pub(crate) use self::declaration::{accept_declaration, declare_lost};
+pub(crate) use self::new_entry::commit_empty_entry;
+pub(crate) use self::probe::{answer_detailed_probe, answer_probe, probe_periodically};
+use crate::catch_up::{CopyError, copy_log};
+use crate::log::{LogStore, Record};
+use crate::node::Node;
+use crate::rpc::PeerClient;
+use crate::types::{Ballot, ClusterIdentity, LogId, Vote};
+use crate::{Error, GateState};
+
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// The input of G3 and G4.
+struct RecoveryPlan {
+    identity: ClusterIdentity,
+    ballot: Option<Ballot>,
+    /// The log id to reach, and the peer that holds it.
+    target: Option<(LogId, Arc<PeerClient>)>,
+}
+
+/// Returns the identity and this replica's node id, once it may take part in Raft.
+pub(crate) async fn pass_gate(node: &Node) -> Result<(ClusterIdentity, usize), Error> {
+    loop {
+        let plan = tokio::select! {
+            biased;
+            plan = sweep::plan_recovery(node) => plan?,
+            plan = new_entry::plan_recovery(node) => plan?,
+        };
+        if recover(node, &plan).await? {
+            check_replica_count(node)?;
+            node.update_peers();
+            if let Some(node_id) = node.peers.find_node_id(&node.peers.own_key) {
+                node.storage.set_incomplete(false).await?;
+                return Ok((plan.identity, node_id));
+            }
+            node.set_gate_state(GateState::WaitingForMembership);
+        }
+        tokio::time::sleep(RETRY_DELAY).await;
+    }
+}
+
+/// Returns whether the log has reached the target.
+async fn recover(node: &Node, plan: &RecoveryPlan) -> Result<bool, Error> {
+    let log = &node.storage.log;
+    if log.lock_index().metadata.identity.is_none() {
+        log.write_records(vec![Record::Identity(plan.identity)])
+            .await?;
+    }
+    persist_ballot(log, plan.ballot).await?;
+    let last_log_id = log.lock_index().get_last_log_id();
+    let Some((target, source)) =
+        (plan.target.as_ref()).filter(|(target, _)| Some(*target) > last_log_id)
+    else {
+        return Ok(true);
+    };
+    if node.storage.check_free_space().is_err() {
+        node.set_gate_state(GateState::WaitingForDiskSpace);
+        return Ok(false);
+    }
+    node.set_gate_state(GateState::Copying {
+        peer: source.name.clone(),
+    });
+    match copy_log(node, plan.identity, source, *target).await {
+        Ok(()) => Ok(persist_ballot(log, None).await.map(|()| true)?),
+        Err(CopyError::Storage(error)) => Err(error.into()),
+        Err(CopyError::Peer(error)) => {
+            tracing::warn!(peer = source.name, %error, "cannot copy the log; probing again");
+            Ok(false)
+        }
+    }
+}
+
+/// The ballot is stored as not committed: this replica has no word from its leader, and if the
+/// ballot is its own, it must not resume leading with a log that may be older.
+async fn persist_ballot(log: &LogStore, ballot: Option<Ballot>) -> io::Result<()> {
+    let ballot = {
+        let index = log.lock_index();
+        // A log that was rebuilt from an applied state can be ahead of its replica's vote.
+        (ballot.max(index.get_last_log_id().map(|log_id| log_id.ballot)))
+            .filter(|ballot| Some(*ballot) > index.metadata.vote.map(|vote| vote.ballot))
+    };
+    match ballot {
+        Some(ballot) => {
+            log.write_records(vec![Record::Vote(Vote {
+                ballot,
+                is_committed: false,
+            })])
+            .await
+        }
+        None => Ok(()),
+    }
+}
+
+/// A membership without keys takes them from the configuration.
+fn check_replica_count(node: &Node) -> Result<(), Error> {
+    let configured_count = node.config.peers.len();
+    match node.storage.get_membership() {
+        Some(stored) if !stored.has_keys() && stored.voter_sets[0].len() != configured_count => {
+            Err(Error::InvalidConfig(format!(
+                "it lists {configured_count} replicas, but the cluster has {}, and that cannot change until all of them are upgraded",
+                stored.voter_sets[0].len()
+            )))
+        }
+        _ => Ok(()),
+    }
+}

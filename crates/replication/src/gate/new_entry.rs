@@ -1,0 +1,82 @@
+//! Rule G5, which needs a leader with a majority, but no other peer.
+//!
+//! A majority without this replica accepts the entry after this start. So no higher ballot had been
+//! won, every entry that was committed with a forgotten acknowledgement precedes it, and that
+//! majority refuses a candidate that holds a forgotten vote.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+
+use super::probe::{answer_probe, probe_peer};
+use super::{RETRY_DELAY, RecoveryPlan};
+use crate::Error;
+use crate::applier::Raft;
+use crate::node::Node;
+use crate::rpc::{CallError, PeerClient, Request, Response};
+use crate::types::CommandBatch;
+
+pub(crate) async fn commit_empty_entry(raft: &Raft) -> Result<Response, CallError> {
+    match raft.client_write(CommandBatch(Arc::default())).await {
+        Ok(response) => Ok(Response::Committed(response.log_id.into())),
+        Err(error) => Err(CallError::Failed(error.to_string())),
+    }
+}
+
+/// Asks each peer at its own pace, so that a silent one delays no other.
+pub(super) async fn plan_recovery(node: &Node) -> Result<RecoveryPlan, Error> {
+    let mut calls = FuturesUnordered::new();
+    let mut called_keys = BTreeSet::new();
+    let mut retries = tokio::time::interval(RETRY_DELAY);
+    loop {
+        tokio::select! {
+            biased;
+            Some((key, result)) = calls.next() => {
+                if let Some(plan) = result? {
+                    return Ok(plan);
+                }
+                called_keys.remove::<[u8; 32]>(&key);
+            }
+            _ = retries.tick() => {
+                for client in node.peers.list_clients() {
+                    if client.get_feature_version() >= 2 && called_keys.insert(client.public_key) {
+                        calls.push(async move { (client.public_key, request_entry(node, client).await) });
+                    }
+                }
+            }
+        }
+    }
+}
+
+async fn request_entry(
+    node: &Node,
+    client: Arc<PeerClient>,
+) -> Result<Option<RecoveryPlan>, Error> {
+    let Some(probe) = probe_peer(node, &client).await? else {
+        return Ok(None);
+    };
+    let (Some(identity), Some(vote), Some(membership)) = (
+        probe.summary.get_identity(),
+        probe.summary.vote,
+        &probe.membership,
+    ) else {
+        return Ok(None);
+    };
+    let may_lead = vote.is_committed
+        && membership.find_node_id(&client.public_key) == Some(vote.ballot.node_id);
+    let is_member = answer_probe(node).can_join(&probe.summary)
+        && membership.find_node_id(&node.peers.own_key).is_some();
+    if may_lead
+        && is_member
+        && let Ok(Response::Committed(log_id)) = client.call(Request::CommitEmptyEntry).await
+    {
+        return Ok(Some(RecoveryPlan {
+            identity,
+            ballot: Some(log_id.ballot),
+            target: Some((log_id, client)),
+        }));
+    }
+    Ok(None)
+}

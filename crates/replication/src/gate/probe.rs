@@ -1,0 +1,135 @@
+//! Probes, which report a replica's vote and log, and spread the fences in both directions.
+
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use tokio::time::timeout;
+
+use crate::Error;
+use crate::blocking::run_blocking;
+use crate::gate_record::Fences;
+use crate::node::Node;
+use crate::rpc::{DetailedProbe, PeerClient, ProbeResponse, Request, Response};
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// Covers a handshake, two round trips and an fsync.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(crate) fn answer_probe(node: &Node) -> ProbeResponse {
+    let index = node.storage.log.lock_index();
+    let identity = index.metadata.identity;
+    ProbeResponse {
+        cluster_id: node.config.cluster_id,
+        replica_count: identity.map_or(node.config.peers.len() as u32, |identity| {
+            identity.replica_count
+        }),
+        node_index: node.config.node_index as u32,
+        incarnation: identity.map(|identity| identity.incarnation),
+        boot_id: node.boot_id,
+        vote: index.metadata.vote,
+        last_log_id: index.get_last_log_id(),
+    }
+}
+
+pub(super) fn probe_self(node: &Node) -> DetailedProbe {
+    DetailedProbe {
+        summary: answer_probe(node),
+        membership: node.storage.get_membership(),
+        record: node.storage.gate.get_record(),
+    }
+}
+
+/// The answer includes everything that this replica will ever accept from the replicas in `fences`.
+pub(crate) async fn answer_detailed_probe(
+    node: &Node,
+    fences: &Fences,
+) -> Result<DetailedProbe, Error> {
+    store_fences(node, fences).await?;
+    if let Some(raft) = node.raft.get().filter(|_| !fences.is_empty()) {
+        // Waits for the messages that are already in Raft's queue.
+        let _ = raft.with_raft_state(|_| ()).await;
+    }
+    Ok(probe_self(node))
+}
+
+/// Fails if a new fence applies to this replica's own state.
+pub(super) async fn store_fences(node: &Node, fences: &Fences) -> Result<(), Error> {
+    let gate = node.storage.gate.clone();
+    let mut fences = fences - &gate.get_record().fences;
+    if let Some(incarnation) = answer_probe(node).incarnation {
+        fences.retain(|fence| fence.incarnation == incarnation || fence.key == node.peers.own_key);
+        if (fences.iter())
+            .any(|fence| fence.incarnation == incarnation && fence.key == node.peers.own_key)
+        {
+            return Err(Error::DeclaredLost);
+        }
+    }
+    if !fences.is_empty() {
+        run_blocking(move || gate.update_record(|record| record.fences.extend(fences))).await?;
+    }
+    Ok(())
+}
+
+/// Returns `None` if the peer does not answer.
+pub(super) async fn probe_peer(
+    node: &Node,
+    client: &PeerClient,
+) -> Result<Option<DetailedProbe>, Error> {
+    let Ok(Some(probe)) = timeout(PROBE_TIMEOUT, send_probe(node, client)).await else {
+        return Ok(None);
+    };
+    store_fences(node, &probe.record.fences).await?;
+    node.storage
+        .gate
+        .lift_fences(&client.public_key, &probe.record.fences);
+    if let Some(membership) = &probe.membership
+        && answer_probe(node).can_join(&probe.summary)
+    {
+        node.peers.record_reported_members(membership);
+    }
+    Ok(Some(probe))
+}
+
+async fn send_probe(node: &Node, client: &PeerClient) -> Option<DetailedProbe> {
+    if client.get_feature_version() < 2 {
+        let Ok(Response::Probe(summary)) = client.call(Request::Probe).await else {
+            return None;
+        };
+        // On a new link, the announcement of the version precedes this response.
+        if client.get_feature_version() < 2 && client.data.is_connected() {
+            return Some(DetailedProbe {
+                summary,
+                membership: None,
+                record: Default::default(),
+            });
+        }
+    }
+    match client
+        .data
+        .send_request(Request::DetailedProbe(
+            node.storage.gate.get_record().fences,
+        ))
+        .await
+    {
+        Ok(Response::DetailedProbe(probe)) => Some(*probe),
+        _ => None,
+    }
+}
+
+/// Finds fenced peers that have returned and, without a leader, members that this log lacks.
+/// Returns only on failure.
+pub(crate) async fn probe_periodically(node: &Node) -> Error {
+    loop {
+        tokio::time::sleep(PROBE_INTERVAL).await;
+        node.update_peers();
+        let lacks_leader = node.raft.get().is_some() && node.status.borrow().leader_index.is_none();
+        let clients = node.peers.list_clients();
+        let probes = (clients.iter())
+            .filter(|client| lacks_leader || node.storage.gate.is_fenced(&client.public_key))
+            .filter(|client| client.get_feature_version() >= 2)
+            .map(|client| probe_peer(node, client));
+        if let Err(error) = try_join_all(Vec::from_iter(probes)).await {
+            return error;
+        }
+    }
+}

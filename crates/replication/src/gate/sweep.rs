@@ -1,0 +1,153 @@
+//! Rules G1 and G2, which need no leader but every replica.
+
+use std::sync::Arc;
+
+use super::probe::{probe_peer, probe_self};
+use super::{RETRY_DELAY, RecoveryPlan};
+use crate::membership::{Membership, PublicKey};
+use crate::node::Node;
+use crate::rpc::{DetailedProbe, PeerClient};
+use crate::types::ClusterIdentity;
+use crate::{Error, GateState};
+
+pub(super) struct Sweep {
+    pub own: DetailedProbe,
+    pub peers: Vec<(Arc<PeerClient>, DetailedProbe)>,
+}
+
+pub(super) enum SweepError {
+    /// A later sweep may succeed.
+    Blocked(GateState),
+    Fatal(Error),
+}
+
+/// Waits for as long as a peer does not answer.
+pub(super) async fn plan_recovery(node: &Node) -> Result<RecoveryPlan, Error> {
+    loop {
+        match sweep_twice(node).await {
+            Ok(plan) => return Ok(plan),
+            Err(SweepError::Blocked(state)) => node.set_gate_state(state),
+            Err(SweepError::Fatal(error)) => return Err(error),
+        }
+        tokio::time::sleep(RETRY_DELAY).await;
+    }
+}
+
+async fn sweep_twice(node: &Node) -> Result<RecoveryPlan, SweepError> {
+    let mut lost_keys = node.lost_keys.lock().clone();
+    lost_keys.retain(|key| node.storage.gate.is_fenced(key));
+    let first_sweep = Sweep::run(node, &lost_keys).await?;
+    let sweep = Sweep::run(node, &lost_keys).await?;
+    let get_boot_id = |probe: &DetailedProbe| probe.summary.boot_id;
+    if (first_sweep.iter_probes().map(get_boot_id)).ne(sweep.iter_probes().map(get_boot_id)) {
+        return Err(SweepError::Blocked(GateState::Probing));
+    }
+    let ballots = sweep
+        .iter_probes()
+        .flat_map(|DetailedProbe { summary, .. }| {
+            [
+                summary.vote.map(|vote| vote.ballot),
+                summary.last_log_id.map(|log_id| log_id.ballot),
+            ]
+        });
+    Ok(RecoveryPlan {
+        identity: sweep.find_identity(node)?,
+        ballot: ballots.flatten().max(),
+        target: (sweep.peers.iter())
+            .filter_map(|(client, probe)| Some((probe.summary.last_log_id?, client.clone())))
+            .max_by_key(|(log_id, _)| *log_id),
+    })
+}
+
+impl Sweep {
+    /// Probes the configured peers, and then the members of the highest log, except `lost_keys`.
+    pub async fn run(node: &Node, lost_keys: &[PublicKey]) -> Result<Self, SweepError> {
+        let mut sweep = Self {
+            own: probe_self(node),
+            peers: Vec::new(),
+        };
+        let mut visited_keys = [lost_keys, &[node.peers.own_key]].concat();
+        let configured = node.peers.configured.borrow().peers.clone();
+        loop {
+            let membership = sweep.find_membership().unwrap_or_default();
+            let mut peers = configured.iter().chain(membership.members.values());
+            let Some(peer) = peers.find(|peer| !visited_keys.contains(&peer.public_key)) else {
+                return Ok(sweep);
+            };
+            let client = node.peers.connect(peer);
+            match probe_peer(node, &client).await.map_err(SweepError::Fatal)? {
+                Some(probe) if !node.storage.gate.is_fenced(&peer.public_key) => {
+                    sweep.peers.push((client, probe))
+                }
+                _ => {
+                    return Err(SweepError::Blocked(GateState::WaitingForPeer {
+                        peer: peer.name.clone(),
+                    }));
+                }
+            }
+            visited_keys.push(peer.public_key);
+        }
+    }
+
+    fn iter_probes(&self) -> impl Iterator<Item = &DetailedProbe> {
+        self.peers.iter().map(|(_, probe)| probe).chain([&self.own])
+    }
+
+    /// Returns the membership of the highest log, if it has keys.
+    pub fn find_membership(&self) -> Option<Arc<Membership>> {
+        let highest = self
+            .iter_probes()
+            .max_by_key(|probe| probe.summary.last_log_id)?;
+        highest
+            .membership
+            .clone()
+            .filter(|membership| membership.has_keys())
+    }
+
+    /// Returns the identity on which all replicas that have one agree.
+    pub fn find_identity(&self, node: &Node) -> Result<ClusterIdentity, SweepError> {
+        let config = &node.config;
+        let own_name = &config.peers[config.node_index].name;
+        let mut found = self
+            .own
+            .summary
+            .get_identity()
+            .map(|identity| (identity, own_name));
+        let needs_same_order = self.find_membership().is_none()
+            && self
+                .iter_probes()
+                .any(|probe| probe.summary.last_log_id.is_some());
+        for (client, DetailedProbe { summary, .. }) in &self.peers {
+            let refuse = |cause| {
+                Err(SweepError::Blocked(GateState::PeerMismatch {
+                    peer: client.name.clone(),
+                    cause,
+                }))
+            };
+            if summary.cluster_id != config.cluster_id {
+                let [actual, expected] = [summary.cluster_id, config.cluster_id].map(hex::encode);
+                return refuse(format!("its cluster_id is {actual}, expected {expected}"));
+            }
+            let indexed_peer = config.peers.get(summary.node_index as usize);
+            let has_same_order = summary.replica_count as usize == config.peers.len()
+                && indexed_peer.is_some_and(|peer| peer.public_key == client.public_key);
+            if needs_same_order && !has_same_order {
+                return refuse(format!(
+                    "it is configured as index {} of {} replicas, unlike here; the list cannot change until all replicas are upgraded",
+                    summary.node_index, summary.replica_count
+                ));
+            }
+            match (found, summary.get_identity()) {
+                (Some((expected, holder)), Some(actual)) if actual != expected => {
+                    return refuse(format!(
+                        "it and {holder} were restored or initialized separately; move aside the data directory of the one whose history is to be discarded"
+                    ));
+                }
+                (None, Some(actual)) => found = Some((actual, &client.name)),
+                _ => {}
+            }
+        }
+        (found.map(|(identity, _)| identity))
+            .ok_or(SweepError::Blocked(GateState::WaitingForInitialization))
+    }
+}

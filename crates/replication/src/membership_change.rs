@@ -1,0 +1,241 @@
+//! Moves the membership towards the leader's configured peers, one entry at a time.
+//!
+//! A new key becomes a learner under a new node id, and a voter once it has caught up. Voters change
+//! only by joint consensus, and a leader never removes itself. `tests/gate_model` checks these rules
+//! together with the boot gate.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use openraft::async_runtime::WatchReceiver;
+use openraft::{ChangeMembers, EntryPayload, LogIdOptionExt, Precondition};
+
+use crate::applier::Raft;
+use crate::failover::{FailoverHandle, HandoverCause};
+use crate::membership::{Membership, NODE_ID_LIMIT, RaftMembership};
+use crate::peer_table::{PeerList, PeerTable};
+use crate::status::StatusPublisher;
+
+/// A replica has caught up if it holds what was committed this long ago, which is several round trips.
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(Debug, PartialEq, Eq)]
+enum Step {
+    /// Updates members and adds learners.
+    SetMembers(Membership),
+    /// Changes the voters, or removes members.
+    Append(Membership),
+    HandOver(u64),
+}
+
+/// Never returns.
+pub(crate) async fn change_membership(
+    raft: &Raft,
+    peers: &PeerTable,
+    failover: &FailoverHandle,
+    status: &StatusPublisher,
+) {
+    let mut committed_end_index = u64::MAX;
+    loop {
+        let metrics = raft.metrics().borrow_watched().clone();
+        let current = Membership::from(metrics.membership_config.membership());
+        let has_caught_up = |node_id: u64| {
+            let matched = (metrics.replication.as_ref()).and_then(|matched| matched.get(&node_id));
+            failover.is_reachable(node_id as usize)
+                && matched.is_some_and(|log_id| log_id.next_index() >= committed_end_index)
+        };
+        let (is_leading, feature_version) = {
+            let status = status.borrow();
+            (status.leading_term.is_some(), status.common_feature_version)
+        };
+        let step = match (is_leading, current.has_keys()) {
+            (false, _) => None,
+            (true, false) => (feature_version >= 2)
+                .then(|| Step::SetMembers(Membership::clone(&peers.initial_membership))),
+            (true, true) => plan_step(
+                current,
+                &peers.configured.borrow(),
+                metrics.id,
+                has_caught_up,
+            ),
+        };
+        let precondition = Precondition::LastMembershipLogId {
+            last_membership_log_id: *metrics.membership_config.log_id(),
+        };
+        let result = match &step {
+            Some(Step::SetMembers(next)) => {
+                let nodes = (RaftMembership::from(next).nodes())
+                    .map(|(node_id, node)| (*node_id, node.clone()))
+                    .collect();
+                Some((
+                    next,
+                    raft.change_membership(ChangeMembers::SetNodes(nodes), true)
+                        .await
+                        .map(drop),
+                ))
+            }
+            Some(Step::Append(next)) => Some((
+                next,
+                raft.append_membership(next.into(), EntryPayload::Blank, [precondition])
+                    .await
+                    .map(drop),
+            )),
+            Some(Step::HandOver(successor)) => {
+                failover.request_handover(HandoverCause::Requested(Some(*successor as usize)));
+                None
+            }
+            None => None,
+        };
+        match result {
+            Some((next, Ok(()))) => {
+                let list_names = |voters: &BTreeSet<u64>| {
+                    Vec::from_iter(voters.iter().map(|node_id| &next.members[node_id].name))
+                };
+                let voters: Vec<_> = next.voter_sets.iter().map(list_names).collect();
+                tracing::info!(
+                    ?voters,
+                    member_count = next.members.len(),
+                    serial = next.serial,
+                    "membership changed"
+                );
+                continue;
+            }
+            Some((_, Err(error))) => tracing::warn!(%error, "cannot change the membership"),
+            None => {}
+        }
+        committed_end_index = metrics.cluster_committed.next_index();
+        tokio::time::sleep(CHECK_INTERVAL).await;
+    }
+}
+
+fn plan_step(
+    mut membership: Membership,
+    target: &PeerList,
+    leader_id: u64,
+    has_caught_up: impl Fn(u64) -> bool,
+) -> Option<Step> {
+    if membership.voter_sets.len() > 1 {
+        let old_voters = membership.voter_sets.remove(0);
+        for node_id in old_voters.difference(&membership.voter_sets[0]) {
+            membership.members.remove(node_id);
+        }
+        return Some(Step::Append(membership));
+    }
+    if target.serial < membership.serial {
+        return None;
+    }
+    if target.serial > membership.serial {
+        membership.serial = target.serial;
+        for peer in &target.peers {
+            let node_id = membership
+                .find_node_id(&peer.public_key)
+                .unwrap_or(membership.next_node_id);
+            membership.next_node_id = membership.next_node_id.max(node_id + 1);
+            membership.members.insert(node_id, peer.clone());
+        }
+        return (membership.next_node_id <= NODE_ID_LIMIT).then_some(Step::SetMembers(membership));
+    }
+
+    let target_ids: BTreeSet<_> = (target.peers.iter())
+        .filter_map(|peer| membership.find_node_id(&peer.public_key))
+        .collect();
+    let current_ids: BTreeSet<_> = (target_ids.iter().copied())
+        .filter(|node_id| *node_id == leader_id || has_caught_up(*node_id))
+        .collect();
+    // With fewer, a mistaken list would stop the cluster, or leave its commands on too few disks.
+    if current_ids.len() * 2 <= target.peers.len() {
+        return None;
+    }
+    let mut voters = &(&membership.voter_sets[0] & &target_ids) | &current_ids;
+    voters.insert(leader_id);
+    if voters != membership.voter_sets[0] {
+        membership.voter_sets.push(voters);
+        return Some(Step::Append(membership));
+    }
+    if !target_ids.contains(&leader_id) {
+        return current_ids.first().copied().map(Step::HandOver);
+    }
+    (membership.members.len() > target_ids.len()).then(|| {
+        membership
+            .members
+            .retain(|node_id, _| target_ids.contains(node_id));
+        Step::Append(membership)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Peer;
+
+    fn build_list(serial: u64, keys: &[u8]) -> PeerList {
+        let build_peer = |key: &u8| Peer {
+            name: key.to_string(),
+            address: String::new(),
+            public_key: [*key; 32],
+        };
+        PeerList {
+            serial,
+            peers: keys.iter().map(build_peer).collect(),
+        }
+    }
+
+    /// Takes the steps of leader 0, and describes each by its voters.
+    fn take_steps(
+        membership: &mut Membership,
+        target: &PeerList,
+        current_ids: &[u64],
+    ) -> Vec<String> {
+        let mut steps = Vec::new();
+        loop {
+            match plan_step(membership.clone(), target, 0, |node_id| {
+                current_ids.contains(&node_id)
+            }) {
+                Some(Step::SetMembers(next) | Step::Append(next)) => *membership = next,
+                step => {
+                    steps.extend(step.map(|step| format!("{step:?}")));
+                    return steps;
+                }
+            }
+            steps.push(format!("{:?}", membership.voter_sets));
+        }
+    }
+
+    fn build_three_voters() -> Membership {
+        Membership::new(&build_list(1, &[0, 1, 2]).peers, 1)
+    }
+
+    #[test]
+    fn replaced_key_leaves_before_its_successor_has_started() {
+        let (mut membership, target) = (build_three_voters(), build_list(2, &[0, 1, 9]));
+        assert_eq!(
+            take_steps(&mut membership, &target, &[1, 2]),
+            ["[{0, 1, 2}]", "[{0, 1, 2}, {0, 1}]", "[{0, 1}]"]
+        );
+        assert_eq!(membership.find_node_id(&[2; 32]), None);
+        assert_eq!(
+            take_steps(&mut membership, &target, &[1, 3]),
+            ["[{0, 1}, {0, 1, 3}]", "[{0, 1, 3}]"]
+        );
+        assert!(take_steps(&mut membership, &build_list(1, &[0, 1, 2]), &[1, 2, 3]).is_empty());
+    }
+
+    #[test]
+    fn list_without_a_running_majority_changes_no_voter_and_can_be_withdrawn() {
+        let mut membership = build_three_voters();
+        assert_eq!(
+            take_steps(&mut membership, &build_list(2, &[0, 8, 9]), &[1, 2]),
+            ["[{0, 1, 2}]"]
+        );
+        take_steps(&mut membership, &build_list(3, &[0, 1, 2]), &[1, 2]);
+        assert_eq!(membership.members, build_three_voters().members);
+        take_steps(&mut membership, &build_list(4, &[0, 1, 2, 9]), &[1, 2]);
+        assert_eq!(membership.find_node_id(&[9; 32]), Some(5));
+    }
+
+    #[test]
+    fn leader_hands_over_instead_of_removing_itself() {
+        let steps = take_steps(&mut build_three_voters(), &build_list(2, &[1, 2]), &[1, 2]);
+        assert_eq!(steps, ["[{0, 1, 2}]", "HandOver(1)"]);
+    }
+}

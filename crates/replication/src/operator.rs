@@ -1,0 +1,100 @@
+//! An operator's commands to a running replica. The replica's own key authorizes them.
+
+use std::io::Write;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use ed25519_dalek::SigningKey;
+use frostproof_transport::TcpConnector;
+use tokio::sync::{mpsc, watch};
+
+use crate::ReplicaSettings;
+use crate::rpc::{CallError, OperatorRequest, PeerConnection, PeerDialer, Request, Response};
+use crate::snapshot_transfer::forward_chunks;
+
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct OperatorError(String);
+
+impl From<CallError> for OperatorError {
+    fn from(error: CallError) -> Self {
+        Self(error.to_string())
+    }
+}
+
+pub struct OperatorClient(PeerConnection);
+
+impl OperatorClient {
+    /// Connects to the replica that listens on `listen` with `signing_key`.
+    pub async fn connect(
+        signing_key: &SigningKey,
+        listen: SocketAddr,
+    ) -> Result<Self, OperatorError> {
+        let dialer = PeerDialer::new(
+            signing_key,
+            &ReplicaSettings::default(),
+            Arc::new(TcpConnector),
+        );
+        let (key, address) = (signing_key.verifying_key().to_bytes(), listen.to_string());
+        let connection = dialer.connect(&address, key, watch::channel(address.clone()).1);
+        connection
+            .wait_for_link(dialer.options.handshake_timeout)
+            .await;
+        if !connection.is_connected() {
+            return Err(OperatorError(format!(
+                "no gateway with this key answers on {listen}"
+            )));
+        }
+        connection.call(Request::Probe).await?;
+        if connection.get_feature_version() < 2 {
+            return Err(OperatorError(format!(
+                "the gateway on {listen} must be upgraded first"
+            )));
+        }
+        Ok(Self(connection))
+    }
+
+    /// Returns once `command` is committed.
+    pub async fn propose(&self, command: Bytes) -> Result<(), OperatorError> {
+        self.send_request(OperatorRequest::Propose(command)).await
+    }
+
+    /// Lets the running replicas pass the boot gate without the peers in `names`.
+    pub async fn declare_lost(
+        &self,
+        names: Vec<String>,
+        accepts_data_loss: bool,
+    ) -> Result<(), OperatorError> {
+        self.send_request(OperatorRequest::DeclareLost {
+            names,
+            accepts_data_loss,
+        })
+        .await
+    }
+
+    /// Writes a snapshot with every command that was committed before the call, and returns the
+    /// index of its last entry.
+    pub async fn write_snapshot(
+        &self,
+        mut writer: impl Write + Send + 'static,
+    ) -> Result<u64, OperatorError> {
+        self.send_request(OperatorRequest::WaitForBarrier).await?;
+        let Response::SnapshotOpened(state) = self.0.call(Request::OpenSnapshot).await? else {
+            return Err(CallError::from_unexpected_response().into());
+        };
+        let (sender, mut chunks) = mpsc::channel::<Bytes>(1);
+        let write_chunks = crate::blocking::run_blocking(move || {
+            std::iter::from_fn(|| chunks.blocking_recv())
+                .try_for_each(|chunk| writer.write_all(&chunk))
+        });
+        let (write_result, read_result) =
+            tokio::join!(write_chunks, forward_chunks(&self.0, sender, || Ok(())));
+        write_result.map_err(CallError::from).and(read_result)?;
+        Ok(state.log_id.index)
+    }
+
+    async fn send_request(&self, request: OperatorRequest) -> Result<(), OperatorError> {
+        Ok(self.0.call(Request::Operator(request)).await.map(drop)?)
+    }
+}

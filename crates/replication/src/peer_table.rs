@@ -1,0 +1,141 @@
+//! The replicas that this one dials and accepts: the members in its log, and those of a newer list.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use crate::config::{Peer, ReplicaConfig};
+use crate::membership::{Membership, PublicKey};
+use crate::rpc::{PeerClient, PeerDialer};
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct PeerList {
+    pub serial: u64,
+    pub peers: Vec<Peer>,
+}
+
+#[derive(Default)]
+struct State {
+    membership: Arc<Membership>,
+    /// The newest members that a peer has reported. The leader may be among them only.
+    reported: PeerList,
+    clients: BTreeMap<PublicKey, Arc<PeerClient>>,
+    /// Also the clients that only Raft or a sweep holds.
+    live_clients: BTreeMap<PublicKey, Weak<PeerClient>>,
+}
+
+pub(crate) struct PeerTable {
+    pub dialer: PeerDialer,
+    pub own_key: PublicKey,
+    pub configured: watch::Sender<PeerList>,
+    /// Supplies the keys until the log has them.
+    pub initial_membership: Arc<Membership>,
+    state: Mutex<State>,
+}
+
+impl PeerTable {
+    pub fn new(config: &ReplicaConfig, dialer: PeerDialer) -> Self {
+        Self {
+            dialer,
+            own_key: config.peers[config.node_index].public_key,
+            configured: watch::Sender::new(PeerList {
+                serial: config.peers_serial,
+                peers: config.peers.clone(),
+            }),
+            initial_membership: Arc::new(Membership::new(&config.peers, 0)),
+            state: Mutex::default(),
+        }
+    }
+
+    /// Dials and drops peers. `stored` is the last membership in the log.
+    pub fn update(&self, stored: Option<Arc<Membership>>) {
+        let membership = (stored.filter(|stored| stored.has_keys()))
+            .unwrap_or_else(|| self.initial_membership.clone());
+        let lists = [
+            self.configured.borrow().clone(),
+            self.state.lock().reported.clone(),
+        ];
+        let newer_peers = (lists.iter())
+            .filter(|list| list.serial > membership.serial)
+            .flat_map(|list| &list.peers);
+        let peers: BTreeMap<_, _> = (membership.members.values().chain(newer_peers))
+            .map(|peer| (peer.public_key, peer))
+            .collect();
+        let clients = (peers.into_iter())
+            .filter(|(key, _)| *key != self.own_key)
+            .map(|(key, peer)| (key, self.connect(peer)))
+            .collect();
+        let mut state = self.state.lock();
+        (state.membership, state.clients) = (membership, clients);
+    }
+
+    pub fn record_reported_members(&self, membership: &Membership) {
+        let reported = &mut self.state.lock().reported;
+        if membership.serial > reported.serial {
+            *reported = PeerList {
+                serial: membership.serial,
+                peers: membership.members.values().cloned().collect(),
+            };
+        }
+    }
+
+    /// Returns the one client of `peer`. A configured address overrides that of `peer`.
+    pub fn connect(&self, peer: &Peer) -> Arc<PeerClient> {
+        let configured = self.configured.borrow();
+        let peer = (configured.peers.iter())
+            .find(|other| other.public_key == peer.public_key)
+            .unwrap_or(peer);
+        let live_clients = &mut self.state.lock().live_clients;
+        if let Some(client) = live_clients.get(&peer.public_key).and_then(Weak::upgrade) {
+            client.set_address(&peer.address);
+            return client;
+        }
+        let client = Arc::new(PeerClient::connect(&self.dialer, peer));
+        live_clients.retain(|_, client| client.strong_count() > 0);
+        live_clients.insert(peer.public_key, Arc::downgrade(&client));
+        client
+    }
+
+    pub fn get_membership(&self) -> Arc<Membership> {
+        self.state.lock().membership.clone()
+    }
+
+    pub fn find_node_id(&self, key: &PublicKey) -> Option<usize> {
+        Some(self.state.lock().membership.find_node_id(key)? as usize)
+    }
+
+    pub fn find_client(&self, key: &PublicKey) -> Option<Arc<PeerClient>> {
+        self.state.lock().clients.get(key).cloned()
+    }
+
+    /// This replica's own key is that of its operator's commands.
+    pub fn is_authorized(&self, key: &PublicKey) -> bool {
+        *key == self.own_key || self.state.lock().clients.contains_key(key)
+    }
+
+    /// Returns `None` for this replica.
+    pub fn get_member(&self, node_id: usize) -> Option<Arc<PeerClient>> {
+        self.find_client(
+            &self
+                .get_membership()
+                .members
+                .get(&(node_id as u64))?
+                .public_key,
+        )
+    }
+
+    /// Returns the other voters and learners, with their node ids.
+    pub fn list_members(&self) -> Vec<(usize, Arc<PeerClient>)> {
+        (self.get_membership().members.iter())
+            .filter_map(|(node_id, peer)| {
+                Some((*node_id as usize, self.find_client(&peer.public_key)?))
+            })
+            .collect()
+    }
+
+    pub fn list_clients(&self) -> Vec<Arc<PeerClient>> {
+        self.state.lock().clients.values().cloned().collect()
+    }
+}

@@ -1,0 +1,109 @@
+//! Turns a copy of a replica's state into the first replica of a new cluster.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::applier::Applier;
+use crate::gate_record::GateRecord;
+use crate::log::{ENTRY_BATCH_BYTES, LogStore, Record};
+use crate::membership::Membership;
+use crate::storage::{LOG_DIRECTORY_NAME, check_cluster_id};
+use crate::types::{
+    Ballot, ClusterIdentity, CommandBatch, Entry, LogId, Payload, Vote, get_next_index,
+};
+use crate::{Error, ReplicaConfig, StateMachine};
+
+/// Gives the state in `machine` a new incarnation and the members `config.peers`, so that no disk
+/// of the old cluster can join it. Blocks.
+///
+/// It first applies the rest of the log in `config.data_dir`, if there is one, and then the result
+/// of `create_commands`. An interrupted run leaves files that must be discarded.
+pub async fn restore(
+    config: &ReplicaConfig,
+    machine: impl StateMachine,
+    create_commands: impl FnOnce() -> Vec<Bytes>,
+) -> Result<(), Error> {
+    config.validate()?;
+    let log = LogStore::open(
+        &config.data_dir.join(LOG_DIRECTORY_NAME),
+        config.settings.segment_bytes,
+    )?;
+    let applier = Applier::open(machine)?;
+    let log_identity = log.lock_index().metadata.identity;
+    let no_cluster = || Error::IdentityMismatch("it holds no cluster".to_owned());
+    let old_identity = (applier.get_applied_state().map(|state| state.identity))
+        .or(log_identity)
+        .ok_or_else(no_cluster)?;
+    check_cluster_id(config, old_identity)?;
+    if log_identity == Some(old_identity) {
+        apply_remaining_entries(&log, &applier, old_identity).await?;
+    }
+
+    let mut log_id = applier.get_applied_log_id().ok_or_else(no_cluster)?;
+    let identity = ClusterIdentity {
+        cluster_id: config.cluster_id,
+        replica_count: config.peers.len() as u32,
+        incarnation: rand::random(),
+    };
+    let ballot = Ballot {
+        term: log_id.ballot.term + 1,
+        node_id: config.node_index as u64,
+    };
+    let payloads = [
+        Payload::Membership(Arc::new(Membership::new(
+            &config.peers,
+            config.peers_serial,
+        ))),
+        Payload::Commands(CommandBatch(Arc::new(create_commands()))),
+    ];
+    for payload in payloads {
+        log_id = LogId {
+            ballot,
+            index: log_id.index + 1,
+        };
+        applier
+            .apply_entries(identity, vec![Entry { log_id, payload }])
+            .await?;
+    }
+    applier.persist_state()?;
+    GateRecord::open(&config.data_dir)?.update_record(|record| *record = Default::default())?;
+    Ok(log.write_records_blocking(&[
+        Record::Reset {
+            purged: Some(log_id),
+        },
+        Record::Vote(Vote {
+            ballot,
+            is_committed: false,
+        }),
+        Record::Identity(identity),
+    ])?)
+}
+
+/// Any of them may have been acknowledged, and none was reported as not accepted.
+async fn apply_remaining_entries(
+    log: &LogStore,
+    applier: &Applier,
+    identity: ClusterIdentity,
+) -> Result<(), Error> {
+    loop {
+        let applied = applier.get_applied_log_id();
+        let next_index = get_next_index(applied);
+        let entries = {
+            let index = log.lock_index();
+            if next_index < index.get_first_index() {
+                return Err(Error::Damaged(format!(
+                    "the state needs entry {next_index} next, but the log starts at entry {}",
+                    index.get_first_index()
+                )));
+            }
+            let is_continued =
+                applied.is_none_or(|applied| index.get_log_id(applied.index) == Some(applied));
+            if !is_continued || index.get_last_log_id() == applied {
+                return Ok(());
+            }
+            LogStore::read_entries(&index, next_index..u64::MAX, ENTRY_BATCH_BYTES)
+        };
+        applier.apply_entries(identity, entries.await?).await?;
+    }
+}

@@ -1,0 +1,140 @@
+//! Restarts while another replica is dead (G5 and G6).
+
+use frostproof_replication::{Error, GateState, OperatorClient};
+
+use crate::cluster::{Cluster, limit_duration, wait_until};
+use crate::support::get_node_name;
+
+async fn declare_lost(
+    cluster: &Cluster,
+    index: usize,
+    lost_indexes: &[usize],
+    accepts_data_loss: bool,
+) -> Result<(), String> {
+    let config = &cluster.configs[index];
+    let names = lost_indexes.iter().copied().map(get_node_name).collect();
+    let client = OperatorClient::connect(&config.signing_key, config.listen)
+        .await
+        .unwrap();
+    (client.declare_lost(names, accepts_data_loss).await).map_err(|error| error.to_string())
+}
+
+/// Repeats the declaration until its result has the `expected` text, since links may still be opening.
+async fn expect_declaration(
+    cluster: &Cluster,
+    index: usize,
+    lost_indexes: &[usize],
+    accepts_data_loss: bool,
+    expected: Result<(), &str>,
+) {
+    limit_duration("declaration", async {
+        loop {
+            match (
+                declare_lost(cluster, index, lost_indexes, accepts_data_loss).await,
+                expected,
+            ) {
+                (Ok(()), Ok(())) => return,
+                (Err(cause), Err(text)) if cause.contains(text) => return,
+                (Err(cause), _) if cause.contains("waiting for peer") => {}
+                (result, _) => panic!("the result is {result:?}, expected {expected:?}"),
+            }
+        }
+    })
+    .await;
+}
+
+async fn wait_for_blocked_gate(cluster: &Cluster, index: usize, dead_index: usize) {
+    let expected = GateState::WaitingForPeer {
+        peer: get_node_name(dead_index),
+    };
+    cluster.wait_for_gate(index, |gate| *gate == expected).await;
+}
+
+#[tokio::test]
+async fn intact_old_and_empty_disks_rejoin_while_one_of_five_is_dead() {
+    let mut cluster = Cluster::launch(5).await;
+    cluster.crash_all().await;
+    (0..4).for_each(|index| cluster.back_up_disk(index));
+    cluster.start_all().await;
+    cluster.crash_node(4).await;
+    let changes: [fn(&Cluster, usize); 3] = [|_, _| {}, Cluster::restore_disk, Cluster::erase_disk];
+    for change_disk in changes {
+        for index in 0..4 {
+            let load = cluster.start_load((index + 1) % 4, 500);
+            cluster.wait_for_commits(100).await;
+            cluster.crash_node(index).await;
+            change_disk(&cluster, index);
+            cluster.start_node(index).await;
+            cluster.wait_for_gate(index, GateState::is_open).await;
+            load.stop().await;
+        }
+        cluster.assert_nothing_lost().await;
+    }
+}
+
+#[tokio::test]
+async fn declaration_holds_for_one_start_and_the_lost_replica_returns_only_empty() {
+    let mut cluster = Cluster::launch(3).await;
+    cluster.crash_node(1).await;
+    cluster.commit_commands(0, 10, 100).await;
+    for _ in 0..2 {
+        cluster.crash_all().await;
+        for index in [0, 1] {
+            cluster.start_node(index).await;
+        }
+        for index in [0, 1] {
+            wait_for_blocked_gate(&cluster, index, 2).await;
+        }
+        expect_declaration(&cluster, 1, &[2], false, Ok(())).await;
+        cluster.commit_commands(1, 10, 100).await;
+        cluster.assert_nothing_lost().await;
+    }
+
+    cluster.start_node(2).await;
+    let failure = limit_duration("failure", cluster.get_replica(2).wait_for_failure()).await;
+    assert_eq!(failure, Error::DeclaredLost);
+    cluster.crash_node(2).await;
+    cluster.erase_disk(2);
+    cluster.start_all().await;
+    cluster.crash_all().await;
+    cluster.start_all().await;
+    cluster.crash_node(0).await;
+    cluster.commit_commands(2, 10, 100).await;
+    cluster.assert_nothing_lost().await;
+}
+
+#[tokio::test]
+async fn declaration_needs_a_dead_peer_a_majority_and_complete_disks() {
+    let mut cluster = Cluster::launch(3).await;
+    cluster.commit_commands(0, 10, 100).await;
+    cluster.assert_nothing_lost().await;
+    expect_declaration(&cluster, 0, &[2], true, Err("gateway-2 is running")).await;
+    expect_declaration(&cluster, 0, &[0], true, Err("is not a peer")).await;
+    cluster.crash_node(2).await;
+    cluster.crash_node(1).await;
+    expect_declaration(&cluster, 0, &[2], true, Err("waiting for peer gateway-1")).await;
+    expect_declaration(&cluster, 0, &[1, 2], true, Err("no majority")).await;
+
+    cluster.erase_disk(1);
+    cluster.start_node(1).await;
+    wait_for_blocked_gate(&cluster, 1, 2).await;
+    expect_declaration(&cluster, 0, &[2], false, Err("--accept-data-loss")).await;
+    expect_declaration(&cluster, 0, &[2], true, Ok(())).await;
+    cluster.commit_commands(1, 10, 100).await;
+    cluster.assert_nothing_lost().await;
+}
+
+#[tokio::test]
+async fn disk_that_lost_its_log_stays_incomplete_across_restarts() {
+    let mut cluster = Cluster::launch(3).await;
+    let first_segment = cluster.list_segments(1).remove(0);
+    cluster.commit_commands(1, 60, 50_000).await;
+    wait_until("compaction", || !first_segment.exists()).await;
+    cluster.crash_node(2).await;
+    cluster.crash_node(1).await;
+    std::fs::remove_dir_all(cluster.configs[1].data_dir.join("log")).unwrap();
+    cluster.start_node(1).await;
+    cluster.crash_node(1).await;
+    cluster.start_node(1).await;
+    expect_declaration(&cluster, 1, &[2], false, Err("--accept-data-loss")).await;
+}

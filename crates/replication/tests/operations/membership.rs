@@ -1,0 +1,156 @@
+//! Adding, removing and replacing replicas.
+
+use std::collections::BTreeSet;
+
+use frostproof_replication::{GateState, Peer};
+
+use crate::cluster::{Cluster, wait_until};
+use crate::support::get_node_name;
+
+/// More machines than the cluster has members.
+struct Deployment {
+    cluster: Cluster,
+    machines: Vec<Peer>,
+    serial: u64,
+}
+
+impl Deployment {
+    async fn launch(machine_count: usize, indexes: &[usize]) -> Self {
+        let cluster = Cluster::new(machine_count);
+        let machines = cluster.configs[0].peers.clone();
+        let mut deployment = Self {
+            cluster,
+            machines,
+            serial: 1,
+        };
+        deployment.publish_peers(indexes, indexes);
+        deployment.cluster.initialize_node(indexes[0]).unwrap();
+        deployment.start_voters(indexes).await;
+        deployment
+    }
+
+    /// Gives the list `indexes` to the machines at `receiver_indexes`.
+    fn publish_peers(&mut self, indexes: &[usize], receiver_indexes: &[usize]) {
+        self.serial += 1;
+        let peers = Vec::from_iter(indexes.iter().map(|index| self.machines[*index].clone()));
+        for &receiver in receiver_indexes {
+            if let Some(node_index) = indexes.iter().position(|index| *index == receiver) {
+                let config = &mut self.cluster.configs[receiver];
+                (config.node_index, config.peers, config.peers_serial) =
+                    (node_index, peers.clone(), self.serial);
+            }
+            if self.cluster.is_running(receiver) {
+                self.cluster
+                    .get_replica(receiver)
+                    .set_peers(self.serial, peers.clone());
+            }
+        }
+    }
+
+    async fn start_voters(&mut self, indexes: &[usize]) {
+        for &index in indexes {
+            if !self.cluster.is_running(index) {
+                self.cluster.start_node(index).await;
+            }
+        }
+        let expected: BTreeSet<_> = indexes.iter().copied().map(get_node_name).collect();
+        let has_voters = |index: &usize| {
+            let status = self.cluster.get_status(*index);
+            status.gate.is_open()
+                && BTreeSet::from_iter(status.voter_names.values().cloned()) == expected
+        };
+        wait_until("voters", || indexes.iter().all(has_voters)).await;
+    }
+}
+
+#[tokio::test]
+async fn cluster_grows_shrinks_and_replaces_every_member_under_load() {
+    let mut deployment = Deployment::launch(7, &[0]).await;
+    let machine_indexes = Vec::from_iter(0..7);
+    // The first index of each list is a member before and after the change.
+    for indexes in [
+        &[0, 1, 2][..],
+        &[2, 0, 1, 3, 4],
+        &[4, 5, 6],
+        &[6],
+        &[6, 0, 1],
+    ] {
+        let load = deployment.cluster.start_load(indexes[0], 200);
+        deployment.publish_peers(indexes, &machine_indexes);
+        deployment.start_voters(indexes).await;
+        let cluster = &mut deployment.cluster;
+        for &index in &machine_indexes {
+            if cluster.is_running(index) && !indexes.contains(&index) {
+                wait_until("removal", || !cluster.get_status(index).is_ready()).await;
+                cluster.crash_node(index).await;
+            }
+        }
+        cluster.wait_for_commits(100).await;
+        load.stop().await;
+        cluster.commit_commands(indexes[0], 20, 50_000).await;
+        cluster.crash_all().await;
+        deployment.start_voters(indexes).await;
+        deployment.cluster.assert_nothing_lost().await;
+    }
+}
+
+#[tokio::test]
+async fn removed_key_is_refused_and_an_older_list_does_not_bring_it_back() {
+    let mut deployment = Deployment::launch(5, &[0, 1, 2, 3, 4]).await;
+    // Replica 3 keeps the older list, and replica 4 ignores the newer one.
+    deployment.publish_peers(&[0, 1, 2, 3], &[0, 1, 2]);
+    transfer_leadership(&deployment.cluster, 0, |cluster| {
+        cluster.get_status(3).voter_names.len() == 4
+    })
+    .await;
+    let cluster = &mut deployment.cluster;
+    transfer_leadership(cluster, 3, |cluster| {
+        cluster.get_status(3).leading_term.is_some()
+    })
+    .await;
+    assert!(cluster.get_replica(4).read_barrier().await.is_err());
+    assert_eq!(cluster.get_status(3).voter_names.len(), 4);
+    cluster.crash_node(4).await;
+    cluster.erase_disk(4);
+    cluster.start_node(4).await;
+    let expected = GateState::WaitingForPeer {
+        peer: get_node_name(0),
+    };
+    cluster.wait_for_gate(4, |gate| *gate == expected).await;
+}
+
+/// Keeps passing the leadership to `successor` until `is_done`.
+async fn transfer_leadership(
+    cluster: &Cluster,
+    successor: usize,
+    is_done: impl Fn(&Cluster) -> bool,
+) {
+    wait_until("handover", || {
+        for index in 0..cluster.configs.len() {
+            cluster
+                .get_replica(index)
+                .request_leadership_transfer(Some(successor));
+        }
+        is_done(cluster)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn disk_from_before_the_growth_waits_for_the_new_members() {
+    let mut deployment = Deployment::launch(3, &[0]).await;
+    deployment.cluster.crash_all().await;
+    deployment.cluster.back_up_disk(0);
+    deployment.publish_peers(&[0, 1, 2], &[0, 1, 2]);
+    deployment.start_voters(&[0, 1, 2]).await;
+    let cluster = &mut deployment.cluster;
+    cluster.commit_commands(0, 10, 100).await;
+    cluster.crash_all().await;
+    cluster.restore_disk(0);
+    cluster.start_node(0).await;
+    cluster
+        .wait_for_gate(0, |gate| matches!(gate, GateState::WaitingForPeer { .. }))
+        .await;
+    cluster.start_all().await;
+    cluster.assert_nothing_lost().await;
+}
