@@ -84,7 +84,7 @@ fn describe_errors(operation: &mut Value) {
         (
             "422",
             false,
-            "The idempotency key was used with different content",
+            "The idempotency key was used with different content, or a cleartext payload is not text",
         ),
         ("429", false, "Not accepted because of load"),
         (
@@ -139,11 +139,27 @@ fn describe_request(is_batch_item: bool) -> Value {
             "digest": {"type": "string", "pattern": digest_pattern, "description": "Base64 of the file's digest."},
         })
     };
+    let pattern_of_64_bytes = "^[A-Za-z0-9+/]{85}[AQgw]==$";
+    let minisign_bytes = json!({"type": "string", "pattern": pattern_of_64_bytes});
+    let creation_time = json!({"type": "integer", "minimum": frostproof_formats::OPENPGP_KEY_UNIX_SECONDS, "maximum": u32::MAX});
     let statements = [
         json!({"format": {"const": "dsse"}, "payload_type": statement_label, "payload": payload}),
-        describe_sshsig("sha512", "^[A-Za-z0-9+/]{85}[AQgw]==$"),
+        describe_sshsig("sha512", pattern_of_64_bytes),
         describe_sshsig("sha256", "^[A-Za-z0-9+/]{42}[AEIMQUYcgkosw048]=$"),
         json!({"format": {"const": "raw"}, "payload": payload}),
+        json!({
+            "format": {"const": "openpgp"}, "signature_type": {"enum": ["detached", "cleartext"]},
+            "created_unix_seconds": creation_time, "payload": payload,
+        }),
+        json!({
+            "format": {"const": "openpgp"}, "signature_type": {"const": "certification"}, "public_key": describe_hex(32),
+            "user_id": {"type": "string", "pattern": "^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$", "description": "The group id."},
+        }),
+        json!({"format": {"const": "minisign"}, "signature_type": {"const": "file"}, "digest": minisign_bytes}),
+        json!({
+            "format": {"const": "minisign"}, "signature_type": {"const": "comment"}, "file_signature": minisign_bytes,
+            "trusted_comment": {"type": "string", "maxLength": frostproof_formats::MAX_COMMENT_BYTES, "pattern": r"^[^\x00-\x08\x0a-\x1f\x7f-\x9f]*$"},
+        }),
     ];
     let mut authorization = describe_object(
         json!({"requester_key": describe_hex(32), "signature": describe_hex(64)}),

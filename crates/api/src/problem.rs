@@ -33,6 +33,7 @@ pub(crate) enum ErrorCode {
     MethodNotAllowed,
     PayloadTooLarge,
     IdempotencyKeyReused,
+    PayloadNotText,
     Overloaded,
     GroupOverloaded,
     Unavailable,
@@ -57,7 +58,7 @@ impl ErrorCode {
             | Self::PathNotFound => StatusCode::NOT_FOUND,
             Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             Self::PayloadTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
-            Self::IdempotencyKeyReused => StatusCode::UNPROCESSABLE_ENTITY,
+            Self::IdempotencyKeyReused | Self::PayloadNotText => StatusCode::UNPROCESSABLE_ENTITY,
             Self::Overloaded | Self::GroupOverloaded => StatusCode::TOO_MANY_REQUESTS,
             Self::Unavailable | Self::DiskFull | Self::ManifestMismatch => {
                 StatusCode::SERVICE_UNAVAILABLE

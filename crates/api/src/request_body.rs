@@ -5,7 +5,8 @@ use std::fmt;
 use bytes::Bytes;
 use frostproof_formats::{StatementError, validate_statement};
 use frostproof_protocol::{
-    DigestAlgorithm, Format, Priority, RequesterSignature, Statement, json::base64_bytes,
+    DigestAlgorithm, Format, MinisignStatement, Name, OpenpgpDocument, OpenpgpStatement, Priority,
+    PublicKey, RequesterSignature, Statement, json::base64_bytes,
 };
 use serde::{Deserialize, Deserializer, de};
 use serde_json::value::RawValue;
@@ -33,11 +34,26 @@ struct RequestBody {
     namespace: Option<String>,
     hash_algorithm: Option<DigestAlgorithm>,
     digest: Option<Base64Bytes>,
+    signature_type: Option<SignatureType>,
+    created_unix_seconds: Option<f64>,
+    public_key: Option<PublicKey>,
+    user_id: Option<Name>,
+    file_signature: Option<Base64Bytes>,
+    trusted_comment: Option<String>,
     authorization: Option<RequesterSignature>,
-    /// JSON has one number type, so `30.0` is as valid as `30`.
     deadline_seconds: Option<f64>,
     priority: Option<Priority>,
     release: Option<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum SignatureType {
+    Detached,
+    Cleartext,
+    Certification,
+    File,
+    Comment,
 }
 
 #[derive(Deserialize)]
@@ -88,6 +104,7 @@ impl RequestBody {
             StatementError::PayloadTooLarge => {
                 Problem::new(ErrorCode::PayloadTooLarge, error.to_string())
             }
+            StatementError::NotText(_) => Problem::new(ErrorCode::PayloadNotText, error),
             _ => Problem::from_malformed(error.to_string()),
         })?;
         for (field, label) in [
@@ -105,9 +122,45 @@ impl RequestBody {
             authorization: self.authorization,
             deadline_seconds: self
                 .deadline_seconds
-                .map_or(Ok(DEFAULT_DEADLINE_SECONDS), validate_deadline)?,
+                .map_or(Ok(DEFAULT_DEADLINE_SECONDS), |seconds| {
+                    validate_integer("deadline_seconds", seconds, MAX_DEADLINE_SECONDS)
+                })?,
             priority: self.priority.unwrap_or_default(),
             release: self.release,
+        })
+    }
+
+    fn take_typed_statement(&mut self) -> Result<Statement, Problem> {
+        let mut take_document = || {
+            let field = "created_unix_seconds";
+            Ok::<_, Problem>(OpenpgpDocument {
+                created_unix_seconds: validate_integer(
+                    field,
+                    take_required(field, &mut self.created_unix_seconds)?,
+                    u32::MAX.into(),
+                )? as u32,
+                payload: take_required("payload", &mut self.payload)?.0,
+            })
+        };
+        let signature_type = take_required("signature_type", &mut self.signature_type)?;
+        Ok(match signature_type {
+            SignatureType::Detached => {
+                Statement::Openpgp(OpenpgpStatement::Detached(take_document()?))
+            }
+            SignatureType::Cleartext => {
+                Statement::Openpgp(OpenpgpStatement::Cleartext(take_document()?))
+            }
+            SignatureType::Certification => Statement::Openpgp(OpenpgpStatement::Certification {
+                public_key: take_required("public_key", &mut self.public_key)?,
+                user_id: take_required("user_id", &mut self.user_id)?,
+            }),
+            SignatureType::File => Statement::Minisign(MinisignStatement::File {
+                digest: take_required("digest", &mut self.digest)?.0,
+            }),
+            SignatureType::Comment => Statement::Minisign(MinisignStatement::Comment {
+                file_signature: take_required("file_signature", &mut self.file_signature)?.0,
+                trusted_comment: take_required("trusted_comment", &mut self.trusted_comment)?,
+            }),
         })
     }
 
@@ -125,8 +178,18 @@ impl RequestBody {
             Format::Raw => Statement::Raw {
                 payload: take_required("payload", &mut self.payload)?.0,
             },
+            Format::Openpgp | Format::Minisign => self.take_typed_statement()?,
         };
         let remaining_fields = [
+            (
+                "signature_type",
+                self.signature_type.is_some() || statement.get_format() != self.format,
+            ),
+            ("created_unix_seconds", self.created_unix_seconds.is_some()),
+            ("public_key", self.public_key.is_some()),
+            ("user_id", self.user_id.is_some()),
+            ("file_signature", self.file_signature.is_some()),
+            ("trusted_comment", self.trusted_comment.is_some()),
             ("payload_type", self.payload_type.is_some()),
             ("payload", self.payload.is_some()),
             ("namespace", self.namespace.is_some()),
@@ -149,12 +212,13 @@ fn take_required<T>(field: &str, value: &mut Option<T>) -> Result<T, Problem> {
         .ok_or_else(|| Problem::from_malformed(format!("missing field `{field}`")))
 }
 
-fn validate_deadline(seconds: f64) -> Result<u64, Problem> {
-    if seconds.fract() == 0.0 && (1.0..=MAX_DEADLINE_SECONDS as f64).contains(&seconds) {
-        return Ok(seconds as u64);
+/// JSON has one number type, so `30.0` is as valid as `30`.
+pub(crate) fn validate_integer(field: &str, value: f64, maximum: u64) -> Result<u64, Problem> {
+    if value.fract() == 0.0 && (1.0..=maximum as f64).contains(&value) {
+        return Ok(value as u64);
     }
     Err(Problem::from_malformed(format!(
-        "deadline_seconds is {seconds}: expected an integer from 1 to {MAX_DEADLINE_SECONDS}"
+        "{field} is {value}: expected an integer from 1 to {maximum}"
     )))
 }
 

@@ -7,9 +7,9 @@ use axum::{
 };
 use base64::{Engine, engine::general_purpose::STANDARD};
 use frostproof_formats::{
-    DsseEnvelope, build_dsse_envelope, compute_key_id, encode_signature_file,
+    DsseEnvelope, HashAlgorithm, build_dsse_envelope, compute_key_id, encode_signature_file,
 };
-use frostproof_protocol::{Name, Priority, RequestId, Statement};
+use frostproof_protocol::{MinisignStatement, Name, Priority, RequestId, Statement};
 use frostproof_store::RequestResult;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -39,6 +39,8 @@ pub(crate) struct RequestView {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     replayed: bool,
     #[serde(flatten)]
+    statement: StatementFields,
+    #[serde(flatten)]
     signed: SignedFields,
     #[serde(flatten)]
     refusal: RefusalFields,
@@ -52,6 +54,42 @@ pub(crate) struct RequestView {
     accepted_at_unix_ms: u64,
     deadline_unix_ms: u64,
     finished_at_unix_ms: Option<u64>,
+}
+
+/// Omitted in lists and with `envelope=false`.
+#[derive(Default, Serialize, ToSchema)]
+struct StatementFields {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    namespace: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    hash_algorithm: Option<&'static str>,
+    /// The file's digest as `sha512sum` prints it, for `sshsig` and a minisign `file` signature.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    digest_hex: Option<String>,
+}
+
+impl From<&Statement> for StatementFields {
+    fn from(statement: &Statement) -> Self {
+        let (namespace, digest) = match statement {
+            Statement::Sshsig {
+                namespace,
+                hash_algorithm,
+                digest,
+            } => (
+                Some(namespace.clone()),
+                Some(((*hash_algorithm).into(), digest)),
+            ),
+            Statement::Minisign(MinisignStatement::File { digest }) => {
+                (None, Some((HashAlgorithm::BLAKE2B, digest)))
+            }
+            _ => (None, None),
+        };
+        Self {
+            namespace,
+            hash_algorithm: digest.map(|(algorithm, _)| algorithm.name),
+            digest_hex: digest.map(|(_, digest)| hex::encode(digest)),
+        }
+    }
 }
 
 /// Present if `state` is `signed`.
@@ -69,7 +107,7 @@ struct SignedFields {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
     envelope: Option<DsseEnvelope>,
-    /// The armored SSH signature, for format `sshsig`. Omitted in lists.
+    /// The text file of an `sshsig`, `openpgp` or minisign `comment` signature. Omitted in lists.
     #[serde(skip_serializing_if = "Option::is_none")]
     signature_file: Option<String>,
 }
@@ -132,12 +170,15 @@ impl RequestView {
                         signed.envelope =
                             Some(build_dsse_envelope(payload_type, payload, key, &signature));
                     }
-                    Some(statement @ Statement::Sshsig { .. }) => {
+                    Some(
+                        Statement::Raw { .. } | Statement::Minisign(MinisignStatement::File { .. }),
+                    )
+                    | None => {}
+                    Some(statement) => {
                         signed.signature_file =
                             String::from_utf8(encode_signature_file(statement, key, &signature))
                                 .ok();
                     }
-                    Some(Statement::Raw { .. }) | None => {}
                 }
                 RequestState::Signed
             }
@@ -158,6 +199,7 @@ impl RequestView {
             state,
             status: state.get_status().as_u16(),
             replayed: is_replayed,
+            statement: statement.as_ref().map(Into::into).unwrap_or_default(),
             signed,
             refusal,
             idempotency_key: header.idempotency_key,

@@ -75,6 +75,98 @@ git commit --quiet --allow-empty --message initial";
 }
 
 #[test]
+#[ignore = "needs ssh-keygen"]
+fn stock_tool_verifies_signature_of_a_digest() {
+    check_section(
+        "Digests",
+        Format::Sshsig,
+        "",
+        ALTER_RELEASE,
+        &["incorrect signature"],
+    );
+}
+
+#[test]
+#[ignore = "needs cosign and docker-registry"]
+fn stock_tool_verifies_container_image() {
+    // The variables keep cosign's look-up of its trust root on this machine.
+    let preparation = r#"
+echo '{version: "0.1", storage: {inmemory: {}}, http: {addr: "127.0.0.1:0"}}' > registry.yml
+docker-registry serve registry.yml > registry.log 2>&1 &
+until REGISTRY=$(grep -o -m 1 '127.0.0.1:[0-9]*' registry.log); do sleep 0.1; done
+export HOME=$PWD TUF_MIRROR=http://$REGISTRY HTTPS_PROXY=http://$REGISTRY
+push_image() {
+  cosign upload blob -f release.tgz "$REGISTRY/widget" | tail -n 1
+}
+IMAGE=$(push_image)"#;
+    let alteration = r#"
+echo altered > release.tgz
+IMAGE=$(push_image)
+cosign attach attestation --attestation widget.dsse.json "$IMAGE""#;
+    check_section(
+        "Container images",
+        Format::Dsse,
+        preparation,
+        alteration,
+        &["no matching subject digest"],
+    );
+}
+
+#[test]
+#[ignore = "needs gpg and gpgv"]
+fn stock_tool_verifies_openpgp() {
+    check_section(
+        "openpgp",
+        Format::Openpgp,
+        "export GNUPGHOME=$PWD",
+        ALTER_RELEASE,
+        &["BAD signature"],
+    );
+}
+
+#[test]
+#[ignore = "needs apt-get and gpgv"]
+fn stock_tool_verifies_apt_repository() {
+    let preparation = r#"
+mkdir -p repository apt/var/lib/apt/lists apt/var/cache/apt apt/etc/apt/apt.conf.d apt/etc/apt/preferences.d
+printf 'Package: widget\nVersion: 1.0\nArchitecture: all\n' > repository/Packages
+cat > repository/Release <<EOF
+Date: Wed, 01 Jan 2025 00:00:00 UTC
+SHA256:
+ $(sha256sum < repository/Packages | cut -c -64) $(wc -c < repository/Packages) Packages
+EOF
+cat > apt.conf <<EOF
+Dir "$PWD/apt";
+Dir::Etc::SourceList "$PWD/widget.list";
+APT::Sandbox::User "$(id -un)";
+EOF
+export APT_CONFIG=$PWD/apt.conf"#;
+    let alteration = "
+apt-cache show widget
+sed -i 's/Wed, 01/Thu, 02/' repository/InRelease
+rm apt/var/lib/apt/lists/*Release";
+    check_section(
+        "Apt repositories",
+        Format::Openpgp,
+        preparation,
+        alteration,
+        &["BADSIG"],
+    );
+}
+
+#[test]
+#[ignore = "needs minisign"]
+fn stock_tool_verifies_minisign() {
+    check_section(
+        "minisign",
+        Format::Minisign,
+        "",
+        ALTER_RELEASE,
+        &["Signature verification failed"],
+    );
+}
+
+#[test]
 #[ignore = "needs openssl"]
 fn stock_tool_verifies_raw() {
     let expected_errors = ["Signature Verification Failure"];

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use frostproof_protocol::json::parse_json;
 use futures::FutureExt;
 use reqwest::{
-    Certificate, Method, Url,
+    Method, Url,
     header::{AUTHORIZATION, CONTENT_TYPE, HeaderMap, HeaderValue, RETRY_AFTER},
     redirect,
 };
@@ -16,6 +16,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::{
     ClientOptions, Error, Problem,
     failover::{AttemptOutcome, CallProfile, Failover, MAX_TIMEOUT},
+    tls::load_tls_config,
 };
 
 /// Short, because probes do not detect the loss of a single connection.
@@ -166,10 +167,10 @@ impl Gateways {
             // A proxy would read the token, and no trust root is needed.
             builder = builder.no_proxy().tls_certs_only([]);
         } else if let Some(path) = &options.ca_file {
-            let certificates = read_certificates(path).map_err(|error| {
+            let config = load_tls_config(path).map_err(|error| {
                 Error::Configuration(format!("ca_file {}: {error}", path.display()))
             })?;
-            builder = builder.tls_certs_only(certificates);
+            builder = builder.tls_backend_preconfigured(config);
         }
         let http =
             (builder.build()).map_err(|error| Error::Configuration(describe_error(&error)))?;
@@ -325,16 +326,6 @@ fn parse_gateway_url(text: &str) -> Result<Url, Error> {
 fn create_header_value(name: &str, value: &str) -> Result<HeaderValue, Error> {
     HeaderValue::from_str(value)
         .map_err(|_| Error::Configuration(format!("{name} contains a control character")))
-}
-
-fn read_certificates(path: &std::path::Path) -> io::Result<Vec<Certificate>> {
-    let text = std::fs::read_to_string(path)?;
-    let certificates = Certificate::from_pem_bundle(text.trim_start_matches('\u{feff}').as_bytes())
-        .map_err(io::Error::other)?;
-    if certificates.is_empty() {
-        return Err(io::Error::other("the file holds no PEM certificate"));
-    }
-    Ok(certificates)
 }
 
 fn describe_error(error: &reqwest::Error) -> String {

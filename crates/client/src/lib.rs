@@ -29,6 +29,7 @@ mod options;
 mod request;
 mod responses;
 mod signing;
+mod tls;
 
 use std::{collections::HashMap, sync::Mutex, time::Duration};
 

@@ -17,7 +17,7 @@
  * @typedef {{id: string, group: string, state: "pending" | "signed" | "refused", idempotency_key: ?string,
  *   release: ?string, priority: string, accepted_at_unix_ms: number, finished_at_unix_ms: ?number,
  *   attempt_count?: number, code?: string, detail?: string, signature?: string, key_id?: string, envelope?: object,
- *   signature_file?: string}} SigningRequest
+ *   signature_file?: string, token_id?: string, hash_algorithm?: string, digest_hex?: string}} SigningRequest
  * @typedef {{start_offset_ms: number, selected: string[], silent: string[], declined: string[],
  *   invalid: string[]}} Attempt
  */

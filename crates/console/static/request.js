@@ -38,6 +38,8 @@ export function createRequestView(_state, parameters) {
       ["Accepted", createTime(request.accepted_at_unix_ms)],
       ["Latency", formatDuration(getLatencyMs(request))],
     ];
+    if (request.token_id) fields.push(["Token id", createSpan("identifier", createLink(request.token_id, "requests", { token_id: request.token_id }))]);
+    if (request.digest_hex) fields.push(["Digest", createSpan("identifier", `${request.hash_algorithm}:${request.digest_hex}`)]);
     if (request.code) fields.push(["Refusal", createUserText(`${request.code}: ${request.detail}`)]);
     updateChildren(root,
       createPanel(`Request ${request.id}`, createFieldList(fields)),
@@ -67,9 +69,10 @@ function createAttemptCells({ start_offset_ms, selected, silent, declined, inval
 /** @param {SigningRequest} request */
 function createSignaturePanel({ id, signature, key_id, envelope, signature_file }) {
   if (!signature) return "";
+  const extension = signature_file?.startsWith("-----BEGIN PGP") ? "asc" : signature_file?.startsWith("untrusted") ? "minisig" : "sig";
   const saveSignature = () => (envelope
     ? saveFile(new Blob([JSON.stringify(envelope), "\n"]), `${id}.dsse.json`)
-    : saveFile(new Blob([signature_file ?? Uint8Array.from(atob(signature), (byte) => byte.charCodeAt(0))]), `${id}.sig`));
+    : saveFile(new Blob([signature_file ?? Uint8Array.from(atob(signature), (byte) => byte.charCodeAt(0))]), `${id}.${extension}`));
   return createPanel("Signature", createFieldList([
     ["Ed25519, base64", createSpan("identifier", signature)],
     ["Key id", createSpan("identifier", key_id ?? "")],

@@ -34,6 +34,7 @@ export function createRequestsView(_state, parameters) {
     group: createInput("Group"),
     release: createInput("Release"),
     state: createElement("select", { ariaLabel: "State" }, ...options),
+    token_id: createInput("Token id"),
     id_prefix: createInput("Request id"),
   });
   const form = createElement("form", { className: "controls" }, ...fields.map(([, field]) => field), createElement("button", {}, "Search"));

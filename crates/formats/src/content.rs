@@ -25,6 +25,11 @@ pub trait FileContent: Sized {
         Ok(self.compute_digests(&[algorithm])?.remove(0))
     }
 
+    /// Returns the algorithm of the only available digest, if the content itself is not available.
+    fn get_required_algorithm(&self) -> Option<HashAlgorithm> {
+        None
+    }
+
     /// Stops one byte beyond [`MAX_PAYLOAD_BYTES`].
     fn read_payload(self) -> io::Result<Bytes>;
 }

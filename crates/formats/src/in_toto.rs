@@ -1,4 +1,4 @@
-//! The in-toto statement, version 1, that binds a file name to a SHA-256 digest.
+//! The in-toto statement, version 1, that binds a file name to a digest.
 
 use std::collections::BTreeMap;
 
@@ -34,12 +34,12 @@ pub(crate) struct Subject {
 }
 
 /// The output depends only on the arguments, so a rerun yields the same statement.
-pub(crate) fn encode_payload(file_name: &str, sha256_digest: &[u8]) -> Vec<u8> {
+pub(crate) fn encode_payload(file_name: &str, algorithm: &str, digest: &[u8]) -> Vec<u8> {
     // A template fixes the key order, which `serde_json::json!` leaves to a Cargo feature.
     format!(
-        r#"{{"_type":"{STATEMENT_TYPE}","subject":[{{"name":{},"digest":{{"sha256":"{}"}}}}],"predicateType":"{RELEASE_PREDICATE_TYPE}","predicate":{{}}}}"#,
+        r#"{{"_type":"{STATEMENT_TYPE}","subject":[{{"name":{},"digest":{{"{algorithm}":"{}"}}}}],"predicateType":"{RELEASE_PREDICATE_TYPE}","predicate":{{}}}}"#,
         Value::from(file_name),
-        hex::encode(sha256_digest),
+        hex::encode(digest),
     )
     .into_bytes()
 }

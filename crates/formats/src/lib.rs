@@ -2,10 +2,13 @@
 //!
 //! This crate depends only on `protocol`. It opens no file: callers pass readers.
 
+mod armor;
 mod content;
 mod dsse;
 mod hash_algorithm;
 mod in_toto;
+mod minisign;
+mod openpgp;
 mod public_key;
 mod signature_file;
 mod sshsig;
@@ -16,6 +19,7 @@ pub use content::FileContent;
 pub use dsse::{DsseEnvelope, DsseSignature, build_dsse_envelope};
 pub use hash_algorithm::HashAlgorithm;
 pub use in_toto::{IN_TOTO_PAYLOAD_TYPE, RELEASE_PREDICATE_TYPE};
+pub use openpgp::OPENPGP_KEY_UNIX_SECONDS;
 pub use public_key::{
     KeyFormat, PublicKeyError, compute_key_id, encode_public_key, parse_public_key,
 };
@@ -25,7 +29,7 @@ pub use signature_file::{
 };
 pub use sshsig::FILE_NAMESPACE;
 pub use statement::{
-    MAX_LABEL_BYTES, StatementError, build_message, create_statement, get_subject_names,
-    validate_statement,
+    MAX_COMMENT_BYTES, MAX_LABEL_BYTES, StatementError, build_message, create_next_statement,
+    create_openpgp_statement, create_statement, get_subject_names, validate_statement,
 };
 pub use subject::NameCheck;

@@ -12,6 +12,8 @@ use ssh_key::{
     public::{Ed25519PublicKey, KeyData},
 };
 
+use crate::{minisign, openpgp};
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum KeyFormat {
@@ -20,6 +22,7 @@ pub enum KeyFormat {
     /// One line in the format of OpenSSH's `authorized_keys`.
     Ssh,
     Hex,
+    Minisign,
 }
 
 impl FromStr for KeyFormat {
@@ -30,8 +33,9 @@ impl FromStr for KeyFormat {
             "pem" => Ok(Self::Pem),
             "ssh" => Ok(Self::Ssh),
             "hex" => Ok(Self::Hex),
+            "minisign" => Ok(Self::Minisign),
             _ => Err(format!(
-                "unknown key format {text:?}: expected pem, ssh or hex"
+                "unknown key format {text:?}: expected pem, ssh, hex or minisign"
             )),
         }
     }
@@ -62,14 +66,28 @@ pub fn encode_public_key(key: &PublicKey, format: KeyFormat) -> String {
             let key = ssh_key::PublicKey::from(convert_to_ssh(key));
             key.to_openssh().expect(CAUSE) + "\n"
         }
+        KeyFormat::Minisign => minisign::encode_public_key(key),
         KeyFormat::Hex => format!("{key}\n"),
     }
 }
 
-/// Parses any [`KeyFormat`], ignoring a byte order mark and white space around each line.
+/// Parses any [`KeyFormat`] or a group's OpenPGP key, ignoring a byte order mark and white space
+/// around each line.
 pub fn parse_public_key(text: &str) -> Result<PublicKey, PublicKeyError> {
     let text = text.trim_start_matches('\u{feff}').trim();
-    let (format, result) = if text.starts_with("-----") {
+    let (format, result) = if text.starts_with("-----BEGIN PGP") {
+        let cause = "expected the output of `frostproof public-key --format openpgp`";
+        (
+            "OpenPGP",
+            openpgp::parse_public_key(text).ok_or(cause.into()),
+        )
+    } else if text.starts_with(minisign::UNTRUSTED_PREFIX) {
+        let cause = "the second line is not a public key";
+        (
+            "minisign",
+            minisign::parse_public_key(text).ok_or(cause.into()),
+        )
+    } else if text.starts_with("-----") {
         let lines: Vec<_> = text.lines().map(str::trim).collect();
         let result = PublicKeyBytes::from_public_key_pem(&lines.join("\n"));
         let result = result.map(|key| PublicKey(key.0));

@@ -3,20 +3,22 @@
 use std::io;
 
 use frostproof_protocol::{
-    Format, MAX_PAYLOAD_BYTES, PublicKey, Signature, SignatureError, Statement,
+    Format, MAX_PAYLOAD_BYTES, MinisignStatement, PublicKey, Signature, SignatureError, Statement,
     json::{JsonError, parse_json},
     verify_signature,
 };
 
 use crate::{
-    DsseEnvelope, FileContent, HashAlgorithm, NameCheck, build_dsse_envelope, build_message,
-    compute_key_id, create_statement, dsse, in_toto,
+    DsseEnvelope, FileContent, HashAlgorithm, NameCheck, StatementError, armor,
+    build_dsse_envelope, build_message, compute_key_id, create_openpgp_statement, create_statement,
+    dsse, in_toto, minisign, openpgp,
     sshsig::{self, ARMOR_HEADER, ArmoredSignature},
     subject::match_subjects,
+    validate_statement,
 };
 
-/// Room for the largest payload in base64.
-pub const MAX_SIGNATURE_FILE_BYTES: usize = 2 * MAX_PAYLOAD_BYTES;
+/// Dash-escaping can double the largest payload.
+pub const MAX_SIGNATURE_FILE_BYTES: usize = 2 * MAX_PAYLOAD_BYTES + 1024;
 
 const MAX_DSSE_SIGNATURE_COUNT: usize = 64;
 
@@ -24,7 +26,9 @@ const MAX_DSSE_SIGNATURE_COUNT: usize = 64;
 pub enum SignatureFileError {
     #[error("the signature file is larger than the limit of {MAX_SIGNATURE_FILE_BYTES} bytes")]
     TooLarge,
-    #[error("expected a DSSE envelope, an SSH signature or a raw signature of 64 bytes")]
+    #[error(
+        "expected a DSSE envelope, an SSH, OpenPGP or minisign signature, or a raw signature of 64 bytes"
+    )]
     UnknownFormat,
     #[error("invalid DSSE envelope: {0}")]
     Dsse(JsonError),
@@ -32,6 +36,12 @@ pub enum SignatureFileError {
     SignatureCount(usize),
     #[error("invalid SSH signature: {0}")]
     Sshsig(String),
+    #[error("the {0} signature is malformed, or was not made by a frostproof group")]
+    Malformed(Format),
+    #[error("the text in the signature file differs from the file")]
+    Cleartext,
+    #[error("no group signs such a file")]
+    Statement(#[from] StatementError),
     #[error("the signature names the key {actual}, expected {expected}")]
     Key { actual: String, expected: String },
     #[error("the signature has the namespace {actual:?}, expected {expected:?}")]
@@ -74,6 +84,8 @@ pub fn get_signature_extension(format: Format) -> &'static str {
     match format {
         Format::Dsse => "dsse.json",
         Format::Sshsig | Format::Raw => "sig",
+        Format::Openpgp => "asc",
+        Format::Minisign => "minisig",
     }
 }
 
@@ -109,7 +121,16 @@ pub fn encode_signature_file(
         .encode()
         .expect("a validated statement has a namespace")
         .into_bytes(),
-        Statement::Raw { .. } => signature.0.to_vec(),
+        Statement::Raw { .. } | Statement::Minisign(MinisignStatement::File { .. }) => {
+            signature.0.to_vec()
+        }
+        Statement::Openpgp(statement) => {
+            openpgp::encode_file(statement, group_key, signature).into()
+        }
+        Statement::Minisign(MinisignStatement::Comment {
+            file_signature,
+            trusted_comment,
+        }) => minisign::encode_file(group_key, file_signature, trusted_comment, signature).into(),
     }
 }
 
@@ -122,6 +143,8 @@ enum Content {
     Dsse(DsseEnvelope),
     Sshsig(ArmoredSignature),
     Raw(Signature),
+    Openpgp(openpgp::ParsedSignature),
+    Minisign(minisign::ParsedSignature),
 }
 
 impl SignatureFile {
@@ -144,6 +167,16 @@ impl SignatureFile {
                 1..=MAX_DSSE_SIGNATURE_COUNT => Ok(Self(Content::Dsse(envelope))),
                 count => Err(SignatureFileError::SignatureCount(count)),
             }
+        } else if text.starts_with(b"-----BEGIN PGP") {
+            (str::from_utf8(text).ok())
+                .and_then(openpgp::ParsedSignature::parse)
+                .map(|signature| Self(Content::Openpgp(signature)))
+                .ok_or(SignatureFileError::Malformed(Format::Openpgp))
+        } else if text.starts_with(minisign::UNTRUSTED_PREFIX.as_bytes()) {
+            (str::from_utf8(text).ok())
+                .and_then(minisign::ParsedSignature::parse)
+                .map(|signature| Self(Content::Minisign(signature)))
+                .ok_or(SignatureFileError::Malformed(Format::Minisign))
         } else {
             Err(SignatureFileError::UnknownFormat)
         }
@@ -154,7 +187,14 @@ impl SignatureFile {
             Content::Dsse(_) => Format::Dsse,
             Content::Sshsig(_) => Format::Sshsig,
             Content::Raw(_) => Format::Raw,
+            Content::Openpgp(_) => Format::Openpgp,
+            Content::Minisign(_) => Format::Minisign,
         }
+    }
+
+    /// Returns whether this is an OpenPGP file that contains the signed text.
+    pub fn is_cleartext(&self) -> bool {
+        matches!(&self.0, Content::Openpgp(signature) if signature.cleartext.is_some())
     }
 
     /// Succeeds if `group_key` signed `content`: under `file_name` for `dsse`, in `namespace` for `sshsig`.
@@ -168,6 +208,8 @@ impl SignatureFile {
         match &self.0 {
             Content::Dsse(envelope) => return verify_dsse(envelope, group_key, file_name, content),
             Content::Sshsig(signature) => verify_sshsig(signature, group_key, namespace, content)?,
+            Content::Openpgp(signature) => verify_openpgp(signature, group_key, content)?,
+            Content::Minisign(signature) => verify_minisign(signature, group_key, content)?,
             Content::Raw(signature) => {
                 let statement = create_statement(Format::Raw, file_name, namespace, content)?;
                 verify_signature(group_key, &build_message(&statement), signature)?;
@@ -219,4 +261,46 @@ fn verify_sshsig(
     let digest = content.compute_digest(signature.hash_algorithm.into())?;
     let message = sshsig::encode_message(namespace, signature.hash_algorithm, &digest);
     Ok(verify_signature(group_key, &message, &signature.signature)?)
+}
+
+fn verify_openpgp(
+    parsed: &openpgp::ParsedSignature,
+    group_key: &PublicKey,
+    content: impl FileContent,
+) -> Result<(), SignatureFileError> {
+    let payload = content.read_payload()?;
+    let statement = create_openpgp_statement(
+        parsed.cleartext.is_some(),
+        parsed.created_unix_seconds,
+        &payload[..],
+    )?;
+    validate_statement(&Statement::Openpgp(statement.clone()))?;
+    if (parsed.cleartext.as_ref()).is_some_and(|text| *text != armor::encode_cleartext(&payload)) {
+        return Err(SignatureFileError::Cleartext);
+    }
+    verify_signature(
+        group_key,
+        &openpgp::compute_message(&statement),
+        &parsed.signature,
+    )?;
+    if parsed.packet != openpgp::encode_signature_packet(&statement, group_key, &parsed.signature) {
+        return Err(SignatureFileError::Malformed(Format::Openpgp));
+    }
+    Ok(())
+}
+
+fn verify_minisign(
+    parsed: &minisign::ParsedSignature,
+    group_key: &PublicKey,
+    content: impl FileContent,
+) -> Result<(), SignatureFileError> {
+    let digest = content.compute_digest(HashAlgorithm::BLAKE2B)?;
+    verify_signature(group_key, &digest, &parsed.file_signature)?;
+    let message =
+        minisign::encode_comment_message(&parsed.file_signature.0, &parsed.trusted_comment);
+    verify_signature(group_key, &message, &parsed.comment_signature)?;
+    if parsed.key_id != minisign::compute_key_id(group_key) {
+        return Err(SignatureFileError::Malformed(Format::Minisign));
+    }
+    Ok(())
 }

@@ -3,12 +3,20 @@
 use std::io;
 
 use bytes::Bytes;
-use frostproof_protocol::{DigestAlgorithm, Format, MAX_PAYLOAD_BYTES, Statement};
+use frostproof_protocol::{
+    DigestAlgorithm, Format, MAX_PAYLOAD_BYTES, MinisignStatement, OpenpgpDocument,
+    OpenpgpStatement, Signature, Statement,
+};
 
-use crate::{FileContent, HashAlgorithm, dsse, in_toto, sshsig};
+use crate::{
+    FileContent, HashAlgorithm, OPENPGP_KEY_UNIX_SECONDS, armor, dsse, in_toto, minisign, openpgp,
+    sshsig,
+};
 
 /// The limit for `payload_type` and `namespace`.
 pub const MAX_LABEL_BYTES: usize = 256;
+/// The limit for `trusted_comment`, which holds a file name.
+pub const MAX_COMMENT_BYTES: usize = 1024;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StatementError {
@@ -26,6 +34,17 @@ pub enum StatementError {
         length_bytes: usize,
         expected_bytes: usize,
     },
+    #[error("{field} has {length_bytes} bytes: expected 64")]
+    MinisignLength {
+        field: &'static str,
+        length_bytes: usize,
+    },
+    #[error("trusted_comment has {0} bytes: expected at most {MAX_COMMENT_BYTES}")]
+    CommentLength(usize),
+    #[error("created_unix_seconds is {0}, before the key's creation at {OPENPGP_KEY_UNIX_SECONDS}")]
+    CreationTime(u32),
+    #[error("payload is not text, which a cleartext signature needs: {0}")]
+    NotText(String),
 }
 
 pub fn validate_statement(statement: &Statement) -> Result<(), StatementError> {
@@ -49,7 +68,45 @@ pub fn validate_statement(statement: &Statement) -> Result<(), StatementError> {
             validate_label("namespace", namespace)
         }
         Statement::Raw { payload } => validate_payload(payload),
+        Statement::Openpgp(OpenpgpStatement::Detached(document)) => validate_document(document),
+        Statement::Openpgp(OpenpgpStatement::Cleartext(document)) => {
+            validate_document(document).and_then(|()| armor::validate_cleartext(&document.payload))
+        }
+        Statement::Openpgp(OpenpgpStatement::Certification { .. }) => Ok(()),
+        Statement::Minisign(statement) => validate_minisign(statement),
     }
+}
+
+fn validate_document(document: &OpenpgpDocument) -> Result<(), StatementError> {
+    if document.created_unix_seconds < OPENPGP_KEY_UNIX_SECONDS {
+        return Err(StatementError::CreationTime(document.created_unix_seconds));
+    }
+    validate_payload(&document.payload)
+}
+
+fn validate_minisign(statement: &MinisignStatement) -> Result<(), StatementError> {
+    let (field, length_bytes, comment) = match statement {
+        MinisignStatement::File { digest } => ("digest", digest.len(), ""),
+        MinisignStatement::Comment {
+            file_signature,
+            trusted_comment,
+        } => ("file_signature", file_signature.len(), &**trusted_comment),
+    };
+    if length_bytes != 64 {
+        return Err(StatementError::MinisignLength {
+            field,
+            length_bytes,
+        });
+    }
+    if comment.len() > MAX_COMMENT_BYTES {
+        return Err(StatementError::CommentLength(comment.len()));
+    }
+    if comment.contains(|character: char| character.is_control() && character != '\t') {
+        return Err(StatementError::ControlCharacter {
+            field: "trusted_comment",
+        });
+    }
+    Ok(())
 }
 
 fn validate_payload(payload: &[u8]) -> Result<(), StatementError> {
@@ -85,6 +142,12 @@ pub fn build_message(statement: &Statement) -> Bytes {
             digest,
         } => sshsig::encode_message(namespace, *hash_algorithm, digest).into(),
         Statement::Raw { payload } => payload.clone(),
+        Statement::Openpgp(statement) => Bytes::from_owner(openpgp::compute_message(statement)),
+        Statement::Minisign(MinisignStatement::File { digest }) => digest.clone(),
+        Statement::Minisign(MinisignStatement::Comment {
+            file_signature,
+            trusted_comment,
+        }) => minisign::encode_comment_message(file_signature, trusted_comment).into(),
     }
 }
 
@@ -106,32 +169,83 @@ pub fn get_subject_names(statement: &Statement) -> Vec<String> {
 
 /// Builds the statement for a file. `dsse` uses `file_name`, and `sshsig` uses `namespace`.
 ///
-/// Those two stream `content` in constant memory. A [`StatementError`], such as a `raw` file over
-/// the payload limit, is the inner error of an [`io::ErrorKind::InvalidInput`].
+/// They and `minisign` stream `content` in constant memory. A [`StatementError`], such as a `raw`
+/// file over the payload limit, is the inner error of an [`io::ErrorKind::InvalidInput`].
 pub fn create_statement(
     format: Format,
     file_name: &str,
     namespace: &str,
     content: impl FileContent,
 ) -> io::Result<Statement> {
+    let required_algorithm = content.get_required_algorithm();
     let statement = match format {
         Format::Dsse => {
-            let digest = content.compute_digest(HashAlgorithm::SHA256)?;
+            let algorithm = required_algorithm.unwrap_or(HashAlgorithm::SHA256);
+            let digest = content.compute_digest(algorithm)?;
             Statement::Dsse {
                 payload_type: in_toto::IN_TOTO_PAYLOAD_TYPE.to_owned(),
-                payload: in_toto::encode_payload(file_name, &digest).into(),
+                payload: in_toto::encode_payload(file_name, algorithm.name, &digest).into(),
             }
         }
-        Format::Sshsig => Statement::Sshsig {
-            namespace: namespace.to_owned(),
-            hash_algorithm: DigestAlgorithm::Sha512,
-            digest: content.compute_digest(HashAlgorithm::SHA512)?,
-        },
+        Format::Sshsig => {
+            let hash_algorithm = match required_algorithm == Some(HashAlgorithm::SHA256) {
+                true => DigestAlgorithm::Sha256,
+                false => DigestAlgorithm::Sha512,
+            };
+            Statement::Sshsig {
+                namespace: namespace.to_owned(),
+                hash_algorithm,
+                digest: content.compute_digest(hash_algorithm.into())?,
+            }
+        }
         Format::Raw => Statement::Raw {
             payload: content.read_payload()?,
         },
+        Format::Openpgp => Statement::Openpgp(create_openpgp_statement(
+            false,
+            OPENPGP_KEY_UNIX_SECONDS,
+            content,
+        )?),
+        Format::Minisign => Statement::Minisign(MinisignStatement::File {
+            digest: content.compute_digest(HashAlgorithm::BLAKE2B)?,
+        }),
     };
     validate_statement(&statement)
         .map_err(|error| io::Error::new(io::ErrorKind::InvalidInput, error))?;
     Ok(statement)
+}
+
+/// Builds a document signature with a chosen creation time. It is not yet validated.
+pub fn create_openpgp_statement(
+    is_cleartext: bool,
+    created_unix_seconds: u32,
+    content: impl FileContent,
+) -> io::Result<OpenpgpStatement> {
+    let document = OpenpgpDocument {
+        created_unix_seconds,
+        payload: content.read_payload()?,
+    };
+    Ok(match is_cleartext {
+        true => OpenpgpStatement::Cleartext(document),
+        false => OpenpgpStatement::Detached(document),
+    })
+}
+
+/// Returns the statement that must be signed after `statement` to complete the signature file.
+pub fn create_next_statement(
+    statement: &Statement,
+    signature: &Signature,
+    file_name: &str,
+) -> Option<Statement> {
+    matches!(
+        statement,
+        Statement::Minisign(MinisignStatement::File { .. })
+    )
+    .then(|| {
+        Statement::Minisign(MinisignStatement::Comment {
+            file_signature: Bytes::copy_from_slice(&signature.0),
+            // Unlike minisign's own, it has no timestamp, so that a rerun yields the same statement.
+            trusted_comment: format!("file:{}\thashed", file_name.replace(char::is_control, "?")),
+        })
+    })
 }

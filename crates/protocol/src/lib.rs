@@ -31,8 +31,9 @@ pub use manifest::{
 pub use names::{Name, NameError};
 pub use package_builder::PackageBuilder;
 pub use request::{
-    Authorization, DigestAlgorithm, Format, MAX_PAYLOAD_BYTES, PayloadLimit, PolicyDecline,
-    PolicyReason, Priority, RequesterSignature, Statement,
+    Authorization, DigestAlgorithm, Format, MAX_PAYLOAD_BYTES, MinisignStatement, OpenpgpDocument,
+    OpenpgpStatement, PayloadLimit, PolicyDecline, PolicyReason, Priority, RequesterSignature,
+    Statement,
 };
 pub use round::{CommitmentPackage, PackageCommitment, RoundHeader, RoundId, ShareEnvelope};
 pub use signed::{SignatureError, Signed, get_public_key, sign_message, verify_signature};

@@ -1,12 +1,12 @@
 //! What a requester asks a group to sign, and a member's signed refusal to do so.
 
-use std::fmt;
+use std::{fmt, str::FromStr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de};
 
-use crate::{Canonical, Hash, PublicKey, RequestId, Signature, json::base64_bytes};
+use crate::{Canonical, Hash, Name, PublicKey, RequestId, Signature, json::base64_bytes};
 
 pub const MAX_PAYLOAD_BYTES: usize = 8 << 20;
 
@@ -54,6 +54,31 @@ pub enum Format {
     Dsse,
     Sshsig,
     Raw,
+    Openpgp,
+    Minisign,
+}
+
+impl Format {
+    /// Whether the requester chooses the signed bytes, so that they can pass as any other format's.
+    pub fn is_exclusive(self) -> bool {
+        matches!(self, Self::Raw | Self::Minisign)
+    }
+
+    /// Returns the first command version of the gateways' log that has this format.
+    pub fn get_command_version(self) -> u32 {
+        match self {
+            Self::Dsse | Self::Sshsig | Self::Raw => 1,
+            Self::Openpgp | Self::Minisign => 2,
+        }
+    }
+}
+
+impl FromStr for Format {
+    type Err = de::value::Error;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        Deserialize::deserialize(de::value::StrDeserializer::new(text))
+    }
 }
 
 impl fmt::Display for Format {
@@ -62,6 +87,8 @@ impl fmt::Display for Format {
             Self::Dsse => "dsse",
             Self::Sshsig => "sshsig",
             Self::Raw => "raw",
+            Self::Openpgp => "openpgp",
+            Self::Minisign => "minisign",
         })
     }
 }
@@ -106,6 +133,45 @@ pub enum Statement {
         #[serde(with = "base64_bytes")]
         payload: Bytes,
     },
+    Openpgp(OpenpgpStatement),
+    Minisign(MinisignStatement),
+}
+
+/// OpenPGP signs a hash. Members compute it themselves, so it is never that of a subkey binding.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, tag = "signature_type", rename_all = "snake_case")]
+pub enum OpenpgpStatement {
+    Detached(OpenpgpDocument),
+    Cleartext(OpenpgpDocument),
+    /// A group allows only its own key and id.
+    Certification {
+        public_key: PublicKey,
+        user_id: Name,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OpenpgpDocument {
+    pub created_unix_seconds: u32,
+    #[serde(with = "base64_bytes")]
+    pub payload: Bytes,
+}
+
+/// A minisign file has two signatures, of which the second covers the first.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, tag = "signature_type", rename_all = "snake_case")]
+pub enum MinisignStatement {
+    File {
+        /// BLAKE2b-512.
+        #[serde(with = "base64_bytes")]
+        digest: Bytes,
+    },
+    Comment {
+        #[serde(with = "base64_bytes")]
+        file_signature: Bytes,
+        trusted_comment: String,
+    },
 }
 
 impl Canonical for Statement {
@@ -118,6 +184,8 @@ impl Statement {
             Self::Dsse { .. } => Format::Dsse,
             Self::Sshsig { .. } => Format::Sshsig,
             Self::Raw { .. } => Format::Raw,
+            Self::Openpgp(_) => Format::Openpgp,
+            Self::Minisign(_) => Format::Minisign,
         }
     }
 
@@ -140,6 +208,15 @@ impl Statement {
                 namespace, digest, ..
             } => namespace.len() + digest.len(),
             Self::Raw { payload } => payload.len(),
+            Self::Openpgp(
+                OpenpgpStatement::Detached(document) | OpenpgpStatement::Cleartext(document),
+            ) => document.payload.len(),
+            Self::Openpgp(OpenpgpStatement::Certification { user_id, .. }) => user_id.len(),
+            Self::Minisign(MinisignStatement::File { digest }) => digest.len(),
+            Self::Minisign(MinisignStatement::Comment {
+                file_signature,
+                trusted_comment,
+            }) => file_signature.len() + trusted_comment.len(),
         }
     }
 }

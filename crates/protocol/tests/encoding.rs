@@ -115,6 +115,46 @@ fn request_objects_match_their_golden_files() {
             payload: "payload".into(),
         },
     );
+    let document = OpenpgpDocument {
+        created_unix_seconds: 1_700_000_000,
+        payload: "payload".into(),
+    };
+    for (name, statement) in [
+        ("detached", OpenpgpStatement::Detached(document.clone())),
+        ("cleartext", OpenpgpStatement::Cleartext(document)),
+        (
+            "certification",
+            OpenpgpStatement::Certification {
+                public_key: PublicKey([1; 32]),
+                user_id: "group".parse().unwrap(),
+            },
+        ),
+    ] {
+        assert_golden(
+            &format!("statement-openpgp-{name}"),
+            &Statement::Openpgp(statement),
+        );
+    }
+    for (name, statement) in [
+        (
+            "file",
+            MinisignStatement::File {
+                digest: vec![2; 64].into(),
+            },
+        ),
+        (
+            "comment",
+            MinisignStatement::Comment {
+                file_signature: vec![3; 64].into(),
+                trusted_comment: "comment".to_owned(),
+            },
+        ),
+    ] {
+        assert_golden(
+            &format!("statement-minisign-{name}"),
+            &Statement::Minisign(statement),
+        );
+    }
     for (name, hash_algorithm, length) in [
         ("statement-sshsig-sha256", DigestAlgorithm::Sha256, 32),
         ("statement-sshsig-sha512", DigestAlgorithm::Sha512, 64),

@@ -135,6 +135,11 @@ fn each_error_names_the_entry_and_the_cause() {
             "raw beside another format",
         ),
         (
+            "/groups/0/formats",
+            json!(["openpgp", "minisign"]),
+            "minisign beside another format",
+        ),
+        (
             "/groups/0/requesters/0",
             json!("nobody"),
             "requester nobody is not listed",

@@ -62,6 +62,10 @@ impl StoreReader {
             .read(&Table::Statement.build_sequence_key(sequence))
     }
 
+    pub fn get_pending_statement(&self, id: &RequestId) -> Option<Statement> {
+        Some(self.lock().pending.get(id)?.request.statement.clone())
+    }
+
     pub fn is_pending(&self, id: &RequestId) -> bool {
         self.lock().pending.contains_key(id)
     }

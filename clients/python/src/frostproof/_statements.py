@@ -1,4 +1,4 @@
-"""The three signature formats of docs/formats.md."""
+"""The formats dsse, sshsig and raw of docs/formats.md."""
 
 import base64
 import hashlib

@@ -64,7 +64,7 @@ impl Submission {
             (fields.idempotency_key.as_deref()).map(|key| derive_request_id(&group_id, key));
         let id = derived_id.unwrap_or_else(|| RequestId(rng.random()));
         let request = group.and_then(|group| {
-            check_group_settings(&group, &fields)?;
+            check_group_settings(&group, &fields, reader)?;
             authorizer.check_authorization(&group, statement_hash, fields.authorization)?;
             Ok(ValidRequest {
                 id,
@@ -103,7 +103,11 @@ impl Submission {
     }
 }
 
-fn check_group_settings(group: &Group, request: &NewRequest) -> Result<(), Problem> {
+fn check_group_settings(
+    group: &Group,
+    request: &NewRequest,
+    reader: &StoreReader,
+) -> Result<(), Problem> {
     let group_id = group.get_id();
     if group.retired {
         return Err(Problem::new(
@@ -129,6 +133,15 @@ fn check_group_settings(group: &Group, request: &NewRequest) -> Result<(), Probl
             allowed.join(", ")
         );
         return Err(Problem::new(ErrorCode::FormatNotAllowed, detail));
+    }
+    if group.is_foreign_certification(&request.statement) {
+        let detail =
+            format!("public_key and user_id must be the key and the id of group {group_id}");
+        return Err(Problem::new(ErrorCode::FormatNotAllowed, detail));
+    }
+    if format.get_command_version() > reader.get_command_version() {
+        let detail = format!("format {format} is available once all gateways are upgraded");
+        return Err(Problem::new(ErrorCode::Unavailable, detail));
     }
     Ok(())
 }

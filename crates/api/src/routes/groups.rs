@@ -130,7 +130,7 @@ pub(super) async fn get_group(
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub(super) struct KeyQuery {
-    #[param(value_type = Option<String>, pattern = "^(pem|ssh|hex|)$", default = "pem")]
+    #[param(value_type = Option<String>, pattern = "^(pem|ssh|hex|minisign|)$", default = "pem")]
     format: Option<KeyFormat>,
 }
 

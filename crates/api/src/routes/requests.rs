@@ -74,7 +74,9 @@ async fn build_response(
     sequence: Option<u64>,
 ) -> Result<Response, Problem> {
     let Some(sequence) = sequence.filter(|_| request.outcome.is_some()) else {
-        return Ok(RequestView::new(request, None).into_response());
+        let statement =
+            sequence.and_then(|_| api.context.reader.get_pending_statement(&request.header.id));
+        return Ok(RequestView::new(request, statement).into_response());
     };
     api.run_job(CallSize::Large, move |api| {
         let statement = (api.context.reader.get_statement(sequence)?)

@@ -1,6 +1,6 @@
 //! Issuing, listing and revoking tokens.
 
-use std::{num::NonZeroU32, sync::Arc};
+use std::sync::Arc;
 
 use axum::{
     Json,
@@ -23,7 +23,7 @@ use crate::{
     extract::{PageQuery, Path, Query},
     generate_token,
     problem::{ErrorCode, Problem},
-    request_body::validate_label,
+    request_body::{validate_integer, validate_label},
 };
 
 const MAX_TOKEN_BODY_BYTES: usize = 1 << 20;
@@ -44,7 +44,7 @@ struct NewToken {
     read_only: bool,
     /// Without it, the token does not expire.
     #[schema(value_type = Option<u64>, minimum = 1, maximum = 4294967295u64)]
-    expires_in_seconds: Option<NonZeroU32>,
+    expires_in_seconds: Option<f64>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -118,10 +118,12 @@ pub(super) async fn create_token(
     let (bytes, _body_permit) = api.read_body(&caller, body, MAX_TOKEN_BODY_BYTES).await?;
     let request: NewToken = parse_body(&bytes)?;
     validate_label("name", &request.name)?;
+    let lifetime_seconds = (request.expires_in_seconds)
+        .map(|seconds| validate_integer("expires_in_seconds", seconds, u32::MAX.into()))
+        .transpose()?;
     let limits = TokenLimits {
         is_read_only: request.read_only,
-        expires_at_unix_ms: (request.expires_in_seconds)
-            .map(|seconds| get_unix_ms() + 1000 * u64::from(seconds.get())),
+        expires_at_unix_ms: lifetime_seconds.map(|seconds| get_unix_ms() + 1000 * seconds),
     };
     if limits != TokenLimits::default() && api.context.reader.get_command_version() < 2 {
         let detail =

@@ -1,24 +1,62 @@
-//! A file to sign or verify.
+//! A file to sign or verify, or the digest that stands for it.
 
-use std::{fs::File, io, path::Path};
+use std::{fs::File, io, path::Path, str::FromStr, time::SystemTime};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use frostproof_formats::{FileContent, HashAlgorithm};
+
+/// The value of `--digest`.
+#[derive(Clone)]
+pub struct GivenDigest {
+    pub algorithm: HashAlgorithm,
+    digest: Bytes,
+}
+
+impl FromStr for GivenDigest {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (name, digits) = text
+            .trim()
+            .split_once(':')
+            .context("expected ALGORITHM:HEX")?;
+        let algorithm = (HashAlgorithm::ALL.into_iter())
+            .find(|algorithm| algorithm.name.eq_ignore_ascii_case(name))
+            .with_context(|| {
+                let names = HashAlgorithm::ALL.map(|algorithm| algorithm.name);
+                format!("unknown algorithm {name:?}: expected {}", names.join(", "))
+            })?;
+        let digit_count = 2 * algorithm.get_digest_bytes();
+        ensure!(
+            digits.len() == digit_count,
+            "a {name} digest has {digit_count} hex digits, not {}",
+            digits.len()
+        );
+        let digest = hex::decode(digits)?.into();
+        Ok(Self { algorithm, digest })
+    }
+}
 
 /// Remembers its last digests, so that replacing an outdated signature reads the file once.
 pub struct InputFile<'a> {
     path: &'a Path,
+    /// If set, the file is not opened.
+    given_digest: Option<&'a GivenDigest>,
     algorithms: Vec<HashAlgorithm>,
     digests: Vec<Bytes>,
 }
 
 impl<'a> InputFile<'a> {
-    pub fn new(path: &'a Path) -> Self {
+    pub fn new(path: &'a Path, given_digest: Option<&'a GivenDigest>) -> Self {
+        let (algorithms, digests) = (given_digest.iter())
+            .map(|given| (given.algorithm, given.digest.clone()))
+            .unzip();
         Self {
             path,
-            algorithms: Vec::new(),
-            digests: Vec::new(),
+            given_digest,
+            algorithms,
+            digests,
         }
     }
 
@@ -27,18 +65,41 @@ impl<'a> InputFile<'a> {
         let name = self.path.file_name().context("the path has no file name")?;
         name.to_str().context("the file name is not UTF-8")
     }
+
+    /// Returns the current time if the modification time is in the future.
+    pub fn get_modified_unix_seconds(&self) -> Result<u32> {
+        let time = self.path.metadata()?.modified()?.min(SystemTime::now());
+        let age = time
+            .duration_since(SystemTime::UNIX_EPOCH)
+            .unwrap_or_default();
+        Ok(age.as_secs().try_into()?)
+    }
+
+    fn open(&self) -> io::Result<File> {
+        match self.given_digest {
+            None => File::open(self.path),
+            Some(given) => Err(io::Error::other(format!(
+                "the signature needs more than the {} digest that --digest gives",
+                given.algorithm.name
+            ))),
+        }
+    }
 }
 
 impl FileContent for &mut InputFile<'_> {
     fn compute_digests(self, algorithms: &[HashAlgorithm]) -> io::Result<Vec<Bytes>> {
         if self.algorithms != algorithms {
-            self.digests = File::open(self.path)?.compute_digests(algorithms)?;
+            self.digests = self.open()?.compute_digests(algorithms)?;
             self.algorithms = algorithms.to_vec();
         }
         Ok(self.digests.clone())
     }
 
     fn read_payload(self) -> io::Result<Bytes> {
-        File::open(self.path)?.read_payload()
+        self.open()?.read_payload()
+    }
+
+    fn get_required_algorithm(&self) -> Option<HashAlgorithm> {
+        self.given_digest.map(|given| given.algorithm)
     }
 }

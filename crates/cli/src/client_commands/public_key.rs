@@ -1,8 +1,12 @@
 //! `frostproof public-key`.
 
-use anyhow::Result;
-use frostproof_formats::{KeyFormat, encode_public_key};
-use frostproof_protocol::Name;
+use std::path::PathBuf;
+
+use anyhow::{Error, Result};
+use frostproof_client::SignRequest;
+use frostproof_formats::{encode_public_key, encode_signature_file};
+use frostproof_protocol::{Name, OpenpgpStatement, Statement};
+use frostproof_provision::load_signing_key;
 
 use super::{connection::Connection, output::print_text};
 
@@ -11,20 +15,43 @@ pub struct Arguments {
     /// The group id
     #[arg(long)]
     group: Name,
-    /// pem, ssh or hex
-    #[arg(long, default_value = "pem")]
-    format: KeyFormat,
+    /// openpgp has the group sign the key's self-certification, and so needs a token
+    #[arg(long, default_value = "pem", value_parser = ["pem", "ssh", "hex", "minisign", "openpgp"])]
+    format: String,
+    /// Authorize the self-certification with this key, which the manifest lists as a requester
+    #[arg(long, value_name = "FILE")]
+    requester_key: Option<PathBuf>,
     #[command(flatten)]
     connection: Connection,
 }
 
 impl Arguments {
     pub async fn run(self) -> Result<()> {
-        let key = self
-            .connection
-            .create_public_client()?
-            .get_group_key(&self.group)
+        if self.format == "openpgp" {
+            return print_text(&self.certify_key().await?);
+        }
+        let client = self.connection.create_public_client()?;
+        let key = client.get_group_key(&self.group).await?;
+        let format = self.format.parse().map_err(Error::msg)?;
+        print_text(&encode_public_key(&key, format))
+    }
+
+    async fn certify_key(&self) -> Result<String> {
+        let client = self.connection.create_client()?;
+        let statement = Statement::Openpgp(OpenpgpStatement::Certification {
+            public_key: client.get_group_key(&self.group).await?,
+            user_id: self.group.clone(),
+        });
+        let mut request = SignRequest::new(self.group.clone(), statement);
+        if let Some(path) = &self.requester_key {
+            // A false descriptor hash is harmless: every other group declines this statement.
+            let descriptor_hash = client.get_group(&self.group).await?.descriptor_hash;
+            request.sign_authorization(descriptor_hash, &load_signing_key(path)?);
+        }
+        let signed = client
+            .sign(&request, self.connection.get_signing_timeout())
             .await?;
-        print_text(&encode_public_key(&key, self.format))
+        let bytes = encode_signature_file(&request.statement, &signed.group_key, &signed.signature);
+        Ok(String::from_utf8(bytes)?)
     }
 }

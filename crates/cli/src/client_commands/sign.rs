@@ -8,8 +8,13 @@ use std::{
 
 use anyhow::Result;
 use frostproof_client::{Client, Error, SignRequest, SignedRequest};
-use frostproof_formats::{FILE_NAMESPACE, NameCheck, create_statement, encode_signature_file};
-use frostproof_protocol::{Canonical, Format, Hash, Name, Priority, PublicKey, SigningKey};
+use frostproof_formats::{
+    FILE_NAMESPACE, HashAlgorithm, NameCheck, OPENPGP_KEY_UNIX_SECONDS, create_next_statement,
+    create_openpgp_statement, create_statement, encode_signature_file,
+};
+use frostproof_protocol::{
+    Canonical, Format, Hash, Name, Priority, PublicKey, SigningKey, Statement,
+};
 use frostproof_provision::{load_signing_key, map_in_parallel};
 use indicatif::{ProgressBar, ProgressStyle};
 use tokio::task::JoinSet;
@@ -17,7 +22,7 @@ use tokio::task::JoinSet;
 use super::{
     connection::Connection,
     group_key::KeyPin,
-    input_file::InputFile,
+    input_file::{GivenDigest, InputFile},
     output::OutputOptions,
     sign_report::{FileReport, FileState, print_reports},
     signature_path::*,
@@ -32,12 +37,18 @@ pub struct Arguments {
     /// The group that signs
     #[arg(long)]
     group: Name,
-    /// dsse (writes FILE.dsse.json), sshsig or raw (write FILE.sig)
-    #[arg(long, default_value = "dsse", value_parser = parse_format)]
+    /// dsse (writes FILE.dsse.json), sshsig or raw (FILE.sig), openpgp (FILE.asc) or minisign (FILE.minisig)
+    #[arg(long, default_value = "dsse")]
     format: Format,
     /// The namespace of an sshsig signature [default: file]
     #[arg(long)]
     namespace: Option<String>,
+    /// Put the text into an openpgp signature file, as in apt's InRelease
+    #[arg(long)]
+    cleartext: bool,
+    /// Sign this digest under the name of the one FILE, which need not exist
+    #[arg(long, value_name = "ALGORITHM:HEX")]
+    digest: Option<GivenDigest>,
     /// A label to list the requests by
     #[arg(long, value_name = "LABEL")]
     release: Option<String>,
@@ -73,12 +84,8 @@ struct GroupContext {
 
 impl Arguments {
     pub async fn run(self) -> Result<ExitCode> {
-        if self.namespace.is_some() && self.format != Format::Sshsig {
-            let message = format!(
-                "--namespace needs --format sshsig, but the format is {}\n",
-                self.format
-            );
-            clap::Error::raw(clap::error::ErrorKind::ArgumentConflict, message).exit();
+        if let Some(message) = self.find_usage_error() {
+            clap::Error::raw(clap::error::ErrorKind::ArgumentConflict, message + "\n").exit();
         }
         let pinned = self.key_pin.load_key(Some(&self.group))?;
         let requester_key = self
@@ -123,6 +130,42 @@ impl Arguments {
         print_reports(&self.output, &reports)
     }
 
+    fn find_usage_error(&self) -> Option<String> {
+        let format = self.format;
+        for (option, is_given, required_format) in [
+            ("--namespace", self.namespace.is_some(), Format::Sshsig),
+            ("--cleartext", self.cleartext, Format::Openpgp),
+        ] {
+            if is_given && format != required_format {
+                return Some(format!(
+                    "{option} needs --format {required_format}, but the format is {format}"
+                ));
+            }
+        }
+        let algorithm = self.digest.as_ref()?.algorithm;
+        if self.files.len() > 1 {
+            return Some(format!(
+                "--digest applies to one FILE, but {} are given",
+                self.files.len()
+            ));
+        }
+        let (algorithms, expected): (&[_], _) = match format {
+            Format::Dsse => return None,
+            Format::Sshsig => (
+                &[HashAlgorithm::SHA256, HashAlgorithm::SHA512],
+                "sha256 or sha512",
+            ),
+            Format::Minisign => (&[HashAlgorithm::BLAKE2B], "blake2b"),
+            Format::Raw | Format::Openpgp => (&[], "the file itself"),
+        };
+        (!algorithms.contains(&algorithm)).then(|| {
+            format!(
+                "--digest is {}, but the format {format} needs {expected}",
+                algorithm.name
+            )
+        })
+    }
+
     async fn sign_files(
         &self,
         client: &Client,
@@ -152,14 +195,27 @@ impl Arguments {
         let progress = create_progress_bar("signing", requests.len());
         let (started_at, timeout) = (Instant::now(), self.connection.get_signing_timeout());
         let mut writes = JoinSet::new();
-        for retry_count in 0..=MAX_RETRY_COUNT {
-            for request in &mut requests {
-                request.idempotency_key = derive_idempotency_key(request, retry_count);
+        let mut retry_counts = vec![0; paths.len()];
+        while !requests.is_empty() {
+            for (request, &file_index) in requests.iter_mut().zip(&file_indexes) {
+                request.idempotency_key = derive_idempotency_key(request, retry_counts[file_index]);
             }
-            let (mut retry_indexes, mut retry_requests) = (Vec::new(), Vec::new());
+            let mut next_requests = Vec::new();
             let handle_result = |index: usize, result: Result<SignedRequest, Error>| {
                 let (file_index, request) = (file_indexes[index], &requests[index]);
-                let report = &mut reports[file_index];
+                let (report, retry_count) =
+                    (&mut reports[file_index], &mut retry_counts[file_index]);
+                let file_name = paths[file_index]
+                    .file_name()
+                    .unwrap_or_default()
+                    .to_string_lossy();
+                if let Ok(signed) = &result
+                    && let Some(statement) =
+                        create_next_statement(&request.statement, &signed.signature, &file_name)
+                {
+                    *retry_count = 0;
+                    return next_requests.push((file_index, self.create_request(statement, group)));
+                }
                 match result {
                     Ok(signed) => {
                         report.request_id = Some(signed.id);
@@ -177,10 +233,9 @@ impl Arguments {
                     // A refusal during this run is final, so one run adds one request at most.
                     Err(Error::Refused {
                         is_replayed: true, ..
-                    }) if self.retry_refused && retry_count < MAX_RETRY_COUNT => {
-                        retry_indexes.push(file_index);
-                        retry_requests.push(request.clone());
-                        return;
+                    }) if self.retry_refused && *retry_count < MAX_RETRY_COUNT => {
+                        *retry_count += 1;
+                        return next_requests.push((file_index, request.clone()));
                     }
                     Err(error) => report.record_error(&error),
                 }
@@ -190,10 +245,7 @@ impl Arguments {
             client
                 .sign_batch(&requests, remaining_timeout, handle_result)
                 .await;
-            (file_indexes, requests) = (retry_indexes, retry_requests);
-            if requests.is_empty() {
-                break;
-            }
+            (file_indexes, requests) = next_requests.into_iter().unzip();
         }
         for (file_index, result) in writes.join_all().await {
             match result {
@@ -208,19 +260,32 @@ impl Arguments {
     fn prepare_request(&self, path: &Path, group: &GroupContext) -> Result<Option<SignRequest>> {
         let signature_path = build_signature_path(path, self.format);
         let namespace = self.namespace.as_deref().unwrap_or(FILE_NAMESPACE);
-        let mut file = InputFile::new(path);
-        if verify_file(
-            &mut file,
-            &signature_path,
-            &[self.format],
-            namespace,
-            &group.key,
-        )
-        .is_ok_and(|name_check| name_check != NameCheck::Skipped)
+        let mut file = InputFile::new(path, self.digest.as_ref());
+        let file_name = file.get_name()?;
+        if let Ok(existing) = read_signature_file(&signature_path, &[self.format])
+            && existing.is_cleartext() == self.cleartext
+            && let Ok(name_check) = existing.verify(&group.key, file_name, namespace, &mut file)
+            && name_check != NameCheck::Skipped
         {
             return Ok(None);
         }
-        let statement = create_statement(self.format, file.get_name()?, namespace, &mut file)?;
+        let statement = if self.format == Format::Openpgp {
+            // Not the current time, so that a rerun yields the same statement.
+            let unix_seconds = file
+                .get_modified_unix_seconds()?
+                .max(OPENPGP_KEY_UNIX_SECONDS);
+            Statement::Openpgp(create_openpgp_statement(
+                self.cleartext,
+                unix_seconds,
+                &mut file,
+            )?)
+        } else {
+            create_statement(self.format, file_name, namespace, &mut file)?
+        };
+        Ok(Some(self.create_request(statement, group)))
+    }
+
+    fn create_request(&self, statement: Statement, group: &GroupContext) -> SignRequest {
         let mut request = SignRequest {
             deadline_seconds: self.deadline_seconds,
             priority: if self.backfill {
@@ -234,7 +299,7 @@ impl Arguments {
         if let Some((descriptor_hash, requester_key)) = &group.requester {
             request.sign_authorization(*descriptor_hash, requester_key);
         }
-        Ok(Some(request))
+        request
     }
 }
 

@@ -9,18 +9,18 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use frostproof_formats::{
-    MAX_SIGNATURE_FILE_BYTES, NameCheck, SignatureFile, get_signature_extension,
-};
-use frostproof_protocol::{Format, PublicKey};
+use frostproof_formats::{MAX_SIGNATURE_FILE_BYTES, SignatureFile, get_signature_extension};
+use frostproof_protocol::Format;
 use frostproof_provision::files::{Access, read_file};
-use serde::{Deserialize, de::value::StrDeserializer};
 
-use super::input_file::InputFile;
-
-pub fn parse_format(text: &str) -> Result<Format, serde::de::value::Error> {
-    Format::deserialize(StrDeserializer::new(text))
-}
+/// Never `raw`: the signature in any envelope is also a raw signature, of a file that holds the
+/// envelope's message.
+pub const DETECTED_FORMATS: [Format; 4] = [
+    Format::Dsse,
+    Format::Sshsig,
+    Format::Openpgp,
+    Format::Minisign,
+];
 
 pub fn build_signature_path(path: &Path, format: Format) -> PathBuf {
     path.with_added_extension(get_signature_extension(format))
@@ -31,23 +31,15 @@ pub fn select_signed_files(paths: &[PathBuf]) -> Vec<&Path> {
     // A path with no file name, such as `..`, takes no extension and would drop itself.
     let mut dropped: HashSet<PathBuf> = (paths.iter())
         .filter(|path| path.file_name().is_some())
-        .flat_map(|path| {
-            [Format::Dsse, Format::Sshsig].map(|format| build_signature_path(path, format))
-        })
+        .flat_map(|path| DETECTED_FORMATS.map(|format| build_signature_path(path, format)))
         .collect();
     (paths.iter().map(PathBuf::as_path))
         .filter(|path| dropped.insert(path.to_path_buf()))
         .collect()
 }
 
-/// Verifies the signature in `signature_path`, which must have one of `formats`, over `file`.
-pub fn verify_file(
-    file: &mut InputFile,
-    signature_path: &Path,
-    formats: &[Format],
-    namespace: &str,
-    group_key: &PublicKey,
-) -> Result<NameCheck> {
+/// The signature must have one of `formats`.
+pub fn read_signature_file(signature_path: &Path, formats: &[Format]) -> Result<SignatureFile> {
     let bytes = read_file(
         signature_path,
         Access::Public,
@@ -59,7 +51,7 @@ pub fn verify_file(
         formats.contains(&format),
         "the signature has the format {format}, which needs --format {format}"
     );
-    Ok(signature.verify(group_key, file.get_name()?, namespace, file)?)
+    Ok(signature)
 }
 
 /// Replaces the file atomically. There is no fsync: a rerun restores a file that a power loss damaged.

@@ -13,13 +13,12 @@ use frostproof_provision::map_in_parallel;
 use serde::Serialize;
 
 use super::{
-    connection::Connection, group_key::KeyPin, input_file::InputFile, output::OutputOptions,
+    connection::Connection,
+    group_key::KeyPin,
+    input_file::{GivenDigest, InputFile},
+    output::OutputOptions,
     signature_path::*,
 };
-
-/// Never `raw`: the signature in any envelope is also a raw signature, of a file that holds the
-/// envelope's message.
-const DEFAULT_FORMATS: [Format; 2] = [Format::Dsse, Format::Sshsig];
 
 const SKIPPED_NAME_DETAIL: &str =
     "the name was not checked, because the signed subject has no file name";
@@ -32,8 +31,8 @@ pub struct Arguments {
     group: Option<Name>,
     #[command(flatten)]
     key_pin: KeyPin,
-    /// dsse, sshsig or raw [default: dsse if FILE.dsse.json exists, else sshsig]
-    #[arg(long, value_parser = parse_format)]
+    /// dsse, sshsig, openpgp, minisign or raw [default: the first but raw whose signature file exists]
+    #[arg(long)]
     format: Option<Format>,
     /// The expected namespace of an sshsig signature
     #[arg(long, default_value = FILE_NAMESPACE)]
@@ -41,6 +40,9 @@ pub struct Arguments {
     /// The signature file, if it is not beside the one FILE
     #[arg(long, value_name = "FILE")]
     signature: Option<PathBuf>,
+    /// Verify this digest under the name of the one FILE, which need not exist
+    #[arg(long, value_name = "ALGORITHM:HEX")]
+    digest: Option<GivenDigest>,
     /// The signed files. Signature files of other files in the list are skipped
     #[arg(value_name = "FILE", required = true)]
     files: Vec<PathBuf>,
@@ -61,11 +63,16 @@ struct FileReport {
 
 impl Arguments {
     pub async fn run(self) -> Result<ExitCode> {
-        ensure!(
-            self.signature.is_none() || self.files.len() == 1,
-            "--signature applies to one FILE, but {} are given",
-            self.files.len()
-        );
+        for (option, is_given) in [
+            ("--signature", self.signature.is_some()),
+            ("--digest", self.digest.is_some()),
+        ] {
+            let file_count = self.files.len();
+            ensure!(
+                !is_given || file_count == 1,
+                "{option} applies to one FILE, but {file_count} are given"
+            );
+        }
         let group_key = match self.key_pin.load_key(self.group.as_ref())?.key {
             Some(key) => key,
             None => {
@@ -112,7 +119,7 @@ impl Arguments {
         let formats = self
             .format
             .as_ref()
-            .map_or(&DEFAULT_FORMATS[..], std::slice::from_ref);
+            .map_or(&DETECTED_FORMATS[..], std::slice::from_ref);
         let candidates = formats
             .iter()
             .map(|format| build_signature_path(path, *format));
@@ -124,12 +131,8 @@ impl Arguments {
                     Vec::from_iter(candidates)
                 )
             })?;
-        verify_file(
-            &mut InputFile::new(path),
-            &signature_path,
-            formats,
-            &self.namespace,
-            group_key,
-        )
+        let mut file = InputFile::new(path, self.digest.as_ref());
+        let signature = read_signature_file(&signature_path, formats)?;
+        Ok(signature.verify(group_key, file.get_name()?, &self.namespace, &mut file)?)
     }
 }

@@ -29,8 +29,11 @@ pub struct Command {
     /// The number of signer processes
     #[arg(long = "signers", value_name = "COUNT", default_value_t = 15)]
     signer_count: usize,
-    /// Make the groups allow the format raw instead of dsse and sshsig
-    #[arg(long)]
+    /// The formats that the groups allow. raw and minisign each exclude all others
+    #[arg(long, value_delimiter = ',', default_value = "dsse,sshsig,openpgp")]
+    formats: Vec<Format>,
+    /// Short for --formats raw
+    #[arg(long, conflicts_with = "formats")]
     raw: bool,
     /// The first of consecutive ports, and the port of the first gateway URL [default: free ports]
     #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..))]
@@ -83,6 +86,7 @@ impl Command {
             group_count: self.group_count,
             signer_count: self.signer_count,
             seed: self.seed.unwrap_or_else(rand::random),
+            formats: self.formats.clone(),
             ..DealerOptions::default()
         };
         if self.raw {

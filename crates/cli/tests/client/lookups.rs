@@ -91,16 +91,7 @@ fn token_works_in_its_groups_until_it_is_revoked() {
     harness.run_command("public-key --group group-0", 0);
 }
 
-#[test]
-fn signs_over_https_only_with_the_right_ca_file() {
-    let [trusted, other] =
-        [(); 2].map(|()| rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap());
-    let directory = tempfile::tempdir().unwrap();
-    let [certificate_file, key_file] = ["certificate.pem", "key.pem"]
-        .map(|name| directory.path().join(name).display().to_string());
-    fs::write(&certificate_file, trusted.cert.pem()).unwrap();
-    let key_pem = trusted.signing_key.serialize_pem();
-    replace_file(key_file.as_ref(), Access::Secret, key_pem.as_bytes()).unwrap();
+fn start_with_https(certificate_file: String, key_file: String) -> Harness {
     let mut harness = Harness::start_with(|options| {
         let settings = toml::toml! {
             [http.tls]
@@ -112,6 +103,20 @@ fn signs_over_https_only_with_the_right_ca_file() {
     for url in &mut harness.cluster.gateway_urls {
         *url = url.replace("http:", "https:");
     }
+    harness
+}
+
+#[test]
+fn signs_over_https_only_with_the_right_ca_file() {
+    let [trusted, other] =
+        [(); 2].map(|()| rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap());
+    let directory = tempfile::tempdir().unwrap();
+    let [certificate_file, key_file] = ["certificate.pem", "key.pem"]
+        .map(|name| directory.path().join(name).display().to_string());
+    fs::write(&certificate_file, trusted.cert.pem()).unwrap();
+    let key_pem = trusted.signing_key.serialize_pem();
+    replace_file(key_file.as_ref(), Access::Secret, key_pem.as_bytes()).unwrap();
+    let harness = start_with_https(certificate_file, key_file);
     let resaved_pem = format!("\u{feff}{}", trusted.cert.pem().replace('\n', "\r\n"));
     fs::write(harness.get_path("trusted.pem"), resaved_pem).unwrap();
     fs::write(harness.get_path("other.pem"), other.cert.pem()).unwrap();
@@ -120,4 +125,39 @@ fn signs_over_https_only_with_the_right_ca_file() {
     let output = harness.run_command("sign --group group-0 --ca-file other.pem package-0", 1);
     assert_contains(&output.stderr, "no gateway has a trusted certificate");
     harness.run_command("sign --group group-0 --ca-file trusted.pem package-0", 0);
+}
+
+#[test]
+#[ignore = "needs openssl and faketime"]
+fn ca_file_accepts_the_self_signed_certificate_of_the_stock_tool() {
+    for (prefix, options, expected_status) in [
+        (
+            "",
+            "-subj /CN=gateway -addext subjectAltName=IP:127.0.0.1",
+            0,
+        ),
+        ("", "-subj /CN=127.0.0.1", 0),
+        ("", "-subj /CN=gateway", 1),
+        (
+            "",
+            "-subj /CN=127.0.0.1 -addext subjectAltName=DNS:gateway",
+            1,
+        ),
+        ("faketime 2020-01-01", "-subj /CN=127.0.0.1", 1),
+    ] {
+        let mut shell = crate::support::Shell::start();
+        shell.run(&format!("{prefix} openssl req -x509 -newkey rsa:2048 -nodes -keyout key -out certificate {options}"));
+        let get_path = |name| shell.get_directory().join(name).display().to_string();
+        let harness = start_with_https(get_path("certificate"), get_path("key"));
+        let output = harness.run_command(
+            &format!("groups --ca-file {}", get_path("certificate")),
+            expected_status,
+        );
+        assert_eq!(
+            output
+                .stderr
+                .contains("no gateway has a trusted certificate"),
+            expected_status == 1
+        );
+    }
 }

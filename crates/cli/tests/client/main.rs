@@ -3,6 +3,7 @@
 mod audit;
 mod cancellation;
 mod evidence;
+mod formats;
 mod harness;
 mod library;
 mod lookups;

@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use super::{GroupEntry, RequesterEntry, SignerEntry};
 use crate::{
     Canonical, Format, GroupDescriptor, Hash, MAX_MEMBER_COUNT, MAX_PAYLOAD_BYTES, Member, Name,
-    PayloadLimit, PublicKey,
+    OpenpgpStatement, PayloadLimit, PublicKey, Statement,
 };
 
 #[derive(Debug)]
@@ -26,6 +26,15 @@ impl Group {
         &self.descriptor.group_id
     }
 
+    /// Returns whether `statement` certifies another key or name, which no member may sign.
+    pub fn is_foreign_certification(&self, statement: &Statement) -> bool {
+        matches!(
+            statement,
+            Statement::Openpgp(OpenpgpStatement::Certification { public_key, user_id })
+                if *public_key != self.descriptor.group_key || user_id != self.get_id()
+        )
+    }
+
     pub(super) fn resolve(
         entry: &GroupEntry,
         deployment_id: &Name,
@@ -42,10 +51,12 @@ impl Group {
         if entry.formats.is_empty() {
             return Err("formats is empty".to_owned());
         }
-        if entry.formats.contains(&Format::Raw)
-            && entry.formats.iter().any(|format| *format != Format::Raw)
+        if let Some(exclusive) = entry.formats.iter().find(|format| format.is_exclusive())
+            && entry.formats.iter().any(|format| format != exclusive)
         {
-            return Err("formats lists raw beside another format, but a raw signature can pass as any format".to_owned());
+            return Err(format!(
+                "formats lists {exclusive} beside another format, but a {exclusive} signature can pass as any format"
+            ));
         }
 
         let mut sorted_entries: Vec<_> = entry.members.iter().collect();

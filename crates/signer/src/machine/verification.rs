@@ -132,6 +132,7 @@ fn authorize_statement(
     let requester = (terms.requesters.iter())
         .find(|requester| requester.key == request.authorization.requester_key)
         .filter(|_| terms.formats.contains(&request.statement.get_format()))
+        .filter(|_| !group.is_foreign_certification(&request.statement))
         .ok_or(DeclineReason::Unauthorized)?;
     let verifier = &keyring.requesters[&requester.key].verifier;
     let statement_hash = request.statement.compute_hash();

@@ -3,7 +3,8 @@
 use frostproof_evidence::{Verdict, judge_share};
 use frostproof_formats::build_message;
 use frostproof_protocol::{
-    Hash, InvalidShareProof, Signature, SigningKey, Statement, verify_signature,
+    Format, Hash, InvalidShareProof, OpenpgpStatement, Signature, SigningKey, Statement,
+    verify_signature,
     wire::{DeclineReason::*, SignRequest},
 };
 use frostproof_signer::{Keyring, KeyringError, NoHooks, Policy, fixture::create_statement};
@@ -262,4 +263,26 @@ fn reload_applies_missing_shares_and_requester_lists_per_group() {
     expect_share(&first);
     assert_declined(&second, Unauthorized);
     assert_declined(&third, UnknownGroup);
+}
+
+#[test]
+fn certifies_only_the_groups_own_openpgp_key_and_id() {
+    let peers = Arc::new(Peers::new(&DealerOptions {
+        group_count: 2,
+        formats: vec![Format::Openpgp],
+        ..Default::default()
+    }));
+    let mut harness = Harness::start(peers.clone(), Default::default());
+    let mut request_certification = |key_group_index, id_group_index| {
+        let statement = Statement::Openpgp(OpenpgpStatement::Certification {
+            public_key: peers.get_group(key_group_index).descriptor.group_key,
+            user_id: peers.get_group(id_group_index).get_id().clone(),
+        });
+        let commitment = harness.get_pool(0).pop_front().unwrap();
+        harness.submit_request(0, &peers.create_request(0, 0, commitment, statement))
+    };
+    expect_share(&request_certification(0, 0));
+    for reply in [request_certification(1, 0), request_certification(0, 1)] {
+        assert_declined(&reply, Unauthorized);
+    }
 }

@@ -178,7 +178,9 @@ class Group(Model):
     id: Name
     threshold: Annotated[int, Field(ge=0, lt=2**8)]
     group_key: Hex32
-    formats: Annotated[list[Literal["dsse", "sshsig", "raw"]], Field(min_length=1)]
+    formats: Annotated[
+        list[Literal["dsse", "sshsig", "raw", "openpgp", "minisign"]], Field(min_length=1)
+    ]
     max_payload_bytes: Annotated[int, Field(ge=2**10, le=2**23)] = 2**20
     requesters: list[Name]
     members: Annotated[list[Member], Field(max_length=MAX_MEMBER_COUNT)]
@@ -189,8 +191,8 @@ class Group(Model):
         member_count = len(self.members)
         if not self.threshold < member_count < 2 * self.threshold:
             raise ValueError(f"t = {self.threshold} and n = {member_count} violate t < n < 2t")
-        if "raw" in self.formats and set(self.formats) != {"raw"}:
-            raise ValueError("formats mixes raw with another format")
+        if {"raw", "minisign"} & set(self.formats) and len(set(self.formats)) > 1:
+            raise ValueError("formats mixes raw or minisign with another format")
         _require_distinct("identifier", (member.identifier.hex() for member in self.members))
         return self
 

@@ -77,7 +77,10 @@ pub fn print_review(review: &Review) {
     }
     for format in &review.added.formats {
         let remark = match format {
-            Format::Raw => ": any bytes, which can pass as any other format",
+            Format::Openpgp => {
+                ": OpenPGP signatures of documents, and the key's self-certification"
+            }
+            Format::Raw | Format::Minisign => ": any bytes, which can pass as any other format",
             _ => "",
         };
         println!("  + Sign in the format {format}{remark}.");

@@ -1,0 +1,68 @@
+//! OpenPGP's text encodings: ASCII armor and the cleartext framework (RFC 9580, sections 6 and 7).
+
+use base64::{Engine, engine::general_purpose::STANDARD};
+use crc::{CRC_24_OPENPGP, Crc};
+use itertools::Itertools;
+
+use crate::StatementError;
+
+pub(crate) const SIGNATURE_LABEL: &str = "PGP SIGNATURE";
+pub(crate) const KEY_LABEL: &str = "PGP PUBLIC KEY BLOCK";
+pub(crate) const CLEARTEXT_HEADER: &str = "-----BEGIN PGP SIGNED MESSAGE-----\nHash: SHA512\n\n";
+
+/// 64 characters of base64.
+const LINE_BYTES: usize = 48;
+/// GnuPG truncates lines of about 20,000 bytes, and then rejects the signature.
+const MAX_TEXT_LINE_BYTES: usize = 19_000;
+
+pub(crate) fn encode_armor(label: &str, packets: &[u8]) -> String {
+    let body =
+        String::from_iter((packets.chunks(LINE_BYTES)).map(|line| STANDARD.encode(line) + "\n"));
+    // Optional in RFC 9580, but GnuPG 2.2 needs it after a body without padding.
+    let checksum = Crc::<u32>::new(&CRC_24_OPENPGP).checksum(packets);
+    let checksum = STANDARD.encode(&checksum.to_be_bytes()[1..]);
+    format!("-----BEGIN {label}-----\n\n{body}={checksum}\n-----END {label}-----\n")
+}
+
+/// Returns `None` unless `text` is exactly one armored block.
+pub(crate) fn decode_armor(label: &str, text: &str) -> Option<Vec<u8>> {
+    let block = (text
+        .trim()
+        .strip_prefix(&format!("-----BEGIN {label}-----"))?)
+    .strip_suffix(&format!("-----END {label}-----"))?;
+    let lines = block.lines().skip(1).map(str::trim);
+    let body = lines.skip_while(|header| !header.is_empty());
+    STANDARD
+        .decode(String::from_iter(
+            body.filter(|line| !line.starts_with('=')),
+        ))
+        .ok()
+}
+
+pub(crate) fn validate_cleartext(payload: &[u8]) -> Result<(), StatementError> {
+    let cause = match str::from_utf8(payload) {
+        Err(error) => error.to_string(),
+        Ok(text) if text.contains('\0') => "it contains a NUL byte".to_owned(),
+        Ok(text) if text.lines().any(|line| line.len() > MAX_TEXT_LINE_BYTES) => {
+            format!("a line has more than {MAX_TEXT_LINE_BYTES} bytes")
+        }
+        Ok(_) => return Ok(()),
+    };
+    Err(StatementError::NotText(cause))
+}
+
+/// Returns the text as it is hashed, without trailing white space or a final line ending.
+pub(crate) fn canonicalize_cleartext(payload: &[u8]) -> String {
+    (String::from_utf8_lossy(payload).lines())
+        .map(|line| line.trim_end_matches([' ', '\t', '\r']))
+        .join("\r\n")
+}
+
+/// Returns what precedes the armored signature in a cleartext file.
+pub(crate) fn encode_cleartext(payload: &[u8]) -> String {
+    let mut text = CLEARTEXT_HEADER.to_owned();
+    for line in canonicalize_cleartext(payload).split("\r\n") {
+        text.extend([if line.starts_with('-') { "- " } else { "" }, line, "\n"]);
+    }
+    text
+}
