@@ -8,9 +8,16 @@ use std::{
     process::{Child, Command},
 };
 
-use frostproof::cluster::Cluster;
+use anyhow::{Result, ensure};
+use frostproof::cluster::{Cluster, NodeRole};
+use frostproof_lab::{
+    harness::{WAIT_TIMEOUT, wait_until},
+    http::create_client_builder,
+};
+use serde_json::json;
+use tokio::task::JoinSet;
 
-use crate::support::{get_repository_path, run_command};
+use crate::support::{TestCluster, get_repository_path, run_command};
 
 const PATH_PREFIX: &str = "/signing";
 
@@ -41,7 +48,7 @@ impl Proxy {
             )
         });
         let process = Command::new("haproxy")
-            .args(["-db", "-n", "2000", "-f"])
+            .args(["-db", "-f"])
             .arg(get_repository_path("deploy/haproxy/haproxy.cfg"))
             .env("FROSTPROOF_LISTEN", "fd@0")
             .env("FROSTPROOF_CERTIFICATE", &certificate_file)
@@ -60,4 +67,61 @@ impl Drop for Proxy {
     fn drop(&mut self) {
         let _ = self.process.kill().and_then(|()| self.process.wait());
     }
+}
+
+/// Sends one request until it is signed. A hang, a broken connection or a 502 is an error.
+async fn sign_through_proxy(url: String, token: String, key: String) -> Result<()> {
+    let http = create_client_builder()
+        .tls_danger_accept_invalid_certs(true)
+        .timeout(WAIT_TIMEOUT)
+        .build()?;
+    loop {
+        let response = (http.post(format!("{url}/v1/groups/group-0/requests?wait=120")))
+            .bearer_auth(&token)
+            .header("Idempotency-Key", &key)
+            .body(json!({"format": "dsse", "payload_type": &key, "payload": ""}).to_string())
+            .send()
+            .await?;
+        let status = response.status().as_u16();
+        ensure!([200, 202, 503].contains(&status), "the status is {status}");
+        if status == 200 {
+            return Ok(());
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs haproxy and openssl"]
+async fn stock_tool_haproxy_repeats_the_calls_that_a_paused_gateway_holds() -> Result<()> {
+    const CALL_COUNT: u64 = 12;
+    let cluster = TestCluster::start(json!([])).await;
+    let proxy = Proxy::start(&cluster.cluster);
+    let coordinators = cluster.list_node_names(NodeRole::Coordinator);
+    for gateway in cluster.list_node_names(NodeRole::Gateway) {
+        coordinators
+            .iter()
+            .try_for_each(|name| cluster.pause_node(name))?;
+        let calls = JoinSet::from_iter((0..CALL_COUNT).map(|index| {
+            let call = sign_through_proxy(
+                proxy.url.clone(),
+                cluster.cluster.token.clone(),
+                format!("{gateway}-{index}"),
+            );
+            tokio::time::timeout(WAIT_TIMEOUT, call)
+        }));
+        let are_all_pending = async || {
+            let status = cluster.client.get_status().await?;
+            Ok((status.other_fields["pending_request_count"] == CALL_COUNT).then_some(()))
+        };
+        wait_until("every call waits on a gateway", are_all_pending).await?;
+        cluster.pause_node(gateway)?;
+        coordinators
+            .iter()
+            .try_for_each(|name| cluster.resume_node(name))?;
+        for result in calls.join_all().await {
+            result??;
+        }
+        cluster.resume_node(gateway)?;
+    }
+    Ok(())
 }
