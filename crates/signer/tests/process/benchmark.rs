@@ -81,9 +81,9 @@ async fn measure_rounds(
             .filter(|line| line.starts_with("VmRSS") || line.starts_with("RssAnon"));
         durations.sort_unstable();
         println!(
-            "  {}: per round CPU {:.0?}, {:.2} wake-ups; median burst {:.2?}; {}",
+            "  {}: per round CPU {} µs, {:.2} wake-ups; median burst {:.2?}; {}",
             cluster.program.display(),
-            cpu_times.iter().sum::<Duration>() / round_count,
+            (cpu_times.iter().sum::<Duration>() / round_count).as_micros(),
             run_counts.iter().sum::<u64>() as f64 / f64::from(round_count),
             durations[burst_count / 2],
             Vec::from_iter(memory_lines.flat_map(str::split_whitespace)).join(" "),

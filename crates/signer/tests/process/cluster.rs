@@ -117,6 +117,8 @@ impl Cluster {
             |acceptor: &TcpAcceptor| vec![acceptor.get_local_address().unwrap().to_string()];
         let peers = Peers::new(&DealerOptions {
             group_count: 24,
+            // The benchmark also runs release 0.1.0.
+            max_payload_bytes: Default::default(),
             coordinator_count: 1,
             gateway_count: 1,
             addresses: Addresses {
