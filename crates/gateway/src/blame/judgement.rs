@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use frostproof_evidence::{PackageJudge, ProvenInvalid, Verdict, verify_header};
-use frostproof_protocol::{Group, Manifest, PublicKey, Transcript};
+use frostproof_protocol::{Group, Manifest, PayloadLimit, PublicKey, Transcript};
 use frostproof_store::CaseKey;
 
 use super::transcripts::PendingAcknowledgement;
@@ -43,7 +43,17 @@ impl Judgement {
         } = &self.transcript;
         let is_header_valid = verify_header(&self.manifest, header, package).is_ok();
         let (mut convictions, mut judged_count) = (Vec::new(), 0);
-        if is_header_valid && let Ok(judge) = PackageJudge::new(&self.group, package) {
+        // Members that cannot receive a bundle would sign nothing after their next start. Every
+        // release supports the default limit.
+        let max_bytes = self
+            .group
+            .max_payload_bytes
+            .max(PayloadLimit::default())
+            .get_frame_bytes();
+        if is_header_valid
+            && package.message.len() <= max_bytes
+            && let Ok(judge) = PackageJudge::new(&self.group, package)
+        {
             for envelope in envelopes {
                 judged_count += 1;
                 let Verdict::Invalid(conviction) = judge.judge(envelope) else {

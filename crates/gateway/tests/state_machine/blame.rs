@@ -69,6 +69,16 @@ fn get_exclusion_count(harness: &Harness) -> usize {
 }
 
 #[test]
+fn message_beyond_the_payload_limit_of_its_group_opens_no_case() {
+    let mut harness = Harness::new();
+    for (message_bytes, expected_case_count) in [(5 << 20, 0), (1 << 20, 1)] {
+        let round = create_round(&harness, &vec![0; message_bytes], message_bytes as u64);
+        submit_transcript(&mut harness, &round, &round.create_invalid_proof(0));
+        assert_eq!(harness.reader.get_open_case_count(), expected_case_count);
+    }
+}
+
+#[test]
 fn exclusion_needs_six_distinct_accusers_and_survives_a_leader_change() {
     let mut harness = Harness::new();
     let round = create_round(&harness, b"m", 0);
