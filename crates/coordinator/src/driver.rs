@@ -31,7 +31,7 @@ const JOB_CHUNK_COST: Cost = 8 * ROUND_COST;
 const MAX_SIGNER_FRAME_BYTES: usize = 128 << 10;
 
 /// Runs a coordinator until SIGTERM or SIGINT. SIGHUP reloads the manifest.
-pub fn run(config: Config, hooks: impl Hooks) -> anyhow::Result<()> {
+pub fn run(config: Config, hooks: impl Hooks<Coordinator>) -> anyhow::Result<()> {
     init_logging(&config.log);
     config.scheduling.validate()?;
     disable_core_dumps().context("cannot disable core dumps")?;
@@ -53,7 +53,7 @@ pub fn run(config: Config, hooks: impl Hooks) -> anyhow::Result<()> {
     runtime.block_on(runtime.spawn(serve(config, hooks)))?
 }
 
-async fn serve(config: Config, hooks: impl Hooks) -> anyhow::Result<()> {
+async fn serve(config: Config, hooks: impl Hooks<Coordinator>) -> anyhow::Result<()> {
     let mut shutdown = std::pin::pin!(wait_for_shutdown());
     let reload_signal = ReloadSignal::install();
     let vm_generation = VmGeneration::open(config.vmclock_device.as_deref())?;
@@ -222,7 +222,7 @@ struct Driver<H> {
     vm_generation: VmGeneration,
 }
 
-impl<H: Hooks> Driver<H> {
+impl<H: Hooks<Coordinator>> Driver<H> {
     fn get_time(&self) -> Duration {
         self.started_at.elapsed()
     }

@@ -27,7 +27,8 @@ mod tests;
 
 pub use config::{Config, ExtraSets, SchedulingConfig};
 pub use driver::run;
-pub use hooks::{HookContext, HookedCoordinator, Hooks, NoHooks};
+pub use frostproof_node::{Hooks, NoHooks};
+pub use hooks::HookedCoordinator;
 pub use job::{Job, JobResult};
 pub use machine::Coordinator;
 pub use message::{AttemptKind, Event, Input, Output};

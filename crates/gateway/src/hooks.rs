@@ -1,22 +1,15 @@
-//! The extension point through which a test harness observes a gateway.
+//! What passes through a gateway's hooks.
 
-use std::sync::Arc;
+use std::convert::Infallible;
 
-use frostproof_transport::{Connector, TcpConnector};
+use frostproof_node::StateMachine;
 
-use crate::Output;
+use crate::{Gateway, Output};
 
-pub trait Hooks: Send + 'static {
-    /// Called before the driver performs `output`.
-    fn handle_output(&mut self, _output: &Output) {}
-
-    /// Returns the connector for the links to the other gateways.
-    fn get_connector(&self) -> Arc<dyn Connector> {
-        Arc::new(TcpConnector)
-    }
+/// A gateway has no adversary, so its hooks get neither inputs nor timers.
+impl StateMachine for Gateway {
+    type Time = ();
+    type Input = Infallible;
+    type Output = Output;
+    type Cause<'a> = ();
 }
-
-/// The production hooks.
-pub struct NoHooks;
-
-impl Hooks for NoHooks {}

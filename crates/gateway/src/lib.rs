@@ -24,8 +24,8 @@ pub use driver::{
     BackupSummary, declare_lost, import_commands, initialize, initialize_with_token,
     recover_admin_token, restore_backup, run, write_backup,
 };
+pub use frostproof_node::{Hooks, NoHooks};
 pub use gateway::Gateway;
 pub use handover::{REACHABILITY_INTERVAL, Reachability};
-pub use hooks::{Hooks, NoHooks};
 pub use metrics::Metrics;
 pub use verification::{Verdict, Verification};

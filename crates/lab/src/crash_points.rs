@@ -6,6 +6,8 @@
 use std::{fs, path::PathBuf};
 
 use frostproof_coordinator::{Input, Output};
+use frostproof_gateway::Gateway;
+use frostproof_node::{Actions, Hooks};
 use frostproof_protocol::{
     PublicKey,
     wire::{
@@ -109,14 +111,20 @@ impl Interceptor<CoordinatorRole> for CrashPoints {
     }
 }
 
-impl frostproof_gateway::Hooks for CrashPoints {
-    fn handle_output(&mut self, output: &frostproof_gateway::Output) {
+impl Hooks<Gateway> for CrashPoints {
+    fn intercept_output(
+        &mut self,
+        (): (),
+        output: frostproof_gateway::Output,
+        (): (),
+        actions: &mut Actions<Gateway>,
+    ) {
         use frostproof_gateway::{
             Document,
             Output::{Propose, SendDocument, SendToCoordinator},
         };
 
-        let name = match output {
+        let name = match &output {
             SendToCoordinator(_, GatewayToCoordinator::Leader { .. }) => Some("announce_term"),
             SendToCoordinator(_, GatewayToCoordinator::Dispatch(_)) => Some("send_dispatch"),
             SendDocument(_, Document::Case(_)) => Some("send_case"),
@@ -131,5 +139,6 @@ impl frostproof_gateway::Hooks for CrashPoints {
             _ => None,
         };
         self.crash_if_armed("gateway", name);
+        actions.outputs.push_back(output);
     }
 }

@@ -88,19 +88,7 @@ pub struct NodeArguments {
 /// An honest node on delayed or faulty links.
 struct ConnectorHooks(Arc<dyn Connector>);
 
-impl frostproof_signer::Hooks for ConnectorHooks {
-    fn get_connector(&self) -> Arc<dyn Connector> {
-        self.0.clone()
-    }
-}
-
-impl frostproof_coordinator::Hooks for ConnectorHooks {
-    fn get_connector(&self) -> Arc<dyn Connector> {
-        self.0.clone()
-    }
-}
-
-impl frostproof_gateway::Hooks for ConnectorHooks {
+impl<M: frostproof_node::StateMachine> frostproof_node::Hooks<M> for ConnectorHooks {
     fn get_connector(&self) -> Arc<dyn Connector> {
         self.0.clone()
     }

@@ -8,6 +8,7 @@ mod clock;
 mod config;
 mod data_directory;
 mod dialers;
+mod hooks;
 mod link_table;
 mod logging;
 mod metrics;
@@ -22,6 +23,7 @@ pub use data_directory::{
     DataDirectoryLock, create_directory, get_free_disk_bytes, lock_data_directory,
 };
 pub use dialers::Dialers;
+pub use hooks::{Actions, Hooks, NoHooks, StateMachine};
 pub use link_table::{EncodedMessage, LinkTable, PeerEvent};
 pub use logging::{LogConfig, LogFormat, LogLevel, init_logging};
 pub use metrics::{METRICS_CONTENT_TYPE, MetricsServer, encode_metrics, serve_metrics};

@@ -17,7 +17,8 @@ mod policy;
 
 pub use config::{Config, Limits};
 pub use driver::run;
-pub use hooks::{Actions, Hooks, Incoming, NoHooks, Outgoing, SignedRound};
+pub use frostproof_node::{Actions, Hooks, NoHooks};
+pub use hooks::{Cause, Incoming, Outgoing, SignedRound};
 pub use keyring::{Keyring, KeyringError};
 pub use machine::{
     BundleOperation, Output, Signer, SignerOptions, Time, VerificationJob, VerificationResult,

@@ -2,7 +2,7 @@
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
-use frostproof_node::{EncodedMessage, LinkTable, PeerEvent, get_unix_ms};
+use frostproof_node::{Actions, EncodedMessage, LinkTable, PeerEvent, get_unix_ms};
 use frostproof_protocol::{
     Manifest, PublicKey,
     wire::{decode_message, encode_message},
@@ -44,6 +44,7 @@ pub(super) struct DriverInputs<H> {
 pub(super) struct LeaderDriver<H> {
     inputs: DriverInputs<H>,
     links: LinkTable,
+    actions: Actions<Gateway>,
     gateway: Gateway,
     store_events: UnboundedReceiver<StoreEvent>,
     term: Option<Term>,
@@ -76,11 +77,12 @@ fn create_ticker(period: Duration) -> Interval {
     ticker
 }
 
-impl<H: Hooks> LeaderDriver<H> {
+impl<H: Hooks<Gateway>> LeaderDriver<H> {
     pub(super) fn new(inputs: DriverInputs<H>) -> Self {
         let links = LinkTable::default();
         let (gateway, store_events) = inputs.create_standby(&links);
         Self {
+            actions: Actions::default(),
             inputs,
             links,
             gateway,
@@ -293,15 +295,22 @@ impl<H: Hooks> LeaderDriver<H> {
         }
     }
 
+    fn poll_output(&mut self) -> Option<Output> {
+        while self.actions.outputs.is_empty() {
+            let output = self.gateway.poll_output()?;
+            (self.inputs.hooks).intercept_output((), output, (), &mut self.actions);
+        }
+        self.actions.outputs.pop_front()
+    }
+
     /// Returns whether more outputs may be waiting.
     fn perform_outputs(&mut self) -> bool {
         let mut output_count = 0;
         while output_count < MAX_OUTPUTS_PER_PASS
-            && let Some(output) = self.gateway.poll_output()
+            && let Some(output) = self.poll_output()
             && let Some(term) = &mut self.term
         {
             output_count += 1;
-            self.inputs.hooks.handle_output(&output);
             match output {
                 Output::SendToCoordinator(peer, message) => self
                     .links

@@ -38,14 +38,14 @@ use self::{
     link_events::create_link_channels,
     setup::{STATE_DIRECTORY_NAME, list_peers, load_gateway_manifest, load_replica_config},
 };
-use crate::{Config, Hooks, Metrics, dispatch::MAX_CREDIT_BYTES};
+use crate::{Config, Gateway, Hooks, Metrics, dispatch::MAX_CREDIT_BYTES};
 
 const MAX_DEFAULT_WORKER_THREADS: NonZeroUsize = NonZeroUsize::new(8).unwrap();
 /// One more than blame uses.
 const MIN_VERIFICATION_THREADS: usize = 4;
 
 /// Runs a gateway until SIGTERM or SIGINT. SIGHUP reloads the manifest and the HTTPS certificate.
-pub fn run(config: Config, hooks: impl Hooks) -> anyhow::Result<()> {
+pub fn run(config: Config, hooks: impl Hooks<Gateway>) -> anyhow::Result<()> {
     init_logging(&config.log);
     disable_core_dumps().context("cannot disable core dumps")?;
     raise_open_file_limit().context("cannot raise the open file limit")?;
@@ -71,7 +71,11 @@ pub fn run(config: Config, hooks: impl Hooks) -> anyhow::Result<()> {
     runtime.block_on(serve(config, hooks, driver_runtime.handle()))
 }
 
-async fn serve(config: Config, hooks: impl Hooks, driver_runtime: &Handle) -> anyhow::Result<()> {
+async fn serve(
+    config: Config,
+    hooks: impl Hooks<Gateway>,
+    driver_runtime: &Handle,
+) -> anyhow::Result<()> {
     let mut shutdown = pin!(wait_for_shutdown());
     let mut reload_signal = ReloadSignal::install();
     let node_key = load_signing_key(&config.key_file)?;

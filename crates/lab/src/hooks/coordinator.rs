@@ -3,8 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
-use frostproof_coordinator::{HookContext as MachineContext, Hooks, Input, Output};
-use frostproof_protocol::get_public_key;
+use frostproof_coordinator::{Coordinator, Input, Output};
+use frostproof_node::{Actions, Hooks};
+use frostproof_protocol::{Manifest, PublicKey, get_public_key};
 use frostproof_transport::Connector;
 
 use super::{Chain, Effect, HookContext, Role, Time, recorder};
@@ -29,56 +30,63 @@ impl Chain<CoordinatorRole> {
         Time { monotonic, unix_ms }
     }
 
-    fn apply_effects(&mut self, machine: &mut MachineContext<'_>) {
-        let now = self.get_time(machine.now);
+    fn apply_effects(&mut self, now: Duration, actions: &mut Actions<Coordinator>) {
+        let now = self.get_time(now);
         while let Some((_, effect)) = self.poll_effect(now) {
             match effect {
-                Effect::Deliver(input) => machine.deliver_input(input),
-                Effect::Send(output) => machine.send_output(output),
+                Effect::Deliver(input) => actions.inputs.push_back(input),
+                Effect::Send(output) => actions.outputs.push_back(output),
             }
         }
     }
 }
 
-impl Hooks for Chain<CoordinatorRole> {
-    fn intercept_input(&mut self, machine: &mut MachineContext<'_>, input: Input) {
-        let peer = match &input {
-            Input::Connected(peer) | Input::Disconnected(peer) => {
-                self.drop_delayed_effects(*peer);
-                *peer
-            }
-            Input::Signer(peer, _) | Input::Gateway(peer, _) => *peer,
-        };
+impl Hooks<Coordinator> for Chain<CoordinatorRole> {
+    fn intercept_input(&mut self, now: Duration, input: Input, actions: &mut Actions<Coordinator>) {
+        let (Input::Connected(peer)
+        | Input::Disconnected(peer)
+        | Input::Signer(peer, _)
+        | Input::Gateway(peer, _)) = input;
         self.push_effect(peer, Effect::Deliver(input));
-        self.apply_effects(machine);
+        self.apply_effects(now, actions);
     }
 
-    fn intercept_output(&mut self, machine: &mut MachineContext<'_>, output: Output) {
+    fn intercept_output(
+        &mut self,
+        now: Duration,
+        output: Output,
+        manifest: &Manifest,
+        actions: &mut Actions<Coordinator>,
+    ) {
         let peer = match &output {
             Output::Event(event) => {
                 if self.context.is_recording {
-                    let now = self.get_time(machine.now);
-                    recorder::record_event(&self.context, machine.manifest, now, event);
+                    let now = self.get_time(now);
+                    recorder::record_event(&self.context, manifest, now, event);
                 }
-                return machine.send_output(output);
+                return actions.outputs.push_back(output);
             }
             Output::Gateway(peer, _) | Output::CloseLink(peer) => *peer,
             Output::Signers(peers, _) => match peers[..] {
                 [peer] => peer,
-                _ => get_public_key(machine.key),
+                _ => get_public_key(&self.context.key),
             },
         };
         self.push_effect(peer, Effect::Send(output));
-        self.apply_effects(machine);
+        self.apply_effects(now, actions);
+    }
+
+    fn observe_disconnect(&mut self, peer: PublicKey) {
+        self.drop_delayed_effects(peer);
     }
 
     fn get_next_timeout(&self) -> Option<Duration> {
         self.get_next_deadline()
     }
 
-    fn handle_timeout(&mut self, machine: &mut MachineContext<'_>) {
-        self.expire_timers(self.get_time(machine.now));
-        self.apply_effects(machine);
+    fn handle_timeout(&mut self, now: Duration, actions: &mut Actions<Coordinator>) {
+        self.expire_timers(self.get_time(now));
+        self.apply_effects(now, actions);
     }
 
     fn get_connector(&self) -> Arc<dyn Connector> {

@@ -4,11 +4,11 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
 use frostproof_protocol::{
-    Case, CommitmentPackage, Group, Hash, PackageCommitment, PublicKey, RoundHeader, ShareEnvelope,
+    CommitmentPackage, Group, Hash, PackageCommitment, PublicKey, RoundHeader, ShareEnvelope,
     Signed,
-    wire::{CaseAnswer, RoundOutcome, SignerToCoordinator},
+    wire::{RoundOutcome, SignerToCoordinator, SignerToGateway},
 };
-use frostproof_signer::{Actions, Hooks, Incoming, Outgoing, SignedRound};
+use frostproof_signer::{Actions, Cause, Hooks, Incoming, Outgoing, Output, Signer};
 use frostproof_transport::Connector;
 
 use super::{Chain, Effect, HookContext, Role, Time, recorder};
@@ -70,40 +70,55 @@ impl Chain<SignerRole> {
         Ok(chain)
     }
 
-    fn apply_effects(&mut self, now: Time, actions: &mut Actions) {
+    fn apply_effects(&mut self, now: Time, actions: &mut Actions<Signer>) {
         while let Some((peer, effect)) = self.poll_effect(now) {
             match effect {
-                Effect::Deliver(message) => actions.deliver(peer, message),
-                Effect::Send(packet) => actions.send(peer, packet.message),
+                Effect::Deliver(message) => actions.inputs.push_back((peer, message)),
+                Effect::Send(packet) => actions.outputs.push_back(Output::Send {
+                    peer,
+                    message: packet.message,
+                }),
             }
         }
     }
 }
 
-impl Hooks for Chain<SignerRole> {
+impl Hooks<Signer> for Chain<SignerRole> {
     fn get_connector(&self) -> Arc<dyn Connector> {
         self.context.connector.clone()
     }
 
-    fn intercept_incoming(
+    fn intercept_input(
         &mut self,
         now: Time,
-        peer: PublicKey,
-        message: Incoming,
-        actions: &mut Actions,
+        (peer, message): (PublicKey, Incoming),
+        actions: &mut Actions<Signer>,
     ) {
         self.push_effect(peer, Effect::Deliver(message));
         self.apply_effects(now, actions);
     }
 
-    fn intercept_outgoing(
+    fn intercept_output(
         &mut self,
         now: Time,
-        peer: PublicKey,
-        message: Outgoing,
-        round: Option<SignedRound<'_>>,
-        actions: &mut Actions,
+        output: Output,
+        cause: Option<Cause<'_>>,
+        actions: &mut Actions<Signer>,
     ) {
+        let Output::Send { peer, message } = output else {
+            return actions.outputs.push_back(output);
+        };
+        let round = match (cause, &message) {
+            (Some(Cause::Round(round)), _) => Some(round),
+            (
+                Some(Cause::Case(case)),
+                Outgoing::Gateway(SignerToGateway::CaseAnswer { answer, .. }),
+            ) if self.context.is_recording => {
+                recorder::record_case(&self.context, now, case, answer);
+                None
+            }
+            _ => None,
+        };
         let round = round.map(|round| EnvelopeRound {
             group: round.group.clone(),
             statement_hash: round.statement_hash,
@@ -116,13 +131,7 @@ impl Hooks for Chain<SignerRole> {
         self.apply_effects(now, actions);
     }
 
-    fn observe_case(&mut self, now: Time, case: &Case, answer: &CaseAnswer) {
-        if self.context.is_recording {
-            recorder::record_case(&self.context, now, case, answer);
-        }
-    }
-
-    fn observe_disconnect(&mut self, _now: Time, peer: PublicKey) {
+    fn observe_disconnect(&mut self, peer: PublicKey) {
         self.drop_delayed_effects(peer);
     }
 
@@ -130,7 +139,7 @@ impl Hooks for Chain<SignerRole> {
         self.get_next_deadline()
     }
 
-    fn handle_timeout(&mut self, now: Time, actions: &mut Actions) {
+    fn handle_timeout(&mut self, now: Time, actions: &mut Actions<Signer>) {
         self.expire_timers(now);
         self.apply_effects(now, actions);
     }

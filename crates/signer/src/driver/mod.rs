@@ -36,7 +36,7 @@ use crate::{
 const EVENT_CHANNEL_CAPACITY: usize = 256;
 
 /// Runs a signer until SIGTERM or SIGINT. SIGHUP reloads the manifest, shares, approvals and policy.
-pub fn run(config: Config, hooks: impl Hooks) -> anyhow::Result<()> {
+pub fn run(config: Config, hooks: impl Hooks<Signer>) -> anyhow::Result<()> {
     init_logging(&config.log);
     config.validate()?;
     disable_core_dumps().context("cannot disable core dumps")?;
@@ -50,7 +50,7 @@ pub fn run(config: Config, hooks: impl Hooks) -> anyhow::Result<()> {
     result?
 }
 
-async fn serve(config: Config, hooks: Box<dyn Hooks>) -> anyhow::Result<()> {
+async fn serve(config: Config, hooks: Box<dyn Hooks<Signer>>) -> anyhow::Result<()> {
     let shutdown = wait_for_shutdown();
     let reload_signal = ReloadSignal::install();
     let vm_generation = VmGeneration::open(config.vmclock_device.as_deref())?;

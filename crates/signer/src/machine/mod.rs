@@ -47,7 +47,7 @@ pub use self::{
     stored_bundles::BundleOperation,
 };
 use crate::{
-    Actions, Hooks, Incoming, Keyring, Limits, Metrics, Outgoing, Policy, PolicyQuery,
+    Actions, Cause, Hooks, Incoming, Keyring, Limits, Metrics, Outgoing, Policy, PolicyQuery,
     audit::Record,
 };
 
@@ -121,8 +121,8 @@ pub struct Signer {
     policy: Policy,
     metrics: Metrics,
     thread_pool: Option<ThreadPool>,
-    hooks: Box<dyn Hooks>,
-    actions: Actions,
+    hooks: Box<dyn Hooks<Signer>>,
+    actions: Actions<Self>,
     now: Time,
     flush_deadline: Option<Duration>,
 
@@ -156,7 +156,7 @@ impl Signer {
         keyring: Keyring,
         options: SignerOptions,
         rng: Box<dyn CryptoRng + Send>,
-        hooks: Box<dyn Hooks>,
+        hooks: Box<dyn Hooks<Signer>>,
     ) -> Self {
         let mut signer = Self {
             nonce_source: NonceSource::new(&keyring.operator_key, rng, &options.limits),
@@ -211,7 +211,7 @@ impl Signer {
         self.advance_time(now);
         self.end_link(&peer);
         self.gateway_terms.remove(&peer);
-        self.hooks.observe_disconnect(now, peer);
+        self.hooks.observe_disconnect(peer);
         self.update_gauges();
     }
 
@@ -219,7 +219,7 @@ impl Signer {
     pub fn handle_message(&mut self, now: Time, peer: PublicKey, message: Incoming) {
         self.advance_time(now);
         self.hooks
-            .intercept_incoming(now, peer, message, &mut self.actions);
+            .intercept_input(now, (peer, message), &mut self.actions);
         self.process_deliveries();
     }
 
@@ -279,7 +279,7 @@ impl Signer {
     /// Returns the monotonic time of the next [`Signer::handle_timeout`] call. It is never earlier
     /// than the time of the last input.
     pub fn get_next_timeout(&self) -> Option<Duration> {
-        if self.has_link_work() || !self.actions.deliveries.is_empty() {
+        if self.has_link_work() || !self.actions.inputs.is_empty() {
             return Some(self.now.monotonic);
         }
         let deadlines = [
@@ -343,8 +343,8 @@ impl Signer {
 
     fn process_deliveries(&mut self) {
         // Deliveries that hooks add meanwhile wait for the next call.
-        for _ in 0..self.actions.deliveries.len() {
-            match self.actions.deliveries.pop_front() {
+        for _ in 0..self.actions.inputs.len() {
+            match self.actions.inputs.pop_front() {
                 Some((peer, Incoming::Coordinator(message))) => {
                     self.handle_coordinator_message(peer, message);
                 }
@@ -365,17 +365,18 @@ impl Signer {
         Some(*leader)
     }
 
+    fn send_message(&mut self, peer: PublicKey, message: Outgoing, cause: Option<Cause<'_>>) {
+        let output = Output::Send { peer, message };
+        (self.hooks).intercept_output(self.now, output, cause, &mut self.actions);
+    }
+
     fn send_to_coordinator(&mut self, peer: PublicKey, message: SignerToCoordinator) {
-        let message = Outgoing::Coordinator(message);
-        self.hooks
-            .intercept_outgoing(self.now, peer, message, None, &mut self.actions);
+        self.send_message(peer, Outgoing::Coordinator(message), None);
     }
 
     fn send_to_leader(&mut self, message: SignerToGateway) {
         if let Some(leader) = self.get_leader() {
-            let message = Outgoing::Gateway(message);
-            self.hooks
-                .intercept_outgoing(self.now, leader, message, None, &mut self.actions);
+            self.send_message(leader, Outgoing::Gateway(message), None);
         }
     }
 

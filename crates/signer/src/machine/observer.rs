@@ -13,7 +13,7 @@ use frostproof_protocol::{
 };
 
 use super::{Ban, FLUSH_DELAY, Output, Signer};
-use crate::audit::Event;
+use crate::{Cause, Outgoing, audit::Event};
 
 impl Signer {
     pub(super) fn handle_gateway_message(&mut self, peer: PublicKey, message: GatewayToSigner) {
@@ -30,8 +30,11 @@ impl Signer {
             GatewayToSigner::Case(case) => {
                 let case_id = case.proof.compute_hash();
                 let answer = self.answer_case(case_id, &case);
-                self.hooks.observe_case(self.now, &case, &answer);
-                self.send_to_leader(SignerToGateway::CaseAnswer { case_id, answer });
+                if let Some(leader) = self.get_leader() {
+                    let message =
+                        Outgoing::Gateway(SignerToGateway::CaseAnswer { case_id, answer });
+                    self.send_message(leader, message, Some(Cause::Case(&case)));
+                }
             }
         }
     }

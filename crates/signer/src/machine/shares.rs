@@ -15,7 +15,7 @@ use super::{
     envelope::create_envelope,
     verification::{AuthorizedStatement, RoundBatch, VerifiedRound},
 };
-use crate::{Outgoing, SignedRound};
+use crate::{Cause, Outgoing, SignedRound};
 
 struct ApprovedRound {
     statement: Arc<AuthorizedStatement>,
@@ -172,6 +172,6 @@ impl Signer {
             outcome,
             replacement,
         });
-        (self.hooks).intercept_outgoing(self.now, peer, reply, signed_round, &mut self.actions);
+        self.send_message(peer, reply, signed_round.map(Cause::Round));
     }
 }

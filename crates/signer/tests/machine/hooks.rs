@@ -2,28 +2,27 @@
 
 use std::{sync::mpsc, time::Duration};
 
-use frostproof_protocol::{Canonical, Hash, PublicKey};
-use frostproof_signer::{Actions, Hooks, Outgoing, SignedRound, Time};
+use frostproof_protocol::{Canonical, Hash};
+use frostproof_signer::{Actions, Cause, Hooks, Output, Signer, Time};
 
 use super::*;
 
 /// Reports the package hash of each envelope, and delays the envelope by one second.
 struct DelayingRecorder {
     package_hashes: mpsc::Sender<Hash>,
-    delayed: Option<(Duration, PublicKey, Outgoing)>,
+    delayed: Option<(Duration, Output)>,
 }
 
-impl Hooks for DelayingRecorder {
-    fn intercept_outgoing(
+impl Hooks<Signer> for DelayingRecorder {
+    fn intercept_output(
         &mut self,
         now: Time,
-        peer: PublicKey,
-        message: Outgoing,
-        round: Option<SignedRound<'_>>,
-        actions: &mut Actions,
+        output: Output,
+        cause: Option<Cause<'_>>,
+        actions: &mut Actions<Signer>,
     ) {
-        let Some(round) = round else {
-            return actions.send(peer, message);
+        let Some(Cause::Round(round)) = cause else {
+            return actions.outputs.push_back(output);
         };
         assert_eq!(
             round.commitment.identifier,
@@ -32,16 +31,15 @@ impl Hooks for DelayingRecorder {
         self.package_hashes
             .send(round.package.compute_hash())
             .unwrap();
-        self.delayed = Some((now.monotonic + Duration::from_secs(1), peer, message));
+        self.delayed = Some((now.monotonic + Duration::from_secs(1), output));
     }
 
     fn get_next_timeout(&self) -> Option<Duration> {
         self.delayed.as_ref().map(|delayed| delayed.0)
     }
 
-    fn handle_timeout(&mut self, _now: Time, actions: &mut Actions) {
-        let (_, peer, message) = self.delayed.take().unwrap();
-        actions.send(peer, message);
+    fn handle_timeout(&mut self, _now: Time, actions: &mut Actions<Signer>) {
+        actions.outputs.push_back(self.delayed.take().unwrap().1);
     }
 }
 
