@@ -3,7 +3,6 @@
 use std::any::Any;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -133,7 +132,6 @@ struct SharedApplier {
     /// The newest state that is known to be durable.
     persisted: Mutex<Option<AppliedState>>,
     apply_timer: StallTimer,
-    applied_command_count: AtomicU64,
 }
 
 #[derive(Clone)]
@@ -147,7 +145,6 @@ impl Applier {
             machine: Mutex::new(Box::new(machine)),
             persisted: Mutex::default(),
             apply_timer: StallTimer::default(),
-            applied_command_count: AtomicU64::default(),
         })))
     }
 
@@ -158,11 +155,6 @@ impl Applier {
     /// Returns the age of the running call of [`StateMachine::apply`], or zero.
     pub fn get_stall_time(&self) -> Duration {
         self.0.apply_timer.get_elapsed()
-    }
-
-    /// Counts from the start of this replica.
-    pub fn get_applied_command_count(&self) -> u64 {
-        self.0.applied_command_count.load(Ordering::Relaxed)
     }
 
     pub fn get_applied_log_id(&self) -> Option<LogId> {
@@ -309,7 +301,6 @@ impl Applier {
             );
             return Err(io::Error::other(message));
         }
-        (self.0.applied_command_count).fetch_add(commands.len() as u64, Ordering::Relaxed);
         self.0.applied.send_replace(Some(state));
         let mut responses = responses.into_iter();
         Ok(command_counts

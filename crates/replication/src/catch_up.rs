@@ -5,9 +5,10 @@
 
 use std::io;
 
+use crate::error::CallError;
 use crate::log::{ENTRY_BATCH_BYTES, LogStore, Record};
 use crate::node::Node;
-use crate::rpc::{CallError, FetchResponse, PeerClient, Request, Response};
+use crate::rpc::{FetchResponse, PeerClient, Request, Response};
 use crate::snapshot_transfer::download_snapshot;
 use crate::storage::Storage;
 use crate::types::{ClusterIdentity, Entry, LogId, get_next_index};

@@ -1,7 +1,9 @@
-//! The errors of the public interface.
+//! The errors of the public interface, and of calls between replicas.
 
 use std::io;
 use std::path::PathBuf;
+
+use tokio::sync::mpsc::error::TrySendError;
 
 /// Why a replica cannot be created or started, or why it stopped.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -61,3 +63,35 @@ pub enum ProposeError {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the read barrier failed: {0}")]
 pub struct ReadBarrierError(pub String);
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub(crate) enum CallError {
+    /// The request had no effect.
+    #[error("{0}")]
+    Rejected(String),
+    /// The request may have had an effect.
+    #[error("{0}")]
+    Failed(String),
+}
+
+impl CallError {
+    pub fn from_unexpected_response() -> Self {
+        Self::Failed("the response type does not match the request".to_owned())
+    }
+}
+
+impl From<io::Error> for CallError {
+    fn from(error: io::Error) -> Self {
+        Self::Failed(error.to_string())
+    }
+}
+
+pub(crate) const STOPPED_CAUSE: &str = "the replica has stopped";
+
+pub(crate) fn describe_send_error<T>(error: &TrySendError<T>) -> String {
+    match error {
+        TrySendError::Full(_) => "the queue is full",
+        TrySendError::Closed(_) => STOPPED_CAUSE,
+    }
+    .to_owned()
+}

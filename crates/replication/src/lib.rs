@@ -6,10 +6,11 @@
 
 mod applier;
 mod blocking;
+mod byte_window;
 mod catch_up;
+mod commit;
 mod compaction;
 mod config;
-mod cpu_contention;
 mod error;
 mod failover;
 mod gate;
@@ -22,13 +23,15 @@ mod membership;
 mod membership_change;
 mod node;
 mod operator;
-mod pacer;
 mod peer_table;
+mod proposal_queue;
 mod proposals;
+mod raft_network;
 mod read_barrier;
 mod replica;
 mod restore;
 mod rpc;
+mod server;
 mod snapshot_transfer;
 mod stall_timer;
 mod state_machine;
@@ -36,16 +39,17 @@ mod status;
 mod storage;
 #[cfg(test)]
 mod storage_contract_tests;
+mod tasks;
 mod types;
 
 pub use config::{Peer, ReplicaConfig, ReplicaSettings};
 pub use error::{Error, ProposeError, ReadBarrierError};
 pub use import::import_commands;
 pub use operator::{OperatorClient, OperatorError};
-pub use proposals::MAX_COMMAND_BYTES;
 pub use replica::Replica;
 pub use restore::restore;
 pub use rpc::messages::FEATURE_VERSION;
 pub use state_machine::{AppliedPosition, SnapshotSink, SnapshotSource, StateMachine};
 pub use status::{GateState, Status};
 pub use storage::initialize;
+pub use types::MAX_COMMAND_BYTES;

@@ -10,7 +10,8 @@ use frostproof_transport::TcpConnector;
 use tokio::sync::{mpsc, watch};
 
 use crate::ReplicaSettings;
-use crate::rpc::{CallError, OperatorRequest, PeerConnection, PeerDialer, Request, Response};
+use crate::error::CallError;
+use crate::rpc::{OperatorRequest, PeerConnection, PeerDialer, Request, Response};
 use crate::snapshot_transfer::forward_chunks;
 
 #[derive(Debug, thiserror::Error)]

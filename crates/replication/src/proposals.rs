@@ -1,147 +1,126 @@
-//! Batches concurrent proposals into log entries, and sends each batch to the leader.
+//! Batches concurrent proposals into log entries (`journal/commit-batching.md`).
 
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use openraft::errors::{ClientWriteError, RaftError};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::applier::Raft;
-use crate::cpu_contention::ContentionMonitor;
-use crate::log::ENTRY_BATCH_BYTES;
+use crate::byte_window::ByteWindow;
+use crate::commit::{commit_commands, commit_locally};
+use crate::error::CallError;
 use crate::node::Node;
-use crate::pacer::Pacer;
-use crate::replica::{STOPPED_CAUSE, describe_send_error};
-use crate::rpc::{AppliedBatch, CallError, Request, Response};
-use crate::types::CommandBatch;
+use crate::proposal_queue::{MAX_QUEUED_PROPOSALS, Proposal, submit_proposal};
+use crate::rpc::AppliedBatch;
+use crate::types::{COMMAND_OVERHEAD_BYTES, CommandBatch, LARGE_COMMAND_BYTES, has_large_command};
 
-/// The largest command that `Replica::propose` accepts.
-pub const MAX_COMMAND_BYTES: usize = 9 << 20;
-
-pub(crate) const MAX_QUEUED_PROPOSALS: usize = 65_536;
-
-const MAX_BATCH_COMMAND_COUNT: usize = 1024;
-
-/// A follower's batch is in flight for two round trips and a pause of the leader's pacer. This many
-/// cover 64 ms at one batch per millisecond.
+/// A batch starts when the earlier ones are committed, or after this fraction of a commit's usual
+/// duration. Batching thus adds an eighth of that duration to the average proposal.
+const BATCHES_PER_COMMIT: u32 = 4;
+/// Reached only by full batches, which start at once, and while no commit completes.
 const MAX_BATCHES_IN_FLIGHT: usize = 64;
-
-/// Commands that are committed together, in one entry.
-pub(crate) struct Proposal {
-    pub commands: Vec<Bytes>,
-    pub deadline: Instant,
-    pub response: oneshot::Sender<Result<AppliedBatch, CallError>>,
-}
-
-/// Queues `commands` and waits until they are committed.
-pub(crate) async fn submit_proposal(
-    queue: &mpsc::Sender<Proposal>,
-    commands: Vec<Bytes>,
-    request_timeout: Duration,
-) -> Result<AppliedBatch, CallError> {
-    let (response, receiver) = oneshot::channel();
-    let proposal = Proposal {
-        commands,
-        deadline: Instant::now() + request_timeout,
-        response,
-    };
-    (queue.try_send(proposal)).map_err(|error| CallError::Rejected(describe_send_error(&error)))?;
-    (receiver.await).unwrap_or_else(|_| Err(CallError::Failed(STOPPED_CAUSE.to_owned())))
-}
+/// Once a large command is on its way, it has this many times `request_timeout`. Giving up would
+/// waste its transfer, and its caller would send it again.
+const LARGE_TIMEOUT_FACTOR: u32 = 4;
 
 /// Adds a follower's batch to the leader's own proposals, so that they share commits.
 pub(crate) async fn commit_forwarded_batch(
     node: &Node,
+    raft: &Raft,
     batch: CommandBatch,
 ) -> Result<AppliedBatch, CallError> {
-    let queue = (node.proposals.upgrade().filter(|_| is_leader(node)))
+    // Not from the status: followers learn of a new leader before their acknowledgements reach it.
+    let queue = (node.proposals.upgrade().filter(|_| raft.is_leader()))
         .ok_or_else(|| CallError::Rejected("the replica is not the leader".to_owned()))?;
+    if has_large_command(&batch.0) {
+        // It has passed its own replica's window, and must not wait behind the leader's backlog.
+        return commit_locally(node, raft, batch).await;
+    }
     let commands = Arc::unwrap_or_clone(batch.0);
     submit_proposal(&queue, commands, node.config.settings.request_timeout).await
 }
 
-fn is_leader(node: &Node) -> bool {
-    // Not from the status: followers learn of a new leader before their acknowledgements reach it.
-    node.raft.get().is_some_and(Raft::is_leader)
-}
-
 /// Returns when `queue` is closed and every proposal has its result.
 pub(crate) async fn commit_proposals(node: &Node, mut queue: mpsc::Receiver<Proposal>) {
-    let mut batches = FuturesUnordered::new();
-    let mut pacer = Pacer::new(Instant::now());
-    let mut contention = ContentionMonitor::new(Instant::now());
+    let large_window = ByteWindow::new();
+    let (mut batches, mut large_proposals) = (FuturesUnordered::new(), FuturesUnordered::new());
+    let mut commit_duration = Duration::ZERO;
     let mut timer = pin!(sleep_until(Instant::now()));
     let mut is_paused = false;
     loop {
+        let has_capacity =
+            batches.len() < MAX_BATCHES_IN_FLIGHT && large_proposals.len() < MAX_QUEUED_PROPOSALS;
         tokio::select! {
             biased;
-            Some(()) = batches.next() => {}
+            Some(duration) = batches.next() => {
+                commit_duration = duration;
+                is_paused &= !batches.is_empty();
+            }
+            Some(()) = large_proposals.next() => {}
             () = &mut timer, if is_paused => is_paused = false,
-            Some(first) = queue.recv(), if !is_paused && batches.len() < MAX_BATCHES_IN_FLIGHT => {
-                let (batch, is_full) = collect_batch(first, &mut queue);
-                let applied_count = node.storage.applier.get_applied_command_count();
-                let now = Instant::now();
-                let next_start = pacer.record_batch(now, applied_count, is_leader(node), || {
-                    contention.measure_wait_ratio(now)
+            Some(first) = queue.recv(), if !is_paused && has_capacity => {
+                let (batch, is_full) = collect_batch(first, &mut queue, |proposal| {
+                    large_proposals.push(commit_large_proposal(node, &large_window, proposal));
                 });
-                if let Some(next_start) = next_start.filter(|_| !is_full) {
-                    timer.as_mut().reset(next_start);
-                    is_paused = true;
+                if let Some(deadline) = batch.last().map(|proposal| proposal.deadline) {
+                    timer.as_mut().reset(Instant::now() + commit_duration / BATCHES_PER_COMMIT);
+                    is_paused = !is_full;
+                    batches.push(commit_batch(node, batch, deadline));
                 }
-                batches.push(commit_batch(node, batch));
             }
             else => return,
         }
     }
 }
 
+fn build_expiry_error() -> CallError {
+    CallError::Rejected("request_timeout passed while the command was queued".to_owned())
+}
+
 /// Takes the proposals that are already queued, and rejects those whose deadline has passed.
-/// Also returns whether the batch reached a size limit.
-fn collect_batch(first: Proposal, queue: &mut mpsc::Receiver<Proposal>) -> (Vec<Proposal>, bool) {
+/// Also returns whether the batch reached its size limit.
+fn collect_batch(
+    first: Proposal,
+    queue: &mut mpsc::Receiver<Proposal>,
+    mut handle_large_proposal: impl FnMut(Proposal),
+) -> (Vec<Proposal>, bool) {
     let now = Instant::now();
-    let mut batch = Vec::new();
-    let (mut batch_bytes, mut command_count) = (0, 0);
+    let (mut batch, mut batch_bytes) = (Vec::new(), 0);
     for proposal in std::iter::once(first).chain(std::iter::from_fn(|| queue.try_recv().ok())) {
         if proposal.deadline <= now {
-            let cause = "request_timeout passed while the command was queued";
-            let _ = (proposal.response).send(Err(CallError::Rejected(cause.to_owned())));
-            continue;
-        }
-        batch_bytes += proposal.commands.iter().map(Bytes::len).sum::<usize>();
-        command_count += proposal.commands.len();
-        batch.push(proposal);
-        if batch_bytes as u64 >= ENTRY_BATCH_BYTES || command_count >= MAX_BATCH_COMMAND_COUNT {
-            return (batch, true);
+            let _ = proposal.response.send(Err(build_expiry_error()));
+        } else if has_large_command(&proposal.commands) {
+            handle_large_proposal(proposal);
+        } else {
+            let sizes = proposal
+                .commands
+                .iter()
+                .map(|command| command.len() + COMMAND_OVERHEAD_BYTES);
+            batch_bytes += sizes.sum::<usize>();
+            batch.push(proposal);
+            if batch_bytes >= LARGE_COMMAND_BYTES {
+                return (batch, true);
+            }
         }
     }
     (batch, false)
 }
 
-async fn commit_batch(node: &Node, proposals: Vec<Proposal>) {
-    let Some(deadline) = proposals.last().map(|proposal| proposal.deadline) else {
-        return;
-    };
+/// Returns the time that it took.
+async fn commit_batch(node: &Node, proposals: Vec<Proposal>, deadline: Instant) -> Duration {
+    let started_at = Instant::now();
     let mut commands = Vec::with_capacity(proposals.len());
     let mut senders = Vec::with_capacity(proposals.len());
     for proposal in proposals {
         senders.push((proposal.response, proposal.commands.len()));
         commands.extend(proposal.commands);
     }
-    let batch = CommandBatch(Arc::new(commands));
-    let result = node
-        .call_leader(deadline, |raft, leader_index| {
-            commit_at(node, raft, leader_index, batch.clone())
-        })
-        .await;
-    match result {
+    match commit_commands(node, commands, deadline).await {
         Ok(AppliedBatch { index, responses }) => {
-            // The batch is committed, so it succeeds even if this replica lags past the deadline.
-            let _ = timeout_at(deadline, node.storage.applier.wait_for_index(index)).await;
             let mut responses = responses.into_iter();
             for (sender, command_count) in senders {
                 let responses = responses.by_ref().take(command_count).collect();
@@ -154,34 +133,17 @@ async fn commit_batch(node: &Node, proposals: Vec<Proposal>) {
             }
         }
     }
+    started_at.elapsed()
 }
 
-async fn commit_at(
-    node: &Node,
-    raft: &Raft,
-    leader_index: usize,
-    batch: CommandBatch,
-) -> Result<AppliedBatch, CallError> {
-    let Some(leader) = node.peers.get_member(leader_index) else {
-        node.storage.check_free_space()?;
-        return commit_locally(raft, batch).await;
-    };
-    match leader.data.send_request(Request::Propose(batch)).await? {
-        Response::Applied(applied) => Ok(applied),
-        _ => Err(CallError::from_unexpected_response()),
-    }
-}
-
-async fn commit_locally(raft: &Raft, batch: CommandBatch) -> Result<AppliedBatch, CallError> {
-    match raft.client_write(batch).await {
-        Ok(response) => Ok(AppliedBatch {
-            index: response.log_id.index,
-            responses: response.data,
-        }),
-        // openraft returns this error only before the entry is appended.
-        Err(RaftError::APIError(ClientWriteError::ForwardToLeader(error))) => {
-            Err(CallError::Rejected(error.to_string()))
+async fn commit_large_proposal(node: &Node, window: &ByteWindow, proposal: Proposal) {
+    let reservation = timeout_at(proposal.deadline, window.reserve(&proposal.commands)).await;
+    let result = match reservation {
+        Ok(_reservation) => {
+            let timeout = node.config.settings.request_timeout * LARGE_TIMEOUT_FACTOR;
+            commit_commands(node, proposal.commands, Instant::now() + timeout).await
         }
-        Err(error) => Err(CallError::Failed(error.to_string())),
-    }
+        Err(_) => Err(build_expiry_error()),
+    };
+    let _ = proposal.response.send(result);
 }

@@ -6,8 +6,9 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::ReadBarrierError;
 use crate::applier::Raft;
+use crate::error::CallError;
 use crate::node::Node;
-use crate::rpc::{CallError, Request, Response};
+use crate::rpc::{Request, Response};
 
 pub(crate) const MAX_QUEUED_BARRIERS: usize = 65_536;
 

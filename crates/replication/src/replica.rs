@@ -7,23 +7,21 @@ use bytes::Bytes;
 use frostproof_transport::{
     Acceptor, Connector, Identity, TcpAcceptor, TcpConnector, spawn_listener_with_acceptor,
 };
-use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{mpsc, oneshot, watch};
 
+use crate::error::{CallError, STOPPED_CAUSE, describe_send_error};
 use crate::failover::{FailoverHandle, HandoverCause};
-use crate::node::{Node, NodeInputs, StopMode};
+use crate::node::Node;
 use crate::peer_table::PeerList;
-use crate::proposals::{MAX_QUEUED_PROPOSALS, Proposal, submit_proposal};
+use crate::proposal_queue::{MAX_QUEUED_PROPOSALS, Proposal, submit_proposal};
 use crate::read_barrier::{BarrierSender, MAX_QUEUED_BARRIERS};
-use crate::rpc::CallError;
 use crate::rpc::LINK_EVENT_CAPACITY;
 use crate::storage::Storage;
+use crate::tasks::{NodeInputs, StopMode, run_tasks};
 use crate::{
     Error, MAX_COMMAND_BYTES, Peer, ProposeError, ReadBarrierError, ReplicaConfig, StateMachine,
     Status,
 };
-
-pub(crate) const STOPPED_CAUSE: &str = "the replica has stopped";
 
 /// One replica of the command log. Dropping the last clone stops it.
 #[derive(Clone, Debug)]
@@ -146,7 +144,8 @@ impl Replica {
             configured_peers: node.peers.configured.clone(),
         };
         tokio::spawn(async move {
-            node.run(
+            run_tasks(
+                node,
                 NodeInputs {
                     link_events,
                     proposals,
@@ -277,12 +276,4 @@ impl Replica {
         let _ = self.stop.try_send(mode);
         let _ = self.running.clone().changed().await;
     }
-}
-
-pub(crate) fn describe_send_error<T>(error: &TrySendError<T>) -> String {
-    match error {
-        TrySendError::Full(_) => "the queue is full",
-        TrySendError::Closed(_) => STOPPED_CAUSE,
-    }
-    .to_owned()
 }

@@ -12,19 +12,14 @@ use tokio::sync::{Mutex, mpsc, oneshot};
 
 use crate::applier::{AppliedState, Applier, Raft};
 use crate::blocking::run_blocking;
+use crate::error::CallError;
 use crate::node::Node;
-use crate::rpc::{CallError, PeerClient, PeerConnection, Request, Response};
+use crate::rpc::{PeerClient, PeerConnection, Request, Response};
 use crate::state_machine::{SnapshotSink, SnapshotSource};
 use crate::types::{LogId, Vote};
 
 const CHUNK_BYTES: usize = 1 << 20;
 const CHUNKS_IN_FLIGHT: usize = 8;
-
-impl From<io::Error> for CallError {
-    fn from(error: io::Error) -> Self {
-        Self::Failed(error.to_string())
-    }
-}
 
 /// The sending side of one link's transfer. Dropping it ends the thread that reads the view.
 #[derive(Default)]

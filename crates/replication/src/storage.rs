@@ -9,10 +9,10 @@ use bytes::Bytes;
 
 use crate::applier::Applier;
 use crate::blocking::run_blocking;
+use crate::error::CallError;
 use crate::gate_record::{GATE_FILE_NAME, GateRecord};
 use crate::log::{LogStore, Record};
 use crate::membership::Membership;
-use crate::rpc::CallError;
 use crate::types::{
     Ballot, ClusterIdentity, CommandBatch, Entry, LogId, Payload, Vote, get_next_index,
 };

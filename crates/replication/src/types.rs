@@ -55,9 +55,27 @@ pub(crate) fn get_next_index(log_id: Option<LogId>) -> u64 {
     log_id.map_or(0, |log_id| log_id.index + 1)
 }
 
+/// The largest command that `Replica::propose` accepts.
+pub const MAX_COMMAND_BYTES: usize = 9 << 20;
+
+/// Takes a millisecond at 1 Gbit/s, as a commit does. A larger entry would delay the next ones.
+pub(crate) const LARGE_COMMAND_BYTES: usize = 128 << 10;
+
+pub(crate) fn has_large_command(commands: &[Bytes]) -> bool {
+    commands
+        .iter()
+        .any(|command| command.len() > LARGE_COMMAND_BYTES)
+}
+
 /// The commands of one log entry.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct CommandBatch(pub Arc<Vec<Bytes>>);
+
+impl CommandBatch {
+    pub fn get_size_bytes(&self) -> usize {
+        self.0.iter().map(Bytes::len).sum()
+    }
+}
 
 impl fmt::Display for CommandBatch {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {

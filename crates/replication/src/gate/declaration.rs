@@ -6,9 +6,10 @@
 use super::probe::{probe_peer, store_fences};
 use super::sweep::{Sweep, SweepError};
 use crate::Error;
+use crate::error::CallError;
 use crate::gate_record::{Fence, Fences};
 use crate::node::Node;
-use crate::rpc::{CallError, Request};
+use crate::rpc::Request;
 
 impl From<SweepError> for CallError {
     fn from(error: SweepError) -> Self {

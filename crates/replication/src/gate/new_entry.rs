@@ -14,8 +14,9 @@ use super::probe::{answer_probe, probe_peer};
 use super::{RETRY_DELAY, RecoveryPlan};
 use crate::Error;
 use crate::applier::Raft;
+use crate::error::CallError;
 use crate::node::Node;
-use crate::rpc::{CallError, PeerClient, Request, Response};
+use crate::rpc::{PeerClient, Request, Response};
 use crate::types::CommandBatch;
 
 pub(crate) async fn commit_empty_entry(raft: &Raft) -> Result<Response, CallError> {

@@ -1,19 +1,26 @@
-//! The two connections to one peer.
+//! The connections to one peer.
+
+use std::sync::Arc;
 
 use tokio::sync::watch;
 
-use super::connection::{CallError, PeerConnection, PeerDialer};
+use super::connection::{PeerConnection, PeerDialer};
 use super::messages::{Request, Response};
+use super::staging::OutgoingBatches;
 use crate::config::Peer;
+use crate::error::CallError;
 
 pub(crate) struct PeerClient {
     pub name: String,
     pub public_key: [u8; 32],
     address: watch::Sender<String>,
-    /// For everything that holds commands.
+    /// For log entries and small proposals.
     pub data: PeerConnection,
     /// For heartbeats, votes and read barriers, which must not wait behind commands.
     pub control: PeerConnection,
+    /// For large commands on their way into the log, which nothing else may wait behind.
+    pub bulk: Arc<PeerConnection>,
+    pub staged: OutgoingBatches,
 }
 
 impl PeerClient {
@@ -25,11 +32,13 @@ impl PeerClient {
             public_key: peer.public_key,
             data: connect(),
             control: connect(),
+            bulk: Arc::new(connect()),
+            staged: OutgoingBatches::default(),
             address,
         }
     }
 
-    /// Opens a third connection.
+    /// Opens a further connection.
     pub fn connect_again(&self, dialer: &PeerDialer) -> PeerConnection {
         dialer.connect(&self.name, self.public_key, self.address.subscribe())
     }

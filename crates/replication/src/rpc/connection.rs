@@ -16,28 +16,13 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::LINK_EVENT_CAPACITY;
 use super::messages::{NOTIFICATION_ID, Request, Response, decode_frame, encode_frame};
-use crate::ReplicaSettings;
+use crate::config::ReplicaSettings;
+use crate::error::CallError;
 
 /// The link's idle timeout detects a dead peer sooner. This one covers a peer with a blocked disk.
-pub(super) const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
+pub(crate) const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
 
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
-
-#[derive(Clone, Debug, thiserror::Error)]
-pub(crate) enum CallError {
-    /// The request had no effect.
-    #[error("{0}")]
-    Rejected(String),
-    /// The request may have had an effect.
-    #[error("{0}")]
-    Failed(String),
-}
-
-impl CallError {
-    pub fn from_unexpected_response() -> Self {
-        Self::Failed("the response type does not match the request".to_owned())
-    }
-}
 
 type PendingCalls = Mutex<HashMap<u64, oneshot::Sender<Response>>>;
 

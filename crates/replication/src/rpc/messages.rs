@@ -19,7 +19,7 @@ const PROTOCOL_VERSION: u8 = 1;
 pub const FEATURE_VERSION: u32 = 2;
 
 /// A request with this id gets no response.
-pub(super) const NOTIFICATION_ID: u64 = 0;
+pub(crate) const NOTIFICATION_ID: u64 = 0;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum Request {
@@ -34,12 +34,7 @@ pub(crate) enum Request {
     /// Answered by `SnapshotChunk`.
     ReadSnapshot,
     /// Answered by `Appended`, `Conflict` or `CurrentVote`.
-    Append {
-        vote: Vote,
-        previous: Option<LogId>,
-        committed: Option<LogId>,
-        entries: Vec<Entry>,
-    },
+    Append(Append),
     /// Answered by `Vote`.
     Vote {
         is_pre_vote: bool,
@@ -76,6 +71,24 @@ pub(crate) enum Request {
     AcceptDeclaration(Fences),
     /// Feature version 2. Accepted only from the replica's own key. Answered by `Done`.
     Operator(OperatorRequest),
+    /// Feature version 2. Stores a batch under an id, in memory. Answered by `Done`.
+    Stage(u128, CommandBatch),
+    /// Feature version 2. Like `Append`, with blanks for the payloads that were staged.
+    AppendStaged(Append, Vec<StagedEntry>),
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Append {
+    pub vote: Vote,
+    pub previous: Option<LogId>,
+    pub committed: Option<LogId>,
+    pub entries: Vec<Entry>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct StagedEntry {
+    pub index: u64,
+    pub batch_id: u128,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -180,7 +193,7 @@ pub(crate) struct AppliedBatch {
 
 /// The first frame that a listener sends. A replica of version 1 decodes it as the response to no
 /// call, and drops it.
-pub(super) fn encode_version_announcement() -> Bytes {
+pub(crate) fn encode_version_announcement() -> Bytes {
     encode_frame(
         NOTIFICATION_ID,
         &Response::ReadIndex(FEATURE_VERSION.into()),

@@ -139,17 +139,25 @@ async fn run_client(
     }
 }
 
-async fn run_host(config: ReplicaConfig, history: Rc<RefCell<History>>) -> turmoil::Result {
-    let node_index = config.node_index;
+pub fn list_addresses(replica_count: usize) -> Vec<String> {
+    (0..replica_count)
+        .map(|index| format!("{}:{PORT}", get_node_name(index)))
+        .collect()
+}
+
+pub async fn start_replica(
+    config: ReplicaConfig,
+    connector: Arc<dyn Connector>,
+) -> turmoil::Result<(Replica, TestMachine)> {
     let machine = TestMachine::open(get_node_directory(&config));
     let acceptor = SimulatedAcceptor(TcpListener::bind((Ipv4Addr::UNSPECIFIED, PORT)).await?);
-    let replica = Replica::start_with_network(
-        config,
-        machine.clone(),
-        Arc::new(SimulatedConnector),
-        acceptor,
-    )
-    .await?;
+    let replica = Replica::start_with_network(config, machine.clone(), connector, acceptor).await?;
+    Ok((replica, machine))
+}
+
+async fn run_host(config: ReplicaConfig, history: Rc<RefCell<History>>) -> turmoil::Result {
+    let node_index = config.node_index;
+    let (replica, machine) = start_replica(config, Arc::new(SimulatedConnector)).await?;
     history
         .borrow_mut()
         .nodes
@@ -190,10 +198,7 @@ impl Cluster {
     pub fn new(replica_count: usize, seed: u64) -> Self {
         enable_logging();
         let directory = TempDir::new().unwrap();
-        let addresses: Vec<_> = (0..replica_count)
-            .map(|index| format!("{}:{PORT}", get_node_name(index)))
-            .collect();
-        let configs = build_configs(directory.path(), &addresses);
+        let configs = build_configs(directory.path(), &list_addresses(replica_count));
         initialize(&configs[0], Vec::new()).unwrap();
         let mut sim = turmoil::Builder::new()
             .rng_seed(seed)

@@ -2,6 +2,7 @@
 //! checks that reads are linearizable, that no acknowledged command is lost or reordered, and that
 //! no command reported as not accepted is applied.
 
+mod bandwidth;
 mod cluster;
 mod failover;
 mod partitions;

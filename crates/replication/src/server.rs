@@ -10,11 +10,15 @@ use openraft::raft::{AppendEntriesRequest, AppendError, TransferLeaderRequest, V
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
-use super::connection::RESPONSE_TIMEOUT;
-use super::messages::{NOTIFICATION_ID, decode_frame, encode_frame, encode_version_announcement};
-use super::{CallError, OperatorRequest, Request, Response};
 use crate::applier::Raft;
+use crate::error::CallError;
 use crate::node::Node;
+use crate::proposal_queue::submit_proposal;
+use crate::rpc::RESPONSE_TIMEOUT;
+use crate::rpc::messages::{
+    NOTIFICATION_ID, decode_frame, encode_frame, encode_version_announcement,
+};
+use crate::rpc::{Append, OperatorRequest, Request, Response};
 use crate::snapshot_transfer::{SnapshotExport, install_leader_snapshot};
 use crate::types::{Payload, TypeConfig};
 use crate::{Error, catch_up, gate, proposals, read_barrier};
@@ -174,7 +178,7 @@ async fn answer_operator(node: &Node, request: OperatorRequest) -> Result<(), Ca
                 .proposals
                 .upgrade()
                 .ok_or_else(|| build_failure("the replica is stopping"))?;
-            proposals::submit_proposal(&queue, vec![command], node.config.settings.request_timeout)
+            submit_proposal(&queue, vec![command], node.config.settings.request_timeout)
                 .await
                 .map(drop)
         }
@@ -198,32 +202,16 @@ async fn handle_raft_request(
     request: Request,
 ) -> Result<Response, CallError> {
     match request {
-        Request::Append {
-            vote,
-            previous,
-            committed,
-            entries,
-        } => {
-            // A new leader's blank entry is accepted, so that reads keep working.
-            if (entries.iter()).any(|entry| matches!(entry.payload, Payload::Commands(_))) {
-                node.storage.check_free_space()?;
-            }
-            let request = AppendEntriesRequest::<TypeConfig> {
-                vote: vote.into(),
-                prev_log_id: previous.map(Into::into),
-                leader_commit: committed.map(Into::into),
-                entries: entries.into_iter().map(Into::into).collect(),
-            };
-            Ok(
-                match raft.append_entries(request).await.map_err(build_failure)? {
-                    Ok(log_id) => Response::Appended(log_id.map(Into::into)),
-                    Err(AppendError::HigherVote(vote)) => Response::CurrentVote(vote.into()),
-                    Err(AppendError::Conflict { log_id, hint }) => Response::Conflict {
-                        log_id: log_id.into(),
-                        hint: hint.map(|hint| hint.log_ids.into_iter().map(Into::into).collect()),
-                    },
-                },
-            )
+        Request::Append(append) => handle_append(node, raft, append).await,
+        Request::AppendStaged(append, staged_entries) => {
+            let append = node
+                .staged_batches
+                .restore_entries(append, &staged_entries)?;
+            handle_append(node, raft, append).await
+        }
+        Request::Stage(id, batch) => {
+            node.staged_batches.insert(id, batch);
+            Ok(Response::Done)
         }
         Request::Vote {
             is_pre_vote,
@@ -267,7 +255,7 @@ async fn handle_raft_request(
                 .map_err(build_failure)?;
             Ok(Response::TransferAccepted)
         }
-        Request::Propose(batch) => proposals::commit_forwarded_batch(node, batch)
+        Request::Propose(batch) => proposals::commit_forwarded_batch(node, raft, batch)
             .await
             .map(Response::Applied),
         Request::ReadIndex => read_barrier::get_local_read_index(raft)
@@ -278,4 +266,33 @@ async fn handle_raft_request(
             "the sender may not make this request".to_owned(),
         )),
     }
+}
+
+async fn handle_append(node: &Node, raft: &Raft, append: Append) -> Result<Response, CallError> {
+    let Append {
+        vote,
+        previous,
+        committed,
+        entries,
+    } = append;
+    // A new leader's blank entry is accepted, so that reads keep working.
+    if (entries.iter()).any(|entry| matches!(entry.payload, Payload::Commands(_))) {
+        node.storage.check_free_space()?;
+    }
+    let request = AppendEntriesRequest::<TypeConfig> {
+        vote: vote.into(),
+        prev_log_id: previous.map(Into::into),
+        leader_commit: committed.map(Into::into),
+        entries: entries.into_iter().map(Into::into).collect(),
+    };
+    Ok(
+        match raft.append_entries(request).await.map_err(build_failure)? {
+            Ok(log_id) => Response::Appended(log_id.map(Into::into)),
+            Err(AppendError::HigherVote(vote)) => Response::CurrentVote(vote.into()),
+            Err(AppendError::Conflict { log_id, hint }) => Response::Conflict {
+                log_id: log_id.into(),
+                hint: hint.map(|hint| hint.log_ids.into_iter().map(Into::into).collect()),
+            },
+        },
+    )
 }

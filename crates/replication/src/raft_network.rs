@@ -13,10 +13,11 @@ use openraft::raft::{
 use openraft::type_config::alias::{SnapshotOf, VoteOf};
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
 
-use super::{CallError, PeerClient, PeerConnection, Request, Response};
 use crate::applier::SnapshotData;
+use crate::error::CallError;
 use crate::membership::RaftNode;
 use crate::peer_table::PeerTable;
+use crate::rpc::{Append, PeerClient, PeerConnection, Request, Response};
 use crate::storage::Storage;
 use crate::types::TypeConfig;
 
@@ -65,9 +66,9 @@ impl From<CallError> for RPCError<TypeConfig> {
     }
 }
 
-impl From<AppendEntriesRequest<TypeConfig>> for Request {
+impl From<AppendEntriesRequest<TypeConfig>> for Append {
     fn from(request: AppendEntriesRequest<TypeConfig>) -> Self {
-        Self::Append {
+        Self {
             vote: request.vote.into(),
             previous: request.prev_log_id.map(Into::into),
             committed: request.leader_commit.map(Into::into),
@@ -95,11 +96,8 @@ impl RaftPeer {
         }
     }
 
-    async fn send_append(
-        &self,
-        request: AppendEntriesRequest<TypeConfig>,
-    ) -> RpcResult<AppendResult<TypeConfig>> {
-        match self.check_fence(self.get_append_connection().call(request.into()).await?)? {
+    async fn send_append(&self, request: Request) -> RpcResult<AppendResult<TypeConfig>> {
+        match self.check_fence(self.get_append_connection().call(request).await?)? {
             Response::Appended(log_id) => Ok(Ok(log_id.map(Into::into))),
             Response::Conflict { log_id, hint } => Ok(Err(AppendError::Conflict {
                 log_id: log_id.into(),
@@ -157,7 +155,7 @@ impl RaftNetworkV2<TypeConfig> for RaftPeer {
         request: AppendEntriesRequest<TypeConfig>,
         _option: RPCOption,
     ) -> RpcResult<AppendResult<TypeConfig>> {
-        self.send_append(request).await
+        self.send_append(Request::Append(request.into())).await
     }
 
     fn stream_append<'s, S>(
@@ -171,11 +169,13 @@ impl RaftNetworkV2<TypeConfig> for RaftPeer {
         let peer = &*self;
         // A heartbeat is the first request of its stream. A later request without entries only
         // advances the commit index, and a response to it would wake the leader for nothing.
-        let send_request = move |(position, request): (usize, AppendEntriesRequest<TypeConfig>)| async move {
-            if position > 0 && request.entries.is_empty() {
+        let send_request = move |(position, request): (usize, Request)| async move {
+            if position > 0
+                && matches!(&request, Request::Append(append) if append.entries.is_empty())
+            {
                 return peer
                     .get_append_connection()
-                    .send_notification(request.into())
+                    .send_notification(request)
                     .await
                     .err()
                     .map(|error| Err(error.into()));
@@ -183,6 +183,7 @@ impl RaftNetworkV2<TypeConfig> for RaftPeer {
             Some(peer.send_append(request).await)
         };
         let responses = input
+            .then(|request| peer.client.staged.build_request(request.into()))
             .enumerate()
             .map(send_request)
             .buffered(MAX_APPENDS_IN_FLIGHT)

@@ -1,0 +1,35 @@
+//! The queue through which callers pass commands to the replica's thread.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
+
+use crate::error::{CallError, STOPPED_CAUSE, describe_send_error};
+use crate::rpc::AppliedBatch;
+
+pub(crate) const MAX_QUEUED_PROPOSALS: usize = 65_536;
+
+/// Commands that are committed together, in one entry.
+pub(crate) struct Proposal {
+    pub commands: Vec<Bytes>,
+    pub deadline: Instant,
+    pub response: oneshot::Sender<Result<AppliedBatch, CallError>>,
+}
+
+/// Queues `commands` and waits until they are committed.
+pub(crate) async fn submit_proposal(
+    queue: &mpsc::Sender<Proposal>,
+    commands: Vec<Bytes>,
+    request_timeout: Duration,
+) -> Result<AppliedBatch, CallError> {
+    let (response, receiver) = oneshot::channel();
+    let proposal = Proposal {
+        commands,
+        deadline: Instant::now() + request_timeout,
+        response,
+    };
+    (queue.try_send(proposal)).map_err(|error| CallError::Rejected(describe_send_error(&error)))?;
+    (receiver.await).unwrap_or_else(|_| Err(CallError::Failed(STOPPED_CAUSE.to_owned())))
+}

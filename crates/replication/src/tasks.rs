@@ -1,0 +1,163 @@
+//! Starts and stops the tasks of a replica.
+
+use std::sync::Arc;
+
+use frostproof_transport::LinkEvent;
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+use crate::applier::{Raft, RaftApplier};
+use crate::compaction::compact_log;
+use crate::config::LEADER_TIMEOUT;
+use crate::failover::{FailoverDriver, HandoverCause};
+use crate::gate::{pass_gate, probe_periodically};
+use crate::leader_report::broadcast_reports;
+use crate::membership_change::change_membership;
+use crate::node::{LEADER_RETRY_DELAY, Node};
+use crate::proposal_queue::Proposal;
+use crate::proposals::commit_proposals;
+use crate::raft_network::RaftNetwork;
+use crate::read_barrier::{BarrierSender, serve_barriers, wait_for_barrier};
+use crate::server::serve_requests;
+use crate::{Error, GateState};
+
+pub(crate) enum StopMode {
+    TransferLeadership,
+    Immediate,
+}
+
+pub(crate) struct NodeInputs {
+    pub link_events: mpsc::Receiver<LinkEvent>,
+    pub proposals: mpsc::Receiver<Proposal>,
+    pub barriers: mpsc::Receiver<BarrierSender>,
+    /// Closing the channel stops the node too.
+    pub stop: mpsc::Receiver<StopMode>,
+}
+
+/// Runs until the node is told to stop or fails. A failure is published before the tasks end.
+pub(crate) async fn run_tasks(
+    node: Arc<Node>,
+    inputs: NodeInputs,
+    failure: watch::Sender<Option<Error>>,
+) {
+    let NodeInputs {
+        link_events,
+        proposals,
+        barriers,
+        mut stop,
+    } = inputs;
+    let mut tasks = JoinSet::new();
+    spawn_task(&node, &mut tasks, |node| async move {
+        Some(serve_requests(&node, link_events).await)
+    });
+    spawn_task(&node, &mut tasks, |node| async move {
+        Some(compact_log(&node).await)
+    });
+    spawn_task(&node, &mut tasks, |node| async move {
+        run_raft(&node).await.err()
+    });
+    spawn_task(&node, &mut tasks, |node| async move {
+        commit_proposals(&node, proposals).await;
+        None
+    });
+    spawn_task(&node, &mut tasks, |node| async move {
+        serve_barriers(&node, barriers).await;
+        None
+    });
+    spawn_task(&node, &mut tasks, |node| async move {
+        Some(probe_periodically(&node).await)
+    });
+    spawn_task(&node, &mut tasks, |node| async move {
+        broadcast_reports(&node).await;
+        None
+    });
+
+    tokio::select! {
+        Some(result) = tasks.join_next() => {
+            if let Some(error) = result.unwrap_or_else(|panic| Some(Error::from_fatal(panic))) {
+                tracing::error!(%error, "replication failed");
+                failure.send_replace(Some(error));
+            }
+        }
+        mode = stop.recv() => if let Some(StopMode::TransferLeadership) = mode {
+            transfer_leadership(&node).await;
+        },
+    }
+    tasks.shutdown().await;
+    node.status
+        .update(|status| (status.leader_index, status.leading_term) = (None, None));
+    if let Some(raft) = node.raft.get() {
+        let _ = raft.shutdown().await;
+    }
+}
+
+fn spawn_task<F>(
+    node: &Arc<Node>,
+    tasks: &mut JoinSet<Option<Error>>,
+    create_task: impl FnOnce(Arc<Node>) -> F,
+) where
+    F: Future<Output = Option<Error>> + Send + 'static,
+{
+    tasks.spawn(create_task(node.clone()));
+}
+
+/// Passes the boot gate, then takes part in Raft until it fails.
+async fn run_raft(node: &Node) -> Result<(), Error> {
+    let (identity, node_id) = pass_gate(node).await?;
+    node.failover.set_node_id(node_id);
+    let raft = Raft::new(
+        node_id as u64,
+        Arc::new(node.config.settings.build_raft_config()?),
+        RaftNetwork {
+            peers: node.peers.clone(),
+            storage: node.storage.clone(),
+        },
+        node.storage.log.clone(),
+        RaftApplier {
+            applier: node.storage.applier.clone(),
+            identity,
+        },
+    );
+    let raft = raft.await.map_err(Error::from_fatal)?;
+    let raft = node.raft.get_or_init(|| raft);
+    node.set_gate_state(GateState::WaitingForLeader);
+    let open_gate = async {
+        while wait_for_barrier(node).await.is_err() {
+            tokio::time::sleep(LEADER_RETRY_DELAY).await;
+        }
+        node.set_gate_state(GateState::Open);
+        change_membership(raft, &node.peers, &node.failover, &node.status).await;
+        std::future::pending().await
+    };
+    let failover = FailoverDriver {
+        handle: &node.failover,
+        raft,
+        peers: &node.peers,
+        storage: &node.storage,
+        status: &node.status,
+    };
+    tokio::select! {
+        error = failover.run() => Err(error),
+        never = open_gate => never,
+    }
+}
+
+/// If this replica leads, waits until a peer has taken over.
+async fn transfer_leadership(node: &Node) {
+    let Some(own_index) = node.peers.find_node_id(&node.peers.own_key) else {
+        return;
+    };
+    node.failover.request_handover(HandoverCause::Shutdown);
+    if node.status.borrow().leader_index != Some(own_index)
+        || node.status.borrow().voter_names.len() == 1
+    {
+        return;
+    }
+    let mut status = node.status.subscribe();
+    let succession =
+        status.wait_for(|status| status.leader_index.is_some_and(|index| index != own_index));
+    if timeout(LEADER_TIMEOUT, succession).await.is_err() {
+        tracing::warn!("leadership transfer timed out");
+    }
+}

@@ -1,0 +1,166 @@
+//! Large and small commands between replicas with little bandwidth.
+
+use std::cell::Cell;
+use std::io;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use frostproof_replication::{Replica, ReplicaSettings, initialize};
+use frostproof_transport::{BoxedStream, Connector, StreamFuture};
+use parking_lot::Mutex;
+use tokio::io::AsyncWrite;
+use tokio::time::{Instant, Sleep, sleep};
+use turmoil::net::TcpStream;
+use turmoil::net::tcp::OwnedWriteHalf;
+
+use crate::cluster::{list_addresses, start_replica};
+use crate::support::{build_command, build_configs, get_node_name};
+
+/// 100 Mbit/s.
+const TIME_PER_BYTE: Duration = Duration::from_nanos(80);
+const MAX_WRITE_BYTES: usize = 32 << 10;
+const LARGE_BYTES: usize = 1 << 20;
+const LARGE_COMMAND_COUNT: usize = 90;
+
+/// All connections that one host dials share its bandwidth. Commands travel only in that direction.
+struct Uplink {
+    idle_at: Arc<Mutex<Instant>>,
+    sent_bytes: Arc<AtomicUsize>,
+}
+
+struct LimitedWriter {
+    stream: OwnedWriteHalf,
+    idle_at: Arc<Mutex<Instant>>,
+    sent_bytes: Arc<AtomicUsize>,
+    last_write: Option<Pin<Box<Sleep>>>,
+}
+
+impl Connector for Uplink {
+    fn connect<'a>(&'a self, address: &'a str) -> StreamFuture<'a> {
+        Box::pin(async move {
+            let (reader, stream) = TcpStream::connect(address).await?.into_split();
+            let writer = LimitedWriter {
+                stream,
+                idle_at: self.idle_at.clone(),
+                sent_bytes: self.sent_bytes.clone(),
+                last_write: None,
+            };
+            Ok(Box::new(tokio::io::join(reader, writer)) as BoxedStream)
+        })
+    }
+}
+
+impl AsyncWrite for LimitedWriter {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        let writer = self.get_mut();
+        if let Some(last_write) = &mut writer.last_write {
+            ready!(last_write.as_mut().poll(context));
+        }
+        let bytes = &bytes[..bytes.len().min(MAX_WRITE_BYTES)];
+        let byte_count = ready!(Pin::new(&mut writer.stream).poll_write(context, bytes))?;
+        writer.sent_bytes.fetch_add(byte_count, Ordering::Relaxed);
+        let mut idle_at = writer.idle_at.lock();
+        *idle_at = Instant::now().max(*idle_at) + TIME_PER_BYTE * byte_count as u32;
+        writer.last_write = Some(Box::pin(tokio::time::sleep_until(*idle_at)));
+        Poll::Ready(Ok(byte_count))
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}
+
+#[derive(Default)]
+struct Results {
+    large_commit_count: Cell<usize>,
+    longest_small_wait: Cell<Duration>,
+}
+
+/// Proposes a third of the large commands at once, each until it is committed, beside small ones.
+async fn run_clients(replica: &Replica, node_index: usize, results: &Results) {
+    // The failure timeouts settle meanwhile.
+    sleep(Duration::from_secs(10)).await;
+    let large_clients = (node_index..LARGE_COMMAND_COUNT)
+        .step_by(3)
+        .map(async |id| {
+            let command = build_command(id as u64, LARGE_BYTES);
+            while replica.propose(command.clone()).await.is_err() {}
+            results.large_commit_count.update(|count| count + 1);
+        });
+    let small_client = async {
+        loop {
+            let started_at = Instant::now();
+            replica
+                .propose(build_command(u64::MAX, 1000))
+                .await
+                .unwrap();
+            (results.longest_small_wait).update(|wait| wait.max(started_at.elapsed()));
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::join!(futures::future::join_all(large_clients), small_client);
+}
+
+#[test]
+fn backlog_of_large_commands_is_sent_once_and_does_not_delay_small_ones() {
+    let directory = tempfile::TempDir::new().unwrap();
+    let mut configs = build_configs(directory.path(), &list_addresses(3));
+    (configs.iter_mut()).for_each(|config| config.settings = ReplicaSettings::default());
+    initialize(&configs[0], Vec::new()).unwrap();
+    let mut sim = turmoil::Builder::new()
+        .rng_seed(0)
+        .max_message_latency(Duration::from_millis(1))
+        .tcp_capacity(4096)
+        .simulation_duration(Duration::MAX)
+        .build();
+    let (results, sent_bytes) = (Rc::<Results>::default(), Arc::<AtomicUsize>::default());
+    for config in configs {
+        let (results, sent_bytes) = (results.clone(), sent_bytes.clone());
+        sim.host(get_node_name(config.node_index), move || {
+            let (config, results, sent_bytes) =
+                (config.clone(), results.clone(), sent_bytes.clone());
+            async move {
+                let (node_index, idle_at) =
+                    (config.node_index, Arc::new(Mutex::new(Instant::now())));
+                let (replica, _) = start_replica(
+                    config,
+                    Arc::new(Uplink {
+                        idle_at,
+                        sent_bytes,
+                    }),
+                )
+                .await?;
+                run_clients(&replica, node_index, &results).await;
+                Ok(())
+            }
+        });
+    }
+    while results.large_commit_count.get() < LARGE_COMMAND_COUNT {
+        assert!(sim.elapsed() < Duration::from_secs(40));
+        sim.step().unwrap();
+    }
+
+    let (sent_mib, wait) = (
+        sent_bytes.load(Ordering::Relaxed) >> 20,
+        results.longest_small_wait.get(),
+    );
+    println!(
+        "{sent_mib} MiB sent by {:?}, longest wait of a small command: {wait:?}",
+        sim.elapsed()
+    );
+    // Each command goes to two followers, and two thirds of them to the leader first.
+    assert!((240..250).contains(&sent_mib));
+    assert!(wait < TIME_PER_BYTE * LARGE_BYTES as u32);
+}
