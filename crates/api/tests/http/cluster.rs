@@ -74,10 +74,11 @@ impl ModelReplica {
         let command: Command = borsh::from_slice(&command).unwrap();
         let mut log = self.log.lock().unwrap();
         if self.is_racing.load(Ordering::Relaxed)
+            && let Command::Authorized { command, .. } = command.clone()
             && let Command::Accept {
                 request,
                 mut origin,
-            } = command.clone()
+            } = *command
         {
             origin.call_id ^= 1;
             log.commit_command(Command::Accept { request, origin });
