@@ -186,7 +186,11 @@ fn compute_token_hash(parts: &Parts) -> Result<Hash, Problem> {
         })
 }
 
-pub(crate) fn hash_bearer_token(authorization: &HeaderValue) -> Option<Hash> {
+pub(crate) fn parse_bearer_token(authorization: &HeaderValue) -> Option<&str> {
     let (scheme, token) = authorization.to_str().ok()?.split_once(' ')?;
-    (scheme.eq_ignore_ascii_case("Bearer")).then(|| Hash::digest(token.trim().as_bytes()))
+    scheme.eq_ignore_ascii_case("Bearer").then(|| token.trim())
+}
+
+pub(crate) fn hash_bearer_token(authorization: &HeaderValue) -> Option<Hash> {
+    parse_bearer_token(authorization).map(|token| Hash::digest(token.as_bytes()))
 }

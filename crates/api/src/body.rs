@@ -1,7 +1,7 @@
 //! Bounds on request bodies: their size, their time and their total memory.
 
 use axum::body::{Body, Bytes, HttpBody};
-use frostproof_protocol::json::parse_json;
+use frostproof_protocol::{Hash, json::parse_json};
 use http_body_util::BodyExt;
 use serde::Deserialize;
 use tokio::time::{Instant, timeout_at};
@@ -22,18 +22,35 @@ impl Api {
     pub async fn read_body(
         &self,
         caller: &Caller,
+        body: Body,
+        max_bytes: usize,
+    ) -> Result<(Bytes, MemoryPermit), Problem> {
+        let (token_hash, received_at) = (caller.token.token_hash, caller.received_at);
+        let body = self
+            .read_body_of(token_hash, received_at, body, max_bytes)
+            .await?;
+        // The token may have been revoked, or have expired, during the upload.
+        authenticate_token(self, &token_hash, received_at).await?;
+        Ok(body)
+    }
+
+    /// Charges the memory to the part of the budget that `owner` has.
+    pub async fn read_body_of(
+        &self,
+        owner: Hash,
+        received_at: Instant,
         mut body: Body,
         max_bytes: usize,
     ) -> Result<(Bytes, MemoryPermit), Problem> {
         let mut bytes = Vec::new();
-        let mut permit = self.request_budget.create_permit(caller.token.token_hash);
+        let mut permit = self.request_budget.create_permit(owner);
         loop {
             // The lower bound is the rest of Content-Length, so the refusal precedes the upload.
             if body.size_hint().lower().saturating_add(bytes.len() as u64) > max_bytes as u64 {
                 let detail = format!("the body is over the limit of {max_bytes} bytes");
                 return Err(Problem::new(ErrorCode::PayloadTooLarge, detail));
             }
-            let deadline = (Instant::now() + STALL_TIMEOUT).min(caller.received_at + IDLE_TIMEOUT);
+            let deadline = (Instant::now() + STALL_TIMEOUT).min(received_at + IDLE_TIMEOUT);
             let Ok(frame) = timeout_at(deadline, body.frame()).await else {
                 let detail = format!(
                     "the body stalled for {STALL_TIMEOUT:?}, or took over {IDLE_TIMEOUT:?}"
@@ -41,8 +58,6 @@ impl Api {
                 return Err(Problem::new(ErrorCode::Unavailable, detail));
             };
             let Some(frame) = frame else {
-                // The token may have been revoked, or have expired, during the upload.
-                authenticate_token(self, &caller.token.token_hash, caller.received_at).await?;
                 return Ok((bytes.into(), permit));
             };
             let frame = frame.map_err(|error| {

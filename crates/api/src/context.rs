@@ -8,6 +8,7 @@ use std::{
 
 use axum::Router;
 use bytes::Bytes;
+use frostproof_distribution::Publisher;
 use frostproof_protocol::{Group, Manifest, Name, RequestId, SigningKey};
 use frostproof_store::{ClusterView, Command, RequestStatus, Response, StoreReader};
 use prometheus_client::registry::Registry;
@@ -39,6 +40,7 @@ pub struct ApiContext {
     pub replica: Arc<dyn CommandLog>,
     pub reader: StoreReader,
     pub manifest: watch::Receiver<Arc<Manifest>>,
+    pub publisher: Arc<Publisher>,
     /// Authorizes token clients' statements, in groups that list it as a requester.
     pub node_key: SigningKey,
     /// Served at `/metrics`.
@@ -60,6 +62,8 @@ pub(crate) struct Api {
     /// for small calls, replication and dispatch.
     pub max_job_count: usize,
     job_permits: Arc<Semaphore>,
+    /// Uploads commit one at a time, so each is checked against its signer's previous one.
+    pub upload_lock: tokio::sync::Mutex<()>,
     pub barrier: Arc<ReadBarrier>,
     pub isolation: Arc<IsolationMonitor>,
     pub request_budget: Arc<MemoryBudget>,
@@ -82,6 +86,7 @@ impl Api {
             ),
             max_job_count,
             job_permits: Arc::new(Semaphore::new(max_job_count)),
+            upload_lock: Default::default(),
             barrier: ReadBarrier::new(context.replica.clone(), isolation.clone()),
             isolation,
             calls: TaskTracker::new(),

@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use frostproof_protocol::{Group, Manifest};
+use frostproof_provision::summarize_names;
 use frostproof_store::{GroupBinding, RequestStatus, StoreReader};
 
 use crate::problem::{ErrorCode, Problem};
@@ -56,6 +57,23 @@ fn find_bound_group(
         None => {
             let detail = format!("this gateway's manifest does not list group {id} yet");
             Err(Problem::new(ErrorCode::ManifestMismatch, detail))
+        }
+    }
+}
+
+pub(crate) fn check_group_ready(
+    manifest: &Manifest,
+    reader: &StoreReader,
+    group: &Group,
+) -> Result<(), Problem> {
+    match summarize_names(&reader.list_unenrolled_members(manifest, group)?) {
+        None => Ok(()),
+        Some(names) => {
+            let detail = format!(
+                "group {} waits for the enrollment of {names}",
+                group.get_id()
+            );
+            Err(Problem::new(ErrorCode::GroupNotReady, detail))
         }
     }
 }

@@ -39,12 +39,14 @@ pub(crate) enum ErrorCode {
     Unavailable,
     DiskFull,
     ManifestMismatch,
+    ManifestRefused,
+    GroupNotReady,
 }
 
 impl ErrorCode {
     fn get_status(self) -> StatusCode {
         match self {
-            Self::MalformedRequest => StatusCode::BAD_REQUEST,
+            Self::MalformedRequest | Self::ManifestRefused => StatusCode::BAD_REQUEST,
             Self::Unauthenticated => StatusCode::UNAUTHORIZED,
             Self::Forbidden
             | Self::FormatNotAllowed
@@ -60,7 +62,7 @@ impl ErrorCode {
             Self::PayloadTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Self::IdempotencyKeyReused | Self::PayloadNotText => StatusCode::UNPROCESSABLE_ENTITY,
             Self::Overloaded | Self::GroupOverloaded => StatusCode::TOO_MANY_REQUESTS,
-            Self::Unavailable | Self::DiskFull | Self::ManifestMismatch => {
+            Self::Unavailable | Self::DiskFull | Self::ManifestMismatch | Self::GroupNotReady => {
                 StatusCode::SERVICE_UNAVAILABLE
             }
         }

@@ -29,7 +29,7 @@ enum Command {
     /// Generate node keys and import key shares
     #[command(subcommand)]
     Keys(commands::keys::Command),
-    /// Build, enroll in and check editions of the manifest
+    /// Build, publish, enroll in and approve editions of the manifest
     #[command(subcommand)]
     Manifest(commands::manifest::Command),
     /// Verify and search a signer's audit log

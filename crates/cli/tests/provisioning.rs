@@ -157,4 +157,5 @@ fn failed_import_changes_no_secret_file() {
 
     shell.run("rm a/later/z.json; frostproof keys import a/later");
     assert_eq!(shell.run("grep -c group_key shares.json"), "2\n");
+    assert_eq!(shell.run("grep -c group_key public-shares.json"), "2\n");
 }

@@ -23,17 +23,40 @@ const GUIDE_PORTS: [u16; 13] = [
     7000, 7001, 7002, 7100, 7101, 7102, 7200, 7201, 7202, 7300, 7301, 7103, 7203,
 ];
 
-/// Ends with only `gateway-1`, the moved `gateway-2`, `gamma` and the added `delta` able to sign.
+/// Of three new groups, one lacks a share of `gamma` and one has a wrong one. No signer gets a signal.
+const ADD_GROUPS_SCRIPT: &str = r#"
+simulate_dkg is-odd 2 alpha/first beta/first gamma/first
+simulate_dkg late 2 alpha/second beta/second gamma/late
+simulate_dkg wrong 2 alpha/second beta/second unused/a
+simulate_dkg wrong 2 unused/b unused/c gamma/second
+for signer in alpha beta gamma; do
+  (cd $signer && frostproof keys import first --online && rm public-shares.json && frostproof keys import second --online)
+done
+for id in late wrong is-odd; do
+  printf '[[groups]]\nid = "%s"\nmembers = ["alpha", "beta", "gamma"]\n' $id >> registry/registry.toml
+done
+publish 4
+enroll() (cd $1 && frostproof manifest enroll --online --organization $1.example ${2:-})
+enroll alpha; enroll beta; enroll gamma --skip-group=is-odd
+"#;
+
+/// Installs an edition by hand, and signs with only `gateway-1` and the moved `gateway-2`.
 const MOVE_GATEWAY_SCRIPT: &str = r#"
 kill "$(cat gateway-2/pid)"; wait "$(cat gateway-2/pid)"
-sed -i.old -e 's/^serial = 3$/serial = 4/' -e 's/127.0.0.1:7102/127.0.0.1:7103/' \
+sed -i.old -e 's/^serial = 4$/serial = 5/' -e 's/127.0.0.1:7102/127.0.0.1:7103/' \
   -e 's/127.0.0.1:7202/127.0.0.1:7203/' registry/registry.toml gateway-2/config.toml
-frostproof manifest build registry/registry.toml --previous registry/edition-3/manifest.json \
-  --output-directory registry/edition-4
-install_edition 4 gateway-2
-rm gateway-2/log
+mkdir registry/enrollments
+for signer in alpha beta gamma; do
+  (cd $signer && frostproof manifest enroll manifest.json --organization $signer.example --output ../registry/enrollments/$signer.json)
+done
+sed -e '/^id = "late"$/,+1d' -e '/^id = "wrong"$/,+1d' registry/registry.toml | uniq > registry/ready.toml
+frostproof manifest build registry/ready.toml --previous registry/edition-4/manifest.json \
+  --enrollments registry/enrollments --output-directory registry/edition-5
+for node in gateway-? coordinator-1; do cp registry/edition-5/manifest.json $node; done
+for signer in alpha beta gamma; do cp registry/edition-5/signers/$signer.json $signer/manifest.json; done
 start gateway gateway-2
-reload 4 gateway-0 gateway-1 coordinator-1 alpha beta gamma delta
+for node in gateway-0 gateway-1 coordinator-1 alpha beta gamma; do kill -HUP "$(cat $node/pid)"; done
+until frostproof manifest status | grep "All 7 nodes have loaded serial 5"; do sleep 0.1; done
 echo moved > moved.tgz
 FROSTPROOF_URL=http://127.0.0.1:7002 frostproof sign --group is-odd moved.tgz
 kill -STOP "$(cat gateway-0/pid)" "$(cat beta/pid)"
@@ -44,8 +67,7 @@ kill -CONT "$(cat gateway-0/pid)" "$(cat beta/pid)"
 
 /// Retires `left-pad` and `alpha`, and lets only a new requester authorize for `is-odd`.
 const RESTRICT_SCRIPT: &str = r#"
-sed -i.old -e 's/^serial = 4$/serial = 5/' -e '/^id = "left-pad"$/a\
-retired = true' -e '/^name = "alpha"$/a\
+sed -i.old -e 's/name = "alpha",/& retired = true,/' -e '/^id = "left-pad"$/a\
 retired = true' registry/registry.toml
 cat >> registry/registry.toml <<EOF
 requesters = ["pipeline"]
@@ -54,14 +76,16 @@ requesters = ["pipeline"]
 name = "pipeline"
 key = "$(frostproof keys generate --key-file pipeline.key)"
 EOF
-frostproof manifest build registry/registry.toml --previous registry/edition-4/manifest.json \
-  --output-directory registry/edition-5
-for signer in beta gamma delta; do
-  frostproof manifest approve --config $signer/config.toml --manifest registry/edition-5/signers/$signer.json --yes
+(cd gamma && frostproof keys import late --online)
+publish 6
+until frostproof manifest status | grep "All 6 nodes have loaded serial 6"; do sleep 0.1; done
+grep '"id": "late"' registry/edition-6/manifest.json
+enroll beta > enroll.txt; grep 'The change to is-odd is NOT approved' enroll.txt
+for signer in beta gamma; do
+  frostproof manifest approve --config $signer/config.toml --yes > approve.txt; grep 'whatever pipeline' approve.txt
 done
-reload 5 beta gamma delta coordinator-1 gateway-0 gateway-1 gateway-2
 echo authorized > authorized.tgz
-frostproof sign --group is-odd --requester-key pipeline.key --manifest gateway-0/manifest.json authorized.tgz
+frostproof sign --group is-odd --requester-key pipeline.key --manifest registry/edition-6/manifest.json authorized.tgz
 echo refused > refused.tgz
 "#;
 
@@ -79,11 +103,8 @@ fn guide_leads_to_a_signature_and_editions_fail_no_request() {
     let mut shell = Shell::start();
 
     shell.run(&read_section("First edition"));
-    let package = fs::read(
-        shell
-            .get_directory()
-            .join("alpha/key-packages/left-pad.json"),
-    );
+    shell.run(&read_section("Adding a group"));
+    let package = fs::read(shell.get_directory().join("alpha/packages/left-pad.json"));
     let package: KeyPackage = serde_json::from_slice(&package.unwrap()).unwrap();
     let envelope = fs::read(shell.get_directory().join("left-pad-1.3.0.tgz.dsse.json"));
     verify_envelope(
@@ -100,7 +121,22 @@ fn guide_leads_to_a_signature_and_editions_fail_no_request() {
     }
     clients.iter().for_each(Traffic::wait_for_signatures);
     shell.run(&read_section("Later editions"));
-    shell.run(r#"wait "$(cat coordinator-0/pid)""#);
+    clients.iter().for_each(Traffic::wait_for_signatures);
+    let output = shell.run(ADD_GROUPS_SCRIPT);
+    for expected in [
+        "Left out group late: there is no public share of gamma.",
+        "Left out group wrong: the key package of gamma has the group key",
+    ] {
+        assert!(output.contains(expected), "{output}");
+    }
+    let body = serde_json::json!({"format": "dsse", "payload_type": "text/plain", "payload": ""});
+    let url = format!("http://127.0.0.1:{}", ports[0]);
+    wait_until(|| {
+        let (status, text) = call_gateway(&url, &token, "/v1/groups/is-odd/requests", Some(&body));
+        assert!(status >= 400, "{text}");
+        status == 503 && text.contains("waits for the enrollment of gamma\"")
+    });
+    shell.run("enroll gamma; echo text > is-odd.tgz; frostproof sign --group is-odd is-odd.tgz");
     clients.iter().for_each(Traffic::wait_for_signatures);
     clients.into_iter().for_each(Traffic::stop);
 
@@ -118,9 +154,11 @@ fn guide_leads_to_a_signature_and_editions_fail_no_request() {
         ("coordinator", "coordinator-1"),
         ("signer", "beta"),
     ] {
-        shell.run(&format!("install_edition 3 {node}"));
+        shell.run(&format!(
+            "rm {node}/data/delivered-manifest.json; cp registry/edition-5/manifest.json {node}"
+        ));
         let command = format!("frostproof {role} --config {node}/config.toml");
-        shell.assert_failure(&command, "needs a serial above 5");
+        shell.assert_failure(&command, "needs a serial above 6");
     }
 }
 

@@ -25,6 +25,7 @@ mod error;
 pub mod failover;
 mod http;
 mod lookups;
+mod manifest;
 mod options;
 mod request;
 mod responses;
@@ -39,6 +40,7 @@ pub use frostproof_protocol::{
 };
 pub use http::parse_retry_after;
 pub use lookups::{RequestFilter, TokenLimits, TokenScope};
+pub use manifest::{ManifestStatus, NodeSerial, Uploads};
 pub use options::ClientOptions;
 pub use request::SignRequest;
 pub use responses::*;

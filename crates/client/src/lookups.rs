@@ -178,11 +178,11 @@ impl Client {
         self.execute_lookup(call).await.map(drop)
     }
 
-    async fn fetch(&self, path: &[&str]) -> Result<Response, Error> {
+    pub(crate) async fn fetch(&self, path: &[&str]) -> Result<Response, Error> {
         self.execute_lookup(Call::new(Method::GET, path)).await
     }
 
-    async fn fetch_all_pages<T: DeserializeOwned>(
+    pub(crate) async fn fetch_all_pages<T: DeserializeOwned>(
         &self,
         collection: &str,
     ) -> Result<Vec<T>, Error> {
@@ -204,7 +204,7 @@ impl Client {
         )))
     }
 
-    async fn execute_lookup(&self, call: Call) -> Result<Response, Error> {
+    pub(crate) async fn execute_lookup(&self, call: Call) -> Result<Response, Error> {
         let deadline = compute_deadline(self.lookup_timeout);
         self.gateways.execute(&call, deadline).await
     }

@@ -3,6 +3,7 @@
 use std::{num::NonZeroUsize, rc::Rc, sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
+use frostproof_distribution::{Reloads, Subscriber};
 use frostproof_flow::{Cost, ROUND_COST};
 use frostproof_node::{
     Dialers, EncodedMessage, LinkTable, PeerEvent, ReloadSignal, VmGeneration, disable_core_dumps,
@@ -76,11 +77,9 @@ async fn serve(config: Config, hooks: impl Hooks<Coordinator>) -> anyhow::Result
     // The state machine bounds the number of unfinished jobs.
     let (result_sender, mut job_results) = mpsc::unbounded_channel();
     let listener = listen_for_signers(&config, &identity, manifests.clone(), signer_sender).await?;
-    tokio::spawn(reload_manifests(
-        config.clone(),
-        reload_signal,
-        manifest_sender,
-    ));
+    let reloads = Reloads::new(reload_signal, &config.key_file, manifest_sender);
+    let subscriber = Subscriber::start_for_coordinator(reloads.get_installer());
+    tokio::spawn(reload_manifests(config.clone(), reloads));
     let options = LinkOptions {
         max_frame_bytes: MAX_FRAME_BYTES,
         // A restarted gateway may become the leader at once.
@@ -127,7 +126,11 @@ async fn serve(config: Config, hooks: impl Hooks<Coordinator>) -> anyhow::Result
                 driver.machine.handle_job_result(driver.get_time(), result);
             }
             Some(event) = signer_events.recv() => driver.handle_event(Role::Signer, event),
-            Some(event) = gateway_events.recv() => driver.handle_event(Role::Gateway, event),
+            Some(event) = gateway_events.recv() => {
+                if let Some(event) = subscriber.filter_event(event) {
+                    driver.handle_event(Role::Gateway, event);
+                }
+            }
             () = &mut timer => {}
             Ok(()) = manifests.changed() => {
                 let manifest = manifests.borrow_and_update().clone();
@@ -185,32 +188,14 @@ async fn listen_for_signers(
     .await
 }
 
-async fn reload_manifests(
-    config: Config,
-    mut signal: ReloadSignal,
-    manifests: watch::Sender<Arc<Manifest>>,
-) {
+async fn reload_manifests(config: Config, mut reloads: Reloads) {
     loop {
-        signal.wait_for_reload().await;
-        let current = manifests.borrow().clone();
-        let load = || {
-            load_node_manifest(
-                &config.manifest,
-                &config.data_dir,
-                Some(&current),
-                anyhow::Ok,
-            )
-        };
-        match tokio::task::block_in_place(load) {
-            Ok(manifest) => {
-                tracing::info!(serial = manifest.get_document().serial, "manifest reloaded");
-                manifests.send_replace(manifest);
-            }
-            Err(error) => tracing::error!(
-                error = format!("{error:#}"),
-                "reload refused; keeping the previous manifest"
-            ),
-        }
+        let reload = reloads.wait_for_reload().await;
+        tokio::task::block_in_place(|| {
+            let update = Some(&reload.update);
+            let result = load_node_manifest(&config.manifest, &config.data_dir, update, anyhow::Ok);
+            reload.finish(result);
+        });
     }
 }
 

@@ -24,7 +24,7 @@ pub fn check_input(bytes: &[u8]) -> bool {
         }
     }
     if validate_manifest(&manifest).is_ok() {
-        let extractor = Extractor::new(&manifest);
+        let extractor = Extractor::new(&*manifest);
         for signer_index in 0..document.signers.len().min(2) {
             let extract = Manifest::new(extractor.extract_for_signer(signer_index)).unwrap();
             validate_manifest(&extract).unwrap();

@@ -18,7 +18,7 @@ pub mod http;
 pub mod json_lines;
 pub mod load;
 pub mod network;
-mod node;
+pub mod node;
 pub mod records;
 pub mod scenario;
 pub mod simulator;

@@ -73,6 +73,8 @@ pub struct Deployment {
     pub signer_keys: Vec<SigningKey>,
     /// The key of `client-0`, a requester of every group, for client-signed authorizations.
     pub client_key: SigningKey,
+    /// Signs editions of the manifest.
+    pub registry_key: SigningKey,
     /// By signer index, then in group order.
     pub shares: Vec<Vec<SecretShare>>,
 }
@@ -154,6 +156,7 @@ impl Deployment {
             coordinator_keys,
             signer_keys,
             client_key,
+            registry_key: SigningKey::from_bytes(&derive_seed(options.seed, "registry", 0)),
             shares,
         })
     }

@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use frostproof_protocol::{
-    Enrollment, Group, Manifest, PublicKey, Signed, SignerEntry, SigningKey, get_public_key,
+    Enrollment, Group, Manifest, Name, PublicKey, Signed, SignerEntry, SigningKey, get_public_key,
 };
 use serde::{Deserialize, Serialize};
 
@@ -74,11 +74,12 @@ pub fn check_enrollments(manifest: &Manifest) -> Result<()> {
 }
 
 /// Checks that `shares` holds the secret of this signer's verifying share in each of its groups that
-/// is not retired. Returns its entry and all its groups.
+/// is not retired. Returns its entry and its groups, apart from `skipped_groups`.
 pub fn check_own_shares<'a>(
     manifest: &'a Manifest,
     operator_key: &PublicKey,
     shares: &[SecretShare],
+    skipped_groups: &[Name],
 ) -> Result<(&'a SignerEntry, Vec<&'a Group>)> {
     let signer = manifest.get_signer(operator_key).ok_or_else(|| {
         Error::new(
@@ -91,7 +92,11 @@ pub fn check_own_shares<'a>(
         .map(|share| (share.group_key, share))
         .collect();
     let mut groups = Vec::new();
-    for (id, group) in manifest.get_groups() {
+    for (id, group) in manifest
+        .get_groups()
+        .iter()
+        .filter(|(id, _)| !skipped_groups.contains(id))
+    {
         let Some((_, member)) = group.descriptor.find_operator(operator_key) else {
             continue;
         };
@@ -115,14 +120,17 @@ pub fn check_own_shares<'a>(
     Ok((signer, groups))
 }
 
-/// Accepts every group of `manifest`, which must be validated, that lists `key` as a member.
+/// Accepts every group of `manifest`, which must be validated, that lists `key` as a member,
+/// apart from `skipped_groups`.
 pub fn create_enrollment(
     manifest: &Manifest,
     organization: &str,
     key: &SigningKey,
     shares: &[SecretShare],
+    skipped_groups: &[Name],
 ) -> Result<EnrollmentFile> {
-    let (signer, groups) = check_own_shares(manifest, &get_public_key(key), shares)?;
+    let (signer, groups) =
+        check_own_shares(manifest, &get_public_key(key), shares, skipped_groups)?;
     ensure!(
         signer.organization == organization,
         format_args!("signer {}", signer.name),

@@ -63,7 +63,7 @@ pub(crate) fn check_all(subject: &str, problems: impl Iterator<Item = String>) -
 }
 
 /// Joins the first few `names` and counts the rest. Returns `None` if there is no name.
-pub(crate) fn summarize_names<'a>(names: impl IntoIterator<Item = &'a Name>) -> Option<String> {
+pub fn summarize_names<'a>(names: impl IntoIterator<Item = &'a Name>) -> Option<String> {
     const LISTED_NAME_COUNT: usize = 5;
     let mut names = names.into_iter().map(|name| &**name);
     let listed = Vec::from_iter(names.by_ref().take(LISTED_NAME_COUNT)).join(", ");

@@ -1,33 +1,39 @@
 //! Extracts: manifests that hold some groups and only the signers and requesters that those need.
 //!
-//! An extract keeps every gateway and coordinator, and its descriptor hashes equal the original's.
+//! An extract keeps every gateway and coordinator and no enrollment. Its descriptor hashes equal
+//! the original's.
 
-use std::collections::{BTreeSet, HashMap};
+use std::{
+    collections::{BTreeSet, HashMap},
+    ops::Deref,
+};
 
 use frostproof_protocol::{Manifest, ManifestDocument, Name, SignerEntry};
+
+use crate::publication::copy_header;
 
 /// Ignores an id that `manifest` does not list. For many extracts, use one [`Extractor`].
 pub fn extract_manifest<'a>(
     manifest: &Manifest,
     group_ids: impl IntoIterator<Item = &'a Name>,
-    with_enrollments: bool,
 ) -> ManifestDocument {
     let group_ids: BTreeSet<_> = group_ids.into_iter().collect();
     let document = manifest.get_document();
     let group_indexes: Vec<_> = (0..document.groups.len())
         .filter(|index| group_ids.contains(&document.groups[*index].id))
         .collect();
-    NameIndex::new(document).extract(&group_indexes, None, with_enrollments)
+    NameIndex::new(document).extract(document, &group_indexes, None)
 }
 
 /// Makes each signer's extract in time proportional to that extract's size.
-pub struct Extractor<'a> {
-    names: NameIndex<'a>,
+pub struct Extractor<M> {
+    manifest: M,
+    names: NameIndex,
     group_indexes_by_signer: Vec<Vec<usize>>,
 }
 
-impl<'a> Extractor<'a> {
-    pub fn new(manifest: &'a Manifest) -> Self {
+impl<M: Deref<Target = Manifest>> Extractor<M> {
+    pub fn new(manifest: M) -> Self {
         let document = manifest.get_document();
         let names = NameIndex::new(document);
         let mut group_indexes_by_signer = vec![Vec::new(); document.signers.len()];
@@ -37,31 +43,34 @@ impl<'a> Extractor<'a> {
             }
         }
         Self {
+            manifest,
             names,
             group_indexes_by_signer,
         }
     }
 
-    /// Returns the extract of `signers[signer_index]`: its own entry and groups, without enrollments.
+    /// Returns the extract of `signers[signer_index]`: its own entry and groups.
     pub fn extract_for_signer(&self, signer_index: usize) -> ManifestDocument {
         let group_indexes = &self.group_indexes_by_signer[signer_index];
-        self.names.extract(group_indexes, Some(signer_index), false)
+        self.names.extract(
+            self.manifest.get_document(),
+            group_indexes,
+            Some(signer_index),
+        )
     }
 }
 
 /// Look-ups cannot fail, because a [`Manifest`] has resolved every name.
-struct NameIndex<'a> {
-    document: &'a ManifestDocument,
-    signers: HashMap<&'a Name, usize>,
-    requesters: HashMap<&'a Name, usize>,
+struct NameIndex {
+    signers: HashMap<Name, usize>,
+    requesters: HashMap<Name, usize>,
 }
 
-impl<'a> NameIndex<'a> {
-    fn new(document: &'a ManifestDocument) -> Self {
-        let signer_names = document.signers.iter().map(|entry| &entry.name);
-        let requester_names = document.requesters.iter().map(|entry| &entry.name);
+impl NameIndex {
+    fn new(document: &ManifestDocument) -> Self {
+        let signer_names = document.signers.iter().map(|entry| entry.name.clone());
+        let requester_names = document.requesters.iter().map(|entry| entry.name.clone());
         Self {
-            document,
             signers: signer_names.zip(0..).collect(),
             requesters: requester_names.zip(0..).collect(),
         }
@@ -69,11 +78,10 @@ impl<'a> NameIndex<'a> {
 
     fn extract(
         &self,
+        document: &ManifestDocument,
         group_indexes: &[usize],
         own_signer_index: Option<usize>,
-        with_enrollments: bool,
     ) -> ManifestDocument {
-        let document = self.document;
         let groups = group_indexes.iter().map(|index| &document.groups[*index]);
         let members = groups.clone().flat_map(|group| &group.members);
         let signer_indexes: BTreeSet<_> = members
@@ -84,31 +92,26 @@ impl<'a> NameIndex<'a> {
         let requester_indexes: BTreeSet<_> =
             requester_names.map(|name| self.requesters[name]).collect();
         ManifestDocument {
-            version: document.version,
-            deployment_id: document.deployment_id.clone(),
-            serial: document.serial,
-            gateways: document.gateways.clone(),
-            coordinators: document.coordinators.clone(),
             requesters: requester_indexes
                 .into_iter()
                 .map(|index| document.requesters[index].clone())
                 .collect(),
             signers: signer_indexes
                 .into_iter()
-                .map(|index| copy_signer(&document.signers[index], with_enrollments))
+                .map(|index| copy_signer(&document.signers[index]))
                 .collect(),
             groups: groups.cloned().collect(),
+            ..copy_header(document)
         }
     }
 }
 
-fn copy_signer(signer: &SignerEntry, with_enrollment: bool) -> SignerEntry {
-    let enrollment = signer.enrollment.as_ref().filter(|_| with_enrollment);
+fn copy_signer(signer: &SignerEntry) -> SignerEntry {
     SignerEntry {
         name: signer.name.clone(),
         organization: signer.organization.clone(),
         key: signer.key,
-        enrollment: enrollment.cloned(),
+        enrollment: None,
         retired: signer.retired,
     }
 }

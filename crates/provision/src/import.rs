@@ -42,6 +42,31 @@ pub struct PublicShare {
     pub max_payload_bytes: PayloadLimit,
 }
 
+impl PublicShares {
+    pub fn check_origin(&self, operator_key: &PublicKey) -> Result<()> {
+        ensure!(
+            self.version == FILE_VERSION,
+            "version",
+            "is {}, expected {FILE_VERSION}",
+            self.version
+        );
+        ensure!(
+            self.operator_key == *operator_key,
+            "operator_key",
+            "is {}, expected {operator_key}",
+            self.operator_key
+        );
+        Ok(())
+    }
+
+    /// Adds the shares that `earlier` has for other groups.
+    pub fn add_earlier_shares(&mut self, earlier: Self) {
+        for (id, share) in earlier.shares {
+            self.shares.entry(id).or_insert(share);
+        }
+    }
+}
+
 /// Adds the secret share of each `GROUP_ID.json` in `directory` to `shares_file`.
 ///
 /// Nothing is written unless every package is valid, and no share already in the file is changed.

@@ -15,20 +15,23 @@ mod key_files;
 mod loader;
 mod parallel;
 mod polynomial;
+pub mod publication;
+mod signer_token;
 mod update;
 mod validation;
 
 pub use enrollment::{EnrollmentFile, check_enrollments, check_own_shares, create_enrollment};
-pub use error::{Error, Result};
+pub use error::{Error, Result, summarize_names};
 pub use extract::{Extractor, extract_manifest};
 pub use import::{PublicShare, PublicShares, import_key_packages};
 pub use key_files::{
     SecretShare, load_key_shares, load_signing_key, save_key_shares, save_signing_key,
 };
 pub use loader::{
-    LOADED_EDITION_FILE_NAME, MAX_MANIFEST_BYTES, load_manifest, load_node_manifest, read_manifest,
-    save_manifest,
+    LOADED_EDITION_FILE_NAME, MAX_MANIFEST_BYTES, ManifestUpdate, load_manifest,
+    load_node_manifest, read_manifest, read_node_manifest, save_manifest,
 };
 pub use parallel::map_in_parallel;
+pub use signer_token::{create_signer_token, verify_signer_token};
 pub use update::check_manifest_update;
 pub use validation::{validate_group, validate_manifest, validate_signer};

@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, HashSet},
-    path::Path,
+    path::{Path, PathBuf},
     sync::Arc,
 };
 
@@ -12,7 +12,7 @@ use serde::Deserialize;
 use crate::{
     Error, Result,
     error::{ResultExt, ensure},
-    files::{Access, read_file, read_optional_json, write_json},
+    files::{Access, read_file, read_optional_json, replace_file, write_json},
     update::EditionSummary,
     validate_manifest,
     validation::validate_entries,
@@ -23,6 +23,7 @@ pub const MAX_MANIFEST_BYTES: u64 = 512 << 20;
 
 /// The file that [`load_node_manifest`] keeps in a node's data directory.
 pub const LOADED_EDITION_FILE_NAME: &str = "loaded-edition.json";
+const DELIVERED_MANIFEST_FILE_NAME: &str = "delivered-manifest.json";
 const KNOWN_GROUPS_FILE_NAME: &str = "known-groups.json";
 
 pub fn load_manifest(path: impl AsRef<Path>) -> Result<Manifest> {
@@ -41,9 +42,31 @@ pub fn read_manifest(path: &Path) -> Result<Manifest> {
     Manifest::from_json(&read_file(path, Access::Public, MAX_MANIFEST_BYTES)?).with_path(path)
 }
 
-/// Loads a node's manifest, at its start or, with the `current` one, on a reload.
+/// Returns the newer of the file at `path` and the edition that was last delivered to the node
+/// with `data_directory`, and that edition's path.
+pub fn read_node_manifest(path: &Path, data_directory: &Path) -> Result<(Manifest, PathBuf)> {
+    let installed = read_manifest(path)?;
+    let delivered_path = data_directory.join(DELIVERED_MANIFEST_FILE_NAME);
+    if delivered_path.try_exists().with_path(&delivered_path)? {
+        let delivered = read_manifest(&delivered_path)?;
+        if delivered.get_document().serial > installed.get_document().serial {
+            return Ok((delivered, delivered_path));
+        }
+    }
+    Ok((installed, path.to_owned()))
+}
+
+/// What distinguishes a reload from a start.
+#[derive(Clone)]
+pub struct ManifestUpdate {
+    pub current: Arc<Manifest>,
+    /// An edition with a verified signature, to be loaded instead of the files.
+    pub delivered: Option<Arc<Manifest>>,
+}
+
+/// Loads a node's manifest, at its start or, with `update`, on a reload.
 ///
-/// The manifest must pass [`crate::check_manifest_update`] against `current`, or else against the
+/// The manifest must pass [`crate::check_manifest_update`] against the current one, or else against the
 /// edition that was last loaded with `data_directory`. Only new descriptors pay for the curve
 /// checks. The caller holds the data directory's lock.
 ///
@@ -52,32 +75,47 @@ pub fn read_manifest(path: &Path) -> Result<Manifest> {
 pub fn load_node_manifest<T, E: From<Error>>(
     path: impl AsRef<Path>,
     data_directory: impl AsRef<Path>,
-    current: Option<&Manifest>,
+    update: Option<&ManifestUpdate>,
     accept: impl FnOnce(Arc<Manifest>) -> Result<T, E>,
 ) -> Result<T, E> {
     let (path, data_directory) = (path.as_ref(), data_directory.as_ref());
-    let manifest = read_manifest(path)?;
+    let delivered = update.and_then(|update| update.delivered.as_ref());
+    let (manifest, source) = match delivered {
+        Some(manifest) => (manifest.clone(), "the published manifest".to_owned()),
+        None => {
+            let (manifest, path) = read_node_manifest(path, data_directory)?;
+            (Arc::new(manifest), path.display().to_string())
+        }
+    };
     let summary = EditionSummary::new(&manifest);
 
     let record_path = data_directory.join(LOADED_EDITION_FILE_NAME);
     let recorded: Option<EditionSummary> = read_optional_json(&record_path, MAX_MANIFEST_BYTES)?;
-    let current = current.map(EditionSummary::new);
+    let current = update.map(|update| EditionSummary::new(&update.current));
     let validated_hashes = match current.as_ref().or(recorded.as_ref()) {
         Some(previous) => {
             previous.check_update(&summary).with_subject(format_args!(
-                "{} cannot follow the edition in {}",
-                path.display(),
+                "{source} cannot follow the edition in {}",
                 record_path.display()
             ))?;
             previous.descriptor_hashes.values().copied().collect()
         }
-        None => check_known_groups(&manifest, data_directory).with_path(path)?,
+        None => check_known_groups(&manifest, data_directory).with_subject(&source)?,
     };
     validate_entries(&manifest, |group| {
         validated_hashes.contains(&group.descriptor_hash)
     })
-    .with_path(path)?;
-    let accepted = accept(Arc::new(manifest))?;
+    .with_subject(&source)?;
+    let accepted = accept(manifest)?;
+    // Before the record, which would make a start refuse the older file.
+    if let Some(manifest) = delivered {
+        let json = serde_json::to_vec(manifest.get_document()).expect("a manifest has no map");
+        replace_file(
+            &data_directory.join(DELIVERED_MANIFEST_FILE_NAME),
+            Access::Public,
+            &json,
+        )?;
+    }
     if recorded.as_ref() != Some(&summary) {
         write_json(&record_path, Access::Public, &summary)?;
     }

@@ -137,8 +137,11 @@ fn start_and_reload_may_add_and_retire_but_not_delete_or_redefine() {
         let path = directory.path().join("manifest.json");
         save_manifest(&path, &old).unwrap();
         let load = |current| load_node_manifest(&path, directory.path(), current, Result::Ok);
-        let loaded = load(None).unwrap();
-        let current = is_reload.then_some(&*loaded);
+        let update = ManifestUpdate {
+            current: load(None).unwrap(),
+            delivered: None,
+        };
+        let current = is_reload.then_some(&update);
         fs::write(&path, serde_json::to_value(&old).unwrap().to_string()).unwrap();
         load(current).expect("formatting is not a change");
 
@@ -243,10 +246,9 @@ fn extract_keeps_descriptor_hashes() {
             assert!(manifest.get_group_by_hash(&group.descriptor_hash).is_some());
         }
     }
-    let extract = extract_manifest(&manifest, [&deployment.document.groups[1].id], true);
+    let extract = extract_manifest(&manifest, [&deployment.document.groups[1].id]);
     assert_eq!(extract.groups, deployment.document.groups[1..2]);
-    let signers = extract.signers.iter();
-    assert_eq!(signers.filter_map(|s| s.enrollment.as_ref()).count(), 15);
+    assert_eq!(extract.signers.len(), 15);
 }
 
 #[test]

@@ -46,6 +46,8 @@ impl Applier<'_> {
                 request_id,
                 outcome,
             } => self.finish_request(request_id, outcome)?,
+            Command::SavePublicShares(record) => return self.save_public_shares(&record),
+            Command::SaveEnrollment(enrollment) => return self.save_enrollment(&enrollment),
             Command::OpenCase(record) => self.open_case(record)?,
             Command::Exclude {
                 key,

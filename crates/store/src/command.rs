@@ -4,11 +4,13 @@ use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use frostproof_protocol::{EquivocationProof, ExclusionBundle, Hash, Name, RequestId};
+use frostproof_protocol::{
+    Enrollment, EquivocationProof, ExclusionBundle, Hash, Name, RequestId, Signed,
+};
 
 use crate::{
-    CaseKey, CaseRecord, MemberKey, Outcome, Request, RequestOrigin, TokenRecord,
-    keys::encode_value,
+    CaseKey, CaseRecord, MemberKey, Outcome, PublicSharesRecord, Request, RequestOrigin,
+    TokenRecord, keys::encode_value,
 };
 
 /// The newest command version. Version 1 ends with [`Command::Prune`]. Propose a later variant only
@@ -69,6 +71,10 @@ pub enum Command {
         token_hash: Hash,
         command: Box<Command>,
     },
+    /// Conflicts unless it was received after the signer's stored record.
+    SavePublicShares(PublicSharesRecord),
+    /// Conflicts if it omits a descriptor of the signer's stored enrollment, which evidence may need.
+    SaveEnrollment(Box<Signed<Enrollment>>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -51,6 +51,10 @@ pub(crate) enum Table {
     GroupBinding = 16,
     /// Index by label hash and sequence.
     ByToken = 17,
+    /// Operator key to `PublicSharesRecord`.
+    PublicShares = 24,
+    /// Operator key to `Signed<Enrollment>`.
+    Enrollment = 25,
 }
 
 /// Whether `key` is written at most once before it is deleted, and never afterwards.

@@ -22,6 +22,7 @@ mod snapshot;
 mod store;
 mod token;
 mod transaction;
+mod uploads;
 mod working_set;
 
 pub use activity::{ActivitySummary, MAXIMUM_WINDOW_MS, RATE_WINDOW_MS};
@@ -36,4 +37,5 @@ pub use records::*;
 pub use snapshot::{IncomingSnapshot, Snapshot};
 pub use store::Store;
 pub use token::{TokenLimits, TokenRecord, TokenScope};
+pub use uploads::PublicSharesRecord;
 pub use working_set::{StoreEvent, Subscription};

@@ -65,6 +65,8 @@ pub(crate) struct WorkingSet {
     pub(crate) pending: HashMap<RequestId, PendingRequest>,
     pub(crate) pending_order: BTreeMap<u64, RequestId>,
     pub(crate) loads: LoadTable,
+    /// A cache: by descriptor hash, the serial of the last manifest with which all members had enrolled.
+    pub(crate) enrolled_serials: HashMap<Hash, u64>,
     pub(crate) group_bindings: HashMap<Name, GroupBinding>,
     pub(crate) cases: BTreeMap<CaseKey, Arc<CaseRecord>>,
     pub(crate) exclusions: Vec<ExclusionRecord>,

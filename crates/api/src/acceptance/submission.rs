@@ -13,7 +13,7 @@ use rand::{Rng, RngExt};
 use super::{Answer, look_up::acknowledge_replay};
 use crate::{
     authentication::check_scope,
-    group_binding::{create_unknown_group_problem, resolve_group},
+    group_binding::{check_group_ready, create_unknown_group_problem, resolve_group},
     problem::{ErrorCode, Problem},
     request_body::NewRequest,
 };
@@ -65,6 +65,7 @@ impl Submission {
         let id = derived_id.unwrap_or_else(|| RequestId(rng.random()));
         let request = group.and_then(|group| {
             check_group_settings(&group, &fields, reader)?;
+            check_group_ready(manifest, reader, &group)?;
             authorizer.check_authorization(&group, statement_hash, fields.authorization)?;
             Ok(ValidRequest {
                 id,

@@ -165,9 +165,17 @@ pub(super) async fn get_evidence_manifest(
     caller: Caller,
     Path(evidence_id): Path<String>,
 ) -> Result<impl IntoResponse, Problem> {
-    let (_, group) = load_evidence(&api, &caller, &evidence_id).await?;
+    let (_, group_id) = load_evidence(&api, &caller, &evidence_id).await?;
     api.run_blocking(move |api| {
-        Ok(Json(extract_manifest(&api.get_manifest(), &group, true)).into_response())
+        let (manifest, reader) = (api.get_manifest(), &api.context.reader);
+        let mut extract = extract_manifest(&manifest, &group_id);
+        if let Some(group) = group_id.and_then(|id| manifest.get_group(&id)) {
+            for signer in &mut extract.signers {
+                signer.enrollment =
+                    reader.find_enrollment(&manifest, &signer.key, &group.descriptor_hash)?;
+            }
+        }
+        Ok(Json(extract).into_response())
     })
     .await
 }

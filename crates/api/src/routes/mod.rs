@@ -3,10 +3,12 @@
 mod batches;
 mod evidence;
 mod groups;
+mod manifest;
 mod requests;
 mod status;
 mod submit;
 mod tokens;
+mod uploads;
 
 use std::sync::Arc;
 
@@ -46,6 +48,12 @@ pub(crate) fn build_router(api: Arc<Api>) -> Router {
         .routes(routes!(evidence::get_evidence_manifest))
         .routes(routes!(tokens::create_token, tokens::list_tokens))
         .routes(routes!(tokens::revoke_token))
+        .routes(routes!(manifest::publish_manifest))
+        .routes(routes!(manifest::get_manifest_status))
+        .routes(routes!(manifest::list_uploads))
+        .routes(routes!(uploads::get_signer_manifest))
+        .routes(routes!(uploads::upload_public_shares))
+        .routes(routes!(uploads::upload_enrollment))
         .routes(routes!(status::get_status))
         .routes(routes!(status::get_health))
         .routes(routes!(status::get_readiness))

@@ -11,6 +11,7 @@ use std::{
 use base64::{Engine, engine::general_purpose::STANDARD};
 use bytes::Bytes;
 use frostproof_api::*;
+use frostproof_distribution::{Publisher, Reloads};
 use frostproof_evidence::fixture::{Fixture, derive_node_key};
 use frostproof_protocol::{
     Format, GatewayEntry, Manifest, RequesterEntry, Signature, get_public_key,
@@ -362,7 +363,11 @@ impl Cluster {
             is_racing: false.into(),
         });
         let mut registry = Registry::default();
+        let data_dir = std::path::Path::new(env!("CARGO_TARGET_TMPDIR"));
+        let signal = frostproof_node::ReloadSignal::install();
+        let reloads = Reloads::new(signal, &data_dir.join("node.key"), self.manifest.clone());
         let context = ApiContext {
+            publisher: Publisher::open(reloads.get_installer(), data_dir),
             replica: replica.clone(),
             reader: self.log.lock().unwrap().stores[gateway_index]
                 .0
@@ -372,7 +377,7 @@ impl Cluster {
             metrics: ApiMetrics::register(&mut registry),
             registry: Arc::new(registry),
             cluster_view: self.cluster_view.subscribe(),
-            data_dir: env!("CARGO_TARGET_TMPDIR").into(),
+            data_dir: data_dir.into(),
             extra_routes: Default::default(),
         };
         let server = serve(config, context).await?;

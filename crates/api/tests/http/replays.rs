@@ -122,6 +122,7 @@ async fn gateway_whose_manifest_changes_a_group_key_serves_nothing_of_that_group
         let (mut cluster, leader, _) = cluster.start_gateways(Default::default()).await;
         let follower = restart_follower(&mut cluster, |document| {
             document.groups[0].id = document.groups.remove(0).id;
+            frostproof_evidence::fixture::enroll_signers(document);
         })
         .await;
         let body = create_dsse_body("release");

@@ -163,7 +163,7 @@ fn text_report_names_the_parties_the_limits_and_the_fingerprints() {
 #[test]
 fn extract_without_enrollments_gives_no_verdict() {
     let manifest = read_manifest(&get_corpus_directory().join("manifest.json")).unwrap();
-    let extract = extract_manifest(&manifest, manifest.get_groups().keys(), false);
+    let extract = extract_manifest(&manifest, manifest.get_groups().keys());
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("extract.json");
     save_manifest(&path, &extract).unwrap();

@@ -22,7 +22,7 @@ pub struct Connection {
     /// PEM certificates to trust instead of the system's
     #[arg(long, env = "FROSTPROOF_CA_FILE", value_name = "FILE")]
     ca_file: Option<PathBuf>,
-    /// Give up after this long [default: 600 for signing, 15 for each look-up]
+    /// Give up after this long [default: 600 for signing, 120 for setup, 15 for each look-up]
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..))]
     timeout_seconds: Option<u64>,
 }
@@ -30,6 +30,10 @@ pub struct Connection {
 impl Connection {
     pub fn get_signing_timeout(&self) -> Duration {
         Duration::from_secs(self.timeout_seconds.unwrap_or(600))
+    }
+
+    pub fn get_setup_timeout(&self) -> Duration {
+        Duration::from_secs(self.timeout_seconds.unwrap_or(120))
     }
 
     pub fn build_options(&self) -> Result<ClientOptions> {
@@ -43,7 +47,7 @@ impl Connection {
         Ok(options)
     }
 
-    fn build_public_options(&self) -> Result<ClientOptions> {
+    pub fn build_public_options(&self) -> Result<ClientOptions> {
         let urls = self.urls.iter().filter(|url| !url.trim().is_empty());
         let mut options = ClientOptions::new(urls, self.token.as_deref());
         ensure!(

@@ -1,7 +1,7 @@
 //! The commands that call the HTTP API or verify its results, one file each.
 
 mod cancel;
-mod connection;
+pub(crate) mod connection;
 mod evidence;
 mod exclusions;
 mod group_key;

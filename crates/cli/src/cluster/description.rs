@@ -123,6 +123,11 @@ impl Cluster {
         Ok(write_json(&path, Access::Secret, self)?)
     }
 
+    /// Returns the path of the key that signs editions. Every node pins it.
+    pub fn get_registry_key_file(&self) -> PathBuf {
+        self.directory.join("registry.key")
+    }
+
     pub fn get_node(&self, name: &str) -> Result<&Node> {
         let node = self.nodes.iter().find(|node| node.name == name);
         node.with_context(|| format!("the cluster has no node {name}"))

@@ -14,8 +14,9 @@ use frostproof_provision::{
     approvals::Approvals,
     dealer::{Addresses, DealerOptions, Deployment},
     files::{Access, replace_file},
-    load_signing_key, map_in_parallel, read_manifest, save_key_shares, save_manifest,
-    save_signing_key,
+    load_signing_key, map_in_parallel,
+    publication::RegistryKeys,
+    read_manifest, save_key_shares, save_manifest, save_signing_key,
 };
 use toml::{Table, Value};
 
@@ -94,6 +95,7 @@ impl Cluster {
             directory,
         };
         save_signing_key(&cluster.client_key_file, &deployment.client_key)?;
+        save_signing_key(cluster.get_registry_key_file(), &deployment.registry_key)?;
         save_manifest(&cluster.manifest, &deployment.document)?;
 
         let manifest: Manifest = deployment.to_manifest();
@@ -237,7 +239,7 @@ impl NodePlan {
     fn write_files(
         &self,
         deployment: &Deployment,
-        extractor: &Extractor,
+        extractor: &Extractor<&Manifest>,
         options: &ClusterOptions,
     ) -> Result<()> {
         let Self { node, index, .. } = self;
@@ -276,6 +278,12 @@ impl NodePlan {
             }
         };
         save_signing_key(&node.key_file, &keys[*index])?;
+        let registry_key = format!("{}\n", get_public_key(&deployment.registry_key));
+        replace_file(
+            &RegistryKeys::get_path(&node.key_file),
+            Access::Public,
+            registry_key.as_bytes(),
+        )?;
 
         for target in [node.role.as_str(), &node.name] {
             if let Some(settings) = options.settings.get(target) {

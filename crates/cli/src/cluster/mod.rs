@@ -1,8 +1,8 @@
 //! Development clusters: a directory of dealer keys and configuration, and one process per node.
 //!
 //! ```text
-//! DIRECTORY/cluster.json   manifest.json   client-0.key
-//!           nodes/NAME/    config.toml, node.key; for a signer also its shares, approvals and extract
+//! DIRECTORY/cluster.json   manifest.json   client-0.key   registry.key
+//!           nodes/NAME/    config.toml, node.key, registry.pub; a signer's shares, approvals and extract
 //!           data/NAME/     the node's data_dir
 //!           logs/NAME.log
 //! ```

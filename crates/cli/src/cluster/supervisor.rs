@@ -46,6 +46,13 @@ impl Supervisor {
         &self.cluster
     }
 
+    /// Starts a node that the cluster did not have.
+    pub fn add_node(&mut self, node: Node, command: Vec<String>) -> Result<()> {
+        let name = node.name.clone();
+        self.cluster.nodes.push(node);
+        self.start_nodes(|node| (node.name == name).then(|| command.clone()))
+    }
+
     /// Starts each node for which `build_command` returns a command line, and saves `cluster.json`.
     pub fn start_nodes(
         &mut self,

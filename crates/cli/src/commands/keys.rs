@@ -9,11 +9,15 @@ use anyhow::{Result, ensure};
 use frostproof_formats::compute_key_id;
 use frostproof_protocol::{SigningKey, get_public_key};
 use frostproof_provision::{
+    PublicShares,
     edition::read_submission,
     files::{Access, write_json},
     import_key_packages, load_signing_key, save_signing_key,
 };
 use serde::{Serialize, de::DeserializeOwned};
+
+use super::online::call_gateways;
+use crate::client_commands::connection::Connection;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -35,9 +39,14 @@ pub enum Command {
         directory: PathBuf,
         #[command(flatten)]
         secrets: SignerSecrets,
-        /// Receives the public parts, for the registry
+        /// Collects the public parts of all imports, for the registry
         #[arg(long, value_name = "FILE", default_value = "public-shares.json")]
         output: PathBuf,
+        /// Also upload the public parts through the gateways
+        #[arg(long)]
+        online: bool,
+        #[command(flatten)]
+        connection: Connection,
     },
 }
 
@@ -66,17 +75,30 @@ impl Command {
                 directory,
                 secrets,
                 output,
+                online,
+                connection,
             } => {
-                let operator_key = get_public_key(&load_signing_key(&secrets.key_file)?);
-                let public_shares =
+                let key = load_signing_key(&secrets.key_file)?;
+                let operator_key = get_public_key(&key);
+                let mut public_shares =
                     import_key_packages(&directory, operator_key, &secrets.shares_file)?;
+                let share_count = public_shares.shares.len();
+                if let Ok(earlier) = read_submission::<PublicShares>(&output)
+                    && earlier.operator_key == operator_key
+                {
+                    public_shares.add_earlier_shares(earlier);
+                }
                 write_public_output(&output, &public_shares)?;
-                println!(
-                    "Imported {} share(s) into {}. Send {} to the registry.",
-                    public_shares.shares.len(),
-                    secrets.shares_file.display(),
-                    output.display()
-                );
+                let next_step = if online {
+                    call_gateways(&connection, Some(&key), async |client| {
+                        client.upload_public_shares(&public_shares).await
+                    })?;
+                    "The gateways hold the public parts for the registry".to_owned()
+                } else {
+                    format!("Send {} to the registry", output.display())
+                };
+                let shares_file = secrets.shares_file.display();
+                println!("Imported {share_count} share(s) into {shares_file}. {next_step}.");
             }
         }
         Ok(ExitCode::SUCCESS)

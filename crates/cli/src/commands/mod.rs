@@ -6,3 +6,4 @@ mod gateway;
 pub mod keys;
 pub mod manifest;
 pub mod node;
+mod online;

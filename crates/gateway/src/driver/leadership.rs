@@ -2,6 +2,7 @@
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
+use frostproof_distribution::Publisher;
 use frostproof_node::{Actions, EncodedMessage, LinkTable, PeerEvent, get_unix_ms};
 use frostproof_protocol::{
     Manifest, PublicKey,
@@ -91,7 +92,7 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
         }
     }
 
-    pub(super) async fn run(mut self, mut link_events: LinkEvents) {
+    pub(super) async fn run(mut self, mut link_events: LinkEvents, publisher: Arc<Publisher>) {
         let mut status = self.inputs.replica.watch_status();
         status.mark_changed();
         let [mut ticker, mut reachability_ticker] =
@@ -122,7 +123,8 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
                 _ = ticker.tick() => self.handle_tick(),
                 _ = reachability_ticker.tick() => self.compare_reachability(),
                 () = link_events.receive_events(&mut events) => {
-                    events.drain(..).for_each(|event| self.handle_link_event(event));
+                    (events.drain(..).filter_map(|event| publisher.filter_event(event)))
+                        .for_each(|event| self.handle_link_event(event));
                 }
                 verdicts = receive_verdicts(&mut self.term) => {
                     let now = self.inputs.get_now();

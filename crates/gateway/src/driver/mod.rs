@@ -8,18 +8,20 @@ mod link_events;
 mod operator;
 mod setup;
 mod state_metrics;
+mod subscription;
 mod term;
 
 use std::{num::NonZeroUsize, pin::pin, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use frostproof_api::{ApiContext, ApiMetrics, HttpConfig};
+use frostproof_distribution::{Publisher, Reloads};
 use frostproof_node::{
     ReloadSignal, disable_core_dumps, init_logging, lock_data_directory, raise_open_file_limit,
     serve_metrics, wait_for_shutdown,
 };
-use frostproof_protocol::{Manifest, PublicKey, Role, wire::MAX_FRAME_BYTES};
-use frostproof_provision::load_signing_key;
+use frostproof_protocol::{Manifest, PublicKey, wire::MAX_FRAME_BYTES};
+use frostproof_provision::{load_node_manifest, load_signing_key};
 use frostproof_replication::Replica;
 use frostproof_store::Store;
 use frostproof_transport::{Authorizer, Identity, LinkOptions, spawn_listener};
@@ -36,7 +38,7 @@ use self::{
     documents::DocumentSender,
     leadership::{DriverInputs, LeaderDriver},
     link_events::create_link_channels,
-    setup::{STATE_DIRECTORY_NAME, list_peers, load_gateway_manifest, load_replica_config},
+    setup::{STATE_DIRECTORY_NAME, list_peers, load_replica_config},
 };
 use crate::{Config, Gateway, Hooks, Metrics, dispatch::MAX_CREDIT_BYTES};
 
@@ -77,10 +79,18 @@ async fn serve(
     driver_runtime: &Handle,
 ) -> anyhow::Result<()> {
     let mut shutdown = pin!(wait_for_shutdown());
-    let mut reload_signal = ReloadSignal::install();
+    let reload_signal = ReloadSignal::install();
     let node_key = load_signing_key(&config.key_file)?;
     let (manifest, replica_config) = load_replica_config(&config, &node_key)?;
     let manifest = watch::Sender::new(manifest);
+    let mut reloads = Reloads::new(reload_signal, &config.key_file, manifest.clone());
+    let publisher = Publisher::open(reloads.get_installer(), &config.data_dir);
+    tokio::spawn(subscription::subscribe_to_gateways(
+        publisher.clone(),
+        node_key.clone(),
+        hooks.get_connector(),
+        manifest.subscribe(),
+    ));
 
     let describe_failure = || {
         format!(
@@ -154,6 +164,7 @@ async fn serve(
         replica: Arc::new(replica.clone()),
         reader: reader.clone(),
         manifest: manifest.subscribe(),
+        publisher: publisher.clone(),
         node_key: node_key.clone(),
         registry,
         metrics: api_metrics,
@@ -180,7 +191,7 @@ async fn serve(
         hooks,
         started_at: tokio::time::Instant::now(),
     });
-    let mut driver_task = driver_runtime.spawn(driver.run(link_events));
+    let mut driver_task = driver_runtime.spawn(driver.run(link_events, publisher));
     tracing::info!(http_listen = %config.http_listen, "gateway started");
 
     loop {
@@ -189,8 +200,13 @@ async fn serve(
             error = replica.wait_for_failure() => return Err(error).context(format!("the replica in {} stopped", config.data_dir.display())),
             error = &mut damage => return Err(error).with_context(describe_failure),
             result = &mut driver_task => return Ok(result?),
-            () = reload_signal.wait_for_reload() => {
-                reload_manifest(&config, &manifest, &replica);
+            reload = reloads.wait_for_reload() => {
+                // This blocks only the main thread, which serves no traffic.
+                let update = Some(&reload.update);
+                let result = load_node_manifest(&config.manifest, &config.data_dir, update, anyhow::Ok);
+                reload.finish(result.inspect(|manifest| {
+                    replica.set_peers(manifest.get_document().serial, list_peers(manifest));
+                }));
                 listener.close_unauthorized_links();
                 if let Err(error) = api_server.reload_certificate() {
                     tracing::error!(%error, "reload refused; keeping the previous certificate");
@@ -208,23 +224,6 @@ fn create_authorizer(manifest: watch::Receiver<Arc<Manifest>>) -> Authorizer {
         let manifest = manifest.borrow();
         manifest
             .get_peer(&PublicKey(*key))
-            .is_some_and(|peer| !peer.retired && peer.role != Role::Gateway)
+            .is_some_and(|peer| !peer.retired)
     })
-}
-
-/// Blocks only the main thread, which serves no traffic.
-fn reload_manifest(config: &Config, manifest: &watch::Sender<Arc<Manifest>>, replica: &Replica) {
-    let current = manifest.borrow().clone();
-    match load_gateway_manifest(config, Some(&current), Ok) {
-        Ok(update) => {
-            let serial = update.get_document().serial;
-            replica.set_peers(serial, list_peers(&update));
-            manifest.send_replace(update);
-            tracing::info!(serial, "reloaded");
-        }
-        Err(error) => tracing::error!(
-            error = format!("{error:#}"),
-            "reload refused; keeping the previous manifest"
-        ),
-    }
 }

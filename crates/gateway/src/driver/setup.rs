@@ -7,7 +7,7 @@ use bytes::Bytes;
 use frostproof_api::{create_admin_token_command, generate_token};
 use frostproof_node::lock_data_directory;
 use frostproof_protocol::{Hash, Manifest, Role, SigningKey, get_public_key};
-use frostproof_provision::{check_enrollments, load_node_manifest, load_signing_key};
+use frostproof_provision::{load_node_manifest, load_signing_key};
 use frostproof_replication::{Peer, ReplicaConfig, ReplicaSettings};
 use frostproof_store::{COMMAND_VERSION, Command, Store};
 
@@ -52,24 +52,12 @@ pub async fn import_commands(
     Ok(frostproof_replication::import_commands(&replica_config, store, batches).await?)
 }
 
-/// Refuses a manifest under which an exclusion bundle would not be checkable (P3).
-pub(super) fn load_gateway_manifest<T>(
-    config: &Config,
-    current: Option<&Manifest>,
-    accept: impl FnOnce(Arc<Manifest>) -> anyhow::Result<T>,
-) -> anyhow::Result<T> {
-    load_node_manifest(&config.manifest, &config.data_dir, current, |manifest| {
-        check_enrollments(&manifest).with_context(|| config.manifest.display().to_string())?;
-        accept(manifest)
-    })
-}
-
 /// Unlike a reload, a start needs a manifest that lists this gateway.
 pub(super) fn load_replica_config(
     config: &Config,
     node_key: &SigningKey,
 ) -> anyhow::Result<(Arc<Manifest>, ReplicaConfig)> {
-    load_gateway_manifest(config, None, |manifest| {
+    load_node_manifest(&config.manifest, &config.data_dir, None, |manifest| {
         let replica_config = build_replica_config(config, &manifest, node_key.clone())?;
         Ok((manifest, replica_config))
     })

@@ -1,6 +1,7 @@
 //! Builds an edition of the manifest from the registry's plan and what the signers sent.
 
 mod plan;
+mod readiness;
 mod share_table;
 
 use std::{
@@ -9,15 +10,17 @@ use std::{
 };
 
 use frostproof_protocol::{
-    MANIFEST_VERSION, Manifest, ManifestDocument, RequesterEntry, SignerEntry,
+    Enrollment, GroupEntry, MANIFEST_VERSION, Manifest, ManifestDocument, RequesterEntry, Signed,
+    SignerEntry,
 };
 use serde::de::DeserializeOwned;
 
 pub use plan::{GroupDefaults, GroupPlan, Plan, SignerPlan};
+pub use readiness::remove_unready_groups;
 use share_table::ShareTable;
 
 use crate::{
-    EnrollmentFile, Extractor, PublicShares, Result, check_manifest_update,
+    Extractor, PublicShares, Result, check_manifest_update,
     enrollment::{list_groups_by_signer, list_unenrolled_groups},
     error::ResultExt,
     files::{Access, list_json_files, read_versioned_json},
@@ -29,7 +32,7 @@ use crate::{
 const MAX_SUBMISSION_BYTES: u64 = 64 << 20;
 const MIN_FILES_PER_THREAD: usize = 16;
 
-/// Reads a signer's [`PublicShares`] or its [`EnrollmentFile`].
+/// Reads a signer's [`PublicShares`] or its [`crate::EnrollmentFile`].
 pub fn read_submission<T: DeserializeOwned>(path: &Path) -> Result<T> {
     read_versioned_json(path, Access::Public, MAX_SUBMISSION_BYTES)
 }
@@ -48,9 +51,23 @@ pub fn read_submissions<T: DeserializeOwned + Send>(directory: &Path) -> Result<
 pub fn build_manifest(
     plan: &Plan,
     public_shares: &[PublicShares],
-    enrollments: &[EnrollmentFile],
+    enrollments: &[Signed<Enrollment>],
     previous: Option<&Manifest>,
 ) -> Result<Manifest> {
+    let groups = ShareTable::new(plan, public_shares, previous)?.build_groups()?;
+    let document = create_document(plan, groups);
+    let draft = Manifest::new(document).with_subject("invalid plan")?;
+    let document = attach_enrollments(&draft, enrollments, previous);
+    let manifest = Manifest::new(document).expect("enrollments do not affect the structure");
+    if let Some(previous) = previous {
+        check_manifest_update(previous, &manifest)?;
+        check_requesters_remain(previous, &manifest)?;
+    }
+    validate_manifest(&manifest)?;
+    Ok(manifest)
+}
+
+fn create_document(plan: &Plan, groups: Vec<GroupEntry>) -> ManifestDocument {
     let gateway_requesters = plan.gateways.iter().map(|gateway| RequesterEntry {
         name: gateway.name.clone(),
         key: gateway.key,
@@ -63,7 +80,7 @@ pub fn build_manifest(
         enrollment: None,
         retired: signer.retired,
     });
-    let document = ManifestDocument {
+    ManifestDocument {
         version: MANIFEST_VERSION,
         deployment_id: plan.deployment_id.clone(),
         serial: plan.serial,
@@ -71,23 +88,15 @@ pub fn build_manifest(
         coordinators: plan.coordinators.clone(),
         requesters: gateway_requesters.chain(plan.requesters.clone()).collect(),
         signers: signers.collect(),
-        groups: ShareTable::new(plan, public_shares, previous)?.build_groups()?,
-    };
-    let draft = Manifest::new(document).with_subject("invalid plan")?;
-    let document = attach_enrollments(&draft, enrollments, previous);
-    let manifest = Manifest::new(document).expect("enrollments do not affect the structure");
-    if let Some(previous) = previous {
-        check_manifest_update(previous, &manifest)?;
-        check_requesters_remain(previous, &manifest)?;
+        groups,
     }
-    validate_manifest(&manifest)?;
-    Ok(manifest)
 }
 
-/// Gives each signer the enrollment that leaves the fewest of its groups out.
+/// Gives each signer the enrollment that leaves the fewest of its groups out, among those that
+/// keep every group that it accepts in `previous`: evidence must stay checkable.
 fn attach_enrollments(
     draft: &Manifest,
-    files: &[EnrollmentFile],
+    enrollments: &[Signed<Enrollment>],
     previous: Option<&Manifest>,
 ) -> ManifestDocument {
     let previous_signers = previous.map(|manifest| &manifest.get_document().signers);
@@ -95,7 +104,7 @@ fn attach_enrollments(
     let mut candidates: HashMap<_, Vec<_>> = HashMap::new();
     for enrollment in previous_signers
         .filter_map(|signer| signer.enrollment.as_ref())
-        .chain(files.iter().map(|file| &file.enrollment))
+        .chain(enrollments)
     {
         let identity = (enrollment.body.operator_key, &enrollment.body.organization);
         candidates.entry(identity).or_default().push(enrollment);
@@ -109,7 +118,18 @@ fn attach_enrollments(
     {
         let candidates = candidates.get(&(signer.key, &signer.organization));
         let candidates = candidates.into_iter().flatten().copied();
+        let earlier =
+            previous.and_then(|manifest| manifest.get_signer(&signer.key)?.enrollment.as_ref());
+        let hashes: HashSet<_> = earlier
+            .iter()
+            .flat_map(|enrollment| &enrollment.body.descriptor_hashes)
+            .collect();
+        let mut accepted_groups = groups.clone();
+        accepted_groups.retain(|group| hashes.contains(&group.descriptor_hash));
         signer.enrollment = candidates
+            .filter(|enrollment| {
+                list_unenrolled_groups(Some(enrollment), &accepted_groups).is_empty()
+            })
             .min_by_key(|enrollment| list_unenrolled_groups(Some(enrollment), &groups).len())
             .cloned();
     }

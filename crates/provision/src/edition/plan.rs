@@ -16,9 +16,11 @@ pub struct Plan {
     pub coordinators: Vec<CoordinatorEntry>,
     #[serde(default)]
     pub requesters: Vec<RequesterEntry>,
+    #[serde(default)]
     pub signers: Vec<SignerPlan>,
     #[serde(default)]
     pub group_defaults: GroupDefaults,
+    #[serde(default)]
     pub groups: Vec<GroupPlan>,
 }
 

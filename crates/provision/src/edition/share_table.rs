@@ -66,16 +66,9 @@ impl<'a> ShareTable<'a> {
         let mut missing_groups: BTreeMap<&Name, Vec<&Name>> = BTreeMap::new();
         let mut shares_by_group = Vec::with_capacity(self.plan.groups.len());
         for group in &self.plan.groups {
-            let mut shares = Vec::with_capacity(group.members.len());
-            for name in &group.members {
-                let signer = self.signers.get(name).ok_or_else(|| {
-                    let cause = format_args!("member {name} is not listed in signers");
-                    Error::new(format_args!("group {}", group.id), cause)
-                })?;
-                match self.shares.get(&(signer.key, &group.id)) {
-                    Some(share) => shares.push(*share),
-                    None => missing_groups.entry(name).or_default().push(&group.id),
-                }
+            let (shares, missing_members) = self.collect_shares(group)?;
+            for name in missing_members {
+                missing_groups.entry(name).or_default().push(&group.id);
             }
             shares_by_group.push(shares);
         }
@@ -89,6 +82,36 @@ impl<'a> ShareTable<'a> {
         groups
             .map(|(group, shares)| self.build_group(group, &shares))
             .collect()
+    }
+
+    pub fn build_single_group(&self, group: &GroupPlan) -> Result<GroupEntry> {
+        let (shares, missing_members) = self.collect_shares(group)?;
+        match summarize_names(missing_members) {
+            None => self.build_group(group, &shares),
+            Some(names) => Err(Error::new(
+                format_args!("group {}", group.id),
+                format_args!("there is no public share of {names}"),
+            )),
+        }
+    }
+
+    /// Returns the known shares of `group`, and the members that have none.
+    fn collect_shares<'g>(
+        &self,
+        group: &'g GroupPlan,
+    ) -> Result<(Vec<PublicShare>, Vec<&'g Name>)> {
+        let (mut shares, mut missing_members) = (Vec::new(), Vec::new());
+        for name in &group.members {
+            let signer = self.signers.get(name).ok_or_else(|| {
+                let cause = format_args!("member {name} is not listed in signers");
+                Error::new(format_args!("group {}", group.id), cause)
+            })?;
+            match self.shares.get(&(signer.key, &group.id)) {
+                Some(share) => shares.push(*share),
+                None => missing_members.push(name),
+            }
+        }
+        Ok((shares, missing_members))
     }
 
     /// `shares` has one item for each of `group.members`.

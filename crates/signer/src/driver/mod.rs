@@ -4,12 +4,14 @@
 
 mod bundle_directory;
 mod clock;
+mod file_watch;
 mod policy_hook;
 mod storage;
 
 use std::{pin::pin, sync::Arc, time::Instant};
 
 use anyhow::Context;
+use frostproof_distribution::{Reload, Reloads, Subscriber};
 use frostproof_node::{
     Dialers, EncodedMessage, LinkTable, PeerEvent, ReloadSignal, VmGeneration, disable_core_dumps,
     init_logging, lock_data_directory, serve_metrics, wait_for_shutdown,
@@ -19,13 +21,17 @@ use frostproof_protocol::{
     wire::{MAX_FRAME_BYTES, decode_message},
 };
 use frostproof_provision::{
-    approvals::Approvals, load_key_shares, load_node_manifest, load_signing_key,
+    ManifestUpdate, approvals::Approvals, load_key_shares, load_node_manifest, load_signing_key,
 };
 use frostproof_transport::{Identity, LinkEvent, LinkOptions};
-use tokio::{sync::mpsc, task::JoinSet};
+use tokio::{
+    sync::{mpsc, watch},
+    task::JoinSet,
+};
 
 use self::{
-    bundle_directory::BundleDirectory, clock::Clock, policy_hook::HookRunner, storage::Storage,
+    bundle_directory::BundleDirectory, clock::Clock, file_watch::FileWatch,
+    policy_hook::HookRunner, storage::Storage,
 };
 use crate::{
     Config, Hooks, Incoming, Keyring, Metrics, Outgoing, Output, Policy, PolicyVerdict, Signer,
@@ -54,6 +60,7 @@ async fn serve(config: Config, hooks: Box<dyn Hooks<Signer>>) -> anyhow::Result<
     let shutdown = wait_for_shutdown();
     let reload_signal = ReloadSignal::install();
     let vm_generation = VmGeneration::open(config.vmclock_device.as_deref())?;
+    let approvals_watch = FileWatch::new(config.get_approvals_path());
     let keyring = load_keyring(&config, &config.policy, None)?;
     let manifest = keyring.manifest.clone();
     let operator_key = get_public_key(&keyring.operator_key);
@@ -94,7 +101,15 @@ async fn serve(config: Config, hooks: Box<dyn Hooks<Signer>>) -> anyhow::Result<
         metrics: metrics.clone(),
         thread_pool,
     };
+    let reloads = Reloads::new(
+        reload_signal,
+        &config.key_file,
+        watch::Sender::new(manifest.clone()),
+    );
     let driver = Driver {
+        subscriber: Subscriber::start_for_signer(reloads.get_installer(), operator_key),
+        approvals_watch,
+        updates: JoinSet::new(),
         signer: Signer::new(
             keyring,
             options,
@@ -114,15 +129,15 @@ async fn serve(config: Config, hooks: Box<dyn Hooks<Signer>>) -> anyhow::Result<
         storage,
         vm_generation,
     };
-    driver.run_loop(events, reload_signal, shutdown).await
+    driver.run_loop(events, reloads, shutdown).await
 }
 
 fn load_keyring(
     config: &Config,
     policy: &Policy,
-    current: Option<&Manifest>,
+    update: Option<&ManifestUpdate>,
 ) -> anyhow::Result<Keyring> {
-    load_node_manifest(&config.manifest, &config.data_dir, current, |manifest| {
+    load_node_manifest(&config.manifest, &config.data_dir, update, |manifest| {
         let approvals = Approvals::load(&config.get_approvals_path())?;
         policy.check_names(&manifest, &approvals)?;
         let operator_key = load_signing_key(&config.key_file)?;
@@ -136,14 +151,14 @@ fn load_keyring(
 
 fn load_update(
     config: &Config,
-    current: &Manifest,
+    update: &ManifestUpdate,
     signer_key: &PublicKey,
 ) -> anyhow::Result<(Keyring, Policy)> {
     let policy = match &config.source_path {
         Some(path) => Config::load(path)?.policy,
         None => config.policy.clone(),
     };
-    let keyring = load_keyring(config, &policy, Some(current))?;
+    let keyring = load_keyring(config, &policy, Some(update))?;
     anyhow::ensure!(
         get_public_key(&keyring.operator_key) == *signer_key,
         "key_file holds another operator key, which needs a restart"
@@ -159,6 +174,10 @@ struct Driver {
     metrics: Metrics,
     dialers: Dialers,
     links: LinkTable,
+    subscriber: Arc<Subscriber>,
+    approvals_watch: FileWatch,
+    /// At most one reload runs at a time.
+    updates: JoinSet<(Reload, anyhow::Result<(Keyring, Policy)>)>,
     verifications: JoinSet<VerificationResult>,
     bundles: BundleDirectory,
     storage: Storage,
@@ -171,13 +190,12 @@ impl Driver {
     async fn run_loop(
         mut self,
         mut events: mpsc::Receiver<LinkEvent>,
-        mut reload_signal: ReloadSignal,
+        mut reloads: Reloads,
         shutdown: impl Future<Output = ()>,
     ) -> anyhow::Result<()> {
         self.update_dialers();
         let mut shutdown = pin!(shutdown);
         let mut timer = pin!(tokio::time::sleep_until(Instant::now().into()));
-        let mut reloads = JoinSet::new();
         loop {
             let now = self.poll_environment();
             self.signer.handle_timeout(now);
@@ -193,15 +211,23 @@ impl Driver {
             {
                 timer.as_mut().reset(deadline);
             }
+            // An approval changes nothing unless a term waits for it.
+            let awaits_approval = self.metrics.unapproved_groups.get() > 0;
             tokio::select! {
                 biased;
                 () = &mut shutdown => break,
-                () = reload_signal.wait_for_reload(), if reloads.is_empty() => {
-                    let (config, manifest) = (self.config.clone(), self.manifest.clone());
-                    let signer_key = self.signer.get_operator_key();
-                    reloads.spawn_blocking(move || load_update(&config, &manifest, &signer_key));
+                reload = reloads.wait_for_reload(), if self.updates.is_empty() => {
+                    self.start_update(reload);
                 }
-                Some(update) = reloads.join_next() => self.apply_update(update?),
+                () = self.approvals_watch.wait_for_change(),
+                    if awaits_approval && self.updates.is_empty() =>
+                {
+                    self.start_update(reloads.start_reload());
+                }
+                Some(result) = self.updates.join_next() => {
+                    let (reload, update) = result?;
+                    reload.finish(self.apply_update(update));
+                }
                 Some(result) = self.hook_queries.join_next() => {
                     let (query_id, verdict) = result?;
                     let now = self.poll_environment();
@@ -246,6 +272,9 @@ impl Driver {
 
     fn handle_event(&mut self, event: LinkEvent) {
         let now = self.clock.get_time();
+        let Some(event) = self.subscriber.filter_event(event) else {
+            return;
+        };
         self.links.push_event(event);
         while let Some(event) = self.links.poll_event() {
             match event {
@@ -319,19 +348,19 @@ impl Driver {
         }
     }
 
-    fn apply_update(&mut self, update: anyhow::Result<(Keyring, Policy)>) {
-        let (keyring, policy) = match update {
-            Ok(update) => update,
-            Err(error) => {
-                let error = format!("{error:#}");
-                tracing::error!(
-                    error,
-                    "reload refused; keeping the previous manifest and policy"
-                );
-                self.metrics.reload_errors.inc();
-                return;
-            }
-        };
+    fn start_update(&mut self, reload: Reload) {
+        let (config, signer_key) = (self.config.clone(), self.signer.get_operator_key());
+        self.updates.spawn_blocking(move || {
+            let update = load_update(&config, &reload.update, &signer_key);
+            (reload, update)
+        });
+    }
+
+    fn apply_update(
+        &mut self,
+        update: anyhow::Result<(Keyring, Policy)>,
+    ) -> anyhow::Result<Arc<Manifest>> {
+        let (keyring, policy) = update.inspect_err(|_| _ = self.metrics.reload_errors.inc())?;
         let now = self.clock.get_time();
         self.manifest = keyring.manifest.clone();
         self.hook_runner = policy.hook.clone().map(HookRunner::new);
@@ -339,6 +368,6 @@ impl Driver {
         self.hook_queries = JoinSet::new();
         self.signer.handle_reload(now, keyring, policy);
         self.update_dialers();
-        tracing::info!(serial = self.manifest.get_document().serial, "reloaded");
+        Ok(self.manifest.clone())
     }
 }

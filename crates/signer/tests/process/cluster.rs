@@ -90,6 +90,8 @@ impl Listener {
         let current_id = self.link.as_ref().unwrap().get_id();
         loop {
             match wait_for(self.events.recv()).await.unwrap() {
+                // A report of the manifest's serial.
+                LinkEvent::Frame(_, frame) if frame[0] == u8::MAX => {}
                 LinkEvent::Frame(id, frame) if id == current_id => return frame.into(),
                 LinkEvent::Disconnected(id) if id == current_id => panic!("the link ended"),
                 _ => {}

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use frostproof_protocol::{Name, get_public_key};
 use frostproof_provision::{
     approvals::{Approvals, Terms},
-    load_manifest, load_signing_key,
+    load_signing_key, read_manifest, read_node_manifest, validate_manifest,
 };
 use frostproof_signer::Config;
 
@@ -30,8 +30,11 @@ pub struct Arguments {
 impl Arguments {
     pub fn run(self) -> Result<()> {
         let config = Config::load(&self.config)?;
-        let manifest_path = self.manifest.as_ref().unwrap_or(&config.manifest);
-        let manifest = load_manifest(manifest_path)?;
+        let manifest = match &self.manifest {
+            Some(path) => read_manifest(path)?,
+            None => read_node_manifest(&config.manifest, &config.data_dir)?.0,
+        };
+        validate_manifest(&manifest)?;
         let operator_key = get_public_key(&load_signing_key(&config.key_file)?);
         (manifest.get_signer(&operator_key))
             .with_context(|| format!("the manifest lists no signer with the key {operator_key}"))?;
@@ -63,7 +66,7 @@ impl Arguments {
         self.consent.confirm_changes(changes, &mut approvals)?;
         approvals.save(&path)?;
         println!(
-            "Wrote {}. A running signer reads it on SIGHUP.",
+            "Wrote {}. A running signer reads it by itself.",
             path.display()
         );
         Ok(())

@@ -3,10 +3,12 @@
 mod backups;
 mod console;
 mod dead_gateway;
+mod editions;
 mod lost_evidence;
 mod monitoring;
 mod procedures;
 mod proxy;
+mod registry;
 
 use frostproof_client::Error;
 use frostproof_lab::harness::WAIT_TIMEOUT;

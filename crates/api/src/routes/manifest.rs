@@ -1,0 +1,193 @@
+//! The registry's calls: publishing an edition, following its delivery, and collecting uploads.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::{Json, body::Body, extract::State};
+use frostproof_protocol::{Enrollment, PublicKey, Signed, get_public_key};
+use frostproof_provision::PublicShares;
+use serde::Serialize;
+use tokio::time::Instant;
+use utoipa::ToSchema;
+
+use super::{Page, uploads::load_public_shares};
+use crate::{
+    authentication::Admin,
+    context::{Api, LOG_TIMEOUT},
+    extract::{PageQuery, Query, WaitQuery},
+    problem::{ErrorCode, Problem},
+};
+
+/// Room for about 20,000 groups of 15.
+const MAX_PUBLICATION_BYTES: usize = 96 << 20;
+const REPLICATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct ManifestStatus {
+    /// Of the edition that this gateway has loaded.
+    serial: u64,
+    /// Of the signed edition that it offers to other nodes.
+    #[schema(required)]
+    published_serial: Option<u64>,
+    /// Every node that is not retired.
+    nodes: Vec<NodeSerial>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct NodeSerial {
+    name: String,
+    /// `gateway`, `coordinator` or `signer`.
+    role: &'static str,
+    /// Null if the node has no link to this gateway, or runs release 0.1.
+    #[schema(required)]
+    serial: Option<u64>,
+}
+
+impl ManifestStatus {
+    fn new(api: &Api) -> Self {
+        let (manifest, publisher) = (api.get_manifest(), &api.context.publisher);
+        let document = manifest.get_document();
+        let mut serials = publisher.list_loaded_serials();
+        serials.insert(get_public_key(&api.context.node_key), document.serial);
+        let gateways = document.gateways.iter().map(|node| ("gateway", node.key));
+        let coordinators = document
+            .coordinators
+            .iter()
+            .map(|node| ("coordinator", node.key));
+        let signers = document.signers.iter().map(|node| ("signer", node.key));
+        let nodes = gateways
+            .chain(coordinators)
+            .chain(signers)
+            .filter_map(|(role, key)| {
+                let peer = manifest.get_peer(&key).filter(|peer| !peer.retired)?;
+                Some(NodeSerial {
+                    name: peer.name.to_string(),
+                    role,
+                    serial: serials.get(&key).copied(),
+                })
+            });
+        Self {
+            serial: document.serial,
+            published_serial: publisher.get_published_serial(),
+            nodes: nodes.collect(),
+        }
+    }
+
+    /// Counts the gateways whose serial `is_selected` accepts.
+    fn count_gateways(&self, is_selected: impl Fn(Option<u64>) -> bool) -> usize {
+        self.nodes
+            .iter()
+            .filter(|node| node.role == "gateway" && is_selected(node.serial))
+            .count()
+    }
+}
+
+/// Publish a signed edition of the manifest
+///
+/// `frostproof manifest publish` makes this call. Repeating it is safe.
+#[utoipa::path(
+    put, path = "/v1/manifest", tag = "manifest", params(WaitQuery),
+    request_body(content = Object, content_type = "application/json"),
+    responses(
+        (status = 200, description = "A majority of the gateways has stored it", body = ManifestStatus),
+        (status = 403), (status = 413),
+    ),
+)]
+pub(super) async fn publish_manifest(
+    State(api): State<Arc<Api>>,
+    Admin(caller): Admin,
+    Query(query): Query<WaitQuery>,
+    body: Body,
+) -> Result<Json<ManifestStatus>, Problem> {
+    let deadline = query.compute_deadline(caller.received_at)?;
+    let (json, _body_permit) = api.read_body(&caller, body, MAX_PUBLICATION_BYTES).await?;
+    let serial = (api.context.publisher.publish_edition(json).await)
+        .map_err(|error| Problem::new(ErrorCode::ManifestRefused, format_args!("{error:#}")))?;
+    tracing::info!(
+        serial,
+        admin_token_id = caller.token.id,
+        "published an edition"
+    );
+    let deadline = deadline.max(Instant::now() + LOG_TIMEOUT);
+    loop {
+        let status = api.run_blocking(|api| ManifestStatus::new(api)).await;
+        let has_majority = 2 * status.count_gateways(|loaded| loaded >= Some(serial))
+            > status.count_gateways(|_| true);
+        // The caller's next call may reach any gateway, so it waits for all that are connected.
+        let lagging_count =
+            status.count_gateways(|loaded| loaded.is_some_and(|loaded| loaded < serial));
+        let is_expired = Instant::now() >= deadline;
+        if has_majority && (lagging_count == 0 || is_expired) {
+            return Ok(Json(status));
+        } else if is_expired {
+            break;
+        }
+        tokio::time::sleep(REPLICATION_POLL_INTERVAL).await;
+    }
+    let detail = format!(
+        "this gateway has loaded serial {serial} and offers it, but no majority of gateways has; each must run and pin the registry key"
+    );
+    Err(Problem::new(ErrorCode::Unavailable, detail))
+}
+
+/// Get the serial that each node has loaded
+#[utoipa::path(
+    get, path = "/v1/manifest/status", tag = "manifest",
+    responses((status = 200, description = "This gateway's view", body = ManifestStatus), (status = 403)),
+)]
+pub(super) async fn get_manifest_status(
+    State(api): State<Arc<Api>>,
+    _: Admin,
+) -> Json<ManifestStatus> {
+    Json(api.run_blocking(|api| ManifestStatus::new(api)).await)
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct Uploads {
+    #[schema(value_type = String)]
+    operator_key: PublicKey,
+    /// In the format of `public-shares.json`.
+    #[schema(value_type = Option<Object>, required)]
+    public_shares: Option<PublicShares>,
+    /// As in the manifest.
+    #[schema(value_type = Option<Object>, required)]
+    enrollment: Option<Signed<Enrollment>>,
+}
+
+/// List what each signer has uploaded, ordered by key
+#[utoipa::path(
+    get, path = "/v1/uploads", tag = "manifest", params(PageQuery),
+    responses((status = 200, description = "One item for each signer", body = Page<Uploads>), (status = 403)),
+)]
+pub(super) async fn list_uploads(
+    State(api): State<Arc<Api>>,
+    Admin(caller): Admin,
+    Query(query): Query<PageQuery>,
+) -> Result<Json<Page<Uploads>>, Problem> {
+    api.barrier.synchronize(caller.received_at).await?;
+    api.run_blocking(move |api| {
+        let manifest = api.get_manifest();
+        let mut keys = Vec::from_iter(
+            manifest
+                .get_document()
+                .signers
+                .iter()
+                .map(|signer| signer.key),
+        );
+        keys.sort();
+        let get_cursor =
+            |key: &PublicKey| u128::from_be_bytes(std::array::from_fn(|index| key.0[index])) >> 8;
+        let entries = keys.into_iter().map(|key| (get_cursor(&key), key));
+        let Page { items, next_cursor } =
+            Page::from_entries(entries, query.parse_cursor()?, query.limit, Some)?;
+        let items = items.into_iter().map(|operator_key| {
+            Ok(Uploads {
+                operator_key,
+                public_shares: load_public_shares(api, &operator_key)?.map(|(shares, _)| shares),
+                enrollment: api.context.reader.get_uploaded_enrollment(&operator_key)?,
+            })
+        });
+        let items = items.collect::<Result<_, Problem>>()?;
+        Ok(Json(Page { items, next_cursor }))
+    })
+    .await
+}

@@ -1,0 +1,107 @@
+//! `frostproof manifest build`.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use frostproof_node::load_config;
+use frostproof_protocol::Manifest;
+use frostproof_provision::{
+    EnrollmentFile, PublicShares, check_enrollments,
+    edition::{
+        Plan, build_manifest, read_submissions, remove_unready_groups, save_signer_extracts,
+    },
+    read_manifest, save_manifest,
+};
+use serde::de::DeserializeOwned;
+
+use super::{MANIFEST_FILE_NAME, describe_manifest};
+use crate::{client_commands::connection::Connection, commands::online::call_gateways};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The TOML file that lists the nodes, requesters and groups
+    #[arg(value_name = "PLAN")]
+    plan: PathBuf,
+    /// Holds the files that the signers wrote with `keys import`
+    #[arg(long, value_name = "DIR")]
+    public_shares: Option<PathBuf>,
+    /// Holds the files that the signers wrote with `manifest enroll`
+    #[arg(long, value_name = "DIR")]
+    enrollments: Option<PathBuf>,
+    /// The edition in use; it supplies the shares and enrollments that have not changed
+    #[arg(long, value_name = "FILE")]
+    previous: Option<PathBuf>,
+    /// Write only the extracts, for the signers to enroll in
+    #[arg(long)]
+    draft: bool,
+    /// Receives manifest.json and signers/NAME.json
+    #[arg(long, value_name = "DIR")]
+    output_directory: PathBuf,
+    /// Also take the signers' uploads from the gateways, and leave out new groups that lack a valid share
+    #[arg(long, requires = "previous")]
+    online: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Arguments {
+    pub fn run(self) -> Result<()> {
+        let manifest_path = self.output_directory.join(MANIFEST_FILE_NAME);
+        ensure!(
+            !manifest_path.exists(),
+            "{} exists; each edition needs its own --output-directory",
+            manifest_path.display()
+        );
+        let manifest = self.build_edition()?;
+        let enrollment_result = check_enrollments(&manifest);
+        // Online, members enroll after the publication.
+        if !self.draft && !self.online {
+            enrollment_result.clone()?;
+        }
+
+        let extracts_directory = self.output_directory.join("signers");
+        save_signer_extracts(&extracts_directory, &manifest)?;
+        println!("{}", describe_manifest(&manifest));
+        println!("Wrote the extracts to {}.", extracts_directory.display());
+        if !self.draft {
+            // Last, so that its presence means that the edition is complete.
+            save_manifest(&manifest_path, manifest.get_document())?;
+            println!("Wrote {}.", manifest_path.display());
+        }
+        if let Err(missing_enrollments) = enrollment_result {
+            let kind = if self.draft { "draft" } else { "edition" };
+            println!("The {kind} has {missing_enrollments}");
+        }
+        Ok(())
+    }
+
+    fn build_edition(&self) -> Result<Manifest> {
+        let mut plan: Plan = load_config(&self.plan)?;
+        let previous = self.previous.as_deref().map(read_manifest).transpose()?;
+        let mut public_shares: Vec<PublicShares> =
+            read_optional_directory(self.public_shares.as_deref())?;
+        let files: Vec<EnrollmentFile> = read_optional_directory(self.enrollments.as_deref())?;
+        let mut enrollments = Vec::from_iter(files.into_iter().map(|file| file.enrollment));
+        if self.online {
+            for uploads in call_gateways(&self.connection, None, async |client| {
+                client.list_uploads::<PublicShares>().await
+            })? {
+                public_shares.extend(uploads.public_shares);
+                enrollments.extend(uploads.enrollment);
+            }
+            for cause in remove_unready_groups(&mut plan, &mut public_shares, previous.as_ref())? {
+                println!("Left out {cause}.");
+            }
+        }
+        Ok(build_manifest(
+            &plan,
+            &public_shares,
+            &enrollments,
+            previous.as_ref(),
+        )?)
+    }
+}
+
+fn read_optional_directory<T: DeserializeOwned + Send>(path: Option<&Path>) -> Result<Vec<T>> {
+    Ok(path.map(read_submissions).transpose()?.unwrap_or_default())
+}

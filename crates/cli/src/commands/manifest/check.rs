@@ -1,0 +1,64 @@
+//! `frostproof manifest check`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use frostproof_protocol::get_public_key;
+use frostproof_provision::{
+    approvals::Approvals, check_enrollments, check_manifest_update, check_own_shares,
+    load_key_shares, load_manifest, load_signing_key, read_manifest,
+};
+
+use super::{consent::print_review, describe_manifest};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[arg(value_name = "MANIFEST")]
+    manifest: PathBuf,
+    /// Also check that a node that runs with this edition would accept the update
+    #[arg(long, value_name = "FILE")]
+    previous: Option<PathBuf>,
+    /// Check this signer's secret shares and approvals instead of everyone's enrollments
+    #[arg(long, value_name = "FILE", requires = "shares_file")]
+    key_file: Option<PathBuf>,
+    /// The secret shares of that signer
+    #[arg(long, value_name = "FILE", requires = "key_file")]
+    shares_file: Option<PathBuf>,
+    /// The approvals of that signer [default: node.approvals.json beside node.key]
+    #[arg(long, value_name = "FILE", requires = "key_file")]
+    approvals_file: Option<PathBuf>,
+}
+
+pub fn check_edition(arguments: &Arguments) -> Result<()> {
+    let manifest = load_manifest(&arguments.manifest)?;
+    let get_path = || arguments.manifest.display().to_string();
+    if let Some(previous) = &arguments.previous {
+        check_manifest_update(&read_manifest(previous)?, &manifest).with_context(get_path)?;
+    }
+    let conclusion = match (&arguments.key_file, &arguments.shares_file) {
+        (Some(key_file), Some(shares_file)) => {
+            let key = get_public_key(&load_signing_key(key_file)?);
+            let shares = load_key_shares(shares_file)?;
+            let (signer, _) =
+                check_own_shares(&manifest, &key, &shares, &[]).with_context(get_path)?;
+            let path = (arguments.approvals_file.clone())
+                .unwrap_or_else(|| Approvals::get_default_path(key_file));
+            let mut reviews = Approvals::load(&path)?.review_terms(&manifest, &key);
+            reviews.retain(|review| !review.added.is_empty());
+            reviews.iter().for_each(print_review);
+            ensure!(
+                reviews.is_empty(),
+                "{} lacks the terms above, so the signer declines them; see `manifest approve`",
+                path.display()
+            );
+            format!("the shares of {} match", signer.name)
+        }
+        _ => {
+            check_enrollments(&manifest).with_context(get_path)?;
+            "every member has enrolled".to_owned()
+        }
+    };
+    println!("{}", describe_manifest(&manifest));
+    println!("The manifest is valid, and {conclusion}.");
+    Ok(())
+}

@@ -1,0 +1,167 @@
+//! `frostproof manifest enroll`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use frostproof_protocol::{
+    Manifest, Name, PublicKey, SigningKey, get_public_key, json::parse_json,
+};
+use frostproof_provision::{
+    approvals::{Approvals, Terms},
+    check_manifest_update, create_enrollment,
+    files::{Access, create_file},
+    load_key_shares, load_manifest, load_signing_key,
+    publication::{RegistryKeys, SignedManifest},
+    read_manifest, save_manifest, validate_manifest,
+};
+
+use super::consent::Consent;
+use crate::{
+    client_commands::connection::Connection,
+    commands::{
+        keys::{SignerSecrets, write_public_output},
+        online::call_gateways,
+    },
+};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The manifest or the signer's extract. With --online, it receives the published extract
+    #[arg(value_name = "MANIFEST", default_value = "manifest.json")]
+    manifest: PathBuf,
+    /// The name under which the organization accepts these groups; the manifest must agree
+    #[arg(long, value_name = "NAME")]
+    organization: String,
+    /// Do not join this new group; may be repeated
+    #[arg(long = "skip-group", value_name = "ID")]
+    skipped_groups: Vec<Name>,
+    #[command(flatten)]
+    secrets: SignerSecrets,
+    /// The signer's approvals [default: node.approvals.json beside node.key]
+    #[arg(long, value_name = "FILE")]
+    approvals_file: Option<PathBuf>,
+    #[command(flatten)]
+    consent: Consent,
+    /// Receives the enrollment, for the registry
+    #[arg(long, value_name = "FILE", default_value = "enrollment.json")]
+    output: PathBuf,
+    /// Fetch the extract from the gateways, and upload the enrollment
+    #[arg(long)]
+    online: bool,
+    /// Pin the registry's public key in registry.pub beside the key file, unless one is pinned
+    #[arg(long, value_name = "HEX")]
+    registry_key: Option<PublicKey>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Arguments {
+    pub fn run(self) -> Result<()> {
+        let key = load_signing_key(&self.secrets.key_file)?;
+        let shares = load_key_shares(&self.secrets.shares_file)?;
+        if let Some(registry_key) = &self.registry_key {
+            self.pin_registry_key(registry_key)?;
+        }
+        let manifest = match self.online {
+            true => self.fetch_extract(&key)?,
+            false => load_manifest(&self.manifest)?,
+        };
+        let file = create_enrollment(
+            &manifest,
+            &self.organization,
+            &key,
+            &shares,
+            &self.skipped_groups,
+        )
+        .with_context(|| self.manifest.display().to_string())?;
+        self.approve_terms(&manifest, &get_public_key(&key))?;
+
+        let group_count = file.enrollment.body.descriptor_hashes.len();
+        if self.online {
+            save_manifest(&self.manifest, manifest.get_document())?;
+            call_gateways(&self.connection, Some(&key), async |client| {
+                client.upload_enrollment(&file.enrollment).await
+            })?;
+            println!(
+                "Enrolled in {group_count} group(s). Each starts once all its members have enrolled."
+            );
+        } else {
+            write_public_output(&self.output, &file)?;
+            println!(
+                "Enrolled in {group_count} group(s). Send {} to the registry.",
+                self.output.display()
+            );
+        }
+        Ok(())
+    }
+
+    fn pin_registry_key(&self, key: &PublicKey) -> Result<()> {
+        let path = RegistryKeys::get_path(&self.secrets.key_file);
+        if !path.exists() {
+            create_file(&path, Access::Public, format!("{key}\n").as_bytes())?;
+        }
+        ensure!(
+            RegistryKeys::load(&path)?.contains(key),
+            "--registry-key is not the key that {} pins; to trust another key, edit that file",
+            path.display()
+        );
+        Ok(())
+    }
+
+    fn fetch_extract(&self, key: &SigningKey) -> Result<Manifest> {
+        let registry_keys = RegistryKeys::load(&RegistryKeys::get_path(&self.secrets.key_file))
+            .context("pass --registry-key once")?;
+        let json = call_gateways(&self.connection, Some(key), async |client| {
+            client.get_signer_manifest().await
+        })?;
+        let extract: SignedManifest = parse_json(&json).context("the gateway's extract")?;
+        let (manifest, _) = extract.verify(&registry_keys, Some(get_public_key(key)))?;
+        validate_manifest(&manifest)?;
+        if self.manifest.exists() {
+            check_manifest_update(&read_manifest(&self.manifest)?, &manifest).with_context(
+                || {
+                    format!(
+                        "the published extract cannot replace {}",
+                        self.manifest.display()
+                    )
+                },
+            )?;
+        }
+        Ok(manifest)
+    }
+
+    fn approve_terms(&self, manifest: &Manifest, operator_key: &PublicKey) -> Result<()> {
+        let path = (self.approvals_file.clone())
+            .unwrap_or_else(|| Approvals::get_default_path(&self.secrets.key_file));
+        let mut approvals = Approvals::load(&path)?;
+        let mut reviews = approvals.review_terms(manifest, operator_key);
+        for id in &self.skipped_groups {
+            ensure!(
+                manifest.get_group(id).is_some(),
+                "--skip-group is {id}, but the manifest has no such group"
+            );
+        }
+        reviews.retain(|review| !self.skipped_groups.contains(review.group.get_id()));
+        // The signer may still run an earlier edition, which needs its approvals.
+        for review in &mut reviews {
+            review.withdrawn = Terms::default();
+        }
+        let changes = self.consent.show_changes(reviews);
+        if self.consent.is_unattended() {
+            // Running this command accepts the new groups, but not a change to any other.
+            for review in changes {
+                if review.is_new_group {
+                    approvals.apply_review(review);
+                } else {
+                    let id = review.group.get_id();
+                    println!(
+                        "The change to {id} is NOT approved: pass --yes, or run `manifest approve`."
+                    );
+                }
+            }
+        } else {
+            self.consent.confirm_changes(changes, &mut approvals)?;
+        }
+        Ok(approvals.save(&path)?)
+    }
+}

@@ -1,0 +1,129 @@
+//! `frostproof manifest sign`, `publish` and `status`.
+
+use std::{collections::BTreeMap, path::PathBuf};
+
+use anyhow::{Context, Result};
+use frostproof_client::ManifestStatus;
+use frostproof_formats::compute_key_id;
+use frostproof_provision::{
+    load_manifest, load_signing_key,
+    publication::{SIGNATURES_FILE_NAME, Signatures, SignedManifest},
+    read_manifest, summarize_names,
+};
+
+use super::{MANIFEST_FILE_NAME, describe_manifest};
+use crate::{
+    client_commands::{
+        connection::Connection,
+        output::{OutputOptions, format_table},
+    },
+    commands::online::call_gateways,
+};
+
+#[derive(clap::Args)]
+pub struct SignArguments {
+    /// The output directory of `manifest build`
+    #[arg(value_name = "DIR")]
+    directory: PathBuf,
+    /// The registry's key, which every node pins
+    #[arg(long, value_name = "FILE")]
+    key_file: PathBuf,
+}
+
+impl SignArguments {
+    pub fn run(self) -> Result<()> {
+        let key = load_signing_key(&self.key_file)?;
+        let manifest = load_manifest(self.directory.join(MANIFEST_FILE_NAME))?;
+        println!("{}", describe_manifest(&manifest));
+        for gateway in &manifest.get_document().gateways {
+            println!(
+                "Gateway {} has the key {}.",
+                gateway.name,
+                compute_key_id(&gateway.key)
+            );
+        }
+        Signatures::sign(&manifest, &key).save(&self.directory)?;
+        println!(
+            "Wrote {}.",
+            self.directory.join(SIGNATURES_FILE_NAME).display()
+        );
+        Ok(())
+    }
+}
+
+#[derive(clap::Args)]
+pub struct PublishArguments {
+    /// The directory that `manifest sign` has signed
+    #[arg(value_name = "DIR")]
+    directory: PathBuf,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl PublishArguments {
+    pub fn run(self) -> Result<()> {
+        let manifest = read_manifest(&self.directory.join(MANIFEST_FILE_NAME))?;
+        let signatures = Signatures::load(&self.directory)?.with_context(|| {
+            format!(
+                "{} has no {SIGNATURES_FILE_NAME}; run `manifest sign` first",
+                self.directory.display()
+            )
+        })?;
+        let edition = SignedManifest {
+            manifest: manifest.get_document(),
+            signatures,
+        };
+        call_gateways(&self.connection, None, async |client| {
+            client.publish_manifest(&edition).await
+        })?;
+        println!(
+            "Published serial {}. `manifest status` shows which nodes have loaded it.",
+            edition.manifest.serial
+        );
+        Ok(())
+    }
+}
+
+#[derive(clap::Args)]
+pub struct StatusArguments {
+    #[command(flatten)]
+    output: OutputOptions,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl StatusArguments {
+    pub fn run(self) -> Result<()> {
+        let status = call_gateways(&self.connection, None, async |client| {
+            client.get_manifest_status().await
+        })?;
+        self.output.print_result(&status, || format_status(&status))
+    }
+}
+
+fn format_status(status: &ManifestStatus) -> String {
+    let mut names_by_serial: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for node in &status.nodes {
+        names_by_serial
+            .entry(node.serial)
+            .or_default()
+            .push(&node.name);
+    }
+    if names_by_serial.keys().eq([&Some(status.serial)]) {
+        return format!(
+            "All {} nodes have loaded serial {}.\n",
+            status.nodes.len(),
+            status.serial
+        );
+    }
+    let rows = names_by_serial.into_iter().rev().map(|(serial, names)| {
+        [
+            serial.map_or("offline, or release 0.1".to_owned(), |serial| {
+                serial.to_string()
+            }),
+            names.len().to_string(),
+            summarize_names(names).unwrap_or_default(),
+        ]
+    });
+    format_table(["SERIAL", "COUNT", "NODES"], rows)
+}

@@ -1,0 +1,73 @@
+//! The calls that publish a manifest and enroll in it. The provision crate defines their documents.
+
+use bytes::Bytes;
+use frostproof_protocol::{Enrollment, Name, Signed};
+use reqwest::Method;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::{Client, Error, http::Call};
+
+/// Covers the validation of a manifest whose groups are all new.
+const PUBLICATION_WAIT_SECONDS: u64 = 10;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ManifestStatus {
+    pub serial: u64,
+    pub published_serial: Option<u64>,
+    pub nodes: Vec<NodeSerial>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeSerial {
+    pub name: Name,
+    pub role: String,
+    /// `None` if the node has no link to the gateway, or runs release 0.1.
+    pub serial: Option<u64>,
+}
+
+/// What one signer has uploaded. `S` is the type of `public-shares.json`.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Uploads<S> {
+    pub public_shares: Option<S>,
+    pub enrollment: Option<Signed<Enrollment>>,
+}
+
+/// These calls need an admin token.
+impl Client {
+    /// Returns once a majority of the gateways has stored the edition.
+    pub async fn publish_manifest(
+        &self,
+        signed_manifest: &impl Serialize,
+    ) -> Result<ManifestStatus, Error> {
+        let call = Call::new(Method::PUT, &["manifest"]).set_body(signed_manifest);
+        self.execute_lookup(call.set_wait(PUBLICATION_WAIT_SECONDS))
+            .await?
+            .parse_body()
+    }
+
+    pub async fn get_manifest_status(&self) -> Result<ManifestStatus, Error> {
+        self.fetch(&["manifest", "status"]).await?.parse_body()
+    }
+
+    pub async fn list_uploads<S: DeserializeOwned>(&self) -> Result<Vec<Uploads<S>>, Error> {
+        self.fetch_all_pages("uploads").await
+    }
+}
+
+/// These calls need a token that a signer's operator key has signed.
+impl Client {
+    /// Returns the signer's extract with the registry's signature, unverified.
+    pub async fn get_signer_manifest(&self) -> Result<Bytes, Error> {
+        Ok(self.fetch(&["signer", "manifest"]).await?.body)
+    }
+
+    pub async fn upload_public_shares(&self, public_shares: &impl Serialize) -> Result<(), Error> {
+        let call = Call::new(Method::POST, &["signer", "public-shares"]).set_body(public_shares);
+        self.execute_lookup(call.mark_idempotent()).await.map(drop)
+    }
+
+    pub async fn upload_enrollment(&self, enrollment: &Signed<Enrollment>) -> Result<(), Error> {
+        let call = Call::new(Method::PUT, &["signer", "enrollment"]).set_body(enrollment);
+        self.execute_lookup(call.mark_idempotent()).await.map(drop)
+    }
+}

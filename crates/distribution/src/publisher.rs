@@ -1,0 +1,246 @@
+//! A gateway's side: keeps the newest signed edition, offers it, and tracks the nodes' serials.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
+
+use anyhow::Result;
+use bytes::Bytes;
+use frostproof_protocol::{PublicKey, Role, json::parse_json};
+use frostproof_provision::publication::{RegistryKeys, Signatures, SignedManifest};
+use frostproof_transport::{Link, LinkEvent, LinkId};
+use tokio::{
+    runtime::Handle,
+    sync::{self, Notify, Semaphore},
+    task::spawn_blocking,
+};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{
+    Installer,
+    message::{ToPublisher, ToSubscriber, decode_frame, send_message},
+    publication::Publication,
+};
+
+/// The link's other messages wait behind at most one chunk.
+const CHUNK_BYTES: usize = 32 << 10;
+/// Bounds the work that one node can cause by fetching again and again.
+const MIN_TRANSFER_INTERVAL: Duration = Duration::from_secs(1);
+
+pub struct Publisher {
+    pub(crate) installer: Installer,
+    data_directory: PathBuf,
+    runtime: Handle,
+    state: Mutex<State>,
+    /// Keeps the stored signatures in the order of the editions.
+    publishing: sync::Mutex<()>,
+    /// Parts are encoded in turn, so delivery takes at most one core from signing.
+    encoding: Semaphore,
+}
+
+struct State {
+    publication: Option<Arc<Publication>>,
+    peers: BTreeMap<LinkId, Peer>,
+}
+
+struct Peer {
+    link: Link,
+    /// `None` until the peer reports it, which release 0.1 never does. Such a peer is sent nothing.
+    loaded_serial: Option<u64>,
+    /// Started by the first fetch, and notified of each.
+    transfers: Option<(Arc<Notify>, AbortOnDropHandle<()>)>,
+}
+
+impl Peer {
+    fn send_offer(&self, publication: &Publication) {
+        let key = PublicKey(self.link.get_peer_key());
+        if let Some(offer) = self
+            .loaded_serial
+            .and_then(|serial| publication.create_offer(&key, serial))
+        {
+            send_message(&self.link, &ToSubscriber::Offer(offer));
+        }
+    }
+}
+
+impl Publisher {
+    /// Offers the loaded edition if `data_directory` holds its signatures.
+    pub fn open(installer: Installer, data_directory: &Path) -> Arc<Self> {
+        let publication = load_publication(&installer, data_directory).unwrap_or_else(|error| {
+            let error = format!("{error:#}");
+            tracing::warn!(
+                error,
+                "the loaded manifest is not offered until it is published"
+            );
+            None
+        });
+        Arc::new(Self {
+            installer,
+            data_directory: data_directory.to_owned(),
+            runtime: Handle::current(),
+            state: Mutex::new(State {
+                publication: publication.map(Arc::new),
+                peers: BTreeMap::new(),
+            }),
+            publishing: sync::Mutex::default(),
+            encoding: Semaphore::new(1),
+        })
+    }
+
+    /// Verifies, stores, loads and offers the [`SignedManifest`] in `json`, and returns its serial.
+    /// It runs to its end even if the caller is cancelled.
+    pub async fn publish_edition(self: &Arc<Self>, json: Bytes) -> Result<u64> {
+        let publisher = self.clone();
+        (self
+            .runtime
+            .spawn(async move { publisher.install_edition(json).await }))
+        .await?
+    }
+
+    async fn install_edition(&self, json: Bytes) -> Result<u64> {
+        let _publishing = self.publishing.lock().await;
+        let keys_path = self.installer.registry_keys_path.clone();
+        let (manifest, signatures) = spawn_blocking(move || {
+            let registry_keys = RegistryKeys::load(&keys_path)?;
+            anyhow::Ok(parse_json::<SignedManifest>(&json)?.verify(&registry_keys, None)?)
+        })
+        .await??;
+        let manifest = Arc::new(manifest);
+        self.installer.install_manifest(manifest.clone()).await?;
+        let directory = self.data_directory.clone();
+        let publication = spawn_blocking(move || {
+            signatures.save(&directory)?;
+            anyhow::Ok(Arc::new(Publication::new(manifest, signatures)))
+        })
+        .await??;
+
+        let mut state = self.lock_state();
+        let previous = state.publication.replace(publication.clone());
+        state
+            .peers
+            .values()
+            .for_each(|peer| peer.send_offer(&publication));
+        // Freeing a manifest takes milliseconds, and the gateway's driver needs the lock.
+        drop(state);
+        spawn_blocking(|| drop(previous));
+        Ok(publication.get_serial())
+    }
+
+    pub fn get_published_serial(&self) -> Option<u64> {
+        self.lock_state()
+            .publication
+            .as_deref()
+            .map(Publication::get_serial)
+    }
+
+    /// Returns the serial that each node with a link to this gateway reported last.
+    pub fn list_loaded_serials(&self) -> HashMap<PublicKey, u64> {
+        (self.lock_state().peers.values())
+            .filter_map(|peer| Some((PublicKey(peer.link.get_peer_key()), peer.loaded_serial?)))
+            .collect()
+    }
+
+    /// Returns the published part of the node with `key`, as the JSON of a [`SignedManifest`].
+    pub async fn encode_part(&self, key: PublicKey) -> Option<Bytes> {
+        // A gateway reports an edition as loaded just before it is ready to encode it.
+        drop(self.publishing.lock().await);
+        let _permit = self.encoding.acquire().await;
+        let publication = self.lock_state().publication.clone()?;
+        spawn_blocking(move || publication.encode_part(&key))
+            .await
+            .ok()?
+    }
+
+    /// Observes an event of an accepted link, and returns it unless it only concerns delivery.
+    pub fn filter_event(self: &Arc<Self>, event: LinkEvent) -> Option<LinkEvent> {
+        match &event {
+            LinkEvent::Connected(link) => {
+                let peer = Peer {
+                    link: link.clone(),
+                    loaded_serial: None,
+                    transfers: None,
+                };
+                self.lock_state().peers.insert(link.get_id(), peer);
+                let manifest = self.installer.get_manifest();
+                (manifest.get_peer(&PublicKey(link.get_peer_key())))
+                    .filter(|peer| peer.role != Role::Gateway)?;
+            }
+            LinkEvent::Disconnected(link_id) => drop(self.lock_state().peers.remove(link_id)),
+            LinkEvent::Frame(link_id, frame) => {
+                if let Some(message) = decode_frame(frame) {
+                    self.handle_message(*link_id, message);
+                    return None;
+                }
+            }
+        }
+        Some(event)
+    }
+
+    fn handle_message(self: &Arc<Self>, link_id: LinkId, message: ToPublisher) {
+        let state = &mut *self.lock_state();
+        let Some(peer) = state.peers.get_mut(&link_id) else {
+            return;
+        };
+        match message {
+            ToPublisher::Loaded { serial } => {
+                if peer.loaded_serial.replace(serial).is_none()
+                    && let Some(publication) = &state.publication
+                {
+                    peer.send_offer(publication);
+                }
+            }
+            ToPublisher::Fetch => {
+                let (fetches, _) = peer.transfers.get_or_insert_with(|| {
+                    let fetches = Arc::new(Notify::new());
+                    let transfers = self
+                        .clone()
+                        .serve_fetches(peer.link.clone(), fetches.clone());
+                    (
+                        fetches,
+                        AbortOnDropHandle::new(self.runtime.spawn(transfers)),
+                    )
+                });
+                fetches.notify_one();
+            }
+        }
+    }
+
+    async fn serve_fetches(self: Arc<Self>, link: Link, fetches: Arc<Notify>) {
+        loop {
+            fetches.notified().await;
+            let json = self.encode_part(PublicKey(link.get_peer_key())).await;
+            send_chunks(&link, json.unwrap_or_default()).await;
+            tokio::time::sleep(MIN_TRANSFER_INTERVAL).await;
+        }
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no holder of the lock panics")
+    }
+}
+
+pub(crate) async fn send_chunks(link: &Link, json: Bytes) {
+    for offset in (0..json.len()).step_by(CHUNK_BYTES) {
+        let end = json.len().min(offset + CHUNK_BYTES);
+        let chunk = ToSubscriber::Chunk {
+            offset: offset as u64,
+            bytes: json.slice(offset..end),
+            is_last: end == json.len(),
+        };
+        send_message(link, &chunk);
+        link.wait_until_drained().await;
+    }
+}
+
+fn load_publication(installer: &Installer, data_directory: &Path) -> Result<Option<Publication>> {
+    let Some(signatures) = Signatures::load(data_directory)? else {
+        return Ok(None);
+    };
+    let manifest = installer.get_manifest();
+    let registry_keys = RegistryKeys::load(&installer.registry_keys_path)?;
+    signatures.verify(manifest.get_document(), &registry_keys, None)?;
+    Ok(Some(Publication::new(manifest, signatures)))
+}

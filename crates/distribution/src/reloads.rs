@@ -1,0 +1,123 @@
+//! One queue of reloads for a node's driver, whether an operator or a gateway causes them.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::{Context, Result, anyhow};
+use frostproof_node::ReloadSignal;
+use frostproof_protocol::Manifest;
+use frostproof_provision::{ManifestUpdate, publication::RegistryKeys};
+use tokio::sync::{mpsc, oneshot, watch};
+
+type Delivery = (Arc<Manifest>, oneshot::Sender<Result<()>>);
+
+/// The driver finishes one reload before it waits for the next.
+pub struct Reloads {
+    signal: ReloadSignal,
+    deliveries: mpsc::Receiver<Delivery>,
+    installer: Installer,
+}
+
+/// The node's manifest, and the way to replace it.
+#[derive(Clone)]
+pub struct Installer {
+    pub(crate) registry_keys_path: PathBuf,
+    manifest: watch::Sender<Arc<Manifest>>,
+    deliveries: mpsc::Sender<Delivery>,
+}
+
+pub struct Reload {
+    pub update: ManifestUpdate,
+    manifest: watch::Sender<Arc<Manifest>>,
+    result_sender: Option<oneshot::Sender<Result<()>>>,
+}
+
+impl Reloads {
+    /// `manifest` holds the loaded edition, and receives each later one.
+    pub fn new(
+        signal: ReloadSignal,
+        key_file: &Path,
+        manifest: watch::Sender<Arc<Manifest>>,
+    ) -> Self {
+        let (sender, deliveries) = mpsc::channel(1);
+        let installer = Installer {
+            registry_keys_path: RegistryKeys::get_path(key_file),
+            manifest,
+            deliveries: sender,
+        };
+        Self {
+            signal,
+            deliveries,
+            installer,
+        }
+    }
+
+    pub fn get_installer(&self) -> Installer {
+        self.installer.clone()
+    }
+
+    /// Waits for SIGHUP or a delivered edition. Cancel-safe.
+    pub async fn wait_for_reload(&mut self) -> Reload {
+        let delivery = tokio::select! {
+            () = self.signal.wait_for_reload() => None,
+            delivery = self.deliveries.recv() => delivery,
+        };
+        let mut reload = self.start_reload();
+        (reload.update.delivered, reload.result_sender) = delivery.unzip();
+        reload
+    }
+
+    /// Returns a reload of the node's files, as SIGHUP does.
+    pub fn start_reload(&self) -> Reload {
+        Reload {
+            update: ManifestUpdate {
+                current: self.installer.get_manifest(),
+                delivered: None,
+            },
+            manifest: self.installer.manifest.clone(),
+            result_sender: None,
+        }
+    }
+}
+
+impl Reload {
+    pub fn finish(self, result: Result<Arc<Manifest>>) {
+        let result = result.map(|manifest| {
+            let serial = manifest.get_document().serial;
+            self.manifest.send_replace(manifest);
+            tracing::info!(serial, "reloaded");
+        });
+        if let Err(error) = &result {
+            let error = format!("{error:#}");
+            tracing::error!(error, "reload refused; keeping the previous manifest");
+        }
+        if let Some(sender) = self.result_sender {
+            // The call that published the edition may have ended.
+            let _ = sender.send(result);
+        }
+    }
+}
+
+impl Installer {
+    pub(crate) fn get_manifest(&self) -> Arc<Manifest> {
+        self.manifest.borrow().clone()
+    }
+
+    pub(crate) fn get_serial(&self) -> u64 {
+        self.manifest.borrow().get_document().serial
+    }
+
+    pub(crate) fn watch_manifest(&self) -> watch::Receiver<Arc<Manifest>> {
+        self.manifest.subscribe()
+    }
+
+    /// Returns once the driver has stored and loaded `manifest`, whose signature is verified.
+    pub(crate) async fn install_manifest(&self, manifest: Arc<Manifest>) -> Result<()> {
+        const STOPPING: &str = "the node is stopping";
+        let (sender, result) = oneshot::channel();
+        (self.deliveries.send((manifest, sender)).await).map_err(|_| anyhow!(STOPPING))?;
+        result.await.context(STOPPING)?
+    }
+}

@@ -1,0 +1,282 @@
+//! A node's side: reports its serial to each gateway, and installs what they offer.
+//!
+//! No gateway is trusted. Offers are tried in turn, so one that lies or stalls costs only time.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use frostproof_protocol::{Manifest, ManifestDocument, PublicKey, json::parse_json};
+use frostproof_provision::publication::{ContentDigest, RegistryKeys, SignedManifest};
+use frostproof_transport::{Link, LinkEvent, LinkId};
+use tokio::{
+    sync::{Notify, oneshot},
+    task::spawn_blocking,
+    time::{Instant, sleep_until, timeout},
+};
+
+use crate::{
+    Installer, Publisher,
+    message::{Offer, ToPublisher, ToSubscriber, decode_frame, send_message},
+};
+
+/// An offer fails for a cause that an operator corrects, or that another gateway does not share.
+const RETRY_DELAY: Duration = Duration::from_secs(30);
+/// Covers the wait for the parts of all other nodes.
+const TRANSFER_START_TIMEOUT: Duration = Duration::from_secs(10);
+const MIN_TRANSFER_BYTES_PER_SECOND: u64 = 256 << 10;
+
+pub struct Subscriber {
+    installer: Installer,
+    recipient: Recipient,
+    state: Mutex<State>,
+    offer_received: Notify,
+}
+
+enum Recipient {
+    Signer(PublicKey),
+    Coordinator,
+    Gateway(Arc<Publisher>),
+}
+
+#[derive(Default)]
+struct State {
+    /// The links to gateways.
+    links: BTreeMap<LinkId, Link>,
+    /// The last offer of each link, and the time from which it is tried.
+    offers: BTreeMap<LinkId, (Offer, Instant)>,
+    transfer: Option<Transfer>,
+}
+
+struct Transfer {
+    link_id: LinkId,
+    json: Vec<u8>,
+    max_bytes: u64,
+    result_sender: oneshot::Sender<Vec<u8>>,
+}
+
+impl Subscriber {
+    pub fn start_for_signer(installer: Installer, operator_key: PublicKey) -> Arc<Self> {
+        Self::start(installer, Recipient::Signer(operator_key))
+    }
+
+    pub fn start_for_coordinator(installer: Installer) -> Arc<Self> {
+        Self::start(installer, Recipient::Coordinator)
+    }
+
+    pub fn start_for_gateway(publisher: Arc<Publisher>) -> Arc<Self> {
+        Self::start(publisher.installer.clone(), Recipient::Gateway(publisher))
+    }
+
+    fn start(installer: Installer, recipient: Recipient) -> Arc<Self> {
+        let mut manifests = installer.watch_manifest();
+        let subscriber = Arc::new(Self {
+            installer,
+            recipient,
+            state: Mutex::default(),
+            offer_received: Notify::new(),
+        });
+        tokio::spawn(subscriber.clone().process_offers());
+        let reporter = subscriber.clone();
+        tokio::spawn(async move {
+            while manifests.changed().await.is_ok() {
+                let state = reporter.lock_state();
+                state
+                    .links
+                    .values()
+                    .for_each(|link| reporter.report_serial(link));
+            }
+        });
+        subscriber
+    }
+
+    /// Observes an event of a dialed link, and returns it unless it is a publisher's message.
+    pub fn filter_event(&self, event: LinkEvent) -> Option<LinkEvent> {
+        match &event {
+            LinkEvent::Connected(link) => {
+                let manifest = self.installer.get_manifest();
+                if manifest
+                    .get_coordinator(&PublicKey(link.get_peer_key()))
+                    .is_none()
+                {
+                    let mut state = self.lock_state();
+                    state.links.insert(link.get_id(), link.clone());
+                    self.report_serial(link);
+                }
+            }
+            LinkEvent::Disconnected(link_id) => {
+                let mut state = self.lock_state();
+                state.links.remove(link_id);
+                state.offers.remove(link_id);
+                state
+                    .transfer
+                    .take_if(|transfer| transfer.link_id == *link_id);
+            }
+            LinkEvent::Frame(link_id, frame) => {
+                if let Some(message) = decode_frame(frame) {
+                    self.handle_message(*link_id, message);
+                    return None;
+                }
+            }
+        }
+        Some(event)
+    }
+
+    fn report_serial(&self, link: &Link) {
+        let serial = self.installer.get_serial();
+        send_message(link, &ToPublisher::Loaded { serial });
+    }
+
+    fn handle_message(&self, link_id: LinkId, message: ToSubscriber) {
+        let mut state = self.lock_state();
+        match message {
+            ToSubscriber::Offer(offer) => {
+                if state.links.contains_key(&link_id) {
+                    state.offers.insert(link_id, (offer, Instant::now()));
+                    self.offer_received.notify_one();
+                }
+            }
+            ToSubscriber::Chunk {
+                offset,
+                bytes,
+                is_last,
+            } => {
+                // Another offset belongs to the rest of a transfer that has timed out.
+                let Some(mut transfer) = state.transfer.take_if(|transfer| {
+                    transfer.link_id == link_id && transfer.json.len() as u64 == offset
+                }) else {
+                    return;
+                };
+                transfer.json.extend_from_slice(&bytes);
+                if is_last {
+                    let _ = transfer.result_sender.send(transfer.json);
+                } else if transfer.json.len() as u64 <= transfer.max_bytes {
+                    state.transfer = Some(transfer);
+                }
+            }
+        }
+    }
+
+    async fn process_offers(self: Arc<Self>) {
+        loop {
+            let (link, offer) = self.wait_for_offer().await;
+            // Boxed, so that thousands of idle signers do not each hold this future's state.
+            if let Err(error) = Box::pin(self.accept_offer(&link, &offer)).await {
+                let (gateway_key, error) = (PublicKey(link.get_peer_key()), format!("{error:#}"));
+                tracing::warn!(%gateway_key, error, "cannot install the offered manifest");
+                let mut state = self.lock_state();
+                if state.links.contains_key(&link.get_id()) {
+                    let retry = (offer, Instant::now() + RETRY_DELAY);
+                    state.offers.entry(link.get_id()).or_insert(retry);
+                }
+            }
+        }
+    }
+
+    /// Takes the offer that has been due for the longest time.
+    async fn wait_for_offer(&self) -> (Link, Offer) {
+        loop {
+            let next_due_at = {
+                let mut state = self.lock_state();
+                let next = state
+                    .offers
+                    .iter()
+                    .map(|(link_id, (_, due_at))| (*due_at, *link_id))
+                    .min();
+                if let Some((due_at, link_id)) = next
+                    && due_at <= Instant::now()
+                    && let Some((offer, _)) = state.offers.remove(&link_id)
+                {
+                    return (state.links[&link_id].clone(), offer);
+                }
+                next.map(|(due_at, _)| due_at)
+            };
+            tokio::select! {
+                () = self.offer_received.notified() => {}
+                () = sleep_until(next_due_at.unwrap_or_else(Instant::now)), if next_due_at.is_some() => {}
+            }
+        }
+    }
+
+    pub(crate) async fn accept_offer(&self, link: &Link, offer: &Offer) -> Result<()> {
+        let header: ManifestDocument = parse_json(&offer.header_json)?;
+        let current = self.installer.get_manifest();
+        let loaded_serial = current.get_document().serial;
+        let (signer_key, held_serial) = match &self.recipient {
+            Recipient::Signer(operator_key) => (Some(*operator_key), Some(loaded_serial)),
+            Recipient::Coordinator => (None, Some(loaded_serial)),
+            Recipient::Gateway(publisher) => (None, publisher.get_published_serial()),
+        };
+        if header.serial < loaded_serial || Some(header.serial) == held_serial {
+            return Ok(());
+        }
+        let (keys_path, signature) = (self.installer.registry_keys_path.clone(), offer.signature);
+        let registry_keys = spawn_blocking(move || RegistryKeys::load(&keys_path)).await??;
+        registry_keys.verify_header(&header, signer_key, &signature)?;
+
+        if let Recipient::Gateway(publisher) = &self.recipient {
+            let json = self.fetch_part(link, offer).await?;
+            return publisher.publish_edition(json.into()).await.map(drop);
+        }
+        let reuse = move || reuse_content(header, &current, signature.content);
+        let manifest = match spawn_blocking(reuse).await?? {
+            Some(manifest) => manifest,
+            None => {
+                let json = self.fetch_part(link, offer).await?;
+                let verify = move || {
+                    anyhow::Ok(
+                        parse_json::<SignedManifest>(&json)?.verify(&registry_keys, signer_key)?,
+                    )
+                };
+                spawn_blocking(verify).await??.0
+            }
+        };
+        self.installer.install_manifest(Arc::new(manifest)).await
+    }
+
+    async fn fetch_part(&self, link: &Link, offer: &Offer) -> Result<Vec<u8>> {
+        let content_bytes = offer.signature.content.size_bytes;
+        let (result_sender, result) = oneshot::channel();
+        self.lock_state().transfer = Some(Transfer {
+            link_id: link.get_id(),
+            json: Vec::new(),
+            // An extract's signature is less than three times as long as its signer's entry.
+            max_bytes: content_bytes
+                .saturating_mul(4)
+                .saturating_add(offer.header_json.len() as u64),
+            result_sender,
+        });
+        send_message(link, &ToPublisher::Fetch);
+        let duration = TRANSFER_START_TIMEOUT
+            + Duration::from_secs(content_bytes / MIN_TRANSFER_BYTES_PER_SECOND);
+        let result = timeout(duration, result).await;
+        self.lock_state().transfer = None;
+        (result.with_context(|| format!("the transfer took over {duration:?}"))?)
+            .context("the link ended, or the part exceeds its signed size")
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no holder of the lock panics")
+    }
+}
+
+/// Joins `header` with the content of `current`, if that has the `expected` digest.
+fn reuse_content(
+    header: ManifestDocument,
+    current: &Manifest,
+    expected: ContentDigest,
+) -> Result<Option<Manifest>> {
+    let current = current.get_document();
+    if ContentDigest::compute(current) != expected {
+        return Ok(None);
+    }
+    Ok(Some(Manifest::new(ManifestDocument {
+        requesters: current.requesters.clone(),
+        signers: current.signers.clone(),
+        groups: current.groups.clone(),
+        ..header
+    })?))
+}

@@ -1,0 +1,229 @@
+//! A signer's subscriber against gateways that a test scripts.
+
+use std::{fs, sync::Arc, time::Duration};
+
+use frostproof_node::ReloadSignal;
+use frostproof_protocol::{Manifest, ManifestDocument, PublicKey, SigningKey, get_public_key};
+use frostproof_provision::{
+    Extractor,
+    dealer::{DealerOptions, Deployment},
+    publication::{RegistryKeys, Signatures},
+};
+use frostproof_transport::{
+    Identity, Link, LinkEvent, LinkOptions, ListenerGuard, TaskGuard, TcpConnector, spawn_dialer,
+    spawn_listener,
+};
+use tokio::{
+    sync::{mpsc, watch},
+    time::timeout,
+};
+
+use crate::{
+    Reloads, Subscriber,
+    message::{ToPublisher, ToSubscriber, decode_frame, send_message},
+    publication::Publication,
+    publisher::send_chunks,
+};
+
+const TIMEOUT: Duration = Duration::from_secs(120);
+
+fn generate_edition(group_count: usize, serial: u64) -> Deployment {
+    let options = DealerOptions {
+        group_count,
+        ..DealerOptions::default()
+    };
+    let mut deployment = Deployment::generate(&options).unwrap();
+    deployment.document.serial = serial;
+    deployment
+}
+
+fn extract_first_signer(deployment: &Deployment) -> ManifestDocument {
+    Extractor::new(&deployment.to_manifest()).extract_for_signer(0)
+}
+
+fn sign_edition(deployment: &Deployment, key: &SigningKey) -> Publication {
+    let manifest = Arc::new(deployment.to_manifest());
+    Publication::new(manifest.clone(), Signatures::sign(&manifest, key))
+}
+
+/// `signer-0`, with one group and serial 1.
+struct Signer {
+    key: SigningKey,
+    reloads: Reloads,
+    subscriber: Arc<Subscriber>,
+    _directory: tempfile::TempDir,
+}
+
+struct Gateway {
+    link: Link,
+    events: mpsc::Receiver<LinkEvent>,
+    _tasks: (ListenerGuard, TaskGuard),
+}
+
+impl Signer {
+    fn start() -> Self {
+        let deployment = generate_edition(1, 1);
+        let directory = tempfile::tempdir().unwrap();
+        let key_file = directory.path().join("node.key");
+        let pinned = format!(
+            "\u{feff}{}\r\n\r\n",
+            get_public_key(&deployment.registry_key)
+        );
+        fs::write(RegistryKeys::get_path(&key_file), pinned).unwrap();
+        let manifest = Arc::new(Manifest::new(extract_first_signer(&deployment)).unwrap());
+        let reloads = Reloads::new(
+            ReloadSignal::install(),
+            &key_file,
+            watch::Sender::new(manifest),
+        );
+        let key = deployment.signer_keys[0].clone();
+        Self {
+            subscriber: Subscriber::start_for_signer(reloads.get_installer(), get_public_key(&key)),
+            key,
+            reloads,
+            _directory: directory,
+        }
+    }
+
+    async fn connect_gateway(&self) -> Gateway {
+        let key = SigningKey::from_bytes(&[1; 32]);
+        let (sender, mut events) = mpsc::channel(16);
+        let address = ([127, 0, 0, 1], 0).into();
+        let listener = spawn_listener(
+            Identity::new(&key),
+            address,
+            Arc::new(|_| true),
+            LinkOptions::default(),
+            sender,
+        );
+        let listener = listener.await.unwrap();
+        let (sender, mut signer_events) = mpsc::channel(16);
+        let dialer = spawn_dialer(
+            Identity::new(&self.key),
+            listener.get_local_address().to_string(),
+            get_public_key(&key).0,
+            LinkOptions::default(),
+            Arc::new(TcpConnector),
+            sender,
+        );
+        let subscriber = self.subscriber.clone();
+        tokio::spawn(async move {
+            while let Some(event) = signer_events.recv().await {
+                subscriber.filter_event(event);
+            }
+        });
+        let Some(LinkEvent::Connected(link)) = events.recv().await else {
+            panic!("the signer did not connect");
+        };
+        let mut gateway = Gateway {
+            link,
+            events,
+            _tasks: (listener, dialer),
+        };
+        gateway
+            .expect_message(ToPublisher::Loaded { serial: 1 })
+            .await;
+        gateway
+    }
+
+    /// Asserts that the next delivery is this signer's extract of `expected`, and loads it.
+    async fn expect_delivery(&mut self, expected: &Deployment) {
+        let reload = timeout(TIMEOUT, self.reloads.wait_for_reload())
+            .await
+            .unwrap();
+        let manifest = reload.update.delivered.clone().unwrap();
+        assert_eq!(*manifest.get_document(), extract_first_signer(expected));
+        reload.finish(Ok(manifest));
+    }
+}
+
+impl Gateway {
+    fn send_offer(&self, publication: &Publication, recipient: &PublicKey) {
+        let offer = publication.create_offer(recipient, 0).unwrap();
+        send_message(&self.link, &ToSubscriber::Offer(offer));
+    }
+
+    async fn expect_message(&mut self, expected: ToPublisher) {
+        match timeout(TIMEOUT, self.events.recv()).await {
+            Ok(Some(LinkEvent::Frame(_, frame))) => {
+                assert_eq!(decode_frame(&frame), Some(expected))
+            }
+            other => panic!("expected {expected:?}, got {other:?}"),
+        }
+    }
+}
+
+#[tokio::test]
+async fn new_coordinator_needs_no_transfer() {
+    let mut signer = Signer::start();
+    let mut gateway = signer.connect_gateway().await;
+    let mut edition = generate_edition(1, 2);
+    let mut coordinator = edition.document.coordinators[0].clone();
+    (coordinator.name, coordinator.key) = ("added".parse().unwrap(), PublicKey([9; 32]));
+    edition.document.coordinators.push(coordinator);
+    gateway.send_offer(
+        &sign_edition(&edition, &edition.registry_key),
+        &get_public_key(&signer.key),
+    );
+    signer.expect_delivery(&edition).await;
+    gateway
+        .expect_message(ToPublisher::Loaded { serial: 2 })
+        .await;
+}
+
+#[tokio::test]
+async fn gateway_that_lies_or_stalls_only_delays_an_edition() {
+    let edition = generate_edition(2, 2);
+    let publication = sign_edition(&edition, &edition.registry_key);
+    let [own_key, other_key] = [0, 1].map(|index| edition.document.signers[index].key);
+    let part = publication.encode_part(&own_key).unwrap();
+    let replace_text = |old, new| str::from_utf8(&part).unwrap().replace(old, new).into();
+    let forged = sign_edition(&generate_edition(3, 3), &edition.gateway_keys[0]);
+    for answer in [
+        replace_text("client-0", "intruder"),
+        replace_text("coordinator-0.invalid", "intruder.invalid"),
+        forged.encode_part(&own_key).unwrap(),
+        // It has the same content, and is signed for another recipient.
+        publication.encode_part(&other_key).unwrap(),
+        // This would parse, but exceeds the signed size.
+        [&part[..], &vec![b' '; 1 << 20]].concat().into(),
+        bytes::Bytes::new(),
+    ] {
+        let mut signer = Signer::start();
+        let (mut faulty, mut honest) = (
+            signer.connect_gateway().await,
+            signer.connect_gateway().await,
+        );
+        for (gateway, answer) in [(&mut faulty, answer), (&mut honest, part.clone())] {
+            gateway.send_offer(&publication, &own_key);
+            gateway.expect_message(ToPublisher::Fetch).await;
+            send_chunks(&gateway.link, answer).await;
+        }
+        signer.expect_delivery(&edition).await;
+    }
+}
+
+#[tokio::test]
+async fn forged_foreign_and_old_offers_are_not_delivered() {
+    let edition = generate_edition(2, 2);
+    let publication = sign_edition(&edition, &edition.registry_key);
+    let [own_key, other_key] = [0, 1].map(|index| edition.document.signers[index].key);
+    let mut signer = Signer::start();
+    let mut gateway = signer.connect_gateway().await;
+    // Each has the signer's present content, so only the header decides.
+    for (serial, key, recipient) in [
+        (9, &edition.gateway_keys[0], &own_key),
+        (9, &edition.registry_key, &other_key),
+        (1, &edition.registry_key, &own_key),
+    ] {
+        let offer = sign_edition(&generate_edition(1, serial), key)
+            .create_offer(recipient, 0)
+            .unwrap();
+        tokio::select! {
+            result = signer.subscriber.accept_offer(&gateway.link, &offer) => assert_eq!(result.is_ok(), serial == 1),
+            _ = signer.reloads.wait_for_reload() => panic!("serial {serial} was delivered"),
+        }
+    }
+    gateway.send_offer(&publication, &own_key);
+    gateway.expect_message(ToPublisher::Fetch).await;
+}

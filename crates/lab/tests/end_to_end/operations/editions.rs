@@ -1,0 +1,158 @@
+//! Published editions and uploaded enrollments.
+
+use frostproof_check::Checker;
+use frostproof_client::Error;
+use frostproof_evidence::parse_bundle_json;
+use frostproof_lab::harness::{WAIT_TIMEOUT, wait_until};
+use frostproof_node::get_unix_ms;
+use frostproof_protocol::{Manifest, Signed, get_public_key};
+use frostproof_provision::{load_signing_key, publication::Signatures, read_manifest};
+use serde_json::json;
+
+use super::{create_request, registry::*};
+use crate::support::TestCluster;
+
+#[track_caller]
+fn assert_rejected<T: std::fmt::Debug>(
+    result: Result<T, Error>,
+    status: u16,
+    expected_detail: &str,
+) {
+    assert!(
+        matches!(&result, Err(Error::Rejected(problem)) if problem.status == status && problem.detail.contains(expected_detail)),
+        "{result:?}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn banned_coordinator_is_replaced_with_no_member_acting() {
+    let cluster =
+        TestCluster::start(json!([{"node": "coordinator-1", "behavior": "equivocate"}])).await;
+    cluster.arm().unwrap();
+    cluster.kill_node("coordinator-0").unwrap();
+    let replace_after_ban = async {
+        let get_ban = async || Ok(cluster.client.list_equivocations().await?.pop());
+        wait_until("the coordinator is banned", get_ban).await?;
+        replace_coordinator(&cluster, "coordinator-1", "coordinator-2").await?;
+        cluster.sign_release("group-0", 5).await
+    };
+    cluster.run_under_load(replace_after_ban).await;
+    cluster.check_promises().await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_keep_an_edition_and_fetch_it_again_after_losing_their_disks() {
+    let cluster = TestCluster::start(json!([])).await;
+    // No node's own file has this edition, and its content differs for each of them.
+    let edition = sign_edition(&cluster, |document| document.groups[0].formats.truncate(1));
+    cluster
+        .client
+        .publish_manifest(&edition.unwrap())
+        .await
+        .unwrap();
+    wait_for_serial(&cluster, 2).await.unwrap();
+    for node in &cluster.cluster.nodes {
+        cluster.kill_node(&node.name).unwrap();
+    }
+    for name in ["gateway-0", "coordinator-0", "signer-0"] {
+        cluster.wipe_node(name).unwrap();
+    }
+    for node in &cluster.cluster.nodes {
+        cluster.restart_node(&node.name).unwrap();
+    }
+    cluster.wait_until_ready().await.unwrap();
+    wait_for_serial(&cluster, 2).await.unwrap();
+    cluster.sign_release("group-0", 5).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn gateways_refuse_an_edition_that_is_forged_altered_or_not_permitted() {
+    let cluster = TestCluster::start(json!([])).await;
+    let valid = sign_edition(&cluster, |_| ()).unwrap();
+    let [mut forged, mut altered, mut misordered] = [(); 3].map(|()| valid.clone());
+    let other_key = load_signing_key(&cluster.cluster.client_key_file).unwrap();
+    forged.signatures =
+        Signatures::sign(&Manifest::new(valid.manifest.clone()).unwrap(), &other_key);
+    altered.manifest.groups[0].retired = true;
+    misordered.signatures.extracts.swap(0, 1);
+    let truncated = sign_edition(&cluster, |document| document.groups.truncate(1)).unwrap();
+    for (edition, expected_detail) in [
+        (forged, "has signed it"),
+        (altered, "changed after it was signed"),
+        (misordered, "has signed it"),
+        (truncated, "the entry was deleted"),
+    ] {
+        assert_rejected(
+            cluster.client.publish_manifest(&edition).await,
+            400,
+            expected_detail,
+        );
+    }
+    wait_for_serial(&cluster, 1).await.unwrap();
+    for _ in 0..2 {
+        cluster.client.publish_manifest(&valid).await.unwrap();
+    }
+    wait_for_serial(&cluster, 2).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn uploaded_enrollments_make_evidence_checkable_and_cannot_be_retracted() {
+    let cluster =
+        TestCluster::start(json!([{"node": "signer-7", "behavior": "invalid_share"}])).await;
+    let (client, group) = (&cluster.client, add_group(&cluster).await.unwrap());
+    wait_for_serial(&cluster, 2).await.unwrap();
+    // The behavior reads the manifest at the start.
+    cluster.restart_node("signer-7").unwrap();
+    cluster.arm().unwrap();
+    let sign_until_exclusion = async || {
+        client
+            .sign(&create_request(&group, "release"), WAIT_TIMEOUT)
+            .await?;
+        Ok(client.list_exclusions().await?.pop())
+    };
+    let exclusion = wait_until("the cheater is excluded", sign_until_exclusion)
+        .await
+        .unwrap();
+
+    let load_key =
+        |name| load_signing_key(&cluster.cluster.get_node(name).unwrap().key_file).unwrap();
+    let (key, now_ms) = (load_key("signer-7"), get_unix_ms());
+    let manifest = read_manifest(&cluster.cluster.manifest).unwrap();
+    let earlier = manifest
+        .get_signer(&get_public_key(&key))
+        .unwrap()
+        .enrollment
+        .clone()
+        .unwrap();
+    let forged = Signed::sign(earlier.body.clone(), &load_key("signer-8"));
+    for (caller, unix_ms, enrollment, status, expected_detail) in [
+        ("signer-7", now_ms, &earlier, 400, "omits a group"),
+        ("signer-7", now_ms, &forged, 400, "does not verify"),
+        ("signer-8", now_ms, &earlier, 400, "the enrollment is for"),
+        (
+            "signer-7",
+            now_ms - 3_600_000,
+            &earlier,
+            401,
+            "check the clock",
+        ),
+        ("coordinator-0", now_ms, &earlier, 403, "no active signer"),
+    ] {
+        let client = create_operator_client(&cluster, &load_key(caller), unix_ms).unwrap();
+        assert_rejected(
+            client.upload_enrollment(enrollment).await,
+            status,
+            expected_detail,
+        );
+    }
+
+    let bundle = client.get_evidence(&exclusion.evidence_id).await.unwrap();
+    let extract = client
+        .get_evidence_manifest(&exclusion.evidence_id)
+        .await
+        .unwrap();
+    let extract = Manifest::from_json(&extract).unwrap();
+    Checker::new(&extract)
+        .check_evidence(&parse_bundle_json(&bundle).unwrap())
+        .unwrap();
+}

@@ -1,0 +1,250 @@
+//! Editions that the registry has signed, so that a node need not trust who delivers them.
+//!
+//! The registry signs one *part* for each signer, its extract, and one for everybody else, the
+//! whole manifest. A part is a small *header* (serial, gateways, coordinators) and its *content*
+//! (requesters, signers, groups), hashed separately: a node whose content is unchanged needs only
+//! the header. See `journal/manifest-delivery.md`.
+
+use std::path::{Path, PathBuf};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use frostproof_protocol::{
+    Canonical, Hash, Manifest, ManifestDocument, PublicKey, Signature, SigningKey, sign_message,
+    verify_signature,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Extractor, MAX_MANIFEST_BYTES, Result,
+    error::{ResultExt, ensure},
+    files::{Access, FILE_VERSION, hash_json, read_file, read_optional_json, write_json},
+    map_in_parallel,
+};
+
+pub const SIGNATURES_FILE_NAME: &str = "manifest-signatures.json";
+const REGISTRY_KEYS_FILE_NAME: &str = "registry.pub";
+const MAX_REGISTRY_KEYS_BYTES: u64 = 4 << 10;
+const MIN_EXTRACTS_PER_THREAD: usize = 64;
+
+/// The keys whose editions a node accepts. There are several while the registry replaces its key.
+pub struct RegistryKeys {
+    path: PathBuf,
+    keys: Vec<PublicKey>,
+}
+
+impl RegistryKeys {
+    /// Returns the path of the pinned keys of the node whose own key is in `key_file`.
+    pub fn get_path(key_file: &Path) -> PathBuf {
+        key_file.with_file_name(REGISTRY_KEYS_FILE_NAME)
+    }
+
+    /// Reads one key in hex from each line that is not blank.
+    pub fn load(path: &Path) -> Result<Self> {
+        let bytes = read_file(path, Access::Public, MAX_REGISTRY_KEYS_BYTES)
+            .with_subject("no registry key is pinned")?;
+        let text = str::from_utf8(&bytes).with_path(path)?;
+        let keys = ((1..).zip(text.trim_start_matches('\u{feff}').lines()))
+            .filter(|(_, line)| !line.trim().is_empty())
+            .map(|(number, line)| {
+                (line.trim().parse())
+                    .with_subject(format_args!("{}, line {number}", path.display()))
+            })
+            .collect::<Result<_>>()?;
+        let path = path.to_owned();
+        Ok(Self { path, keys })
+    }
+
+    pub fn contains(&self, key: &PublicKey) -> bool {
+        self.keys.contains(key)
+    }
+
+    /// Verifies that `part` belongs to the header of `document` and to `signer_key`, which is
+    /// `None` for the whole manifest. The content of `document` is not read.
+    pub fn verify_header(
+        &self,
+        document: &ManifestDocument,
+        signer_key: Option<PublicKey>,
+        part: &PartSignature,
+    ) -> Result<()> {
+        let message = encode_part(document, signer_key, part.content);
+        ensure!(
+            (self.keys.iter()).any(|key| verify_signature(key, &message, &part.signature).is_ok()),
+            format_args!("edition {}", document.serial),
+            "no key in {} has signed it",
+            self.path.display()
+        );
+        Ok(())
+    }
+}
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct ContentDigest {
+    hash: Hash,
+    /// The size of the compact JSON. It is signed, so it bounds a download.
+    pub size_bytes: u64,
+}
+
+impl ContentDigest {
+    pub fn compute(document: &ManifestDocument) -> Self {
+        let content = (&document.requesters, &document.signers, &document.groups);
+        let json = serde_json::to_vec(&content).expect("a manifest has no map");
+        Self {
+            hash: Hash::digest(&json),
+            size_bytes: json.len() as u64,
+        }
+    }
+}
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct PartSignature {
+    pub content: ContentDigest,
+    signature: Signature,
+}
+
+fn encode_part(
+    document: &ManifestDocument,
+    signer_key: Option<PublicKey>,
+    content: ContentDigest,
+) -> Vec<u8> {
+    #[derive(BorshSerialize, BorshDeserialize)]
+    struct ManifestPart {
+        header_hash: Hash,
+        signer_key: Option<PublicKey>,
+        content: ContentDigest,
+    }
+    impl Canonical for ManifestPart {
+        const DOMAIN_TAG: &'static str = "frostproof/v1/manifest-part";
+    }
+    let header_hash = hash_json(&copy_header(document));
+    ManifestPart {
+        header_hash,
+        signer_key,
+        content,
+    }
+    .to_canonical_bytes()
+}
+
+/// Returns `document` without its content.
+pub fn copy_header(document: &ManifestDocument) -> ManifestDocument {
+    ManifestDocument {
+        version: document.version,
+        deployment_id: document.deployment_id.clone(),
+        serial: document.serial,
+        gateways: document.gateways.clone(),
+        coordinators: document.coordinators.clone(),
+        requesters: Vec::new(),
+        signers: Vec::new(),
+        groups: Vec::new(),
+    }
+}
+
+/// The content of [`SIGNATURES_FILE_NAME`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Signatures {
+    version: u32,
+    /// Of the document that these signatures accompany.
+    pub document: PartSignature,
+    /// By signer index. Empty beside an extract.
+    pub extracts: Vec<PartSignature>,
+}
+
+impl From<PartSignature> for Signatures {
+    fn from(document: PartSignature) -> Self {
+        Self {
+            version: FILE_VERSION,
+            document,
+            extracts: Vec::new(),
+        }
+    }
+}
+
+impl Signatures {
+    pub fn sign(manifest: &Manifest, registry_key: &SigningKey) -> Self {
+        let sign_part = |document: &ManifestDocument, signer_key| {
+            let content = ContentDigest::compute(document);
+            let signature = sign_message(registry_key, &encode_part(document, signer_key, content));
+            PartSignature { content, signature }
+        };
+        let extractor = Extractor::new(manifest);
+        let signers = Vec::from_iter(manifest.get_document().signers.iter().enumerate());
+        Self {
+            extracts: map_in_parallel(&signers, MIN_EXTRACTS_PER_THREAD, |(index, signer)| {
+                sign_part(&extractor.extract_for_signer(*index), Some(signer.key))
+            }),
+            ..sign_part(manifest.get_document(), None).into()
+        }
+    }
+
+    /// Verifies that `document` is the extract of `signer_key`, or for `None` the whole manifest.
+    pub fn verify(
+        &self,
+        document: &ManifestDocument,
+        registry_keys: &RegistryKeys,
+        signer_key: Option<PublicKey>,
+    ) -> Result<()> {
+        let subject = format!("edition {}", document.serial);
+        registry_keys.verify_header(document, signer_key, &self.document)?;
+        ensure!(
+            ContentDigest::compute(document) == self.document.content,
+            subject,
+            "its requesters, signers or groups changed after it was signed"
+        );
+        ensure!(
+            self.version == FILE_VERSION,
+            subject,
+            "signatures.version is {}, but this release reads version {FILE_VERSION}",
+            self.version
+        );
+        let expected_count = signer_key.map_or(document.signers.len(), |_| 0);
+        ensure!(
+            self.extracts.len() == expected_count,
+            subject,
+            "signatures.extracts has {} entries, expected {expected_count}",
+            self.extracts.len()
+        );
+        for (signer, part) in document.signers.iter().zip(&self.extracts) {
+            registry_keys.verify_header(document, Some(signer.key), part)?;
+        }
+        Ok(())
+    }
+
+    /// Reads the file in `directory`, unless it does not exist.
+    pub fn load(directory: &Path) -> Result<Option<Self>> {
+        read_optional_json(&directory.join(SIGNATURES_FILE_NAME), MAX_MANIFEST_BYTES)
+    }
+
+    pub fn save(&self, directory: &Path) -> Result<()> {
+        write_json(&directory.join(SIGNATURES_FILE_NAME), Access::Public, self)
+    }
+}
+
+/// A manifest or an extract in transit. `D` is a document, or a reference to one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SignedManifest<D = ManifestDocument> {
+    pub manifest: D,
+    pub signatures: Signatures,
+}
+
+impl SignedManifest {
+    /// Applies [`Signatures::verify`]. As with a file, the entries remain to be validated.
+    pub fn verify(
+        self,
+        registry_keys: &RegistryKeys,
+        signer_key: Option<PublicKey>,
+    ) -> Result<(Manifest, Signatures)> {
+        self.signatures
+            .verify(&self.manifest, registry_keys, signer_key)?;
+        Ok((
+            Manifest::new(self.manifest).with_subject("manifest")?,
+            self.signatures,
+        ))
+    }
+}

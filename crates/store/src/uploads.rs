@@ -1,0 +1,119 @@
+//! What signers' operators upload: public shares for the registry, and enrollments.
+
+use std::{collections::HashSet, io};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use frostproof_protocol::{Enrollment, Group, Hash, Manifest, Name, PublicKey, Signed};
+
+use crate::{Response, StoreReader, apply::Applier, keys::Table};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PublicSharesRecord {
+    pub operator_key: PublicKey,
+    pub received_at_unix_ms: u64,
+    /// In the format of `public-shares.json`.
+    pub json: Bytes,
+}
+
+impl Applier<'_> {
+    pub(crate) fn save_public_shares(
+        &mut self,
+        record: &PublicSharesRecord,
+    ) -> io::Result<Response> {
+        let key = Table::PublicShares.build_key(&record.operator_key);
+        Ok(match self.transaction.read::<PublicSharesRecord>(&key)? {
+            Some(stored) if stored == *record => Response::Unchanged,
+            Some(stored) if stored.received_at_unix_ms >= record.received_at_unix_ms => {
+                Response::Conflict
+            }
+            _ => {
+                self.transaction.put(key, record);
+                Response::Applied
+            }
+        })
+    }
+
+    pub(crate) fn save_enrollment(
+        &mut self,
+        enrollment: &Signed<Enrollment>,
+    ) -> io::Result<Response> {
+        let key = Table::Enrollment.build_key(&enrollment.body.operator_key);
+        let hashes: HashSet<_> = enrollment.body.descriptor_hashes.iter().collect();
+        if let Some(stored) = self.transaction.read::<Signed<Enrollment>>(&key)? {
+            let stored_hashes: HashSet<_> = stored.body.descriptor_hashes.iter().collect();
+            if hashes.is_subset(&stored_hashes) {
+                return Ok(Response::Unchanged);
+            }
+            if !hashes.is_superset(&stored_hashes) {
+                return Ok(Response::Conflict);
+            }
+        }
+        self.transaction.put(key, enrollment);
+        Ok(Response::Applied)
+    }
+}
+
+impl StoreReader {
+    pub fn get_public_shares(
+        &self,
+        operator_key: &PublicKey,
+    ) -> io::Result<Option<PublicSharesRecord>> {
+        self.backend
+            .read(&Table::PublicShares.build_key(operator_key))
+    }
+
+    pub fn get_uploaded_enrollment(
+        &self,
+        operator_key: &PublicKey,
+    ) -> io::Result<Option<Signed<Enrollment>>> {
+        self.backend
+            .read(&Table::Enrollment.build_key(operator_key))
+    }
+
+    /// Returns an enrollment, from `manifest` or an upload, in which the signer accepts the descriptor.
+    pub fn find_enrollment(
+        &self,
+        manifest: &Manifest,
+        operator_key: &PublicKey,
+        descriptor_hash: &Hash,
+    ) -> io::Result<Option<Signed<Enrollment>>> {
+        let is_accepting = |enrollment: &Signed<Enrollment>| {
+            enrollment.body.descriptor_hashes.contains(descriptor_hash)
+        };
+        match manifest
+            .get_signer(operator_key)
+            .and_then(|signer| signer.enrollment.as_ref())
+        {
+            Some(listed) if is_accepting(listed) => Ok(Some(listed.clone())),
+            _ => Ok(self
+                .get_uploaded_enrollment(operator_key)?
+                .filter(is_accepting)),
+        }
+    }
+
+    /// Returns the members that `group` waits for. Evidence against them could not be checked (P3).
+    pub fn list_unenrolled_members(
+        &self,
+        manifest: &Manifest,
+        group: &Group,
+    ) -> io::Result<Vec<Name>> {
+        let (descriptor_hash, serial) = (group.descriptor_hash, manifest.get_document().serial);
+        let mut names = Vec::new();
+        if self.lock().enrolled_serials.get(&descriptor_hash) == Some(&serial) {
+            return Ok(names);
+        }
+        for (member, name) in group.descriptor.members.iter().zip(&group.member_names) {
+            if self
+                .find_enrollment(manifest, &member.operator_key, &descriptor_hash)?
+                .is_none()
+            {
+                names.push(name.clone());
+            }
+        }
+        if names.is_empty() {
+            self.lock().enrolled_serials.insert(descriptor_hash, serial);
+        }
+        Ok(names)
+    }
+}
