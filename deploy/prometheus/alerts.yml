@@ -41,7 +41,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has joined the cluster but cannot serve"
-          description: "It is cut off from the leader, or its disk is blocked. /readyz on its API port says which."
+          description: "It is cut off from the leader, is much slower than the others, or has a blocked disk. /readyz on its API port says which."
       - alert: FrostproofNoCoordinator
         expr: frostproof_gateway_connected_coordinators == 0 and frostproof_gateway_is_leader == 1
         for: 1m
