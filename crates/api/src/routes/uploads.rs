@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 use crate::{
     acceptance::CallSize,
-    authentication::parse_bearer_token,
+    authentication::{Caller, parse_bearer_token},
     body::parse_body,
     context::Api,
     problem::{ErrorCode, Problem},
@@ -43,16 +43,18 @@ impl FromRequestParts<Arc<Api>> for Operator {
             .get(header::AUTHORIZATION)
             .and_then(parse_bearer_token);
         let token = token.unwrap_or_default();
-        let key = verify_signer_token(token, get_unix_ms()).map_err(|error| {
-            match api
-                .context
-                .reader
-                .get_token(&Hash::digest(token.as_bytes()))
-            {
-                Some(_) => Problem::new(ErrorCode::Forbidden, error),
-                None => Problem::new(ErrorCode::Unauthenticated, error),
-            }
-        })?;
+        if api
+            .context
+            .reader
+            .get_token(&Hash::digest(token.as_bytes()))
+            .is_some()
+        {
+            Caller::from_request_parts(parts, api).await?;
+            let detail = "this call needs a token that a signer's operator key made";
+            return Err(Problem::new(ErrorCode::Forbidden, detail));
+        }
+        let key = verify_signer_token(token, get_unix_ms())
+            .map_err(|error| Problem::new(ErrorCode::Unauthenticated, error))?;
         match api
             .get_manifest()
             .get_signer(&key)
