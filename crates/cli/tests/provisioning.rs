@@ -2,6 +2,9 @@
 
 mod support;
 
+use std::fs;
+
+use frost_ed25519::keys::KeyPackage;
 use support::Shell;
 
 const BUILD: &str = "frostproof manifest build plan.toml --public-shares public --enrollments enrolled --output-directory edition";
@@ -158,4 +161,48 @@ fn failed_import_changes_no_secret_file() {
     shell.run("rm a/later/z.json; frostproof keys import a/later");
     assert_eq!(shell.run("grep -c group_key shares.json"), "2\n");
     assert_eq!(shell.run("grep -c group_key public-shares.json"), "2\n");
+}
+
+#[test]
+fn file_of_frost_client_yields_the_same_shares_as_json_packages() {
+    let mut shell = Shell::start();
+    shell.run("simulate_dkg g 2 a b c\nsimulate_dkg h 2 a b c");
+    let mut text = "version = 0\n[communication_key]\nprivkey = \"00\"\n[group.ff]\ndescription = \"A wallet\"\nciphersuite = \"FROST(Pallas, BLAKE2b-512)\"\nkey_package = \"00\"\n".to_owned();
+    let [(key_g, _), (key_h, secret)] = ["g", "h"].map(|id| {
+        let json = fs::read(shell.get_directory().join(format!("a/{id}.json"))).unwrap();
+        let package: KeyPackage = serde_json::from_slice(&json).unwrap();
+        let key = hex::encode(package.verifying_key().serialize().unwrap());
+        text += &format!(
+            "[group.{key}]\ndescription = \"{id}\"\nciphersuite = \"FROST-ED25519-SHA512-v1\"\nkey_package = \"{}\"\n[group.{key}.participant.01]\npubkey = \"00\"\n",
+            hex::encode(package.serialize().unwrap())
+        );
+        (key, hex::encode(package.signing_share().serialize()))
+    });
+    let path = shell.get_directory().join("credentials.toml");
+    fs::write(&path, format!("\u{feff}{}", text.replace('\n', "\r\n"))).unwrap();
+    shell.run("chmod 600 credentials.toml; frostproof keys generate");
+    let import = |shell: &mut Shell, arguments: &str| {
+        shell.run(&format!(
+            "frostproof keys import {arguments}; cat public-shares.json; sort shares.json; rm *shares.json"
+        ))
+    };
+    let expected = import(&mut shell, "a");
+    assert_eq!(import(&mut shell, "credentials.toml"), expected);
+
+    let command = "frostproof keys import credentials.toml";
+    fs::write(&path, text.replace("\"g\"", "\"Our releases\"")).unwrap();
+    shell.assert_failure(command, &format!("pass --group ID={key_g}"));
+    let arguments = format!("credentials.toml --group g={key_g} --group h={key_h}");
+    assert_eq!(import(&mut shell, &arguments), expected);
+
+    for (damage, expected) in [("\" x", "line 17"), ("x", "is not hex"), ("0000", &key_h)] {
+        fs::write(&path, text.replace(&secret, &format!("{secret}{damage}"))).unwrap();
+        let output = shell.run(&format!(
+            "if {command}; then exit 99; fi; test ! -e shares.json"
+        ));
+        assert!(
+            output.contains(expected) && !output.contains(&secret),
+            "{output}"
+        );
+    }
 }

@@ -3,11 +3,12 @@
 use std::{
     fs::{File, Permissions},
     io::{self, Read, Write},
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::{MetadataExt, PermissionsExt},
     path::{Path, PathBuf},
 };
 
 use frostproof_protocol::{Hash, json::parse_json};
+use rustix::process::{getegid, geteuid, getgroups};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use zeroize::Zeroizing;
 
@@ -30,12 +31,16 @@ pub enum Access {
 pub fn read_file(path: &Path, access: Access, max_bytes: u64) -> Result<Vec<u8>> {
     let file = File::open(path).with_path(path)?;
     let metadata = file.metadata().with_path(path)?;
-    let mode = metadata.permissions().mode() & 0o777;
-    ensure!(
-        access == Access::Public || mode & 0o077 == 0 || metadata.is_dir(),
-        path.display(),
-        "the file holds secrets, but its mode {mode:04o} gives other users access; run chmod 600 on it"
-    );
+    if access == Access::Secret && !metadata.is_dir() {
+        let mode = metadata.mode() & 0o777;
+        let mut group_ids = getgroups().with_path(path)?.into_iter().chain([getegid()]);
+        let is_in_group = group_ids.any(|id| id.as_raw() == metadata.gid());
+        ensure!(
+            is_private_mode(mode, metadata.uid() == geteuid().as_raw(), is_in_group),
+            path.display(),
+            "the file holds secrets, but its mode {mode:04o} gives other users access; run chmod 600 on it, or give it mode 0440 and a group of this process"
+        );
+    }
     let mut bytes = Vec::new();
     if metadata.len() <= max_bytes {
         // Exact capacity: a reallocation would leave a copy of a secret behind.
@@ -49,6 +54,16 @@ pub fn read_file(path: &Path, access: Access, max_bytes: u64) -> Result<Vec<u8>>
         "the file is larger than the limit of {max_bytes} bytes"
     );
     Ok(bytes)
+}
+
+/// A container platform mounts a secret as root's file, readable by a group of the process.
+fn is_private_mode(mode: u32, is_owner: bool, is_in_group: bool) -> bool {
+    match mode & 0o077 {
+        0 => true,
+        // A user's own file of mode 0640 comes from a umask, not from such a decision.
+        0o040 => is_in_group && (mode == 0o440 || !is_owner),
+        _ => false,
+    }
 }
 
 /// Reads a JSON file whose `version` must be [`FILE_VERSION`].
@@ -162,4 +177,28 @@ pub(crate) fn list_json_files(directory: &Path) -> Result<Vec<PathBuf>> {
     }
     paths.sort();
     Ok(paths)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::is_private_mode;
+
+    #[test]
+    fn only_a_group_of_the_process_may_read_a_secret() {
+        for (mode, is_owner, is_in_group, expected) in [
+            (0o400, true, false, true),
+            (0o440, false, true, true),
+            (0o640, false, true, true),
+            (0o440, true, false, false),
+            (0o640, true, true, false),
+            (0o460, false, true, false),
+            (0o444, false, true, false),
+        ] {
+            assert_eq!(
+                is_private_mode(mode, is_owner, is_in_group),
+                expected,
+                "{mode:o}"
+            );
+        }
+    }
 }

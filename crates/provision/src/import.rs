@@ -67,20 +67,88 @@ impl PublicShares {
     }
 }
 
-/// Adds the secret share of each `GROUP_ID.json` in `directory` to `shares_file`.
+/// One member's key package, split into its public and its secret part.
+pub struct ImportedPackage {
+    /// The file or entry that errors name.
+    origin: String,
+    group_id: Name,
+    public_share: PublicShare,
+    secret_share: SecretShare,
+}
+
+impl ImportedPackage {
+    /// Reads each `GROUP_ID.json` in `directory`.
+    pub fn read_directory(directory: &Path) -> Result<Vec<Self>> {
+        let paths = list_json_files(directory)?;
+        ensure!(
+            !paths.is_empty(),
+            directory.display(),
+            "the directory has no key package named GROUP_ID.json"
+        );
+        let packages = map_in_parallel(&paths, MIN_PACKAGES_PER_THREAD, |path| {
+            let bytes = Zeroizing::new(read_file(path, Access::Secret, MAX_KEY_PACKAGE_BYTES)?);
+            let package = parse_file(path, Access::Secret, &bytes)?;
+            let file_stem = path.file_stem().unwrap_or_default().to_string_lossy();
+            Self::new(
+                path.display().to_string(),
+                file_stem.parse().with_path(path)?,
+                &package,
+            )
+        });
+        packages.into_iter().collect()
+    }
+
+    pub fn from_postcard(origin: String, group_id: Name, bytes: &[u8]) -> Result<Self> {
+        let package = KeyPackage::deserialize(bytes).with_subject(&origin)?;
+        Self::new(origin, group_id, &package)
+    }
+
+    fn new(origin: String, group_id: Name, package: &KeyPackage) -> Result<Self> {
+        let convert = |bytes: Vec<u8>| -> [u8; 32] {
+            let bytes = Zeroizing::new(bytes);
+            bytes[..]
+                .try_into()
+                .expect("Ed25519 encodings have 32 bytes")
+        };
+        let group_key = package.verifying_key().serialize().with_subject(&origin)?;
+        let verifying_share = package
+            .verifying_share()
+            .serialize()
+            .with_subject(&origin)?;
+        let public_share = PublicShare {
+            threshold: *package.min_signers(),
+            group_key: PublicKey(convert(group_key)),
+            identifier: Identifier(convert(package.identifier().serialize())),
+            verifying_share: Point(convert(verifying_share)),
+            max_payload_bytes: PayloadLimit::MAX,
+        };
+        let secret_share = SecretShare {
+            group_key: public_share.group_key,
+            identifier: public_share.identifier,
+            secret: Zeroizing::new(convert(package.signing_share().serialize())),
+        };
+        ensure!(
+            secret_share.compute_verifying_share() == public_share.verifying_share,
+            origin,
+            "signing_share does not match verifying_share"
+        );
+        Ok(Self {
+            origin,
+            group_id,
+            public_share,
+            secret_share,
+        })
+    }
+}
+
+/// Adds the secret share of each of `packages` to `shares_file`.
 ///
-/// Nothing is written unless every package is valid, and no share already in the file is changed.
+/// Nothing is written unless every package can be added, and no share already in the file is changed.
 pub fn import_key_packages(
-    directory: &Path,
+    packages: &[ImportedPackage],
     operator_key: PublicKey,
     shares_file: &Path,
 ) -> Result<PublicShares> {
-    let paths = list_json_files(directory)?;
-    ensure!(
-        !paths.is_empty(),
-        directory.display(),
-        "the directory has no key package named GROUP_ID.json"
-    );
     let mut secret_shares = match shares_file.try_exists().with_path(shares_file)? {
         true => load_key_shares(shares_file)?,
         false => Vec::new(),
@@ -88,32 +156,31 @@ pub fn import_key_packages(
     let stored_keys = secret_shares.iter().map(|share| share.group_key);
     let stored_indexes: HashMap<_, usize> = stored_keys.zip(0..).collect();
 
-    let packages = map_in_parallel(&paths, MIN_PACKAGES_PER_THREAD, |path| {
-        read_key_package(path)
-    });
-    let mut paths_by_group_key = HashMap::new();
+    let mut origins_by_group_key = HashMap::new();
     let mut shares = BTreeMap::new();
-    for (path, package) in paths.iter().zip(packages) {
-        let (public_share, secret_share) = package?;
-        let file_stem = path.file_stem().unwrap_or_default().to_string_lossy();
-        let group_id: Name = file_stem.parse().with_path(path)?;
+    for ImportedPackage {
+        origin,
+        group_id,
+        public_share,
+        secret_share,
+    } in packages
+    {
         ensure!(
-            shares.insert(group_id, public_share).is_none(),
-            path.display(),
-            "another file has the same group id"
+            shares.insert(group_id.clone(), *public_share).is_none(),
+            origin,
+            "another package has the group id {group_id}"
         );
-        if let Some(other) = paths_by_group_key.insert(public_share.group_key, path) {
-            let cause = format!("{} has the same verifying_key", other.display());
-            return Err(cause).with_path(path);
+        if let Some(other) = origins_by_group_key.insert(public_share.group_key, origin) {
+            return Err(format!("{other} has the same verifying_key")).with_subject(origin);
         }
         match stored_indexes.get(&public_share.group_key) {
             Some(index) => ensure!(
-                secret_shares[*index] == secret_share,
-                path.display(),
+                secret_shares[*index] == *secret_share,
+                origin,
                 "{} already holds a different share for this verifying_key",
                 shares_file.display()
             ),
-            None => secret_shares.push(secret_share),
+            None => secret_shares.push(secret_share.clone()),
         }
     }
     save_key_shares(shares_file, &secret_shares)?;
@@ -122,35 +189,4 @@ pub fn import_key_packages(
         operator_key,
         shares,
     })
-}
-
-fn read_key_package(path: &Path) -> Result<(PublicShare, SecretShare)> {
-    let bytes = Zeroizing::new(read_file(path, Access::Secret, MAX_KEY_PACKAGE_BYTES)?);
-    let package: KeyPackage = parse_file(path, Access::Secret, &bytes)?;
-    let convert = |bytes: Vec<u8>| -> [u8; 32] {
-        let bytes = Zeroizing::new(bytes);
-        bytes[..]
-            .try_into()
-            .expect("Ed25519 encodings have 32 bytes")
-    };
-    let group_key = package.verifying_key().serialize().with_path(path)?;
-    let verifying_share = package.verifying_share().serialize().with_path(path)?;
-    let public_share = PublicShare {
-        threshold: *package.min_signers(),
-        group_key: PublicKey(convert(group_key)),
-        identifier: Identifier(convert(package.identifier().serialize())),
-        verifying_share: Point(convert(verifying_share)),
-        max_payload_bytes: PayloadLimit::MAX,
-    };
-    let secret_share = SecretShare {
-        group_key: public_share.group_key,
-        identifier: public_share.identifier,
-        secret: Zeroizing::new(convert(package.signing_share().serialize())),
-    };
-    ensure!(
-        secret_share.compute_verifying_share() == public_share.verifying_share,
-        path.display(),
-        "signing_share does not match verifying_share"
-    );
-    Ok((public_share, secret_share))
 }

@@ -23,7 +23,7 @@ mod validation;
 pub use enrollment::{EnrollmentFile, check_enrollments, check_own_shares, create_enrollment};
 pub use error::{Error, Result, summarize_names};
 pub use extract::{Extractor, extract_manifest};
-pub use import::{PublicShare, PublicShares, import_key_packages};
+pub use import::{ImportedPackage, PublicShare, PublicShares, import_key_packages};
 pub use key_files::{
     SecretShare, load_key_shares, load_signing_key, save_key_shares, save_signing_key,
 };

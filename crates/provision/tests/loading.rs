@@ -290,6 +290,14 @@ fn secret_files_are_private_and_never_quoted() {
 
     fs::set_permissions(&shares_path, fs::Permissions::from_mode(0o640)).unwrap();
     assert_error(load_key_shares(&shares_path), "mode 0640");
+    fs::set_permissions(&shares_path, fs::Permissions::from_mode(0o440)).unwrap();
+    std::os::unix::fs::chown(
+        &shares_path,
+        None,
+        Some(rustix::process::getegid().as_raw()),
+    )
+    .unwrap();
+    assert_eq!(load_key_shares(&shares_path).unwrap(), *shares);
 }
 
 #[test]

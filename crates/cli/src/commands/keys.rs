@@ -7,16 +7,19 @@ use std::{
 
 use anyhow::{Result, ensure};
 use frostproof_formats::compute_key_id;
-use frostproof_protocol::{SigningKey, get_public_key};
+use frostproof_protocol::{Name, PublicKey, SigningKey, get_public_key};
 use frostproof_provision::{
-    PublicShares,
+    ImportedPackage, PublicShares,
     edition::read_submission,
     files::{Access, write_json},
     import_key_packages, load_signing_key, save_signing_key,
 };
 use serde::{Serialize, de::DeserializeOwned};
 
-use super::online::call_gateways;
+use super::{
+    frost_client::{parse_group_selection, read_credentials},
+    online::call_gateways,
+};
 use crate::client_commands::connection::Connection;
 
 #[derive(clap::Subcommand)]
@@ -34,9 +37,12 @@ pub enum Command {
     },
     /// Add frost-ed25519 key packages to a signer's shares file, and write their public parts
     Import {
-        /// Holds one JSON key package for each group, named GROUP_ID.json
-        #[arg(value_name = "DIR")]
-        directory: PathBuf,
+        /// A directory with one GROUP_ID.json for each group, or the TOML file of frost-client
+        #[arg(value_name = "DIR|FILE")]
+        source: PathBuf,
+        /// Import only this group of the TOML file, under this id; may be repeated [default: all, by description]
+        #[arg(long = "group", value_name = "ID=GROUP_KEY", value_parser = parse_group_selection)]
+        groups: Vec<(Name, PublicKey)>,
         #[command(flatten)]
         secrets: SignerSecrets,
         /// Collects the public parts of all imports, for the registry
@@ -72,7 +78,8 @@ impl Command {
                 print_public_key(&load_signing_key(key_file)?);
             }
             Self::Import {
-                directory,
+                source,
+                groups,
                 secrets,
                 output,
                 online,
@@ -80,8 +87,17 @@ impl Command {
             } => {
                 let key = load_signing_key(&secrets.key_file)?;
                 let operator_key = get_public_key(&key);
+                let packages = if source.is_dir() {
+                    ensure!(
+                        groups.is_empty(),
+                        "--group applies only to the file of frost-client"
+                    );
+                    ImportedPackage::read_directory(&source)?
+                } else {
+                    read_credentials(&source, &groups)?
+                };
                 let mut public_shares =
-                    import_key_packages(&directory, operator_key, &secrets.shares_file)?;
+                    import_key_packages(&packages, operator_key, &secrets.shares_file)?;
                 let share_count = public_shares.shares.len();
                 if let Ok(earlier) = read_submission::<PublicShares>(&output)
                     && earlier.operator_key == operator_key

@@ -2,6 +2,7 @@
 
 pub mod audit;
 pub mod dev;
+mod frost_client;
 mod gateway;
 pub mod keys;
 pub mod manifest;
