@@ -32,17 +32,23 @@ impl<T> OwnerQueue<T> {
         self.coordinators.is_empty()
     }
 
-    /// Returns the number of items of `owner`'s coordinator, and of `owner` alone.
-    pub fn count_items(&self, owner: Owner) -> (usize, usize) {
-        (self.groups.get(&owner.coordinator)).map_or((0, 0), |groups| {
-            (groups.len(), groups.count_items(&owner.group))
-        })
+    pub fn has_items(&self, owner: Owner) -> bool {
+        (self.groups.get(&owner.coordinator))
+            .is_some_and(|groups| groups.count_items(&owner.group) > 0)
     }
 
-    /// Returns how many items would leave before one that `owner` pushes now, at equal costs.
-    pub fn count_preceding_items(&self, owner: Owner) -> usize {
+    /// Estimates how many items would leave before `item`, at equal costs.
+    pub fn count_preceding_items(&self, owner: Owner, item: &T) -> usize
+    where
+        T: Ord,
+    {
         let count = self.groups.get(&owner.coordinator).map_or(0, |groups| {
-            groups.count_items_within(groups.count_items(&owner.group) + 1)
+            let own_count = groups
+                .iter_items(&owner.group)
+                .take_while(|other| *other < item)
+                .count();
+            let listed_own_count = groups.count_items(&owner.group).min(own_count + 1);
+            own_count + groups.count_items_within(own_count + 1) - listed_own_count
         });
         let other_counts = (self.groups.iter())
             .filter(|(coordinator, _)| **coordinator != owner.coordinator)
@@ -53,6 +59,15 @@ impl<T> OwnerQueue<T> {
     pub fn push_item(&mut self, owner: Owner, item: T, cost: Cost) {
         self.coordinators.push_back(owner.coordinator, (), cost);
         (self.groups.entry(owner.coordinator).or_default()).push_back(owner.group, item, cost);
+    }
+
+    /// Keeps the items of `owner` in ascending order, if all are pushed this way.
+    pub fn push_sorted(&mut self, owner: Owner, item: T, cost: Cost)
+    where
+        T: Ord,
+    {
+        self.coordinators.push_back(owner.coordinator, (), cost);
+        (self.groups.entry(owner.coordinator).or_default()).push_sorted(owner.group, item, cost);
     }
 
     /// Skips the owners whose first item is not eligible.

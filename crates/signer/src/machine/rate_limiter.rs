@@ -1,9 +1,13 @@
 //! Shares the organization's `rate_limit` among coordinators and groups (P9).
 //!
-//! A statement keeps its position in the queue when its round is declined. So the members of a
+//! A statement keeps its age when its round is declined. So the members of a
 //! group spend their tokens on the same statements, whenever the retries arrive.
 
-use std::{collections::HashMap, iter, time::Duration};
+use std::{
+    collections::{HashMap, hash_map::Entry},
+    iter,
+    time::Duration,
+};
 
 use frostproof_flow::ROUND_COST;
 use frostproof_node::TokenBucket;
@@ -18,10 +22,11 @@ use crate::RateLimit;
 /// A round that would wait this long for its token is declined, so that other members are asked.
 const MAX_WAIT: Duration = Duration::from_secs(1);
 /// Exceeds the backoff of retries: a statement that is not requested for this long needs no token.
-const RESERVATION_TIMEOUT: Duration = Duration::from_secs(10);
-/// For one coordinator. One group may have half of them.
-const MAX_RESERVATION_COUNT: usize = 2048;
+const RESERVATION_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// A position in the queue. An owner's first one outlasts the decline of its round, so that every
+/// owner has its turn however low the rate is.
+#[derive(Default)]
 struct Reservation {
     requested_at: Duration,
     batches: Vec<RoundBatch>,
@@ -38,8 +43,11 @@ pub(super) struct RateLimiter {
     token_interval: Duration,
     /// The authorization hashes that have had their token.
     admitted: RecentMap<Hash, ()>,
-    /// The keys of `reservations`.
-    queue: OwnerQueue<Hash>,
+    /// The order in which statements first had to wait. It outlasts their reservations.
+    arrival_numbers: RecentMap<Hash, u64>,
+    arrival_count: u64,
+    /// The arrival number and the key of each of `reservations`.
+    queue: OwnerQueue<(u64, Hash)>,
     reservations: HashMap<(PublicKey, Hash), Reservation>,
 }
 
@@ -51,6 +59,8 @@ impl RateLimiter {
             bucket: TokenBucket::new(f64::from(per_minute.get()) / 60.0, burst.get().into()),
             token_interval: Duration::from_secs(60) / per_minute.get(),
             admitted: RecentMap::new(RECENT_STATEMENT_COUNT),
+            arrival_numbers: RecentMap::new(RECENT_STATEMENT_COUNT),
+            arrival_count: 0,
             queue: OwnerQueue::default(),
             reservations: HashMap::new(),
         }
@@ -64,28 +74,27 @@ impl RateLimiter {
             self.admitted.insert(hash, ());
             return Admission::Admitted(batch);
         }
-        let key = (owner.coordinator, hash);
-        let (reservation, is_queued) = if let Some(reservation) = self.reservations.get_mut(&key) {
-            reservation.requested_at = now;
-            let is_queued = !reservation.batches.is_empty();
-            (reservation, is_queued)
-        } else {
-            let (coordinator_count, group_count) = self.queue.count_items(owner);
-            if coordinator_count + group_count >= MAX_RESERVATION_COUNT {
+        self.arrival_count += 1;
+        let arrival_number =
+            (self.arrival_numbers.get(&hash).copied()).unwrap_or(self.arrival_count);
+        self.arrival_numbers.insert(hash, arrival_number);
+        let preceding_count = self
+            .queue
+            .count_preceding_items(owner, &(arrival_number, hash));
+        let is_declined = self.token_interval * (preceding_count as u32 + 1) >= MAX_WAIT;
+        let reservation = match self.reservations.entry((owner.coordinator, hash)) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(_) if is_declined && self.queue.has_items(owner) => {
                 return Admission::Declined(batch);
             }
-            let wait = self.token_interval * (self.queue.count_preceding_items(owner) as u32 + 1);
-            self.queue.push_item(owner, hash, ROUND_COST);
-            let reservation = Reservation {
-                requested_at: now,
-                batches: Vec::new(),
-            };
-            (
-                self.reservations.entry(key).or_insert(reservation),
-                wait < MAX_WAIT,
-            )
+            Entry::Vacant(entry) => {
+                self.queue
+                    .push_sorted(owner, (arrival_number, hash), ROUND_COST);
+                entry.insert(Reservation::default())
+            }
         };
-        if !is_queued {
+        reservation.requested_at = now;
+        if is_declined {
             return Admission::Declined(batch);
         }
         reservation.batches.push(batch);
@@ -126,7 +135,7 @@ impl RateLimiter {
     }
 
     fn pop_reservation(&mut self) -> Option<(Hash, Reservation)> {
-        let (owner, hash) = self.queue.pop_item(|_, _| true)?;
+        let (owner, (_, hash)) = self.queue.pop_item(|_, _| true)?;
         let reservation = self.reservations.remove(&(owner.coordinator, hash));
         Some((
             hash,

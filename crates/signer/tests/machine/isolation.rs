@@ -119,7 +119,7 @@ fn tokens_go_to_the_oldest_statements_in_any_order_of_retries() {
     let mut pending_numbers = Vec::from_iter(0..100);
     let mut rng = StdRng::seed_from_u64(1);
     let mut numbers_by_counter = BTreeMap::new();
-    for second in 1..=8 {
+    for step in 0..16 {
         for &number in &pending_numbers {
             numbers_by_counter.insert(
                 queue_files(&mut harness, (0, 0), number..number + 1)[0],
@@ -133,10 +133,26 @@ fn tokens_go_to_the_oldest_statements_in_any_order_of_retries() {
             }
         }
         pending_numbers.sort_unstable();
-        assert_eq!(pending_numbers, Vec::from_iter(10 * second..100));
+        assert_eq!(pending_numbers, Vec::from_iter(10 + 5 * step..100));
         pending_numbers.shuffle(&mut rng);
+        harness.advance_time(Duration::from_millis(500));
+    }
+}
+
+#[test]
+fn statement_that_returns_after_its_reservation_expired_precedes_newer_ones() {
+    let mut harness = start_with_policy("rate_limit = { statements_per_minute = 600, burst = 1 }");
+    queue_files(&mut harness, (0, 0), 0..20);
+    harness.run_until_idle();
+    for _ in 0..20 {
         harness.advance_time(Duration::from_secs(1));
     }
+    queue_files(&mut harness, (1, 0), 20..100);
+    let counters = queue_files(&mut harness, (1, 0), 19..20);
+    harness.run_until_idle();
+    assert_eq!(find_share_index(&harness, counters[0]), None);
+    harness.advance_time(Duration::from_millis(101));
+    assert!(find_share_index(&harness, counters[0]).is_some());
 }
 
 #[test]
