@@ -203,3 +203,15 @@ echo altered > {hash_algorithm}"
         shell.assert_failure(&verify, "does not verify");
     }
 }
+
+#[test]
+#[ignore = "needs curl"]
+fn stock_tool_curl_signs_with_the_documented_loop() {
+    let mut shell = Shell::start();
+    let _supervisor = start_cluster(&mut shell, &[Format::Dsse]);
+    let script = &read_documented_commands("proxy.md", "curl")[0];
+    let output = shell.run(&format!(
+        "URL=${{FROSTPROOF_URL%%,*}}\n{script}\ncat response.json"
+    ));
+    assert!(output.contains(r#""state":"signed""#), "{output}");
+}
