@@ -5,7 +5,7 @@ use std::{cell::Cell, num::NonZeroUsize, path::PathBuf, process::ExitCode};
 use anyhow::{Context, Result};
 
 use super::print_report;
-use crate::simulator::{run_seed, run_seeds};
+use crate::simulator::{run_isolation_seed, run_seed, run_seeds};
 
 thread_local! {
     static CURRENT_SEED: Cell<u64> = const { Cell::new(0) };
@@ -23,6 +23,9 @@ pub struct Arguments {
     /// The default is the core count
     #[arg(long)]
     threads: Option<NonZeroUsize>,
+    /// Search for bursts and misbehavior in one group that delay other groups
+    #[arg(long)]
+    isolation: bool,
     /// Print every message, commit and fault to standard error
     #[arg(long, conflicts_with = "count")]
     trace: bool,
@@ -47,7 +50,12 @@ impl Arguments {
         }));
         let summary = run_seeds(seed..end_seed, thread_count.get(), |seed| {
             CURRENT_SEED.set(seed);
-            let report = run_seed(seed, self.trace);
+            let run = if self.isolation {
+                run_isolation_seed
+            } else {
+                run_seed
+            };
+            let report = run(seed, self.trace);
             if let Some(failure) = report.failure.as_ref().filter(|_| count > 1) {
                 eprintln!("seed {seed} failed: {failure}");
             }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use base64::{Engine, engine::general_purpose::STANDARD};
 use frostproof_api::{NewRequest, acceptance::Answer, create_admin_token_command};
 use frostproof_protocol::{
-    Authorization, Canonical, Priority, RequestId, RequesterSignature, Signed, Statement,
+    Authorization, Canonical, Group, Priority, RequestId, RequesterSignature, Signed, Statement,
     get_public_key,
 };
 use frostproof_store::{
@@ -221,6 +221,28 @@ impl Simulation {
         self.propose_command(gateway_index, None, command);
     }
 
+    pub fn build_statement(
+        &self,
+        group: &Group,
+        key: &str,
+        payload_bytes: usize,
+    ) -> (Statement, RequesterSignature) {
+        let statement = Statement::Dsse {
+            payload_type: PAYLOAD_TYPE.to_owned(),
+            payload: build_payload(key, payload_bytes).into(),
+        };
+        let authorization = Authorization {
+            descriptor_hash: group.descriptor_hash,
+            statement_hash: statement.compute_hash(),
+        };
+        let requester_key = &self.deployment.client_key;
+        let signature = RequesterSignature {
+            requester_key: get_public_key(requester_key),
+            signature: Signed::sign(authorization, requester_key).signature,
+        };
+        (statement, signature)
+    }
+
     fn create_request(&mut self, request_index: usize) -> ClientRequest {
         let groups = self.manifest.get_groups().values();
         let group = groups.choose(&mut self.rng).expect("the plan has a group");
@@ -229,15 +251,7 @@ impl Simulation {
             "{}-{request_index}",
             if is_allowed { "allowed" } else { "denied" }
         );
-        let statement = Statement::Dsse {
-            payload_type: PAYLOAD_TYPE.to_owned(),
-            payload: build_payload(&key, PAYLOAD_BYTES).into(),
-        };
-        let authorization = Authorization {
-            descriptor_hash: group.descriptor_hash,
-            statement_hash: statement.compute_hash(),
-        };
-        let requester_key = &self.deployment.client_key;
+        let (statement, authorization) = self.build_statement(group, &key, PAYLOAD_BYTES);
         let request = NewRequest {
             group: group.get_id().to_string(),
             idempotency_key: Some(key.clone()),
@@ -247,10 +261,7 @@ impl Simulation {
                 &mut self.rng,
                 &[Priority::Normal, Priority::Normal, Priority::Backfill],
             ),
-            authorization: self.rng.random_bool(0.5).then(|| RequesterSignature {
-                requester_key: get_public_key(requester_key),
-                signature: Signed::sign(authorization, requester_key).signature,
-            }),
+            authorization: self.rng.random_bool(0.5).then_some(authorization),
             deadline_seconds: match self.rng.random_bool(0.2) {
                 true => SHORT_DEADLINE_SECONDS,
                 false => LONG_DEADLINE_SECONDS,

@@ -5,7 +5,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use frostproof_gateway::{Gateway, REACHABILITY_INTERVAL};
-use frostproof_protocol::Hash;
+use frostproof_protocol::{Hash, RequestId};
 use frostproof_replication::AppliedPosition;
 use frostproof_store::{Command, MemoryBackend, Response, Store, StoreEvent, StoreReader};
 use rand::{RngExt, seq::IndexedRandom};
@@ -28,6 +28,7 @@ pub(super) struct Log {
     term: u64,
     /// By evidence id. The times in the store come from gateway clocks, which jump.
     pub evidence_commit_times: BTreeMap<Hash, Duration>,
+    pub finish_times: BTreeMap<RequestId, Duration>,
     /// By case id.
     pub case_package_hashes: BTreeMap<Hash, Hash>,
 }
@@ -59,6 +60,7 @@ impl Log {
             leader: None,
             term: 0,
             evidence_commit_times: BTreeMap::new(),
+            finish_times: BTreeMap::new(),
             case_package_hashes: BTreeMap::new(),
         }
     }
@@ -303,6 +305,10 @@ impl Simulation {
                     self.log
                         .case_package_hashes
                         .insert(record.case_id, package_hash);
+                    continue;
+                }
+                StoreEvent::Finished { request_id, .. } => {
+                    self.log.finish_times.insert(request_id, self.now);
                     continue;
                 }
                 StoreEvent::CaseClosed(_) if is_ban => {

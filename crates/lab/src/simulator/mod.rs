@@ -9,12 +9,14 @@ mod acceptance;
 mod behaviors;
 mod clients;
 mod faults;
+mod isolation;
 mod log;
 mod network;
 mod node;
 mod objections;
 mod partitions;
 mod plan;
+mod resources;
 mod simulation;
 #[cfg(test)]
 mod tests;
@@ -65,7 +67,16 @@ pub struct Summary {
 
 /// With `is_traced`, prints the plan and every event to standard error.
 pub fn run_seed(seed: u64, is_traced: bool) -> SeedReport {
-    Simulation::new(seed, is_traced).run()
+    Simulation::new(seed, is_traced).run(|simulation| {
+        simulation.schedule_requests();
+        simulation.schedule_faults();
+        simulation.run_until_verdict()
+    })
+}
+
+/// As [`run_seed`], for the search for isolation faults.
+pub fn run_isolation_seed(seed: u64, is_traced: bool) -> SeedReport {
+    Simulation::new_for_isolation(seed, is_traced).run(Simulation::check_isolation)
 }
 
 /// Runs `seeds` on `thread_count` threads, and calls `run` for each.

@@ -118,7 +118,15 @@ impl Simulation {
         if let Some(&socket) = self.nodes[node].links.get(peer_key) {
             self.hash_trace((socket, &frame));
             let remote = get_remote_socket(socket);
-            self.schedule_arrival(remote, NodeEvent::Frame(remote, frame));
+            if self.plan.has_resource_limits {
+                let (delay, peer) = (
+                    self.transmit_frame(remote, frame.len()),
+                    self.network.get_peer(socket),
+                );
+                self.schedule_node_event(delay, peer, NodeEvent::Frame(remote, frame));
+            } else {
+                self.schedule_arrival(remote, NodeEvent::Frame(remote, frame));
+            }
         }
     }
 

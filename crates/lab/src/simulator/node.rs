@@ -28,6 +28,7 @@ use super::{
     log::Replica,
     network::SocketIndex,
     plan::draw_delay,
+    resources::Usage,
     simulation::{Simulation, to_unix_ms},
 };
 use crate::{
@@ -79,6 +80,7 @@ pub(super) struct Node {
     /// `Some` while the process is paused.
     pub deferred_events: Option<Vec<NodeEvent>>,
     pub clock_offset_ms: i64,
+    pub usage: Usage,
     pub records: Arc<Mutex<Vec<Record>>>,
     pub gateway_metrics: gateway::Metrics,
     signer_metrics: signer::Metrics,
@@ -107,6 +109,7 @@ pub(super) fn create_nodes(deployment: &Deployment) -> Vec<Node> {
             links: BTreeMap::new(),
             deferred_events: None,
             clock_offset_ms: 0,
+            usage: Usage::default(),
             records: Arc::default(),
             gateway_metrics: gateway::Metrics::default(),
             signer_metrics: signer::Metrics::default(),
@@ -226,6 +229,7 @@ impl Simulation {
             NodeEvent::Dial(peer) => self.dial_peer(index, peer),
             NodeEvent::Connected(socket) => self.accept_link(socket),
             NodeEvent::Frame(socket, frame) => {
+                self.charge_cpu(index, frame.len(), false);
                 self.receive_frame(index, self.network.get_peer(socket), &frame);
             }
             NodeEvent::Closed(socket) | NodeEvent::LinkFailed(socket) => self.close_socket(socket),
@@ -326,7 +330,8 @@ impl Simulation {
         };
         let node = &mut self.nodes[index];
         if let Some(deadline) = deadline
-            && let time = (node.boot_time + deadline).max(self.now + MIN_TIMER_DELAY)
+            && let time = (node.boot_time + deadline)
+                .max(node.usage.busy_until.max(self.now + MIN_TIMER_DELAY))
             && node.timer_time.is_none_or(|timer_time| time < timer_time)
         {
             node.timer_time = Some(time);
@@ -495,6 +500,7 @@ impl Simulation {
             ..SignerOptions::default()
         };
         options.policy.default.name_patterns = Some(vec![ALLOWED_NAME_PATTERN.to_owned()]);
+        options.policy.rate_limit = self.plan.rate_limit;
         options.limits.initial_pool_size = self.plan.initial_pool_size;
         options.limits.nonce_lifetime_seconds = self.plan.nonce_lifetime_seconds;
         Process::Signer(Box::new(Signer::new(

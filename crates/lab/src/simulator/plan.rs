@@ -8,6 +8,7 @@ use std::{
 
 use frostproof_coordinator::{ExtraSets, SchedulingConfig};
 use frostproof_provision::dealer::DealerOptions;
+use frostproof_signer::{Limits, RateLimit};
 use rand::{RngExt, rngs::StdRng, seq::IndexedRandom};
 
 /// Threshold, member count and weight. The cost of a seed grows with the square of the group size.
@@ -26,6 +27,9 @@ pub(super) struct Plan {
     pub scheduling: SchedulingConfig,
     pub initial_pool_size: NonZeroU16,
     pub nonce_lifetime_seconds: NonZeroU32,
+    pub rate_limit: Option<RateLimit>,
+    /// Whether delays follow from distance, CPU and bandwidth, in place of `max_link_delay`.
+    pub has_resource_limits: bool,
     pub request_count: usize,
     pub fault_count: usize,
     /// Whether proposals trigger further faults, which then fall between two protocol steps.
@@ -70,6 +74,8 @@ impl Plan {
                 .expect("no item is 0"),
             nonce_lifetime_seconds: NonZeroU32::new(choose_item(rng, &[3, 600, 600, 600]))
                 .expect("no item is 0"),
+            rate_limit: None,
+            has_resource_limits: false,
             request_count: rng.random_range(1..=if is_busy { 80 } else { 8 }),
             fault_count: choose_item(
                 rng,
@@ -86,6 +92,36 @@ impl Plan {
             max_commit_delay: Duration::from_millis(choose_item(rng, &[2, 20, 200])),
             max_job_delay: Duration::from_millis(choose_item(rng, &[1, 1, 30])),
             has_lasting_partition: rng.random_bool(0.25),
+        }
+    }
+
+    /// Four groups with the same members, the default settings, and neither faults nor clients.
+    pub fn draw_with_resource_limits(rng: &mut StdRng, threshold: u8, member_count: usize) -> Self {
+        let limits = Limits::default();
+        Self {
+            dealer: DealerOptions {
+                group_count: 4,
+                signer_count: member_count,
+                coordinator_count: choose_item(rng, &[2, 3, 6]),
+                threshold,
+                member_count,
+                seed: rng.random(),
+                ..DealerOptions::default()
+            },
+            scheduling: SchedulingConfig::default(),
+            initial_pool_size: limits.initial_pool_size,
+            nonce_lifetime_seconds: limits.nonce_lifetime_seconds,
+            rate_limit: None,
+            has_resource_limits: true,
+            request_count: 0,
+            fault_count: 0,
+            has_triggered_faults: false,
+            has_lasting_partition: false,
+            heal_time: Duration::ZERO,
+            max_fault_duration_ms: 0,
+            max_link_delay: Duration::ZERO,
+            max_commit_delay: Duration::from_millis(2),
+            max_job_delay: Duration::from_micros(200),
         }
     }
 

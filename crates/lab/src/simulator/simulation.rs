@@ -78,10 +78,23 @@ impl Simulation {
     pub fn new(seed: u64, is_traced: bool) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
         let plan = Plan::draw(&mut rng);
+        Self::from_plan(plan, rng, is_traced, |rng, plan, manifest| {
+            draw_behaviors(rng, plan, manifest.get_document())
+        })
+    }
+
+    /// Starts the nodes and elects a leader.
+    pub fn from_plan(
+        plan: Plan,
+        mut rng: StdRng,
+        is_traced: bool,
+        draw_behaviors: impl FnOnce(&mut StdRng, &Plan, &Manifest) -> Vec<BehaviorEntry>,
+    ) -> Self {
         let deployment = Deployment::generate(&plan.dealer).expect("the plan's topology is valid");
-        let behaviors = draw_behaviors(&mut rng, &plan, &deployment.document);
-        Self {
-            manifest: Arc::new(deployment.to_manifest()),
+        let manifest = Arc::new(deployment.to_manifest());
+        let behaviors = draw_behaviors(&mut rng, &plan, &manifest);
+        let mut simulation = Self {
+            manifest,
             conditions: Conditions {
                 case_delivery_ms: plan.get_delivery_bound_ms(),
                 ..Conditions::from_behaviors(&behaviors)
@@ -101,19 +114,21 @@ impl Simulation {
             behaviors,
             rng,
             is_traced,
+        };
+        simulation.print_trace(format_args!(
+            "{:?}\n{:?}",
+            simulation.plan, simulation.behaviors
+        ));
+        for node in 0..simulation.nodes.len() {
+            simulation.start_node(node);
         }
+        simulation.elect_leader();
+        simulation.compare_reachability();
+        simulation
     }
 
-    pub fn run(mut self) -> SeedReport {
-        self.print_trace(format_args!("{:?}\n{:?}", self.plan, self.behaviors));
-        for node in 0..self.nodes.len() {
-            self.start_node(node);
-        }
-        self.elect_leader();
-        self.compare_reachability();
-        self.schedule_requests();
-        self.schedule_faults();
-        let failure = self.run_until_verdict().err();
+    pub fn run(mut self, run_scenario: fn(&mut Self) -> Result<(), String>) -> SeedReport {
+        let failure = run_scenario(&mut self).err();
 
         for node in &self.nodes {
             node.count_metrics(&mut self.counters);
