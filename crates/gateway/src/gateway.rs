@@ -105,11 +105,7 @@ impl Gateway {
         self.context.manifest = manifest;
         self.announcements.rebuild_index(&self.context);
         self.handover.index_signers(&self.context);
-        let manifest = self.context.manifest.clone();
-        for group in manifest.get_groups().values().filter(|group| group.retired) {
-            self.dispatcher
-                .refuse_if_group_unsignable(&mut self.context, group.get_id());
-        }
+        self.dispatcher.handle_manifest(&mut self.context);
     }
 
     pub fn handle_store_event(&mut self, now: Now, event: StoreEvent) {
@@ -139,8 +135,7 @@ impl Gateway {
                     .or_default() |= 1 << record.key.member;
                 self.blame
                     .discard_proposed_cases(context, |key| key.accused == record.key);
-                self.dispatcher
-                    .refuse_if_group_unsignable(context, &record.group);
+                self.dispatcher.handle_exclusion(context, &record.group);
                 self.announcements.add_exclusion(context, record);
             }
             StoreEvent::Banned(record) => {

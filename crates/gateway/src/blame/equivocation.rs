@@ -14,28 +14,33 @@ impl Blame {
         &mut self,
         context: &mut Context,
         sender: PublicKey,
-        headers: Vec<Signed<RoundHeader>>,
+        mut headers: Vec<Signed<RoundHeader>>,
     ) {
-        for header in headers.into_iter().take(MAX_HEADER_BATCH_SIZE) {
+        if self.budgets.is_exhausted(context, &sender) {
+            return;
+        }
+        headers.truncate(MAX_HEADER_BATCH_SIZE);
+        // The log stops at a ban, but a case of the banned coordinator may still be open.
+        headers.retain(|&second| {
+            let case_header = (self.list_undecided_cases(&second.body.round_id))
+                .map(|key| self.cases[key].record.case.header)
+                .find(|known| known.body != second.body);
+            if let Some(first) = case_header {
+                self.submit_equivocation(
+                    context,
+                    sender,
+                    Box::new(EquivocationProof { first, second }),
+                );
+            }
+            case_header.is_none()
+        });
+        self.headers
+            .take_known_reports(sender, &mut headers, context.now.monotonic);
+        for header in headers {
             if self.budgets.is_exhausted(context, &sender) {
                 return;
             }
-            // The log stops at a ban, but a case of the banned coordinator may still be open.
-            let case_header = self
-                .list_undecided_cases(&header.body.round_id)
-                .map(|key| self.cases[key].record.case.header)
-                .find(|known| known.body != header.body);
-            match case_header {
-                Some(first) => self.submit_equivocation(
-                    context,
-                    sender,
-                    Box::new(EquivocationProof {
-                        first,
-                        second: header,
-                    }),
-                ),
-                None => self.record_header(context, sender, header),
-            }
+            self.record_header(context, sender, header);
         }
     }
 

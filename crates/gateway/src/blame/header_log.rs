@@ -49,6 +49,35 @@ pub(super) enum Finding {
 }
 
 impl HeaderLog {
+    /// Records the headers that equal a stored one, as all but the first of a round do, and removes
+    /// them from `headers`. Each step is a short loop of its own, in which the cache misses overlap.
+    pub(super) fn take_known_reports(
+        &mut self,
+        reporter: PublicKey,
+        headers: &mut Vec<Signed<RoundHeader>>,
+        now: Duration,
+    ) {
+        let keys = Vec::from_iter(
+            headers
+                .iter()
+                .map(|header| self.hasher.hash_one(header.body.round_id)),
+        );
+        let mut indexes =
+            Vec::from_iter(keys.iter().map(|key| self.round_indexes.get(key).copied()));
+        let stored_headers = Vec::from_iter(
+            indexes
+                .iter()
+                .map(|index| index.map(|index| self.rounds[index as usize].header)),
+        );
+        let mut stored = stored_headers.iter().zip(&mut indexes);
+        headers.retain(|header| {
+            let (stored_header, index) = stored.next().expect("each header has an entry");
+            index.take_if(|_| stored_header.as_ref() != Some(header));
+            index.is_none()
+        });
+        self.extend_ring(reporter, indexes.into_iter().flatten(), now);
+    }
+
     pub(super) fn add_report(
         &mut self,
         reporter: PublicKey,
@@ -66,12 +95,23 @@ impl HeaderLog {
             }
             RoundIndex::try_from(round_index).expect("the rings hold fewer than 2^32 reports")
         });
-        self.reference_counts[round_index as usize] += 1;
         let findings = self.compare_header(round_index, reporter, header);
+        self.extend_ring(reporter, [round_index], now);
+        findings
+    }
 
+    fn extend_ring(
+        &mut self,
+        reporter: PublicKey,
+        round_indexes: impl IntoIterator<Item = RoundIndex>,
+        now: Duration,
+    ) {
         let now_seconds = now.as_secs() as u32;
         let ring = self.rings.entry(reporter).or_default();
-        ring.push_back((round_index, now_seconds));
+        for round_index in round_indexes {
+            self.reference_counts[round_index as usize] += 1;
+            ring.push_back((round_index, now_seconds));
+        }
         while ring.len() > MAX_RING_SIZE
             || (ring.len() > MIN_RING_SIZE && ring[0].1 + RETENTION_SECONDS < now_seconds)
         {
@@ -89,7 +129,6 @@ impl HeaderLog {
                 self.round_indexes.remove(&self.hasher.hash_one(round_id));
             }
         }
-        findings
     }
 
     fn compare_header(

@@ -2,14 +2,14 @@
 
 use std::{
     collections::{HashMap, VecDeque},
-    ops::{Index, IndexMut},
+    ops::{Index, IndexMut, Range},
     sync::Arc,
     time::Duration,
 };
 
 use frostproof_flow::{CircuitBreaker, LatencyEstimator};
 use frostproof_frost::SignatureVerifier;
-use frostproof_protocol::{Name, RequestId};
+use frostproof_protocol::{Group, Manifest, Name, RequestId};
 
 use super::{
     coordinators::{CoordinatorIndex, Coordinators, Load},
@@ -37,7 +37,9 @@ pub(super) struct Groups {
 }
 
 pub(super) struct GroupState {
-    pub name: Name,
+    name: Name,
+    /// `None` if another gateway accepted its requests under a newer manifest than this one's.
+    pub entry: Option<Arc<Group>>,
     pub request_count: usize,
     /// The pending requests that are or were suspended.
     pub stalled_request_count: usize,
@@ -82,11 +84,12 @@ impl Groups {
         self.indexes.get(name).copied()
     }
 
-    pub(super) fn find_or_add_index(&mut self, name: &Name) -> GroupIndex {
+    pub(super) fn find_or_add_index(&mut self, manifest: &Manifest, name: &Name) -> GroupIndex {
         self.find_index(name).unwrap_or_else(|| {
             self.indexes.insert(name.clone(), self.states.len());
             self.states.push(GroupState {
                 name: name.clone(),
+                entry: manifest.get_group(name).cloned(),
                 request_count: 0,
                 stalled_request_count: 0,
                 breaker: CircuitBreaker::default(),
@@ -101,8 +104,14 @@ impl Groups {
         })
     }
 
-    pub(super) fn iter_states(&self) -> impl Iterator<Item = (GroupIndex, &GroupState)> {
-        self.states.iter().enumerate()
+    pub(super) fn handle_manifest(&mut self, manifest: &Manifest) {
+        for state in &mut self.states {
+            state.entry = manifest.get_group(&state.name).cloned();
+        }
+    }
+
+    pub(super) fn list_indexes(&self) -> Range<GroupIndex> {
+        0..self.states.len()
     }
 
     /// Returns whether `latency` is an outlier, both in the group and over all groups.

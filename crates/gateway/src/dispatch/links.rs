@@ -26,7 +26,7 @@ impl Dispatcher {
         self.coordinators.connect(key, context.now.monotonic);
         self.has_new_credit = true;
         if was_isolated {
-            for group_index in 0..self.groups.iter_states().count() {
+            for group_index in self.groups.list_indexes() {
                 self.start_probe(context, group_index);
             }
         }

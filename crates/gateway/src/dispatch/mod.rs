@@ -101,7 +101,9 @@ impl Dispatcher {
         request: Arc<Request>,
     ) {
         let id = request.header.id;
-        let group_index = self.groups.find_or_add_index(&request.header.group);
+        let group_index = self
+            .groups
+            .find_or_add_index(&context.manifest, &request.header.group);
         self.groups[group_index].request_count += 1;
         self.refusals.add_deadline(&request.header);
         let previous =
@@ -134,7 +136,9 @@ impl Dispatcher {
     }
 
     pub(crate) fn list_stalled_groups(&self) -> impl Iterator<Item = StalledGroup> {
-        (self.groups.iter_states()).filter_map(|(_, group)| group.describe_stall())
+        self.groups
+            .list_indexes()
+            .filter_map(|index| self.groups[index].describe_stall())
     }
 
     pub(crate) fn get_next_timeout(&self, context: &Context) -> Option<Duration> {
@@ -177,8 +181,7 @@ impl Dispatcher {
                 self.set_stage(context, id, Stage::Held);
                 continue;
             }
-            // Another gateway may have accepted the request under a newer manifest than this one's.
-            let entry = (context.manifest.get_group(&group.name)).filter(|_| {
+            let entry = group.entry.as_ref().filter(|_| {
                 !group.breaker.is_open() || pending.stage == Stage::Queued { is_probe: true }
             });
             let Some(entry) = entry else {

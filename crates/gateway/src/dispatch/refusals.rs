@@ -67,11 +67,22 @@ impl Refusals {
 }
 
 impl Dispatcher {
-    /// Called after an exclusion, and after a change of the manifest.
-    pub(crate) fn refuse_if_group_unsignable(&mut self, context: &mut Context, name: &Name) {
-        if let Some(index) = self.groups.find_index(name)
-            && self.groups[index].request_count > 0
-            && let Some(group) = context.manifest.get_group(name)
+    pub(crate) fn handle_manifest(&mut self, context: &mut Context) {
+        self.groups.handle_manifest(&context.manifest);
+        for index in self.groups.list_indexes() {
+            self.refuse_if_group_unsignable(context, index);
+        }
+    }
+
+    pub(crate) fn handle_exclusion(&mut self, context: &mut Context, group: &Name) {
+        if let Some(index) = self.groups.find_index(group) {
+            self.refuse_if_group_unsignable(context, index);
+        }
+    }
+
+    fn refuse_if_group_unsignable(&mut self, context: &mut Context, index: GroupIndex) {
+        if self.groups[index].request_count > 0
+            && let Some(group) = &self.groups[index].entry
             && let Some(result) = find_refusal(context, group, &[])
         {
             let requests = self
@@ -86,7 +97,7 @@ impl Dispatcher {
 
     pub(super) fn refuse_if_unsignable(&mut self, context: &mut Context, id: RequestId) {
         let pending = &self.requests[&id];
-        if let Some(group) = context.manifest.get_group(&pending.request.header.group)
+        if let Some(group) = &self.groups[pending.group_index].entry
             && let Some(result) = find_refusal(context, group, &pending.declines)
         {
             self.refuse_request(context, id, result);

@@ -63,7 +63,7 @@ impl Dispatcher {
         {
             let group = &mut self.groups[pending.group_index];
             if group.verifier.is_none()
-                && let Some(entry) = context.manifest.get_group(&group.name)
+                && let Some(entry) = &group.entry
             {
                 group.verifier = SignatureVerifier::new(&entry.descriptor.group_key.0)
                     .ok()
@@ -151,7 +151,7 @@ impl Dispatcher {
     ) {
         self.coordinators[index].is_ignoring_dispatches = false;
         if let Some(pending) = self.requests.get_mut(&id)
-            && let Some(group) = context.manifest.get_group(&pending.request.header.group)
+            && let Some(group) = &self.groups[pending.group_index].entry
             && pending.take_expected_answer(index)
         {
             pending.add_declines(group, declines);
@@ -175,7 +175,7 @@ impl Dispatcher {
             let message = GatewayToCoordinator::Cancel { request_id: id };
             context.send_to_coordinator(self.coordinators[index].key, message);
         } else if let Some(pending) = self.requests.get_mut(&id)
-            && let Some(group) = context.manifest.get_group(&pending.request.header.group)
+            && let Some(group) = &self.groups[pending.group_index].entry
             && (pending.find_dispatch(index))
                 .is_some_and(|record| record.get_state() == DispatchState::Active)
         {
