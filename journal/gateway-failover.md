@@ -26,6 +26,10 @@ Comparing median latencies was rejected, because packet loss delays a minority o
 rejected too: a coordinator that delays 30% of its results passes a third of the time. Only one request per group and coordinator is rated at a time, so that one paused member under a
 release demotes nobody.
 
+Rates of outliers alone were a wrong guess. On a nearly saturated machine (300 signers on 8 cores, p50 104 ms, p99 192 ms), a coordinator with 100 ms of delay raised the p99 to 214 ms even after the first second.
+In a model with 60 ms of jitter it kept 687 of 2,000 requests, since no single result was an outlier. A result now also counts as late when it and its coordinator's median exceed the
+threshold of all the medians, which leaves it under 20.
+
 ## Partitions
 
 | option | verdict |

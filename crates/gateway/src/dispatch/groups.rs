@@ -12,14 +12,13 @@ use frostproof_frost::SignatureVerifier;
 use frostproof_protocol::{Group, Manifest, Name, RequestId};
 
 use super::{
+    MIN_MARGIN,
     coordinators::{CoordinatorIndex, Coordinators, Load},
     request::RequestKey,
 };
 
 /// Assumed until a request has been signed: a round trip between continents.
 const INITIAL_LATENCY: Duration = Duration::from_millis(100);
-/// A smaller delay is not worth a reaction.
-const MIN_MARGIN: Duration = Duration::from_millis(10);
 /// A coordinator sends the payload to t members, at an assumed 100 MB/s in all.
 const TRANSFER_TIME_PER_BYTE: Duration = Duration::from_nanos(100);
 /// A coordinator has time for a refill of its pools and for a retry before another gets the request.
@@ -65,7 +64,8 @@ pub(super) struct Share {
     /// Whether it has failed since the group's last signature.
     pub is_failing: bool,
     pub has_lapsed_dispatch: bool,
-    /// The one request whose result rates the coordinator, so that a group's burst counts once.
+    /// The one small request whose result enters the estimates that all groups share, so that a
+    /// group's burst counts once.
     pub sampled_id: Option<RequestId>,
 }
 
@@ -119,14 +119,15 @@ impl Groups {
         &mut self,
         index: GroupIndex,
         latency: Duration,
-        size_bytes: usize,
+        is_sampled: bool,
     ) -> bool {
-        let latency = latency.saturating_sub(compute_transfer_time(size_bytes));
         let own = &mut self.states[index].latency;
         let is_late = latency > self.latency.get_timeout(MIN_MARGIN)
             && (!own.has_samples() || latency > own.get_timeout(MIN_MARGIN));
         own.record(latency);
-        self.latency.record(latency);
+        if is_sampled {
+            self.latency.record(latency);
+        }
         is_late
     }
 
@@ -216,6 +217,6 @@ impl GroupState {
     }
 }
 
-fn compute_transfer_time(size_bytes: usize) -> Duration {
+pub(super) fn compute_transfer_time(size_bytes: usize) -> Duration {
     TRANSFER_TIME_PER_BYTE * u32::try_from(size_bytes).unwrap_or(u32::MAX)
 }

@@ -48,6 +48,8 @@ const MAX_BATCH_SIZE: usize = 4 * TURN_SIZE;
 const CASE_HOLD_TIMEOUT: Duration = Duration::from_secs(1);
 /// The shortest lease of a dispatch. A coordinator that has not answered by then has failed (S3).
 const FULL_TIMEOUT: Duration = Duration::from_secs(5);
+/// A smaller delay is not worth a reaction.
+const MIN_MARGIN: Duration = Duration::from_millis(10);
 
 type Lane = (GroupIndex, Priority);
 
@@ -230,7 +232,11 @@ impl Dispatcher {
         let timeout = (self.groups).get_timeout(pending.group_index, pending.get_size_bytes());
         let group = &mut self.groups[pending.group_index];
         // A request that needs a retry says more about its group than about a coordinator.
-        if is_timed && pending.dispatch_count == 0 && !pending.was_suspended {
+        if is_timed
+            && pending.dispatch_count == 0
+            && !pending.was_suspended
+            && pending.get_size_bytes() as Cost <= ROUND_COST
+        {
             group.get_share_mut(index).sampled_id.get_or_insert(id);
         }
         let backoff_factor = match pending.was_suspended {

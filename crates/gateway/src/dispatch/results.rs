@@ -10,7 +10,9 @@ use frostproof_protocol::{
 };
 use frostproof_store::{Request, RequestResult};
 
-use super::{CoordinatorIndex, DispatchState, Dispatcher, Stage, Timer};
+use super::{
+    CoordinatorIndex, DispatchState, Dispatcher, Stage, Timer, groups::compute_transfer_time,
+};
 use crate::context::Context;
 
 /// What a coordinator returned for one request.
@@ -108,11 +110,11 @@ impl Dispatcher {
             .find_dispatch(index)
             .and_then(|record| record.timed_from)
         {
-            let latency = answer.received_at.saturating_sub(timed_from);
-            self.coordinators[index].latency.record(latency);
-            let is_late =
-                self.groups
-                    .record_latency(group_index, latency, pending.get_size_bytes());
+            let latency = (answer.received_at)
+                .saturating_sub(timed_from + compute_transfer_time(pending.get_size_bytes()));
+            let is_sampled = self.groups[group_index].get_share(index).sampled_id == Some(id);
+            let is_slow = is_sampled && self.coordinators.record_latency(index, latency);
+            let is_late = self.groups.record_latency(group_index, latency, is_sampled) || is_slow;
             self.rate_coordinator(context, id, index, is_late);
         }
         let duration_ms = (context.now.unix_ms).saturating_sub(request.header.accepted_at_unix_ms);

@@ -4,7 +4,7 @@ use frostproof_gateway::{Output, REACHABILITY_INTERVAL};
 use frostproof_protocol::{wire::*, *};
 
 use crate::{
-    coordinator_model::{CoordinatorModel, ROUND_TRIP_MS, Reply, SIGN},
+    coordinator_model::{CoordinatorModel, ROUND_TRIP_MS, Reply},
     harness::{Harness, NO_DEADLINE},
 };
 
@@ -95,10 +95,12 @@ fn dispatches_stay_within_the_granted_credit() {
     assert_eq!(harness.dispatches.len(), 2 * 200 / 4);
 }
 
-/// T16, for a delay of every result and for the delays of packet loss.
+/// T16, for a delay of every result and for the delays of packet loss, also where latencies vary.
 #[test]
 fn slow_coordinator_delays_under_one_request_in_a_hundred_after_one_second() {
-    for (interval_ms, delayed_period) in [(1, 1), (1, 4), (10, 1), (10, 2)] {
+    for (interval_ms, delayed_period, jitter_ms) in
+        [(1, 1, 1), (1, 4, 1), (10, 1, 1), (10, 2, 1), (2, 1, 60)]
+    {
         let (mut harness, mut model) = (Harness::new(), CoordinatorModel::default());
         let slow = harness.coordinators[0];
         let (mut request_count, mut slow_count) = (0, 0);
@@ -108,14 +110,16 @@ fn slow_coordinator_delays_under_one_request_in_a_hundred_after_one_second() {
                 request_count += 1;
                 let group = ["group-1", "group-2"][request_count / 2 % 2];
                 harness.submit_request(group, &request_count.to_string(), NO_DEADLINE);
-                model.run(&mut harness, interval_ms, |key, _| {
+                model.run(&mut harness, interval_ms, |key, dispatch| {
                     slow_count += usize::from(key == slow);
+                    let latency_ms =
+                        ROUND_TRIP_MS + u64::from(dispatch.request_id.0[0]) % jitter_ms;
                     if !is_slow || key != slow || slow_count % delayed_period != 0 {
-                        return SIGN;
+                        return Reply::Sign { latency_ms };
                     }
                     delayed_count += 1;
                     Reply::Sign {
-                        latency_ms: ROUND_TRIP_MS + 100,
+                        latency_ms: latency_ms + 100,
                     }
                 });
             }

@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use frostproof_flow::LatencyEstimator;
+use frostproof_flow::{LatencyEstimator, compute_outlier_threshold};
 use frostproof_protocol::{PublicKey, RequestId};
 
 pub(crate) use self::credit::MAX_CREDIT_BYTES;
@@ -20,6 +20,7 @@ use self::{
     rating::Rating,
 };
 pub(super) use self::{credit::Load, liveness::HEARTBEAT_INTERVAL};
+use super::MIN_MARGIN;
 
 /// A coordinator keeps its index across links.
 pub(super) type CoordinatorIndex = usize;
@@ -43,7 +44,6 @@ pub(super) struct CoordinatorState {
     /// Whether a dispatch has ended unanswered since its last answer.
     pub is_ignoring_dispatches: bool,
     pub has_ready_signers: bool,
-    /// For display.
     pub latency: LatencyEstimator,
     pub last_dispatch_count: u64,
     is_connected: bool,
@@ -127,6 +127,19 @@ impl Coordinators {
     pub(super) fn record_dispatch(&mut self, index: CoordinatorIndex) {
         self.dispatch_count += 1;
         self.states[index].last_dispatch_count = self.dispatch_count;
+    }
+
+    /// Returns whether `latency` and the coordinator's median are both outliers among the medians.
+    /// That finds a slow coordinator where single results vary too much to be outliers.
+    pub(super) fn record_latency(&mut self, index: CoordinatorIndex, latency: Duration) -> bool {
+        self.states[index].latency.record(latency);
+        let latency = latency.min(self.states[index].latency.get_latency());
+        let medians = (self.iter_responsive().map(|(_, state)| &state.latency))
+            .filter(|estimator| estimator.has_samples())
+            .map(LatencyEstimator::get_latency);
+        // The spread of so few medians says little, so the margin is at least a quarter.
+        compute_outlier_threshold(medians, MIN_MARGIN.max(latency / 4))
+            .is_some_and(|threshold| latency > threshold)
     }
 
     /// Returns whether this result demoted the coordinator.
