@@ -198,7 +198,12 @@ impl Dispatcher {
                         descriptor_hash: entry.descriptor_hash,
                         statement: statement.clone(),
                         authorization: header.authorization,
-                        priority: header.priority,
+                        // A probe will probably fail, so it is worth no covering sets.
+                        priority: if group.breaker.is_open() {
+                            Priority::Backfill
+                        } else {
+                            header.priority
+                        },
                     }));
                     context.send_to_coordinator(self.coordinators[index].key, dispatch);
                     context.metrics.dispatches.inc();
