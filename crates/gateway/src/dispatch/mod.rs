@@ -5,6 +5,7 @@
 
 mod coordinators;
 mod groups;
+mod hedges;
 mod links;
 mod refusals;
 mod request;
@@ -33,6 +34,7 @@ pub(crate) use self::{
 use self::{
     coordinators::{CoordinatorIndex, Coordinators},
     groups::{GroupIndex, Groups},
+    hedges::Hedges,
     refusals::Refusals,
     request::{DispatchState, PendingRequest, RequestKey, Stage},
     selection::{Selection, select_coordinator},
@@ -73,6 +75,7 @@ pub(crate) struct Dispatcher {
     has_new_credit: bool,
     /// Whether the last pass over the queue ended because no coordinator had credit.
     is_saturated: bool,
+    hedges: Hedges,
     timers: Timers<Timer>,
     refusals: Refusals,
     checks: VecDeque<SignatureCheck>,
@@ -90,6 +93,7 @@ impl Dispatcher {
             }),
             has_new_credit: false,
             is_saturated: false,
+            hedges: Hedges::default(),
             timers: Timers::default(),
             refusals: Refusals::default(),
             checks: VecDeque::new(),
@@ -280,6 +284,7 @@ impl Dispatcher {
             Stage::Suspended => {
                 group.stalled_request_count += usize::from(!pending.was_suspended);
                 pending.was_suspended = true;
+                self.hedges.remove(pending.group_index, &id);
                 breaker.suspend_item(pending.key, pending.dispatch_count > 0);
                 let timer = Timer::Probe(pending.group_index);
                 if !self.timers.contains(&timer) {
@@ -315,6 +320,7 @@ impl Dispatcher {
         let group = &mut self.groups[pending.group_index];
         self.queue.remove_sorted(&pending.get_lane(), &pending.key);
         group.breaker.remove_item(pending.key);
+        self.hedges.remove(pending.group_index, &request_id);
         self.timers.cancel(Timer::Request(request_id));
         self.refusals.remove_deadline(&pending.request.header);
         while let Some(record) =

@@ -37,7 +37,17 @@ impl Dispatcher {
         // Hedges use only spare credit. Behind a backlog, one would displace a first dispatch.
         let has_backlog =
             self.is_saturated || self.queue.count_items(&pending.get_lane()) >= TURN_SIZE;
-        if has_backlog && !pending.was_suspended {
+        let in_flight_count = self
+            .coordinators
+            .iter_responsive()
+            .map(|(_, state)| state.window.used.request_count)
+            .sum();
+        if !pending.was_suspended
+            && (has_backlog
+                || !self
+                    .hedges
+                    .try_add(pending.group_index, id, in_flight_count))
+        {
             let timeout = self
                 .groups
                 .get_timeout(pending.group_index, pending.get_size_bytes());

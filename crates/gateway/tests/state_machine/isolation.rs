@@ -178,3 +178,21 @@ fn retirement_refuses_the_pending_requests_of_that_group() {
         })
     ));
 }
+
+#[test]
+fn late_requests_of_one_group_get_few_hedges_and_leave_some_to_another_group() {
+    let mut harness = Harness::new();
+    submit_backlog(&mut harness, "group-1", 200, NO_DEADLINE);
+    harness.advance_clock(100);
+    let id = harness.submit_request("group-2", "a", NO_DEADLINE);
+    harness.advance_clock(400);
+    assert!(harness.metrics.redispatches.get() < 25);
+    assert_eq!(
+        harness
+            .dispatches
+            .iter()
+            .filter(|(_, dispatch)| dispatch.request_id == id)
+            .count(),
+        2
+    );
+}
