@@ -20,7 +20,7 @@ use super::{
 const PROPOSAL_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub(super) struct Log {
-    commands: Vec<Command>,
+    pub commands: Vec<Command>,
     /// Applies each command at its commit.
     store: Store<MemoryBackend>,
     store_events: UnboundedReceiver<StoreEvent>,

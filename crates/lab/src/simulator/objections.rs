@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use frostproof_protocol::{Canonical, Evidence, Hash};
+use frostproof_store::Command;
 
 use super::{node::Node, simulation::Simulation};
 use crate::records::{Record, RecordedAnswer};
@@ -18,6 +19,7 @@ impl Simulation {
         let is_reliable = |node: &&Node| self.conditions.is_reliable(&node.name);
         let is_timely = (self.plan.get_delivery_bound_ms())
             .is_some_and(|bound_ms| 2 * bound_ms < OBJECTION_TIMEOUT_MS);
+        self.check_excluded_rounds()?;
         let excluding_case_ids = self.list_excluding_case_ids();
         for node in self.nodes.iter().filter(is_reliable) {
             let (mut signed_packages, mut answered_case_ids) = (BTreeMap::new(), BTreeSet::new());
@@ -47,6 +49,25 @@ impl Simulation {
                 return Err(format!(
                     "P6: in round {}, {} {problem} {}",
                     case.round_id, node.name, case.accused
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// No exclusion rests on a round for which an earlier command holds a proof of equivocation.
+    fn check_excluded_rounds(&self) -> Result<(), String> {
+        let mut equivocated_rounds = Vec::new();
+        let mut evidence_ids = BTreeSet::from_iter(self.log.evidence_commit_times.keys());
+        for command in &self.log.commands {
+            if let Command::Ban { proof, .. } = command {
+                equivocated_rounds.push(proof.first.body.round_id);
+            } else if let Command::Exclude { bundle, member, .. } = command
+                && evidence_ids.remove(&Evidence::Exclusion(bundle.clone()).compute_hash())
+                && equivocated_rounds.contains(&bundle.proof.package.round_id)
+            {
+                return Err(format!(
+                    "P6: {member} is excluded for a round that was known to be equivocated"
                 ));
             }
         }
