@@ -14,7 +14,7 @@ Only the chosen ones were built. The others were rejected by working through the
 | What bounds a coordinator's load | One window in the common unit of cost | Four stuck requests of 8 MiB fill a window that suits 2,048 small ones. |
 | | Requests and bytes, each shared by the rule "a fraction of what is free" | Chosen. The order of service still uses the one unit. |
 | When credit returns | At the hedge timeout, as before | Under overload, timeouts then put more in flight. |
-| | At the answer, the cancellation or the end of a lease | Chosen. One request per group and coordinator runs on after its lease. Otherwise a group that needs 6 s would never be measured. |
+| | At the answer, the cancellation or the end of a lease | Chosen. One request per group runs on for a minute after its lease. Otherwise a group that needs 6 s would never be measured. One per coordinator made 215 attempts in 20 s for a declining group. |
 | What opens a circuit | Failures at two coordinators | Two coordinators that restart together would open every circuit. |
 | | Timeouts | Overload would open them. |
 | | A congestion window per group and coordinator | With a window of 1, a failing request blocks its group while it waits for each coordinator. |

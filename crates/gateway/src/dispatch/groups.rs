@@ -42,6 +42,7 @@ pub(super) struct GroupState {
     pub request_count: usize,
     /// The pending requests that are or were suspended.
     pub stalled_request_count: usize,
+    pub has_lapsed_dispatch: bool,
     pub breaker: CircuitBreaker<RequestKey>,
     /// The coordinator of the last signature, unless it has failed since.
     pub working_coordinator: Option<CoordinatorIndex>,
@@ -63,7 +64,6 @@ pub(super) struct Share {
     pub last_tried_at: Option<Duration>,
     /// Whether it has failed since the group's last signature.
     pub is_failing: bool,
-    pub has_lapsed_dispatch: bool,
     /// The one small request whose result enters the estimates that all groups share, so that a
     /// group's burst counts once.
     pub sampled_id: Option<RequestId>,
@@ -93,6 +93,7 @@ impl Groups {
                 request_count: 0,
                 stalled_request_count: 0,
                 breaker: CircuitBreaker::default(),
+                has_lapsed_dispatch: false,
                 working_coordinator: None,
                 expired_requests: VecDeque::new(),
                 verifier: None,
@@ -196,10 +197,9 @@ impl GroupState {
         self.stalled_request_count -= usize::from(was_suspended);
         self.request_count -= 1;
         if self.request_count == 0 {
-            let is_idle =
-                |share: &Share| share.load == Load::default() && !share.has_lapsed_dispatch;
+            let is_idle = |share: &Share| share.load == Load::default();
             assert!(
-                self.shares.iter().all(is_idle),
+                self.shares.iter().all(is_idle) && !self.has_lapsed_dispatch,
                 "a group without requests holds no credit"
             );
             self.breaker = CircuitBreaker::default();

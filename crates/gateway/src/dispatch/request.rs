@@ -11,6 +11,9 @@ use super::{
     groups::{GroupIndex, GroupState},
 };
 
+/// How long a lapsed dispatch may go on, and so the longest latency that a group can be found to have.
+const LAPSE_TIME: Duration = Duration::from_secs(60);
+
 /// Orders requests by their acceptance.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct RequestKey {
@@ -133,7 +136,8 @@ impl PendingRequest {
     }
 
     pub(super) fn get_next_timeout(&self) -> Option<Duration> {
-        let leases = (self.dispatches.iter()).filter(|record| record.state.holds_credit());
+        let leases =
+            (self.dispatches.iter()).filter(|record| record.state != DispatchState::Closed);
         let hedge_at = match self.stage {
             Stage::Running { hedge_at, .. } => Some(hedge_at),
             Stage::Queued { .. } | Stage::Held | Stage::Suspended => None,
@@ -192,17 +196,18 @@ impl PendingRequest {
         let previous = std::mem::replace(&mut record.state, state);
         let [previous_loads, loads] =
             [previous, state].map(|state| state.compute_loads(size_bytes));
+        group.has_lapsed_dispatch &= previous != DispatchState::Lapsed;
+        group.has_lapsed_dispatch |= state == DispatchState::Lapsed;
         let (coordinator, share) = (&mut coordinators[index], group.get_share_mut(index));
         coordinator
             .window
             .used
             .replace_part(previous_loads[0], loads[0]);
         share.load.replace_part(previous_loads[1], loads[1]);
-        share.has_lapsed_dispatch &= previous != DispatchState::Lapsed;
         match state {
             DispatchState::Active => drop(coordinator.request_ids.insert(id)),
             DispatchState::Blocked => record.timed_from = None,
-            DispatchState::Lapsed => share.has_lapsed_dispatch = true,
+            DispatchState::Lapsed => record.lease_ends_at += LAPSE_TIME,
             DispatchState::Closed => {
                 coordinator.request_ids.remove(&id);
                 share.sampled_id.take_if(|sampled_id| *sampled_id == id);

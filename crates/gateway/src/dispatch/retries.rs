@@ -12,17 +12,15 @@ impl Dispatcher {
     pub(super) fn handle_request_timeout(&mut self, context: &mut Context, id: RequestId) {
         let now = context.now.monotonic;
         let pending = &self.requests[&id];
-        let expired = (pending.dispatches.iter())
-            .find(|record| record.get_state().holds_credit() && record.lease_ends_at <= now);
+        let expired = (pending.dispatches.iter()).find(|record| {
+            record.get_state() != DispatchState::Closed && record.lease_ends_at <= now
+        });
         if let Some(record) = expired {
             let index = record.coordinator_index;
             self.coordinators[index].is_ignoring_dispatches |=
                 record.get_state() == DispatchState::Active;
             // One request runs on, so that a group which needs longer than its lease gets measured.
-            let state = match self.groups[pending.group_index]
-                .get_share(index)
-                .has_lapsed_dispatch
-            {
+            let state = match self.groups[pending.group_index].has_lapsed_dispatch {
                 true => DispatchState::Closed,
                 false => DispatchState::Lapsed,
             };

@@ -56,3 +56,9 @@ fn quick_seeds_pass_and_reach_rare_branches() {
         );
     }
 }
+
+#[test]
+fn first_isolation_seeds_pass() {
+    let summary = run_seeds(0..8, 4, |seed| run_isolation_seed(seed, false)).unwrap();
+    assert_eq!(summary.failure_count, 0, "{summary}");
+}
