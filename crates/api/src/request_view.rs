@@ -119,7 +119,7 @@ struct RefusalFields {
     problem_type: Option<&'static str>,
     #[serde(skip_serializing_if = "Option::is_none")]
     title: Option<&'static str>,
-    /// `group_below_threshold`, `policy_declined`, `deadline_exceeded`, `cancelled` or `group_retired`.
+    /// `group_below_threshold`, `policy_declined`, `deadline_exceeded`, `cancelled`, `group_retired` or `authorization_revoked`.
     #[serde(skip_serializing_if = "Option::is_none")]
     code: Option<&'static str>,
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -77,6 +77,7 @@ fn check_widening(
         name: "intruder".parse().unwrap(),
         key: key.trim().parse().unwrap(),
         retired: false,
+        former_gateway: None,
     };
     deliver_edition(&supervisor, 2, |document| {
         widen(document, requester.clone())

@@ -77,6 +77,24 @@ fn build_names_what_is_missing_or_inconsistent() {
         shell.assert_failure(command, expected);
     }
     shell.run("test ! -e next");
+
+    let rekey = r#"old=$(grep -o '"gw", key = "[^"]*"' plan.toml)
+new=$(frostproof keys generate --key-file new.key)
+rekey() {
+  sed "s/serial = 1/serial = 2/; s/$old/\"gw2\", key = \"$new\"/; s/^requesters = ./&{ name = $old $1 }, /" plan.toml > next.toml
+  frostproof manifest build next.toml --previous edition/manifest.json --output-directory next
+}"#;
+    shell.run(rekey);
+    shell.assert_failure("rekey ', retired = true'", "has left gateways");
+    shell.assert_failure(
+        r#"rekey ', former_gateway = "stolen"'"#,
+        "needs retired = true",
+    );
+    shell.run(r#"rekey ', retired = true, former_gateway = "stolen"'"#);
+    assert_eq!(
+        shell.run("grep -rl former_gateway next").trim(),
+        "next/manifest.json"
+    );
 }
 
 #[test]

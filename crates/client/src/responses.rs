@@ -91,6 +91,9 @@ pub struct Equivocation {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterStatus {
     pub leader: Option<Name>,
+    /// The gateways that vote.
+    #[serde(default)]
+    pub voters: Vec<Name>,
     #[serde(flatten)]
     pub other_fields: Map<String, Value>,
 }

@@ -89,6 +89,7 @@ impl Benchmark {
         let reader = Store::create_in_memory().get_reader();
         Gateway::new(
             self.manifest.clone(),
+            &frostproof_protocol::SigningKey::from_bytes(&[0; 32]),
             reader,
             Metrics::default(),
             get_now(0),

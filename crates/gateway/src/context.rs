@@ -6,6 +6,7 @@ use std::{
     time::Duration,
 };
 
+use frostproof_api::acceptance::Authorizer;
 use frostproof_protocol::{
     Group, Hash, Manifest, PublicKey, RequestId,
     wire::{GatewayToCoordinator, GatewayToSigner},
@@ -35,6 +36,7 @@ pub enum Output {
 
 pub(crate) struct Context {
     pub(crate) manifest: Arc<Manifest>,
+    pub(crate) authorizer: Authorizer,
     pub(crate) metrics: Metrics,
     /// Only for what the store keeps in memory.
     pub(crate) reader: StoreReader,

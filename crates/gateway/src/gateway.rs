@@ -6,8 +6,9 @@ use std::{
     time::Duration,
 };
 
+use frostproof_api::acceptance::Authorizer;
 use frostproof_protocol::{
-    Manifest, PublicKey, Role,
+    Manifest, PublicKey, Role, SigningKey,
     wire::{CoordinatorToGateway, MAX_SLOW_SIGNER_COUNT, SignerToGateway, SlowSigner},
 };
 use frostproof_store::{ClusterView, CoordinatorView, SlowSignerView, StoreEvent, StoreReader};
@@ -52,6 +53,7 @@ impl Gateway {
     /// Takes over the store's subscription, and returns its further events. `peers` have live links.
     pub fn new(
         manifest: Arc<Manifest>,
+        node_key: &SigningKey,
         reader: StoreReader,
         metrics: Metrics,
         now: Now,
@@ -59,6 +61,7 @@ impl Gateway {
     ) -> (Self, UnboundedReceiver<StoreEvent>) {
         let subscription = reader.subscribe();
         let context = Context {
+            authorizer: Authorizer::new(node_key),
             manifest,
             metrics,
             reader,
@@ -105,6 +108,7 @@ impl Gateway {
         self.context.manifest = manifest;
         self.announcements.rebuild_index(&self.context);
         self.handover.index_signers(&self.context);
+        self.dispatcher.check_authorizations(&mut self.context);
         self.dispatcher.handle_manifest(&mut self.context);
     }
 

@@ -25,7 +25,7 @@ pub use descriptor::{Enrollment, GroupDescriptor, MAX_MEMBER_COUNT, Member, Memb
 pub use ed25519_dalek::SigningKey;
 pub use encoding::{Canonical, DecodeError};
 pub use manifest::{
-    CoordinatorEntry, GatewayEntry, Group, GroupEntry, MANIFEST_VERSION, Manifest,
+    CoordinatorEntry, FormerGateway, GatewayEntry, Group, GroupEntry, MANIFEST_VERSION, Manifest,
     ManifestDocument, ManifestError, MemberEntry, Peer, RequesterEntry, Role, SignerEntry,
 };
 pub use names::{Name, NameError};

@@ -124,6 +124,7 @@ impl Deployment {
                 name,
                 key,
                 retired: false,
+                former_gateway: None,
             })
             .collect();
         let mut document = ManifestDocument {

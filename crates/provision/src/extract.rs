@@ -8,7 +8,7 @@ use std::{
     ops::Deref,
 };
 
-use frostproof_protocol::{Manifest, ManifestDocument, Name, SignerEntry};
+use frostproof_protocol::{Manifest, ManifestDocument, Name, RequesterEntry, SignerEntry};
 
 use crate::publication::copy_header;
 
@@ -94,7 +94,11 @@ impl NameIndex {
         ManifestDocument {
             requesters: requester_indexes
                 .into_iter()
-                .map(|index| document.requesters[index].clone())
+                .map(|index| RequesterEntry {
+                    // A signer of 0.1.0 rejects this field.
+                    former_gateway: None,
+                    ..document.requesters[index].clone()
+                })
                 .collect(),
             signers: signer_indexes
                 .into_iter()

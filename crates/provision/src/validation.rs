@@ -38,7 +38,20 @@ pub(crate) fn validate_entries(
             .with_subject(format_args!("coordinator {}", coordinator.name))?;
     }
     for requester in &document.requesters {
-        check_key(&requester.key).with_subject(format_args!("requester {}", requester.name))?;
+        let subject = format_args!("requester {}", requester.name);
+        check_key(&requester.key).with_subject(subject)?;
+        let is_gateway = || {
+            document
+                .gateways
+                .iter()
+                .any(|gateway| gateway.key == requester.key)
+        };
+        if requester.former_gateway.is_some() && (!requester.retired || is_gateway()) {
+            return Err(
+                "former_gateway needs retired = true, and a key that gateways does not list",
+            )
+            .with_subject(subject);
+        }
     }
 
     let signer_results =

@@ -30,6 +30,8 @@ pub(crate) struct PeerTable {
     pub dialer: PeerDialer,
     pub own_key: PublicKey,
     pub configured: watch::Sender<PeerList>,
+    /// Refused even while they are members.
+    pub revoked_keys: watch::Sender<Vec<PublicKey>>,
     /// Supplies the keys until the log has them.
     pub initial_membership: Arc<Membership>,
     state: Mutex<State>,
@@ -44,6 +46,7 @@ impl PeerTable {
                 serial: config.peers_serial,
                 peers: config.peers.clone(),
             }),
+            revoked_keys: watch::Sender::default(),
             initial_membership: Arc::new(Membership::new(&config.peers, 0)),
             state: Mutex::default(),
         }
@@ -112,7 +115,9 @@ impl PeerTable {
 
     /// This replica's own key is that of its operator's commands.
     pub fn is_authorized(&self, key: &PublicKey) -> bool {
-        *key == self.own_key || self.state.lock().clients.contains_key(key)
+        *key == self.own_key
+            || (self.state.lock().clients.contains_key(key)
+                && !self.revoked_keys.borrow().contains(key))
     }
 
     /// Returns `None` for this replica.

@@ -36,6 +36,7 @@ pub struct Replica {
     running: watch::Receiver<()>,
     request_timeout: Duration,
     failover: Arc<FailoverHandle>,
+    revoked_keys: watch::Sender<Vec<[u8; 32]>>,
     configured_peers: watch::Sender<PeerList>,
 }
 
@@ -141,6 +142,7 @@ impl Replica {
             running,
             request_timeout: node.config.settings.request_timeout,
             failover: node.failover.clone(),
+            revoked_keys: node.peers.revoked_keys.clone(),
             configured_peers: node.peers.configured.clone(),
         };
         tokio::spawn(async move {
@@ -199,6 +201,11 @@ impl Replica {
         receiver
             .await
             .unwrap_or_else(|_| Err(ReadBarrierError(STOPPED_CAUSE.to_owned())))
+    }
+
+    /// Refuses all requests from `keys`, so that a leader with a stolen key cannot prevent its removal.
+    pub fn set_revoked_keys(&self, keys: Vec<[u8; 32]>) {
+        self.revoked_keys.send_replace(keys);
     }
 
     /// Replaces `config.peers_serial` and `config.peers`. A leader then changes the membership to match.

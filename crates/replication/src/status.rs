@@ -119,13 +119,14 @@ impl StatusPublisher {
         self.sender.send_if_modified(|status| {
             let previous = status.clone();
             update(status);
-            let is_modified = *status != previous;
-            if is_modified {
-                let Status { gate, term, is_disk_blocked, is_slow, .. } = &status;
+            let Status { gate, term, is_disk_blocked, is_slow, .. } = &status;
+            if (gate, status.leader_index, term, is_disk_blocked, is_slow)
+                != (&previous.gate, previous.leader_index, &previous.term, &previous.is_disk_blocked, &previous.is_slow)
+            {
                 let leader = status.get_leader_name();
                 tracing::info!(%gate, leader, term, is_disk_blocked, is_slow, "replication status changed");
             }
-            is_modified
+            *status != previous
         });
     }
 }

@@ -101,6 +101,8 @@ pub enum RefusalCode {
     /// This and the later variants need command version 2.
     Cancelled,
     GroupRetired,
+    /// Its gateway's key was stolen.
+    AuthorizationRevoked,
 }
 
 impl RefusalCode {
@@ -111,6 +113,7 @@ impl RefusalCode {
             Self::DeadlineExceeded => "deadline_exceeded",
             Self::Cancelled => "cancelled",
             Self::GroupRetired => "group_retired",
+            Self::AuthorizationRevoked => "authorization_revoked",
         }
     }
 }

@@ -66,7 +66,17 @@ impl Submission {
         let request = group.and_then(|group| {
             check_group_settings(&group, &fields, reader)?;
             check_group_ready(manifest, reader, &group)?;
-            authorizer.check_authorization(&group, statement_hash, fields.authorization)?;
+            authorizer
+                .check_authorization(&group, statement_hash, fields.authorization)
+                .map_err(|problem| {
+                    match manifest.find_former_gateway(&authorizer.requester_key) {
+                        Some(_) => Problem::new(
+                            ErrorCode::ManifestMismatch,
+                            "this gateway is being removed",
+                        ),
+                        None => problem,
+                    }
+                })?;
             Ok(ValidRequest {
                 id,
                 group,
@@ -155,11 +165,7 @@ impl Authorizer {
         }
     }
 
-    pub(super) fn sign_authorization(
-        &self,
-        group: &Group,
-        statement_hash: Hash,
-    ) -> RequesterSignature {
+    pub fn sign_authorization(&self, group: &Group, statement_hash: Hash) -> RequesterSignature {
         RequesterSignature {
             requester_key: self.requester_key,
             signature: Signature(

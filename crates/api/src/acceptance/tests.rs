@@ -28,6 +28,7 @@ impl Harness {
             name,
             key: get_public_key(&node_key),
             retired: false,
+            former_gateway: None,
         }];
         for group in &mut document.groups {
             group.formats = vec![Format::Raw];

@@ -300,6 +300,7 @@ impl Cluster {
                 name: name.parse().unwrap(),
                 key,
                 retired: false,
+                former_gateway: None,
             });
         }
         for RequesterEntry { name, key, .. } in &document.requesters[1..] {

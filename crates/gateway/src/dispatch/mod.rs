@@ -3,6 +3,7 @@
 //! First dispatches, hedges and probes all wait in one fair queue, oldest first, and take their
 //! group's share of a coordinator's credit. So a group's failures cost only that group (P9).
 
+mod authorizations;
 mod coordinators;
 mod groups;
 mod hedges;
@@ -120,6 +121,7 @@ impl Dispatcher {
         );
         self.set_stage(context, id, Stage::Queued { is_probe: false });
         self.refuse_if_unsignable(context, id);
+        self.check_authorization(context, id);
     }
 
     /// Called when an outcome of the request is committed, whoever proposed it.

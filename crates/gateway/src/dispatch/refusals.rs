@@ -152,7 +152,12 @@ impl Dispatcher {
         }
     }
 
-    fn refuse_request(&mut self, context: &mut Context, id: RequestId, result: RequestResult) {
+    pub(super) fn refuse_request(
+        &mut self,
+        context: &mut Context,
+        id: RequestId,
+        result: RequestResult,
+    ) {
         self.refusals.results.insert(id, result);
         self.refusals
             .queue

@@ -5,7 +5,7 @@ use std::{pin::pin, sync::Arc, time::Duration};
 use frostproof_distribution::Publisher;
 use frostproof_node::{Actions, EncodedMessage, LinkTable, PeerEvent, get_unix_ms};
 use frostproof_protocol::{
-    Manifest, PublicKey,
+    Manifest, PublicKey, SigningKey,
     wire::{decode_message, encode_message},
 };
 use frostproof_replication::{Replica, Status};
@@ -32,6 +32,7 @@ const MAX_OUTPUTS_PER_PASS: usize = 256;
 
 pub(super) struct DriverInputs<H> {
     pub(super) replica: Replica,
+    pub(super) node_key: SigningKey,
     pub(super) reader: StoreReader,
     pub(super) manifest: watch::Receiver<Arc<Manifest>>,
     pub(super) cluster_view: watch::Sender<Arc<ClusterView>>,
@@ -64,6 +65,7 @@ impl<H> DriverInputs<H> {
         let (reader, metrics) = (self.reader.clone(), self.metrics.clone());
         Gateway::new(
             manifest,
+            &self.node_key,
             reader,
             metrics,
             self.get_now(),

@@ -38,7 +38,7 @@ use self::{
     documents::DocumentSender,
     leadership::{DriverInputs, LeaderDriver},
     link_events::create_link_channels,
-    setup::{STATE_DIRECTORY_NAME, list_peers, load_replica_config},
+    setup::{STATE_DIRECTORY_NAME, load_replica_config, update_peers},
 };
 use crate::{Config, Gateway, Hooks, Metrics, dispatch::MAX_CREDIT_BYTES};
 
@@ -112,6 +112,7 @@ async fn serve(
             result => result.with_context(describe_failure)?,
         };
 
+    update_peers(&replica, &manifest.borrow());
     tokio::spawn(command_version::raise_command_version(
         replica.clone(),
         reader.clone(),
@@ -179,6 +180,7 @@ async fn serve(
     let api_server = frostproof_api::serve(http_config, api_context).await?;
 
     let driver = LeaderDriver::new(DriverInputs {
+        node_key: node_key.clone(),
         replica: replica.clone(),
         documents: DocumentSender::new(reader.clone(), Handle::current()),
         reader,
@@ -205,7 +207,7 @@ async fn serve(
                 let update = Some(&reload.update);
                 let result = load_node_manifest(&config.manifest, &config.data_dir, update, anyhow::Ok);
                 reload.finish(result.inspect(|manifest| {
-                    replica.set_peers(manifest.get_document().serial, list_peers(manifest));
+                    update_peers(&replica, manifest);
                 }));
                 listener.close_unauthorized_links();
                 if let Err(error) = api_server.reload_certificate() {

@@ -6,9 +6,9 @@ use anyhow::{Context, bail};
 use bytes::Bytes;
 use frostproof_api::{create_admin_token_command, generate_token};
 use frostproof_node::lock_data_directory;
-use frostproof_protocol::{Hash, Manifest, Role, SigningKey, get_public_key};
+use frostproof_protocol::{FormerGateway, Hash, Manifest, Role, SigningKey, get_public_key};
 use frostproof_provision::{load_node_manifest, load_signing_key};
-use frostproof_replication::{Peer, ReplicaConfig, ReplicaSettings};
+use frostproof_replication::{Peer, Replica, ReplicaConfig, ReplicaSettings};
 use frostproof_store::{COMMAND_VERSION, Command, Store};
 
 use crate::Config;
@@ -63,7 +63,15 @@ pub(super) fn load_replica_config(
     })
 }
 
-pub(super) fn list_peers(manifest: &Manifest) -> Vec<Peer> {
+pub(super) fn update_peers(replica: &Replica, manifest: &Manifest) {
+    let document = manifest.get_document();
+    let stolen = (document.requesters.iter())
+        .filter(|entry| entry.former_gateway == Some(FormerGateway::Stolen));
+    replica.set_revoked_keys(stolen.map(|entry| entry.key.0).collect());
+    replica.set_peers(document.serial, list_peers(manifest));
+}
+
+fn list_peers(manifest: &Manifest) -> Vec<Peer> {
     (manifest.get_document().gateways.iter())
         .map(|entry| Peer {
             name: entry.name.to_string(),
@@ -73,7 +81,7 @@ pub(super) fn list_peers(manifest: &Manifest) -> Vec<Peer> {
         .collect()
 }
 
-pub(super) fn build_replica_config(
+fn build_replica_config(
     config: &Config,
     manifest: &Manifest,
     signing_key: SigningKey,

@@ -50,6 +50,7 @@ impl Harness {
         };
         let (gateway, events) = Gateway::new(
             manifest.clone(),
+            &derive_node_key("leader"),
             reader.clone(),
             metrics.clone(),
             now,
@@ -92,6 +93,7 @@ impl Harness {
         let signers = self.manifest.get_document().signers.iter();
         (self.gateway, self.events) = Gateway::new(
             self.manifest.clone(),
+            &derive_node_key("leader"),
             self.reader.clone(),
             self.metrics.clone(),
             self.get_now(),

@@ -4,6 +4,7 @@ mod blame;
 mod coordinator_model;
 mod dispatch;
 mod failover;
+mod former_gateways;
 mod harness;
 mod isolation;
 mod returned_exclusions;

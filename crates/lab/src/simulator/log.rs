@@ -106,6 +106,7 @@ impl Simulation {
         let node = &self.nodes[index];
         let (gateway, store_events) = Gateway::new(
             self.manifest.clone(),
+            &self.deployment.gateway_keys[index],
             store.get_reader(),
             node.gateway_metrics.clone(),
             node.read_clocks(self.now).1,

@@ -13,7 +13,7 @@ pub struct ManifestDocument {
     pub deployment_id: Name,
     /// Grows with each edition.
     pub serial: u64,
-    /// The order is the Raft membership, which is fixed.
+    /// The leader changes the Raft membership to match.
     pub gateways: Vec<GatewayEntry>,
     pub coordinators: Vec<CoordinatorEntry>,
     pub requesters: Vec<RequesterEntry>,
@@ -51,6 +51,19 @@ pub struct RequesterEntry {
     pub key: PublicKey,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub retired: bool,
+    /// Set if the key was a gateway's. Extracts omit it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub former_gateway: Option<FormerGateway>,
+}
+
+/// Decides what becomes of the pending requests that a former gateway's key authorized.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FormerGateway {
+    /// The leader authorizes them again.
+    Replaced,
+    /// The leader refuses them.
+    Stolen,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -119,6 +119,12 @@ impl Manifest {
         })
     }
 
+    /// Takes time in proportion to the number of requesters.
+    pub fn find_former_gateway(&self, key: &PublicKey) -> Option<FormerGateway> {
+        (self.get_document().requesters.iter())
+            .find_map(|entry| entry.former_gateway.filter(|_| entry.key == *key))
+    }
+
     pub fn get_document(&self) -> &ManifestDocument {
         &self.document
     }

@@ -10,8 +10,8 @@ use std::{
 };
 
 use frostproof_protocol::{
-    Enrollment, GroupEntry, MANIFEST_VERSION, Manifest, ManifestDocument, RequesterEntry, Signed,
-    SignerEntry,
+    Enrollment, GatewayEntry, GroupEntry, MANIFEST_VERSION, Manifest, ManifestDocument,
+    RequesterEntry, Signed, SignerEntry,
 };
 use serde::de::DeserializeOwned;
 
@@ -72,6 +72,7 @@ fn create_document(plan: &Plan, groups: Vec<GroupEntry>) -> ManifestDocument {
         name: gateway.name.clone(),
         key: gateway.key,
         retired: false,
+        former_gateway: None,
     });
     let signers = plan.signers.iter().map(|signer| SignerEntry {
         name: signer.name.clone(),
@@ -138,6 +139,14 @@ fn attach_enrollments(
 
 /// `check_manifest_update` cannot require this, because it also applies to extracts.
 fn check_requesters_remain(previous: &Manifest, manifest: &Manifest) -> Result<()> {
+    for GatewayEntry { name, key, .. } in &previous.get_document().gateways {
+        if manifest.get_peer(key).is_none() && manifest.find_former_gateway(key).is_none() {
+            return Err(format!(
+                "its key {key} has left gateways; list this name and key under requesters with retired = true and \
+                 former_gateway = \"replaced\" or \"stolen\", and give any new key a new name"
+            )).with_subject(format_args!("gateway {name}"));
+        }
+    }
     let requesters = manifest.get_document().requesters.iter();
     let identities: HashSet<_> = requesters.map(|entry| (&entry.name, entry.key)).collect();
     for RequesterEntry { name, key, .. } in &previous.get_document().requesters {

@@ -154,3 +154,19 @@ async fn disk_from_before_the_growth_waits_for_the_new_members() {
     cluster.start_all().await;
     cluster.assert_nothing_lost().await;
 }
+
+#[tokio::test]
+async fn leader_with_a_revoked_key_is_removed_without_its_help() {
+    let mut deployment = Deployment::launch(3, &[0, 1, 2]).await;
+    let (leader, followers) = deployment.cluster.wait_for_leader().await;
+    for &index in &followers {
+        let keys = vec![deployment.machines[leader].public_key];
+        deployment.cluster.get_replica(index).set_revoked_keys(keys);
+    }
+    deployment.publish_peers(&followers, &followers);
+    deployment.start_voters(&followers).await;
+    deployment
+        .cluster
+        .commit_commands(followers[0], 5, 100)
+        .await;
+}

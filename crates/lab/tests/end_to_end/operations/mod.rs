@@ -4,6 +4,7 @@ mod backups;
 mod console;
 mod dead_gateway;
 mod editions;
+mod lifecycle;
 mod lost_evidence;
 mod monitoring;
 mod procedures;

@@ -1,0 +1,56 @@
+//! The subcommands of `frostproof gateway`, as an operator types them.
+
+mod support;
+
+use frostproof_protocol::Format;
+use support::{Shell, TIMEOUT, start_cluster};
+
+#[test]
+fn backup_is_restored_and_each_command_says_what_it_did() {
+    let mut shell = Shell::start();
+    let mut supervisor = start_cluster(&mut shell, &[Format::Dsse]);
+    let cluster = supervisor.get_cluster().clone();
+    let gateways = &cluster.nodes[..cluster.gateway_urls.len()];
+    shell.run(&format!(
+        "config={}; echo content > package",
+        gateways[0].config.display()
+    ));
+    shell.run("FROSTPROOF_TOKEN=$(frostproof gateway recover-token --config $config)");
+    shell.run("frostproof sign --group group-0 package");
+    let backup = "frostproof gateway backup --config $config --output backup";
+    let output = shell.run(&format!("{backup} 2>&1; stat -c %a backup"));
+    assert!(
+        output.contains("verified backup: 1 requests") && output.contains("\n600"),
+        "{output}"
+    );
+    shell.assert_failure(backup, "already exists");
+    shell.assert_failure(
+        "frostproof gateway declare-lost --config $config nobody",
+        "nobody is not a peer",
+    );
+
+    for node in gateways {
+        supervisor.kill_node(&node.name).unwrap();
+        std::fs::remove_dir_all(&node.data_dir).unwrap();
+    }
+    shell.assert_failure(
+        "frostproof gateway recover-token --config $config",
+        "no gateway with this key answers",
+    );
+    shell.assert_failure(
+        "frostproof gateway restore --config $config --from package",
+        "cannot read it as a complete backup",
+    );
+    let output =
+        shell.run("frostproof gateway restore --config $config --from backup 2>&1 > token");
+    assert!(
+        output.contains("Lost: every later request") && output.contains("All tokens are revoked"),
+        "{output}"
+    );
+    gateways
+        .iter()
+        .for_each(|node| supervisor.restart_node(&node.name).unwrap());
+    supervisor.wait_until_ready(TIMEOUT).unwrap();
+    shell.assert_failure("frostproof groups", "token");
+    shell.run("FROSTPROOF_TOKEN=$(cat token) frostproof groups");
+}

@@ -1,0 +1,63 @@
+//! Pending requests that the key of a former gateway authorized, which signers no longer honour.
+//!
+//! A new authorization is not stored, since each leader makes its own.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use frostproof_protocol::{FormerGateway, RequestId};
+use frostproof_store::{RefusalCode, Request, RequestResult};
+
+use super::Dispatcher;
+use crate::context::Context;
+
+impl Dispatcher {
+    /// Called after a change of the manifest.
+    pub(crate) fn check_authorizations(&mut self, context: &mut Context) {
+        let requesters = &context.manifest.get_document().requesters;
+        if requesters
+            .iter()
+            .any(|entry| entry.former_gateway.is_some())
+        {
+            for key in BTreeSet::from_iter(self.requests.values().map(|pending| pending.key)) {
+                self.check_authorization(context, key.id);
+            }
+        }
+    }
+
+    pub(super) fn check_authorization(&mut self, context: &mut Context, id: RequestId) {
+        let Some(pending) = self.requests.get(&id) else {
+            return;
+        };
+        let header = &pending.request.header;
+        let key = header.authorization.requester_key;
+        let Some(group) = (context.manifest.get_group(&header.group))
+            .filter(|group| !group.requester_keys.contains(&key))
+        else {
+            return;
+        };
+        match context.manifest.find_former_gateway(&key) {
+            Some(FormerGateway::Stolen) if context.reader.get_command_version() >= 2 => {
+                let result = RequestResult::Refused {
+                    code: RefusalCode::AuthorizationRevoked,
+                    detail: format!(
+                        "the gateway key {key}, which authorized it, was stolen; submit it again with a new idempotency key"
+                    ),
+                };
+                self.refuse_request(context, id, result);
+            }
+            Some(FormerGateway::Replaced) => {
+                let authorization = context
+                    .authorizer
+                    .sign_authorization(group, header.statement_hash);
+                if group.requester_keys.contains(&authorization.requester_key) {
+                    let (sequence, mut request) =
+                        (pending.key.sequence, Request::clone(&pending.request));
+                    request.header.authorization = authorization;
+                    self.remove_request(context, id, None);
+                    self.add_request(context, sequence, Arc::new(request));
+                }
+            }
+            Some(FormerGateway::Stolen) | None => {}
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! Pending requests whose requester key is retired.
+
+use std::sync::Arc;
+
+use frostproof_protocol::{
+    Authorization, Canonical, FormerGateway, Manifest, PublicKey, RequestId, RequesterEntry,
+    verify_signature,
+};
+use frostproof_store::{RefusalCode, RequestResult};
+
+use crate::harness::{Harness, get_node_key};
+
+/// Submits one request before the retirement of its key, and one after it.
+fn retire_key(former_gateway: Option<FormerGateway>) -> (Harness, [RequestId; 2]) {
+    let mut harness = Harness::new();
+    let first_id = harness.submit_request("group-1", "first", u64::MAX);
+    harness.dispatches.clear();
+    let mut document = harness.manifest.get_document().clone();
+    document.requesters = vec![
+        RequesterEntry {
+            name: "old".parse().unwrap(),
+            key: PublicKey([0; 32]),
+            retired: true,
+            former_gateway,
+        },
+        RequesterEntry {
+            name: "leader".parse().unwrap(),
+            key: get_node_key("leader"),
+            retired: false,
+            former_gateway: None,
+        },
+    ];
+    document.groups[1].requesters = document
+        .requesters
+        .iter()
+        .map(|entry| entry.name.clone())
+        .collect();
+    harness
+        .gateway
+        .handle_manifest(Arc::new(Manifest::new(document).unwrap()));
+    let second_id = harness.submit_request("group-1", "second", u64::MAX);
+    (harness, [first_id, second_id])
+}
+
+#[test]
+fn requests_of_a_replaced_key_are_authorized_again() {
+    let (mut harness, ids) = retire_key(Some(FormerGateway::Replaced));
+    for (coordinator, dispatch) in std::mem::take(&mut harness.dispatches) {
+        let authorization = Authorization {
+            descriptor_hash: dispatch.descriptor_hash,
+            statement_hash: dispatch.statement.compute_hash(),
+        };
+        verify_signature(
+            &get_node_key("leader"),
+            &authorization.to_canonical_bytes(),
+            &dispatch.authorization.signature,
+        )
+        .unwrap();
+        harness.return_signature(&(coordinator, dispatch));
+    }
+    for id in ids {
+        assert!(matches!(
+            harness.get_result(id),
+            Some(RequestResult::Signed { .. })
+        ));
+    }
+}
+
+#[test]
+fn requests_of_a_stolen_key_are_refused() {
+    let (harness, ids) = retire_key(Some(FormerGateway::Stolen));
+    assert!(harness.dispatches.is_empty());
+    for id in ids {
+        assert!(matches!(
+            harness.get_result(id),
+            Some(RequestResult::Refused {
+                code: RefusalCode::AuthorizationRevoked,
+                ..
+            })
+        ));
+    }
+}
+
+#[test]
+fn requests_of_a_retired_client_key_are_not_authorized_again() {
+    let (harness, _) = retire_key(None);
+    let keys = Vec::from_iter(
+        harness
+            .dispatches
+            .iter()
+            .map(|(_, dispatch)| dispatch.authorization.requester_key),
+    );
+    assert_eq!(keys, [PublicKey([0; 32])]);
+}

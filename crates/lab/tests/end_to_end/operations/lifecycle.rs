@@ -1,0 +1,182 @@
+//! The changes that a registry makes over the years, all under load.
+
+use std::{collections::BTreeSet, fs};
+
+use anyhow::{Result, ensure};
+use frostproof_client::{Client, ClientOptions};
+use frostproof_gateway::{Config, restore_backup, write_backup};
+use frostproof_lab::harness::{WAIT_TIMEOUT, wait_until};
+use frostproof_protocol::{
+    FormerGateway, GatewayEntry, ManifestDocument, RequesterEntry, SigningKey, get_public_key,
+};
+use frostproof_provision::{read_manifest, save_manifest, save_signing_key};
+use serde_json::json;
+
+use super::{dead_gateway::load_config, procedures::restart_gracefully, registry::*};
+use crate::support::{TestCluster, create_request};
+
+fn describe_gateway(node: &NewNode) -> GatewayEntry {
+    GatewayEntry {
+        name: node.node.name.parse().unwrap(),
+        key: node.key,
+        address: node.get_address("listen"),
+        replication_address: node.get_address("replication_listen"),
+    }
+}
+
+fn connect(node: &NewNode, token: &str) -> Result<Client> {
+    let url = format!("http://{}", node.get_address("http_listen"));
+    Ok(Client::new(ClientOptions::new([url], Some(token)))?)
+}
+
+fn add_gateway(document: &mut ManifestDocument, entry: GatewayEntry) {
+    for group in &mut document.groups {
+        group.requesters.push(entry.name.clone());
+    }
+    document.requesters.push(RequesterEntry {
+        name: entry.name.clone(),
+        key: entry.key,
+        retired: false,
+        former_gateway: None,
+    });
+    document.gateways.push(entry);
+}
+
+fn remove_gateway(document: &mut ManifestDocument, name: &str) -> GatewayEntry {
+    let requester = document
+        .requesters
+        .iter_mut()
+        .find(|entry| *entry.name == *name)
+        .unwrap();
+    (requester.retired, requester.former_gateway) = (true, Some(FormerGateway::Replaced));
+    let index = document
+        .gateways
+        .iter()
+        .position(|entry| *entry.name == *name);
+    document.gateways.remove(index.unwrap())
+}
+
+/// Waits until the voters are the gateways of the cluster's manifest.
+async fn wait_for_voters(cluster: &TestCluster) -> Result<()> {
+    let manifest = read_manifest(&cluster.cluster.manifest)?;
+    let expected: BTreeSet<_> = (manifest.get_document().gateways.iter())
+        .map(|entry| entry.name.clone())
+        .collect();
+    let has_voters = async || {
+        let voters = cluster.client.get_status().await?.voters;
+        Ok((BTreeSet::from_iter(voters) == expected).then_some(()))
+    };
+    wait_until("the listed gateways vote", has_voters).await
+}
+
+async fn rekey_gateway(cluster: &TestCluster, name: &str) -> Result<()> {
+    let key = SigningKey::from_bytes(&rand::random());
+    publish_edition(cluster, |document| {
+        let entry = GatewayEntry {
+            name: format!("{name}b").parse().unwrap(),
+            key: get_public_key(&key),
+            ..remove_gateway(document, name)
+        };
+        add_gateway(document, entry);
+    })
+    .await?;
+    cluster.sign_release("group-0", 5).await?;
+    let key_file = &cluster.cluster.get_node(name)?.key_file;
+    fs::remove_file(key_file)?;
+    save_signing_key(key_file, &key)?;
+    restart_gracefully(cluster, name).await?;
+    wait_for_voters(cluster).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn registry_adds_a_group_replaces_a_coordinator_grows_rekeys_and_backs_up_under_load()
+-> Result<()> {
+    let cluster =
+        TestCluster::start(json!([{"node": "coordinator-1", "behavior": "equivocate"}])).await;
+    let backup_path = cluster.cluster.directory.join("backup");
+    let (mut group, mut signed_requests) = (String::new(), Vec::new());
+    let nodes = ["gateway-3", "gateway-4"]
+        .map(|name| NewNode::create(&cluster, name, "gateway-0").unwrap());
+    let make_changes = async {
+        group = publish_group(&cluster).await?;
+        for node in list_signers(&cluster) {
+            enroll_signer(&cluster, node).await?;
+        }
+
+        cluster.arm()?;
+        let get_ban = async || Ok(cluster.client.list_equivocations().await?.pop());
+        wait_until("the coordinator is banned", get_ban).await?;
+        replace_coordinator(&cluster, "coordinator-1", "coordinator-2").await?;
+        cluster.kill_node("coordinator-0")?;
+        cluster.kill_node("coordinator-1")?;
+
+        publish_edition(&cluster, |document| {
+            nodes
+                .iter()
+                .for_each(|node| add_gateway(document, describe_gateway(node)))
+        })
+        .await?;
+        nodes.iter().try_for_each(|node| node.start(&cluster))?;
+        wait_for_voters(&cluster).await?;
+
+        rekey_gateway(&cluster, "gateway-2").await
+    };
+    cluster.run_under_load(make_changes).await;
+    cluster.check_promises().await?;
+
+    let sign_and_back_up = async {
+        for node in &nodes {
+            let request = create_request(&group, &node.node.name);
+            let signed = connect(node, &cluster.cluster.token)?
+                .sign(&request, WAIT_TIMEOUT)
+                .await?;
+            signed_requests.push((request, signed.signature));
+        }
+        write_backup(&load_config(&cluster, "gateway-1"), &backup_path)
+            .await
+            .map(drop)
+    };
+    cluster.run_under_load(sign_and_back_up).await;
+
+    let node = NewNode::create(&cluster, "separate", "gateway-0")?;
+    let edition = sign_edition(&cluster, |document| {
+        for entry in document.gateways.clone() {
+            remove_gateway(document, &entry.name);
+        }
+        add_gateway(document, describe_gateway(&node));
+    })?;
+    let config =
+        fs::read_to_string(&node.node.config)?.replace("../../manifest.json", "manifest.json");
+    fs::write(&node.node.config, config)?;
+    let config = Config::load(&node.node.config)?;
+    save_manifest(&config.manifest, &edition.manifest)?;
+    let (admin_token, _) = restore_backup(&config, &backup_path).await?;
+    node.start(&cluster)?;
+    cluster.wait_until_ready().await?;
+    let client = connect(&node, &admin_token)?;
+    for (request, signature) in &signed_requests {
+        ensure!(client.sign(request, WAIT_TIMEOUT).await?.signature == *signature);
+    }
+    ensure!(client.list_equivocations().await? == cluster.client.list_equivocations().await?);
+    cluster.sign_release("group-0", 5).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_gateway_is_rekeyed_under_load_starting_with_the_leader() {
+    let cluster = TestCluster::start(json!([])).await;
+    let rekey_gateways = async {
+        publish_edition(&cluster, |_| ()).await?;
+        for node in list_signers(&cluster) {
+            enroll_signer(&cluster, node).await?;
+        }
+        let leader = cluster.wait_for_leader().await?;
+        let mut names = ["gateway-0", "gateway-1", "gateway-2"];
+        names.sort_by_key(|name| *name != leader);
+        for name in names {
+            rekey_gateway(&cluster, name).await?;
+        }
+        Ok(())
+    };
+    cluster.run_under_load(rekey_gateways).await;
+    cluster.check_promises().await.unwrap();
+}
