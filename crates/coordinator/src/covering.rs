@@ -55,7 +55,7 @@ impl Covering {
             ExtraSets::Adaptive if load < rng.random_range(0.5..1.0) => {
                 // A near member's timeout is mostly margin, so its retry is quick.
                 let margin = signers.get_timeout_margin();
-                first_mask & candidates.build_mask(|candidate| candidate.latency > margin)
+                first_mask & candidates.build_mask(|candidate| candidate.round_trip > margin)
             }
             ExtraSets::Adaptive | ExtraSets::Never => 0,
         }
@@ -87,11 +87,11 @@ impl Covering {
     }
 }
 
-/// Returns the latency of the slowest of the best t members in `mask`.
+/// Returns the longest round trip of the best t members in `mask`.
 fn get_round_trip(candidates: &Candidates, mask: u64) -> Duration {
     let members = candidates.iter_masked(mask).take(candidates.threshold);
     members
-        .map(|candidate| candidate.latency)
+        .map(|candidate| candidate.round_trip)
         .max()
         .unwrap_or_default()
 }

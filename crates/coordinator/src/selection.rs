@@ -36,7 +36,7 @@ pub enum Health {
 pub struct Candidate {
     pub member: MemberIndex,
     pub rank: Rank,
-    pub latency: Duration,
+    pub round_trip: Duration,
     /// For a package that is not queued behind others.
     pub timeout: Duration,
     /// The expected time for the packages that the member has not answered yet.
@@ -104,7 +104,7 @@ impl Candidates {
                     is_cheater: signer.is_cheater(),
                     health,
                 },
-                latency,
+                round_trip: link.latency.get_round_trip(),
                 timeout,
                 queue_time,
                 cost: latency + queue_time + (timeout - latency).mul_f32(fraction),

@@ -25,6 +25,7 @@ pub struct Slot {
     pub timeout: Duration,
     /// The expected time for the payload, and for the packages before this one.
     pub queue_time: Duration,
+    pub is_first_in_queue: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

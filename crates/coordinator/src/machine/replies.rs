@@ -101,12 +101,8 @@ impl Coordinator {
                 if has_member(attempt.late_mask, member) && signer.is_demoted_for_timeout() {
                     signer.demotion.record_late_share(now);
                 }
-                self.signers.record_share_latency(
-                    now,
-                    signer_index,
-                    attempt.sent_at,
-                    attempt.get_slot(member).queue_time,
-                );
+                self.signers
+                    .record_share_latency(now, attempt.sent_at, attempt.get_slot(member));
                 if let Some(request) = request {
                     request.record_share(attempt.summary_index, member);
                 }

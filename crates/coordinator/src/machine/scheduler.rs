@@ -204,6 +204,7 @@ impl Coordinator {
                 signer_index,
                 timeout: candidate.timeout + link.get_queue_allowance(payload_cost),
                 queue_time: link.get_queue_time(payload_cost),
+                is_first_in_queue: link.get_pending_rounds().is_empty(),
             }
         }));
         assert_eq!(slots.len(), group.get_threshold());

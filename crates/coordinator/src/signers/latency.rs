@@ -11,8 +11,8 @@ const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Default)]
 pub struct Latency {
-    /// From pings only.
-    pub round_trip: LatencyEstimator,
+    /// Queueing only adds delay, so the minimum stays the baseline however long an overload lasts.
+    min_round_trip: Option<Duration>,
     /// From shares. Pings count too, so that a member that was slow is selected and measured again.
     pub reply: LatencyEstimator,
     next_sample_at: Duration,
@@ -22,7 +22,11 @@ pub struct Latency {
 }
 
 impl Latency {
-    /// `queue_time` is the part of the latency that this coordinator's own packages explain. Returns
+    pub fn get_round_trip(&self) -> Duration {
+        self.min_round_trip.unwrap_or_default()
+    }
+
+    /// `queue_time` is the most that this coordinator's own packages explain. Returns the rest of
     /// the delay beyond the round trip, if the sample is used. One stall yields one sample.
     pub fn record_share(
         &mut self,
@@ -34,9 +38,7 @@ impl Latency {
             return None;
         }
         self.next_sample_at = now + MIN_SAMPLE_INTERVAL;
-        let excess = (now - sent_at).saturating_sub(self.round_trip.get_latency());
-        self.reply.record(now - sent_at - excess.min(queue_time));
-        Some(excess.saturating_sub(queue_time))
+        Some(self.record_sample(now - sent_at, queue_time))
     }
 
     pub fn reset_ping_interval(&mut self) {
@@ -58,8 +60,15 @@ impl Latency {
         let sent_at = Duration::from_nanos(token);
         self.pending_pings
             .take_if(|times| times.contains(&sent_at))?;
-        self.round_trip.record(now - sent_at);
-        self.reply.record(now - sent_at);
-        Some((now - sent_at).saturating_sub(self.round_trip.get_latency()))
+        Some(self.record_sample(now - sent_at, Duration::ZERO))
+    }
+
+    fn record_sample(&mut self, sample: Duration, queue_time: Duration) -> Duration {
+        let round_trip = *self
+            .min_round_trip
+            .insert(sample.min(self.min_round_trip.unwrap_or(sample)));
+        let delay = (sample - round_trip).saturating_sub(queue_time);
+        self.reply.record(round_trip + delay);
+        delay
     }
 }

@@ -26,7 +26,7 @@ use self::{
     pool::Pool,
     reachability::{Reachability, SILENCE_TIMEOUT},
 };
-use crate::{Output, SchedulingConfig, failure::Failure};
+use crate::{Output, SchedulingConfig, attempts::Slot, failure::Failure};
 
 /// Measurements may lengthen a timeout up to this. Beyond it, only the members that a group needs can.
 pub const MAX_MEASURED_TIMEOUT: Duration = Duration::from_secs(1);
@@ -161,15 +161,11 @@ impl Signers {
             .is_some()
     }
 
-    pub fn record_share_latency(
-        &mut self,
-        now: Duration,
-        index: usize,
-        sent_at: Duration,
-        queue_time: Duration,
-    ) {
-        if let Some(delay) =
-            (self[index].get_link_mut().latency).record_share(now, sent_at, queue_time)
+    pub fn record_share_latency(&mut self, now: Duration, sent_at: Duration, slot: &Slot) {
+        let latency = &mut self[slot.signer_index].get_link_mut().latency;
+        // Behind other packages, the delay is the difference of two larger and uncertain times.
+        if let Some(delay) = latency.record_share(now, sent_at, slot.queue_time)
+            && slot.is_first_in_queue
         {
             self.queueing_delay.record(delay);
         }
