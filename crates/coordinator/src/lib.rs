@@ -19,6 +19,7 @@ mod member_mask;
 mod message;
 mod metrics;
 mod requests;
+mod retry_budget;
 mod round;
 mod selection;
 mod signers;

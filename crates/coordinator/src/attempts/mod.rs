@@ -23,6 +23,8 @@ pub struct Progress {
     pub is_live: bool,
     /// Some member's timeout is still running.
     pub is_awaiting_reply: bool,
+    /// Some attempt lacks only shares that may still arrive.
+    pub can_complete: bool,
     pub overdue_mask: u64,
     /// The members with `MAX_SET_COUNT` shares that are pending or unchecked. Any of them may be a
     /// cheater, and P4 allows a cheater no further attempt.
@@ -114,6 +116,10 @@ impl Attempts {
         {
             progress.is_live |= attempt.is_live;
             progress.is_awaiting_reply |= attempt.get_awaited_mask() != 0;
+            progress.can_complete |= attempt.pending_mask != 0
+                && !attempt.has_culprit
+                && attempt.pending_mask.count_ones() as usize + attempt.envelopes.len()
+                    == attempt.slots.len();
             progress.overdue_mask |= attempt.pending_mask & attempt.late_mask;
             let mut carry_mask = attempt.pending_mask | attempt.unchecked_mask;
             for mask in &mut masks {

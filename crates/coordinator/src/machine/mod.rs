@@ -23,6 +23,7 @@ use crate::{
     groups::Groups,
     job::Outcome,
     requests::Requests,
+    retry_budget::RetryBudget,
     signers::Signers,
 };
 
@@ -49,6 +50,7 @@ pub struct Coordinator {
     requests: Requests,
     attempts: Attempts,
     covering: Covering,
+    retry_budget: RetryBudget,
     checks: CheckQueue,
     transcripts: Transcripts,
     holds: Holds,
@@ -82,6 +84,7 @@ impl Coordinator {
             requests: Requests::new(config.get_credit()),
             attempts: Attempts::default(),
             covering: Covering::new(&config),
+            retry_budget: RetryBudget::default(),
             signers: Signers::new(config, StdRng::from_rng(rng)),
             checks: CheckQueue::default(),
             transcripts: Transcripts::default(),

@@ -61,27 +61,43 @@ impl Coordinator {
         let candidates = self.collect_candidates(now, serial, &progress);
         let capacity_mask = candidates.build_mask(|candidate| candidate.has_capacity);
         let usable_mask = candidates.build_mask(|candidate| candidate.rank.failure_count == 0);
-        if usable_mask.count_ones() as usize >= candidates.threshold {
-            candidates.select_set(capacity_mask)?;
-            match candidates.select_set(capacity_mask & !progress.unverified_mask) {
-                Err(_) => self.expedite_checks(serial),
-                Ok(mask) if self.requests[serial].since_dispatch.has_started => {
-                    self.start_attempt(now, serial, &candidates, mask, AttemptKind::Retry);
-                }
-                Ok(mask) => {
-                    self.start_attempt(now, serial, &candidates, mask, AttemptKind::First);
-                    if hold.is_none() && self.requests[serial].attempt_count == 1 {
-                        self.start_optional_attempts(now, serial, &candidates, mask);
-                    }
-                }
+        let request = &self.requests[serial];
+        let is_backoff_over = request.is_backoff_over(now);
+        if (usable_mask.count_ones() as usize) < candidates.threshold {
+            // Members that are only late get one backoff, since a dispatch elsewhere adds to their load.
+            let may_recover =
+                (usable_mask | progress.overdue_mask).count_ones() as usize >= candidates.threshold;
+            if is_backoff_over || !progress.is_awaiting_reply && !may_recover {
+                self.report_blocked_request(serial, usable_mask);
             }
-        } else if self.requests[serial].is_fallback_due(now)
-            && candidates.members.len() >= candidates.threshold
+            if is_backoff_over && candidates.members.len() >= candidates.threshold {
+                let mask = candidates.select_set(capacity_mask)?;
+                self.start_attempt(now, serial, &candidates, mask, AttemptKind::Fallback);
+            } else if !progress.is_awaiting_reply {
+                self.requests.start_backoff(now, serial);
+            }
+            return Ok(());
+        }
+
+        candidates.select_set(capacity_mask)?;
+        let Ok(mask) = candidates.select_set(capacity_mask & !progress.unverified_mask) else {
+            self.expedite_checks(serial);
+            return Ok(());
+        };
+        if !request.since_dispatch.has_started {
+            self.retry_budget.record_request(now);
+            self.start_attempt(now, serial, &candidates, mask, AttemptKind::First);
+            if hold.is_none() && self.requests[serial].attempt_count == 1 {
+                self.start_optional_attempts(now, serial, &candidates, mask);
+            }
+        } else if is_backoff_over
+            || !progress.can_complete
+            || self
+                .retry_budget
+                .try_take(now, self.requests.has_backlog(request.group_index))
         {
-            let mask = candidates.select_set(capacity_mask)?;
-            self.start_attempt(now, serial, &candidates, mask, AttemptKind::Fallback);
-        } else if !progress.is_awaiting_reply {
-            self.report_blocked_request(serial, usable_mask);
+            self.start_attempt(now, serial, &candidates, mask, AttemptKind::Retry);
+        } else {
             self.requests.start_backoff(now, serial);
         }
         Ok(())

@@ -181,7 +181,7 @@ impl Requests {
     /// Queues the requests that wait for a backoff, in the groups for which `is_affected` holds.
     pub fn enqueue_blocked(&mut self, is_affected: impl Fn(usize) -> bool) {
         let blocked = (self.requests.iter()).filter(|(_, request)| {
-            request.fallback_at.is_some() && is_affected(request.group_index)
+            request.backoff_ends_at.is_some() && is_affected(request.group_index)
         });
         for serial in Vec::from_iter(blocked.map(|(serial, _)| *serial)) {
             self.enqueue(serial);
@@ -213,9 +213,9 @@ impl Requests {
     /// Does nothing while an earlier backoff runs.
     pub fn start_backoff(&mut self, now: Duration, serial: u64) {
         let request = &mut self[serial];
-        if request.fallback_at.is_none_or(|time| time <= now) {
+        if request.backoff_ends_at.is_none_or(|time| time <= now) {
             request.backoff = (2 * request.backoff).clamp(MAX_BACKOFF / 2, MAX_BACKOFF);
-            let deadline = *request.fallback_at.insert(now + request.backoff);
+            let deadline = *request.backoff_ends_at.insert(now + request.backoff);
             self.backoff_timers.set(serial, deadline);
         }
     }

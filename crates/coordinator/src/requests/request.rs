@@ -31,8 +31,8 @@ pub struct Request {
     statement_hash: OnceCell<Hash>,
     received_at: Duration,
     pub(super) is_queued: bool,
-    /// From when an attempt may include members that have failed.
-    pub(super) fallback_at: Option<Duration>,
+    /// From then on, an attempt needs no budget, and may include members that have failed.
+    pub(super) backoff_ends_at: Option<Duration>,
     pub(super) backoff: Duration,
 }
 
@@ -62,7 +62,7 @@ impl Request {
             statement_hash: OnceCell::new(),
             received_at: now,
             is_queued: false,
-            fallback_at: None,
+            backoff_ends_at: None,
             backoff: Duration::ZERO,
         }
     }
@@ -79,8 +79,8 @@ impl Request {
         self.failures.get(&member).map_or(0, |(count, _)| *count)
     }
 
-    pub fn is_fallback_due(&self, now: Duration) -> bool {
-        self.fallback_at.is_some_and(|time| time <= now)
+    pub fn is_backoff_over(&self, now: Duration) -> bool {
+        self.backoff_ends_at.is_some_and(|time| time <= now)
     }
 
     /// Returns the index of the attempt's summary.
@@ -91,7 +91,7 @@ impl Request {
         kind: AttemptKind,
     ) -> usize {
         self.since_dispatch.has_started = true;
-        self.fallback_at = None;
+        self.backoff_ends_at = None;
         self.attempt_count = self
             .attempt_count
             .saturating_add((kind != AttemptKind::Probe).into());

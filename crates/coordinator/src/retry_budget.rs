@@ -1,0 +1,33 @@
+//! Bounds the retries that only a timeout has caused. Under overload most such members are merely
+//! late, and each retry makes more of them late.
+
+use std::time::Duration;
+
+use frostproof_node::TokenBucket;
+
+/// Several times the share of attempts that stragglers spoil, and a small part of any overload.
+const RETRIES_PER_REQUEST: f64 = 0.1;
+/// One stalled member spoils at most a window of attempts.
+const BURST_SIZE: f64 = crate::signers::MAX_REQUESTED_POOL_SIZE as f64;
+
+pub struct RetryBudget(TokenBucket);
+
+impl Default for RetryBudget {
+    fn default() -> Self {
+        Self(TokenBucket::new(
+            BURST_SIZE * RETRIES_PER_REQUEST,
+            BURST_SIZE,
+        ))
+    }
+}
+
+impl RetryBudget {
+    pub fn record_request(&mut self, now: Duration) {
+        self.0.add_tokens(now, RETRIES_PER_REQUEST);
+    }
+
+    /// Groups with a backlog leave half of the burst to the others.
+    pub fn try_take(&mut self, now: Duration, has_backlog: bool) -> bool {
+        (!has_backlog || self.0.has_tokens(now, BURST_SIZE / 2.0)) && self.0.try_take(now, 1.0)
+    }
+}
