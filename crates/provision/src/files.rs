@@ -10,6 +10,7 @@ use std::{
 use frostproof_protocol::{Hash, json::parse_json};
 use rustix::process::{getegid, geteuid, getgroups};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use sha2::{Digest, Sha256};
 use zeroize::Zeroizing;
 
 use crate::{
@@ -96,10 +97,24 @@ pub(crate) fn read_optional_json<T: DeserializeOwned>(
         .transpose()
 }
 
-/// Hashes the compact JSON of `value`. Stored and signed hashes stay valid in a later release as
-/// long as each field that it adds is omitted at its default.
-pub(crate) fn hash_json(value: &impl Serialize) -> Hash {
-    Hash::digest(&serde_json::to_vec(value).expect("every map has string keys"))
+/// Returns the hash and the size of the compact JSON of `value`. Stored and signed hashes stay
+/// valid in a later release as long as each field that it adds is omitted at its default.
+pub(crate) fn hash_json(value: &impl Serialize) -> (Hash, u64) {
+    struct HashWriter(Sha256, u64);
+    impl Write for HashWriter {
+        fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+            self.0.update(bytes);
+            self.1 += bytes.len() as u64;
+            Ok(bytes.len())
+        }
+
+        fn flush(&mut self) -> io::Result<()> {
+            Ok(())
+        }
+    }
+    let mut writer = HashWriter(Sha256::new(), 0);
+    serde_json::to_writer(&mut writer, value).expect("every map has string keys");
+    (Hash(writer.0.finalize().into()), writer.1)
 }
 
 pub(crate) fn parse_file<T: DeserializeOwned>(

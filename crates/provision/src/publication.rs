@@ -90,11 +90,8 @@ pub struct ContentDigest {
 impl ContentDigest {
     pub fn compute(document: &ManifestDocument) -> Self {
         let content = (&document.requesters, &document.signers, &document.groups);
-        let json = serde_json::to_vec(&content).expect("a manifest has no map");
-        Self {
-            hash: Hash::digest(&json),
-            size_bytes: json.len() as u64,
-        }
+        let (hash, size_bytes) = hash_json(&content);
+        Self { hash, size_bytes }
     }
 }
 
@@ -121,7 +118,7 @@ fn encode_part(
     impl Canonical for ManifestPart {
         const DOMAIN_TAG: &'static str = "frostproof/v1/manifest-part";
     }
-    let header_hash = hash_json(&copy_header(document));
+    let (header_hash, _) = hash_json(&copy_header(document));
     ManifestPart {
         header_hash,
         signer_key,

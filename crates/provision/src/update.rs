@@ -41,7 +41,7 @@ impl EditionSummary {
             version: FILE_VERSION,
             deployment_id: document.deployment_id.clone(),
             serial: document.serial,
-            document_hash: hash_json(document),
+            document_hash: hash_json(document).0,
 
             coordinator_keys: (document.coordinators.iter())
                 .map(|node| (node.name.clone(), node.key))

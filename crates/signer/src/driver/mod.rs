@@ -5,6 +5,7 @@
 mod bundle_directory;
 mod clock;
 mod file_watch;
+mod heap;
 mod policy_hook;
 mod storage;
 
@@ -214,39 +215,40 @@ impl Driver {
             // An approval changes nothing unless a term waits for it.
             let awaits_approval = self.metrics.unapproved_groups.get() > 0;
             tokio::select! {
-                biased;
-                () = &mut shutdown => break,
-                reload = reloads.wait_for_reload(), if self.updates.is_empty() => {
-                    self.start_update(reload);
-                }
-                () = self.approvals_watch.wait_for_change(),
-                    if awaits_approval && self.updates.is_empty() =>
-                {
-                    self.start_update(reloads.start_reload());
-                }
-                Some(result) = self.updates.join_next() => {
-                    let (reload, update) = result?;
-                    reload.finish(self.apply_update(update));
-                }
-                Some(result) = self.hook_queries.join_next() => {
-                    let (query_id, verdict) = result?;
-                    let now = self.poll_environment();
-                    self.signer.handle_policy_verdict(now, query_id, verdict);
-                }
-                batch_number = self.storage.wait_for_sync() => {
-                    self.signer.handle_audit_log_synced(self.clock.get_time(), batch_number);
-                }
-                Some(evidence) = self.bundles.loaded_bundles.recv() => {
-                    self.signer.handle_loaded_bundle(self.clock.get_time(), evidence);
-                }
-                Some(result) = self.verifications.join_next() => {
-                    let now = self.poll_environment();
-                    self.signer.handle_verification(now, result?);
-                }
-                Some(event) = events.recv() => self.handle_event(event),
-                () = async {}, if has_work => {}
-                () = &mut timer, if deadline.is_some() && !has_work => {}
-            }
+                           biased;
+                           () = &mut shutdown => break,
+                           reload = reloads.wait_for_reload(), if self.updates.is_empty() => {
+                               self.start_update(reload);
+                           }
+                           () = self.approvals_watch.wait_for_change(),
+                               if awaits_approval && self.updates.is_empty() =>
+                           {
+                               self.start_update(reloads.start_reload());
+                           }
+                           Some(result) = self.updates.join_next() => {
+                               let (reload, update) = result?;
+                               reload.finish(self.apply_update(update));
+            tokio::spawn(heap::trim_heap());
+                           }
+                           Some(result) = self.hook_queries.join_next() => {
+                               let (query_id, verdict) = result?;
+                               let now = self.poll_environment();
+                               self.signer.handle_policy_verdict(now, query_id, verdict);
+                           }
+                           batch_number = self.storage.wait_for_sync() => {
+                               self.signer.handle_audit_log_synced(self.clock.get_time(), batch_number);
+                           }
+                           Some(evidence) = self.bundles.loaded_bundles.recv() => {
+                               self.signer.handle_loaded_bundle(self.clock.get_time(), evidence);
+                           }
+                           Some(result) = self.verifications.join_next() => {
+                               let now = self.poll_environment();
+                               self.signer.handle_verification(now, result?);
+                           }
+                           Some(event) = events.recv() => self.handle_event(event),
+                           () = async {}, if has_work => {}
+                           () = &mut timer, if deadline.is_some() && !has_work => {}
+                       }
             for _ in 0..EVENT_CHANNEL_CAPACITY {
                 let Ok(event) = events.try_recv() else { break };
                 self.handle_event(event);

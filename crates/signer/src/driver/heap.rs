@@ -1,0 +1,17 @@
+//! Keeps reloads from raising a signer's resident memory. See `journal/manifest-delivery.md`.
+
+use std::time::Duration;
+
+/// By then the previous edition and the buffers of its successor's transfer are freed.
+const TRIM_DELAY: Duration = Duration::from_millis(100);
+
+/// Returns the free pages between allocations to the kernel, which glibc never does by itself.
+pub(super) async fn trim_heap() {
+    tokio::time::sleep(TRIM_DELAY).await;
+    // SAFETY: `malloc_trim` takes no pointer and has no precondition.
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    #[expect(unsafe_code, reason = "no library wraps this call")]
+    unsafe {
+        libc::malloc_trim(0);
+    }
+}
