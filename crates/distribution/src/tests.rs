@@ -2,11 +2,11 @@
 
 use std::{fs, sync::Arc, time::Duration};
 
+use frostproof_dealer::{DealerOptions, Deployment};
 use frostproof_node::ReloadSignal;
 use frostproof_protocol::{Manifest, ManifestDocument, PublicKey, SigningKey, get_public_key};
 use frostproof_provision::{
     Extractor,
-    dealer::{DealerOptions, Deployment},
     publication::{RegistryKeys, Signatures},
 };
 use frostproof_transport::{

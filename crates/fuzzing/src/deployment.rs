@@ -2,8 +2,8 @@
 
 use std::sync::{Arc, LazyLock};
 
+use frostproof_dealer::DealerOptions;
 use frostproof_protocol::{EquivocationProof, Evidence, wire::SignRequest};
-use frostproof_provision::dealer::DealerOptions;
 use frostproof_signer::{
     Limits, Policy, SignerOptions,
     fixture::{Harness, Peers, create_statement},

@@ -20,9 +20,11 @@ pub use config::Config;
 pub use context::{Now, Output};
 pub use dispatch::StalledGroup;
 pub use document::Document;
+#[cfg(feature = "bulk-load")]
+pub use driver::import_commands;
 pub use driver::{
-    BackupSummary, declare_lost, import_commands, initialize, initialize_with_token,
-    recover_admin_token, restore_backup, run, write_backup,
+    BackupSummary, declare_lost, initialize, initialize_with_token, recover_admin_token,
+    restore_backup, run, write_backup,
 };
 pub use frostproof_node::{Hooks, NoHooks};
 pub use gateway::Gateway;

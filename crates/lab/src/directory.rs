@@ -10,11 +10,9 @@ use anyhow::{Context, Result, bail, ensure};
 use ed25519_dalek::VerifyingKey;
 use frostproof::cluster::{Cluster, ClusterOptions};
 use frostproof_client::{Client, ClientOptions};
+use frostproof_dealer::DealerOptions;
 use frostproof_protocol::PayloadLimit;
-use frostproof_provision::{
-    dealer::DealerOptions,
-    files::{Access, replace_file},
-};
+use frostproof_provision::files::{Access, replace_file};
 use serde::{Deserialize, Serialize};
 
 use crate::load::{LoadTarget, TargetGroup};

@@ -22,7 +22,7 @@ pub struct EnrollmentFile {
 }
 
 /// Returns the groups of each signer, by signer index and then in the order of their ids.
-pub(crate) fn list_groups_by_signer(manifest: &Manifest) -> Vec<Vec<&Group>> {
+pub fn list_groups_by_signer(manifest: &Manifest) -> Vec<Vec<&Group>> {
     let mut groups_by_signer = vec![Vec::new(); manifest.get_document().signers.len()];
     for group in manifest.get_groups().values() {
         for member in &group.descriptor.members {
@@ -34,7 +34,7 @@ pub(crate) fn list_groups_by_signer(manifest: &Manifest) -> Vec<Vec<&Group>> {
     groups_by_signer
 }
 
-pub(crate) fn sign_enrollment(
+pub fn sign_enrollment(
     signer: &SignerEntry,
     groups: &[&Group],
     key: &SigningKey,

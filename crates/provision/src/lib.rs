@@ -1,10 +1,9 @@
-//! Key files, manifest validation, extracts and editions, and the development dealer.
+//! Key files, manifest validation, extracts, editions and approvals.
 //!
 //! This crate owns every file that a node is given before it starts. Of the frostproof crates it
 //! depends only on `protocol`. Its functions block, and leave no thread behind.
 
 pub mod approvals;
-pub mod dealer;
 pub mod edition;
 mod enrollment;
 mod error;
@@ -20,7 +19,10 @@ mod signer_token;
 mod update;
 mod validation;
 
-pub use enrollment::{EnrollmentFile, check_enrollments, check_own_shares, create_enrollment};
+pub use enrollment::{
+    EnrollmentFile, check_enrollments, check_own_shares, create_enrollment, list_groups_by_signer,
+    sign_enrollment,
+};
 pub use error::{Error, Result, summarize_names};
 pub use extract::{Extractor, extract_manifest};
 pub use import::{ImportedPackage, PublicShare, PublicShares, import_key_packages};

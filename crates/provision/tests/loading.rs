@@ -1,11 +1,9 @@
 use std::{collections::BTreeMap, fs, os::unix::fs::PermissionsExt};
 
 use curve25519_dalek::{constants::EIGHT_TORSION, edwards::CompressedEdwardsY};
+use frostproof_dealer::{DealerOptions, Deployment};
 use frostproof_protocol::{Manifest, ManifestDocument};
-use frostproof_provision::{
-    dealer::{DealerOptions, Deployment},
-    *,
-};
+use frostproof_provision::*;
 
 type Change = fn(&mut ManifestDocument);
 

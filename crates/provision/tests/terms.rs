@@ -1,8 +1,6 @@
+use frostproof_dealer::{DealerOptions, Deployment};
 use frostproof_protocol::{Format, Manifest, ManifestDocument};
-use frostproof_provision::{
-    approvals::{Approvals, Review, Terms},
-    dealer::{DealerOptions, Deployment},
-};
+use frostproof_provision::approvals::{Approvals, Review, Terms};
 
 type Change = fn(&mut ManifestDocument);
 

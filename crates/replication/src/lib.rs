@@ -16,6 +16,7 @@ mod failover;
 mod gate;
 mod gate_record;
 mod heartbeat;
+#[cfg(feature = "bulk-load")]
 mod import;
 mod leader_report;
 mod log;
@@ -44,6 +45,7 @@ mod types;
 
 pub use config::{Peer, ReplicaConfig, ReplicaSettings};
 pub use error::{Error, ProposeError, ReadBarrierError};
+#[cfg(feature = "bulk-load")]
 pub use import::import_commands;
 pub use operator::{OperatorClient, OperatorError};
 pub use replica::Replica;

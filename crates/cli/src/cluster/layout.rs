@@ -8,11 +8,11 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use frostproof_dealer::{Addresses, DealerOptions, Deployment};
 use frostproof_protocol::{Hash, Manifest, get_public_key};
 use frostproof_provision::{
     Extractor, LOADED_EDITION_FILE_NAME,
     approvals::Approvals,
-    dealer::{Addresses, DealerOptions, Deployment},
     files::{Access, replace_file},
     load_signing_key, map_in_parallel,
     publication::RegistryKeys,

@@ -8,9 +8,9 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use frostproof_dealer::DealerOptions;
 use frostproof_node::wait_for_shutdown;
 use frostproof_protocol::Format;
-use frostproof_provision::dealer::DealerOptions;
 use tokio::time::timeout;
 
 use crate::cluster::{Cluster, ClusterOptions, Supervisor};

@@ -18,8 +18,8 @@ use std::{
 
 use clap::Parser;
 use frostproof::cluster::{Cluster, ClusterOptions, Node, ProcessGroup, Supervisor};
+use frostproof_dealer::DealerOptions;
 use frostproof_protocol::Format;
-use frostproof_provision::dealer::DealerOptions;
 use serde_json::Value;
 use tempfile::TempDir;
 

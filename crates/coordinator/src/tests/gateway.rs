@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
+use frostproof_dealer::{DealerOptions, Deployment};
 use frostproof_protocol::{
     Hash, Manifest, get_public_key,
     wire::{CoordinatorToGateway, DeclineReason, GatewayToCoordinator},
 };
-use frostproof_provision::dealer::{DealerOptions, Deployment};
 
 use super::{
     network::{Cryptography, Network, create_single_set_config, ms},

@@ -8,6 +8,7 @@ use std::{
     time::Duration,
 };
 
+use frostproof_dealer::{DealerOptions, Deployment};
 use frostproof_formats::build_message;
 use frostproof_protocol::{
     Group, Manifest, Priority, PublicKey, RequestId, RequesterSignature, Signature, Statement,
@@ -17,7 +18,6 @@ use frostproof_protocol::{
         SignerToCoordinator,
     },
 };
-use frostproof_provision::dealer::{DealerOptions, Deployment};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use super::scripted_signer::{Behavior, INITIAL_POOL_SIZE, MODEL_VALID_SHARE, ScriptedSigner};

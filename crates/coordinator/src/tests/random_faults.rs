@@ -1,7 +1,7 @@
 //! Seeded sequences of faults, followed by a healed phase in which everything must finish.
 
+use frostproof_dealer::{DealerOptions, Deployment};
 use frostproof_protocol::{Priority, wire::GatewayToCoordinator};
-use frostproof_provision::dealer::{DealerOptions, Deployment};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use super::{

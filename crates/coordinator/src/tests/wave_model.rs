@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
+use frostproof_dealer::{DealerOptions, Deployment};
 use frostproof_protocol::{Priority, wire::GatewayToCoordinator};
-use frostproof_provision::dealer::{DealerOptions, Deployment};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use super::{

@@ -33,7 +33,9 @@ use tokio::{
 
 pub use self::backup::{BackupSummary, restore_backup, write_backup};
 pub use self::operator::{declare_lost, recover_admin_token};
-pub use self::setup::{import_commands, initialize, initialize_with_token};
+#[cfg(feature = "bulk-load")]
+pub use self::setup::import_commands;
+pub use self::setup::{initialize, initialize_with_token};
 use self::{
     documents::DocumentSender,
     leadership::{DriverInputs, LeaderDriver},

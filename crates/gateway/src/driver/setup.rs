@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use anyhow::{Context, bail};
-use bytes::Bytes;
 use frostproof_api::{create_admin_token_command, generate_token};
 use frostproof_node::lock_data_directory;
 use frostproof_protocol::{FormerGateway, Hash, Manifest, Role, SigningKey, get_public_key};
@@ -39,10 +38,11 @@ pub fn initialize_with_token(config: Config, admin_token: &str) -> anyhow::Resul
 
 /// Applies encoded store commands to a cluster that was created here and never started.
 /// `prepare_store` runs first, on the empty store.
+#[cfg(feature = "bulk-load")]
 pub async fn import_commands(
     config: Config,
     prepare_store: impl FnOnce(&mut Store) -> std::io::Result<()>,
-    batches: impl Iterator<Item = Vec<Bytes>>,
+    batches: impl Iterator<Item = Vec<bytes::Bytes>>,
 ) -> anyhow::Result<()> {
     let _lock = lock_data_directory(&config.data_dir)?;
     let node_key = load_signing_key(&config.key_file)?;

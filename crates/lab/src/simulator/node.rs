@@ -10,12 +10,13 @@ use std::{
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use frostproof_coordinator::{self as coordinator, Coordinator, HookedCoordinator, Input};
+use frostproof_dealer::Deployment;
 use frostproof_gateway::{self as gateway, Now};
 use frostproof_protocol::{
     Name, PublicKey, Role, SigningKey, get_public_key,
     wire::{RoundOutcome, SignerToCoordinator, decode_message, encode_message},
 };
-use frostproof_provision::{approvals::Approvals, dealer::Deployment};
+use frostproof_provision::approvals::Approvals;
 use frostproof_signer::{self as signer, Incoming, Keyring, Outgoing, Signer, SignerOptions, Time};
 use frostproof_store::Store;
 use frostproof_transport::TcpConnector;

@@ -7,7 +7,7 @@ use std::{
 };
 
 use frostproof_coordinator::{ExtraSets, SchedulingConfig};
-use frostproof_provision::dealer::DealerOptions;
+use frostproof_dealer::DealerOptions;
 use frostproof_signer::{Limits, RateLimit};
 use rand::{RngExt, rngs::StdRng, seq::IndexedRandom};
 

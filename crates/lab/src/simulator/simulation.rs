@@ -8,8 +8,8 @@ use std::{
     time::Duration,
 };
 
+use frostproof_dealer::Deployment;
 use frostproof_protocol::Manifest;
-use frostproof_provision::dealer::Deployment;
 use rand::{SeedableRng, rngs::StdRng};
 
 use super::{

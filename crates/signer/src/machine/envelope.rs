@@ -48,10 +48,10 @@ pub(super) fn create_envelope(
 
 #[cfg(test)]
 mod tests {
+    use frostproof_dealer::DealerOptions;
     use frostproof_evidence::{Verdict, judge_share};
     use frostproof_frost::NonceGenerator;
     use frostproof_protocol::InvalidShareProof;
-    use frostproof_provision::dealer::DealerOptions;
 
     use super::*;
     use crate::{

@@ -14,11 +14,11 @@ mod stored_bundles;
 
 use std::sync::Arc;
 
+use frostproof_dealer::DealerOptions;
 use frostproof_protocol::{
     ShareEnvelope, Signed,
     wire::{DeclineReason, RoundOutcome},
 };
-use frostproof_provision::dealer::DealerOptions;
 use frostproof_signer::{
     SignerOptions,
     fixture::{Harness, Peers, Reply},

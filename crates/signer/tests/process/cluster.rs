@@ -9,6 +9,7 @@ use std::{
     time::Duration,
 };
 
+use frostproof_dealer::{Addresses, DealerOptions};
 use frostproof_protocol::{
     SigningKey,
     wire::{
@@ -16,10 +17,7 @@ use frostproof_protocol::{
         WireCommitment, decode_message, encode_message,
     },
 };
-use frostproof_provision::{
-    dealer::{Addresses, DealerOptions},
-    save_key_shares, save_manifest, save_signing_key,
-};
+use frostproof_provision::{save_key_shares, save_manifest, save_signing_key};
 use frostproof_signer::{
     Limits,
     audit::{AUDIT_DIRECTORY, read_log},

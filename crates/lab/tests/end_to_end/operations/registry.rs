@@ -5,6 +5,7 @@ use std::fs;
 use anyhow::{Context, Result};
 use frostproof::cluster::{Node, NodeRole, reserve_ports};
 use frostproof_client::{Client, ClientOptions};
+use frostproof_dealer::{DealerOptions, Deployment};
 use frostproof_lab::{
     harness::{StartOptions, WAIT_TIMEOUT, wait_until},
     node::build_node_command,
@@ -16,9 +17,7 @@ use frostproof_protocol::{
 };
 use frostproof_provision::{
     approvals::Approvals,
-    create_enrollment, create_signer_token,
-    dealer::{DealerOptions, Deployment},
-    load_key_shares, load_signing_key,
+    create_enrollment, create_signer_token, load_key_shares, load_signing_key,
     publication::{RegistryKeys, Signatures, SignedManifest},
     read_manifest, save_key_shares, save_manifest, save_signing_key,
 };

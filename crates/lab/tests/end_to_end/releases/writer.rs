@@ -5,9 +5,9 @@ use std::{collections::BTreeMap, fs};
 use anyhow::{Result, ensure};
 use frostproof::cluster::{Cluster, ClusterOptions};
 use frostproof_client::{Error, SignRequest, TokenScope};
+use frostproof_dealer::DealerOptions;
 use frostproof_lab::harness::{Harness, StartOptions, WAIT_TIMEOUT, wait_until};
 use frostproof_protocol::MAX_PAYLOAD_BYTES;
-use frostproof_provision::dealer::DealerOptions;
 use serde_json::json;
 
 use super::{

@@ -1,20 +1,17 @@
 //! A trusted dealer for development and tests. Whoever knows the seed knows every secret key.
+//!
+//! Only `frostproof dev`, the lab and tests use this crate. No role and no checker may depend on it.
 
+use anyhow::{Context, Result, ensure};
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use frostproof_protocol::{
     CoordinatorEntry, Format, GatewayEntry, GroupEntry, Hash, Identifier, MANIFEST_VERSION,
     MAX_MEMBER_COUNT, Manifest, ManifestDocument, MemberEntry, Name, PayloadLimit, Point,
     PublicKey, RequesterEntry, SignerEntry, SigningKey, get_public_key,
 };
+use frostproof_provision::{SecretShare, list_groups_by_signer, map_in_parallel, sign_enrollment};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::index};
 use zeroize::Zeroizing;
-
-use crate::{
-    Result, SecretShare,
-    enrollment::{list_groups_by_signer, sign_enrollment},
-    error::{ResultExt, ensure},
-    map_in_parallel,
-};
 
 const MIN_GROUPS_PER_THREAD: usize = 64;
 const MIN_SIGNERS_PER_THREAD: usize = 256;
@@ -175,24 +172,21 @@ fn check_options(options: &DealerOptions) -> Result<()> {
     let member_count = options.member_count;
     ensure!(
         (3..=MAX_MEMBER_COUNT).contains(&member_count),
-        "member_count",
-        "is {member_count}, expected 3 to {MAX_MEMBER_COUNT}"
+        "member_count: is {member_count}, expected 3 to {MAX_MEMBER_COUNT}"
     );
     ensure!(
         options.signer_count >= member_count,
-        "signer_count",
-        "is {}, but each group has {member_count} members",
+        "signer_count: is {}, but each group has {member_count} members",
         options.signer_count
     );
     ensure!(
         options.hub_group_count <= options.group_count,
-        "hub_group_count",
-        "is {}, but group_count is {}",
+        "hub_group_count: is {}, but group_count is {}",
         options.hub_group_count,
         options.group_count
     );
-    ensure!(options.threshold > 0, "threshold", "is 0");
-    ensure!(options.gateway_count > 0, "gateway_count", "is 0");
+    ensure!(options.threshold > 0, "threshold: is 0");
+    ensure!(options.gateway_count > 0, "gateway_count: is 0");
     Ok(())
 }
 
@@ -301,7 +295,7 @@ fn deal_group(
 }
 
 fn enroll_signers(document: &mut ManifestDocument, signer_keys: &[SigningKey]) -> Result<()> {
-    let manifest = Manifest::new(document.clone()).with_subject("dealer options")?;
+    let manifest = Manifest::new(document.clone()).context("dealer options")?;
     let signers = document.signers.iter_mut().zip(signer_keys);
     for ((signer, key), groups) in signers.zip(list_groups_by_signer(&manifest)) {
         signer.enrollment = Some(sign_enrollment(signer, &groups, key));
