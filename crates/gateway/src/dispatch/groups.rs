@@ -116,20 +116,22 @@ impl Groups {
     }
 
     /// Returns whether `latency` is an outlier, both in the group and over all groups.
+    pub(super) fn is_outlier(&self, index: GroupIndex, latency: Duration) -> bool {
+        let own = &self.states[index].latency;
+        latency > self.latency.get_timeout(MIN_MARGIN)
+            && (!own.has_samples() || latency > own.get_timeout(MIN_MARGIN))
+    }
+
     pub(super) fn record_latency(
         &mut self,
         index: GroupIndex,
         latency: Duration,
         is_sampled: bool,
-    ) -> bool {
-        let own = &mut self.states[index].latency;
-        let is_late = latency > self.latency.get_timeout(MIN_MARGIN)
-            && (!own.has_samples() || latency > own.get_timeout(MIN_MARGIN));
-        own.record(latency);
+    ) {
+        self.states[index].latency.record(latency);
         if is_sampled {
             self.latency.record(latency);
         }
-        is_late
     }
 
     /// Returns how long one coordinator should need for a request, at most.

@@ -23,7 +23,8 @@ impl Dispatcher {
     pub(crate) fn add_coordinator(&mut self, context: &Context, key: PublicKey) {
         self.remove_coordinator(context, &key);
         let was_isolated = self.coordinators.iter_responsive().next().is_none();
-        self.coordinators.connect(key, context.now.monotonic);
+        let index = self.coordinators.connect(key, context.now.monotonic);
+        self.coordinators.demote_returning(index);
         self.has_new_credit = true;
         if was_isolated {
             for group_index in self.groups.list_indexes() {
@@ -74,10 +75,12 @@ impl Dispatcher {
             state.window.set_credit(credit);
         }
         self.has_new_credit = true;
-        if std::mem::replace(&mut state.has_ready_signers, ready_signer_count > 0)
-            && ready_signer_count == 0
-        {
-            self.fail_over_requests(context, index);
+        let had_ready_signers =
+            std::mem::replace(&mut state.has_ready_signers, ready_signer_count > 0);
+        match (had_ready_signers, ready_signer_count) {
+            (true, 0) => self.fail_over_requests(context, index),
+            (false, 1..) => self.coordinators.demote_returning(index),
+            _ => {}
         }
     }
 

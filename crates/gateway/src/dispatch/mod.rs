@@ -13,6 +13,7 @@ mod request;
 mod results;
 mod retries;
 mod selection;
+mod trials;
 
 use std::{
     collections::{HashMap, VecDeque},
@@ -62,6 +63,7 @@ enum Timer {
     Hold(RequestId),
     Probe(GroupIndex),
     Expiry(GroupIndex),
+    Trial(CoordinatorIndex),
     /// A new leader dispatches nothing until this fires, or all coordinators have sent `Retained`.
     Adoption,
 }
@@ -165,6 +167,7 @@ impl Dispatcher {
                 Timer::Hold(id) => self.release_hold(context, id),
                 Timer::Probe(group_index) => self.start_probe(context, group_index),
                 Timer::Expiry(group_index) => self.refuse_expired_requests(context, group_index),
+                Timer::Trial(index) => self.expire_trial(context, index),
                 Timer::Adoption => {}
             }
         }
@@ -211,9 +214,10 @@ impl Dispatcher {
                             header.priority
                         },
                     }));
-                    context.send_to_coordinator(self.coordinators[index].key, dispatch);
                     context.metrics.dispatches.inc();
                     (context.metrics.redispatches).inc_by(u64::from(pending.dispatch_count > 0));
+                    self.start_trial(context, id, index, &dispatch);
+                    context.send_to_coordinator(self.coordinators[index].key, dispatch);
                     self.queue.pop();
                     self.start_dispatch(context, id, index, true);
                     (batch_index, batch_size) = (Some(index), batch_size + 1);
@@ -242,12 +246,7 @@ impl Dispatcher {
         let pending = self.requests.get_mut(&id).expect("the request is pending");
         let timeout = (self.groups).get_timeout(pending.group_index, pending.get_size_bytes());
         let group = &mut self.groups[pending.group_index];
-        // A request that needs a retry says more about its group than about a coordinator.
-        if is_timed
-            && pending.dispatch_count == 0
-            && !pending.was_suspended
-            && pending.get_size_bytes() as Cost <= ROUND_COST
-        {
+        if is_timed && pending.is_representative() {
             group.get_share_mut(index).sampled_id.get_or_insert(id);
         }
         let backoff_factor = match pending.was_suspended {

@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use frostproof_flow::{Cost, ROUND_COST};
 use frostproof_protocol::{Group, MemberIndex, PolicyDecline, PolicyReason, RequestId, Signed};
 use frostproof_store::Request;
 
@@ -114,6 +115,13 @@ impl PendingRequest {
 
     pub(super) fn get_size_bytes(&self) -> usize {
         self.request.statement.get_size_bytes()
+    }
+
+    /// A retry or a large request says more about its group than about a coordinator.
+    pub(super) fn is_representative(&self) -> bool {
+        self.dispatch_count == 0
+            && !self.was_suspended
+            && self.get_size_bytes() as Cost <= ROUND_COST
     }
 
     pub(super) fn get_lane(&self) -> Lane {

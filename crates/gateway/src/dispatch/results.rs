@@ -58,6 +58,7 @@ impl Dispatcher {
     pub(crate) fn handle_signature(&mut self, context: &Context, answer: Answer) {
         let index = answer.coordinator_index;
         self.coordinators[index].is_ignoring_dispatches = false;
+        self.finish_trial(context, index, answer.request_id);
         self.adopt_request(context, index, answer.request_id);
         if let Some(pending) = self.requests.get_mut(&answer.request_id)
             && let Some(coordinator) = context.manifest.get_peer(&self.coordinators[index].key)
@@ -114,7 +115,8 @@ impl Dispatcher {
                 .saturating_sub(timed_from + compute_transfer_time(pending.get_size_bytes()));
             let is_sampled = self.groups[group_index].get_share(index).sampled_id == Some(id);
             let is_slow = is_sampled && self.coordinators.record_latency(index, latency);
-            let is_late = self.groups.record_latency(group_index, latency, is_sampled) || is_slow;
+            let is_late = is_slow || self.groups.is_outlier(group_index, latency);
+            self.groups.record_latency(group_index, latency, is_sampled);
             self.rate_coordinator(context, id, index, is_late);
         }
         let duration_ms = (context.now.unix_ms).saturating_sub(request.header.accepted_at_unix_ms);

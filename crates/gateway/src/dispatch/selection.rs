@@ -64,9 +64,8 @@ pub(super) fn select_coordinator(
             (!is_working, group.get_share(*index).last_sent_at)
         })
     } else {
-        let is_probe = |index| !is_retry && coordinators.is_probe_due(index);
         let get_tier = |index: CoordinatorIndex| {
-            let is_preferred = coordinators[index].is_preferred() || is_probe(index);
+            let is_preferred = coordinators[index].is_preferred();
             (is_retry && group.get_share(index).is_failing, !is_preferred)
         };
         let best_tier = available.clone().map(get_tier).min();
@@ -74,7 +73,6 @@ pub(super) fn select_coordinator(
             .min_by_key(|index| {
                 let state = &coordinators[*index];
                 (
-                    !is_probe(*index),
                     batch_index != Some(*index),
                     state.window.used.request_count,
                     state.last_dispatch_count,

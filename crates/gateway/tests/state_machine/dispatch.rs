@@ -177,7 +177,7 @@ fn slower_coordinator_gets_only_probes_until_it_recovers() {
                 slower_count += usize::from(dispatch.0 == slower);
                 let latency_ms = if dispatch.0 == slower { latency_ms } else { 90 };
                 let due_at = harness.elapsed + Duration::from_millis(latency_ms);
-                results.insert((due_at, dispatch.1.request_id), dispatch);
+                results.insert((due_at, dispatch.1.request_id, dispatch.0), dispatch);
             }
             harness.advance_clock(2);
             while let Some(entry) = results

@@ -1,10 +1,12 @@
 //! Lost and slow coordinators, and changes of the leader.
 
+use std::collections::VecDeque;
+
 use frostproof_gateway::{Output, REACHABILITY_INTERVAL};
 use frostproof_protocol::{wire::*, *};
 
 use crate::{
-    coordinator_model::{CoordinatorModel, ROUND_TRIP_MS, Reply},
+    coordinator_model::{CoordinatorModel, ROUND_TRIP_MS, Reply, SIGN},
     harness::{Harness, NO_DEADLINE},
 };
 
@@ -104,12 +106,19 @@ fn slow_coordinator_delays_under_one_request_in_a_hundred_after_one_second() {
         let (mut harness, mut model) = (Harness::new(), CoordinatorModel::default());
         let slow = harness.coordinators[0];
         let (mut request_count, mut slow_count) = (0, 0);
+        let mut deadlines = VecDeque::new();
         let mut count_delayed_requests = |duration_ms: u64, is_slow: bool| {
             let mut delayed_count = 0;
             for _ in 0..duration_ms / interval_ms {
                 request_count += 1;
                 let group = ["group-1", "group-2"][request_count / 2 % 2];
-                harness.submit_request(group, &request_count.to_string(), NO_DEADLINE);
+                let id = harness.submit_request(group, &request_count.to_string(), NO_DEADLINE);
+                deadlines.push_back((harness.get_now().unix_ms + ROUND_TRIP_MS + jitter_ms, id));
+                while let Some((_, id)) =
+                    deadlines.pop_front_if(|(deadline, _)| *deadline <= harness.get_now().unix_ms)
+                {
+                    delayed_count += usize::from(harness.get_result(id).is_none());
+                }
                 model.run(&mut harness, interval_ms, |key, dispatch| {
                     slow_count += usize::from(key == slow);
                     let latency_ms =
@@ -117,7 +126,6 @@ fn slow_coordinator_delays_under_one_request_in_a_hundred_after_one_second() {
                     if !is_slow || key != slow || slow_count % delayed_period != 0 {
                         return Reply::Sign { latency_ms };
                     }
-                    delayed_count += 1;
                     Reply::Sign {
                         latency_ms: latency_ms + 100,
                     }
@@ -131,6 +139,49 @@ fn slow_coordinator_delays_under_one_request_in_a_hundred_after_one_second() {
         assert!(
             delayed_count < 20,
             "{delayed_count} of 2000, with one in {delayed_period} delayed"
+        );
+    }
+}
+
+#[test]
+fn no_request_waits_for_a_returning_coordinator_until_it_has_proven_fast() {
+    for is_restarted in [true, false] {
+        let (mut harness, mut model) = (Harness::new(), CoordinatorModel::default());
+        let returning = harness.coordinators[0];
+        let mut sign_requests = |harness: &mut Harness, latency_ms| {
+            let initial_count = model.dispatch_count;
+            for _ in 0..30 {
+                let id = harness.submit_request(
+                    "group-1",
+                    &harness.elapsed.as_millis().to_string(),
+                    NO_DEADLINE,
+                );
+                model.run(harness, ROUND_TRIP_MS, |key, _| {
+                    if key == returning {
+                        Reply::Sign { latency_ms }
+                    } else {
+                        SIGN
+                    }
+                });
+                assert!(harness.get_result(id).is_some());
+            }
+            model.dispatch_count - initial_count - 30
+        };
+        sign_requests(&mut harness, ROUND_TRIP_MS);
+        harness.paused_coordinator = Some(returning);
+        harness.advance_clock(2000);
+        harness.paused_coordinator = None;
+        if is_restarted {
+            harness
+                .gateway
+                .handle_disconnect(harness.get_now(), returning);
+            harness.gateway.handle_connect(harness.get_now(), returning);
+        }
+        let trial_counts = [800, ROUND_TRIP_MS, ROUND_TRIP_MS, ROUND_TRIP_MS]
+            .map(|latency_ms| sign_requests(&mut harness, latency_ms));
+        assert!(
+            matches!(trial_counts, [1..=30, 1..=30, _, 0]),
+            "{trial_counts:?}"
         );
     }
 }

@@ -44,9 +44,12 @@ impl Liveness {
         }
     }
 
-    pub(super) fn record_message(&mut self, clock: &SilenceClock) {
+    /// Returns whether the message ends an outage, and not only a short stall.
+    pub(super) fn record_message(&mut self, clock: &SilenceClock) -> bool {
+        let silence = clock.elapsed - self.last_message_reading;
         self.last_message_at = clock.last_message_at;
         self.last_message_reading = clock.elapsed;
+        silence >= MAX_SILENCE_TIMEOUT
     }
 
     pub(super) fn record_heartbeat(&mut self, now: Duration) {

@@ -20,7 +20,7 @@ use self::{
     rating::Rating,
 };
 pub(super) use self::{credit::Load, liveness::HEARTBEAT_INTERVAL};
-use super::MIN_MARGIN;
+use super::{MIN_MARGIN, trials::Trial};
 
 /// A coordinator keeps its index across links.
 pub(super) type CoordinatorIndex = usize;
@@ -46,6 +46,7 @@ pub(super) struct CoordinatorState {
     pub has_ready_signers: bool,
     pub latency: LatencyEstimator,
     pub last_dispatch_count: u64,
+    pub trial: Option<Trial>,
     is_connected: bool,
     is_silent: bool,
     liveness: Liveness,
@@ -53,7 +54,7 @@ pub(super) struct CoordinatorState {
 }
 
 impl Coordinators {
-    pub(super) fn connect(&mut self, key: PublicKey, now: Duration) {
+    pub(super) fn connect(&mut self, key: PublicKey, now: Duration) -> CoordinatorIndex {
         let mut state = CoordinatorState {
             key,
             window: CreditWindow::default(),
@@ -64,14 +65,17 @@ impl Coordinators {
             has_ready_signers: true,
             latency: LatencyEstimator::default(),
             last_dispatch_count: 0,
+            trial: None,
             is_connected: true,
             is_silent: false,
             liveness: Liveness::new(&self.clock, now),
             rating: Rating::default(),
         };
-        let Some(previous) = self.states.iter_mut().find(|state| state.key == key) else {
-            return self.states.push(state);
+        let Some(index) = self.states.iter().position(|state| state.key == key) else {
+            self.states.push(state);
+            return self.states.len() - 1;
         };
+        let previous = &mut self.states[index];
         assert_eq!(
             previous.window.used,
             Load::default(),
@@ -80,6 +84,16 @@ impl Coordinators {
         // A new link must not end a demotion.
         state.rating = std::mem::take(&mut previous.rating);
         *previous = state;
+        index
+    }
+
+    /// Demotes a coordinator whose signers may still be reconnecting, if another one is known to work.
+    pub(super) fn demote_returning(&mut self, index: CoordinatorIndex) {
+        if (self.iter_responsive()).any(|(other_index, state)| {
+            other_index != index && state.is_preferred() && state.latency.has_samples()
+        }) {
+            self.states[index].rating.demote();
+        }
     }
 
     pub(super) fn disconnect(&mut self, index: CoordinatorIndex) {
@@ -93,7 +107,9 @@ impl Coordinators {
     /// Returns whether the coordinator had counted as silent.
     pub(super) fn record_message(&mut self, index: CoordinatorIndex, now: Duration) -> bool {
         self.clock.record_message(now);
-        self.states[index].liveness.record_message(&self.clock);
+        if self.states[index].liveness.record_message(&self.clock) {
+            self.demote_returning(index);
+        }
         std::mem::take(&mut self.states[index].is_silent)
     }
 
@@ -115,13 +131,6 @@ impl Coordinators {
     pub(super) fn iter_reachable(&self, now: Duration) -> impl Iterator<Item = &CoordinatorState> {
         (self.iter_responsive().map(|(_, state)| state))
             .filter(move |state| state.liveness.is_heard(now) && !state.is_ignoring_dispatches)
-    }
-
-    pub(super) fn is_probe_due(&self, index: CoordinatorIndex) -> bool {
-        let state = &self.states[index];
-        state.rating.is_probe_due(self.dispatch_count)
-            && state.has_ready_signers
-            && state.window.used.request_count == 0
     }
 
     pub(super) fn record_dispatch(&mut self, index: CoordinatorIndex) {
@@ -151,11 +160,7 @@ impl Coordinators {
         });
         let rating = &mut self.states[index].rating;
         let was_demoted = rating.is_demoted();
-        rating.record_result(
-            is_late,
-            (count > 0.0).then(|| sum / count),
-            self.dispatch_count,
-        );
+        rating.record_result(is_late, (count > 0.0).then(|| sum / count));
         rating.is_demoted() && !was_demoted
     }
 }

@@ -8,14 +8,11 @@ const SAMPLE_WEIGHT: f32 = 1.0 / 16.0;
 /// Beside punctual coordinators, it takes this many late results in quick succession to be demoted.
 /// Beside others, it takes this multiple of their rate, so that general overload demotes nobody.
 const DEMOTION_FACTOR: f32 = 3.0;
-/// In dispatches. The late probes of a few demoted coordinators stay below 1% of all requests.
-const PROBE_INTERVAL: u64 = 512;
 
 #[derive(Default)]
 pub(super) struct Rating {
     late_rate: f32,
-    /// While demoted: the dispatch count from which it gets one request at a time.
-    next_probe_count: Option<u64>,
+    is_demoted: bool,
 }
 
 impl Rating {
@@ -24,28 +21,21 @@ impl Rating {
     }
 
     pub(super) fn is_demoted(&self) -> bool {
-        self.next_probe_count.is_some()
+        self.is_demoted
     }
 
-    pub(super) fn is_probe_due(&self, dispatch_count: u64) -> bool {
-        (self.next_probe_count).is_some_and(|count| count <= dispatch_count)
+    pub(super) fn demote(&mut self) {
+        self.late_rate = self.late_rate.max(DEMOTION_FACTOR * SAMPLE_WEIGHT);
+        self.is_demoted = true;
     }
 
     /// `other_rate` is the mean rate of the other coordinators in use, if there is one.
-    pub(super) fn record_result(
-        &mut self,
-        is_late: bool,
-        other_rate: Option<f32>,
-        dispatch_count: u64,
-    ) {
+    pub(super) fn record_result(&mut self, is_late: bool, other_rate: Option<f32>) {
         self.late_rate += (f32::from(is_late) - self.late_rate) * SAMPLE_WEIGHT;
         let threshold = other_rate.map_or(f32::INFINITY, |rate| {
             DEMOTION_FACTOR * (rate + SAMPLE_WEIGHT) - SAMPLE_WEIGHT / 2.0
         });
-        if self.late_rate < threshold / DEMOTION_FACTOR {
-            self.next_probe_count = None;
-        } else if is_late && (self.is_demoted() || self.late_rate > threshold) {
-            self.next_probe_count = Some(dispatch_count + PROBE_INTERVAL);
-        }
+        self.is_demoted &= self.late_rate >= threshold / DEMOTION_FACTOR;
+        self.is_demoted |= is_late && self.late_rate > threshold;
     }
 }
