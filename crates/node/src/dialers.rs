@@ -3,14 +3,13 @@
 use std::{collections::HashMap, mem, sync::Arc};
 
 use frostproof_protocol::PublicKey;
-use frostproof_transport::{Connector, Identity, LinkEvent, LinkOptions, TaskGuard, spawn_dialer};
-use tokio::sync::mpsc;
+use frostproof_transport::{Connector, EventSink, Identity, LinkOptions, TaskGuard, spawn_dialer};
 
 pub struct Dialers {
     identity: Identity,
     options: LinkOptions,
     connector: Arc<dyn Connector>,
-    events: mpsc::Sender<LinkEvent>,
+    events: EventSink,
     tasks: HashMap<(PublicKey, String), TaskGuard>,
 }
 
@@ -19,13 +18,13 @@ impl Dialers {
         identity: Identity,
         options: LinkOptions,
         connector: Arc<dyn Connector>,
-        events: mpsc::Sender<LinkEvent>,
+        events: impl Into<EventSink>,
     ) -> Self {
         Self {
             identity,
             options,
             connector,
-            events,
+            events: events.into(),
             tasks: HashMap::new(),
         }
     }

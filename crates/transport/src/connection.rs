@@ -9,6 +9,7 @@ use std::{
     convert::Infallible,
     future::poll_fn,
     io::{self, BufRead, IoSlice, Write},
+    iter,
     mem::{self, MaybeUninit},
     pin::{Pin, pin},
     task::{Context, Poll, ready},
@@ -23,7 +24,7 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    BoxedStream, Link, LinkEvent, LinkOptions,
+    BoxedStream, EventSink, Link, LinkEvent, LinkOptions,
     error::LinkError,
     frame::{FrameDecoder, HEARTBEAT},
     handshake::Session,
@@ -95,14 +96,10 @@ impl Connection {
     }
 
     /// Runs the link from `Connected` to `Disconnected`, and returns why it ended.
-    pub async fn run(
-        mut self,
-        events: &mpsc::Sender<LinkEvent>,
-        cancellation: &CancellationToken,
-    ) -> LinkError {
+    pub async fn run(mut self, events: &EventSink, cancellation: &CancellationToken) -> LinkError {
         let link_id = self.link.get_id();
-        let connected = events.send(LinkEvent::Connected(self.link.clone()));
-        let Some(Ok(())) = cancellation.run_until_cancelled(connected).await else {
+        let connected = events.send_event(LinkEvent::Connected(self.link.clone()));
+        let Some(true) = cancellation.run_until_cancelled(connected).await else {
             return LinkError::ClosedLocally;
         };
         let Err(error) = cancellation
@@ -111,35 +108,24 @@ impl Connection {
             .unwrap_or(Err(LinkError::ClosedLocally));
         drop(self);
         // A closed channel has no receiver left to inform.
-        let _ = events.send(LinkEvent::Disconnected(link_id)).await;
+        events.send_event(LinkEvent::Disconnected(link_id)).await;
         error
     }
 
-    async fn exchange_frames(
-        &mut self,
-        events: &mpsc::Sender<LinkEvent>,
-    ) -> Result<Infallible, LinkError> {
+    async fn exchange_frames(&mut self, events: &EventSink) -> Result<Infallible, LinkError> {
         // Frames can arrive in the same read as the hello.
         self.decode_plaintext()?;
         loop {
-            while let Some(frame) = self.decoder.pop_frame() {
-                // Credit bounds the bulk frames, and waiting here would delay the frames after them.
-                let charged_bytes = if frame.is_bulk { 0 } else { frame.bytes.len() };
-                let max_queued_events = EVENT_CHANNEL_BYTES / charged_bytes.max(1);
-                let permit_count = events.max_capacity().saturating_sub(max_queued_events);
-                let mut reservation = pin!(events.reserve_many(permit_count.max(1)));
-                let mut permits = poll_fn(|context| {
-                    if let Poll::Ready(permits) = reservation.as_mut().poll(context) {
-                        return Poll::Ready(permits.map_err(|_| LinkError::ClosedLocally));
-                    }
-                    // Reads are paused by this end, so the peer is not idle.
-                    self.has_received_since_tick = true;
-                    self.drive_output(context)?;
-                    Poll::Pending
-                })
-                .await?;
-                let permit = permits.next().expect("at least one permit was reserved");
-                permit.send(LinkEvent::Frame(self.link.get_id(), frame.bytes));
+            match events {
+                EventSink::Channel(sender) => self.send_frames(sender).await?,
+                EventSink::Handler(handler) => {
+                    // What the handler sends on this link is written below, without a wake-up.
+                    self.link.clear_waker();
+                    let frames = iter::from_fn(|| self.decoder.pop_frame());
+                    handler(
+                        &mut frames.map(|frame| LinkEvent::Frame(self.link.get_id(), frame.bytes)),
+                    );
+                }
             }
             poll_fn(|context| {
                 self.drive_output(context)?;
@@ -147,6 +133,29 @@ impl Connection {
             })
             .await?;
         }
+    }
+
+    async fn send_frames(&mut self, events: &mpsc::Sender<LinkEvent>) -> Result<(), LinkError> {
+        while let Some(frame) = self.decoder.pop_frame() {
+            // Credit bounds the bulk frames, and waiting here would delay the frames after them.
+            let charged_bytes = if frame.is_bulk { 0 } else { frame.bytes.len() };
+            let max_queued_events = EVENT_CHANNEL_BYTES / charged_bytes.max(1);
+            let permit_count = events.max_capacity().saturating_sub(max_queued_events);
+            let mut reservation = pin!(events.reserve_many(permit_count.max(1)));
+            let mut permits = poll_fn(|context| {
+                if let Poll::Ready(permits) = reservation.as_mut().poll(context) {
+                    return Poll::Ready(permits.map_err(|_| LinkError::ClosedLocally));
+                }
+                // Reads are paused by this end, so the peer is not idle.
+                self.has_received_since_tick = true;
+                self.drive_output(context)?;
+                Poll::Pending
+            })
+            .await?;
+            let permit = permits.next().expect("at least one permit was reserved");
+            permit.send(LinkEvent::Frame(self.link.get_id(), frame.bytes));
+        }
+        Ok(())
     }
 
     /// Handles the timer and writes as much as the stream accepts.

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use tokio::{sync::mpsc, time::Instant};
+use tokio::time::Instant;
 
 use crate::{
-    Connector, Identity, LinkEvent, LinkOptions, PeerKey, TaskGuard, connection::Connection,
+    Connector, EventSink, Identity, LinkOptions, PeerKey, TaskGuard, connection::Connection,
     handshake,
 };
 
@@ -17,8 +17,9 @@ pub fn spawn_dialer(
     peer_key: PeerKey,
     options: LinkOptions,
     connector: Arc<dyn Connector>,
-    events: mpsc::Sender<LinkEvent>,
+    events: impl Into<EventSink>,
 ) -> TaskGuard {
+    let events = events.into();
     let config = identity.build_client_config(peer_key);
     TaskGuard::spawn(|cancellation| async move {
         let mut backoff = options.min_reconnect_backoff;

@@ -10,6 +10,7 @@
 mod connection;
 mod dialer;
 mod error;
+mod event_sink;
 mod frame;
 mod handshake;
 mod link;
@@ -25,6 +26,7 @@ mod tests;
 mod tls;
 
 pub use dialer::spawn_dialer;
+pub use event_sink::{EventHandler, EventSink};
 #[cfg(feature = "fuzzing")]
 pub use frame::split_frames;
 pub use link::{Link, LinkEvent, LinkId, LinkVersion, SendError};

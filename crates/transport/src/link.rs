@@ -234,6 +234,10 @@ impl Link {
         !self.is_closed()
     }
 
+    pub(crate) fn clear_waker(&self) {
+        self.0.connection_waker.take();
+    }
+
     pub(crate) fn fill_batch(&self, batch: &mut Vec<u8>, batch_bytes: usize) {
         let mut queue = self.lock_queue();
         let returned_bytes = self.0.returned_bytes.swap(0, Ordering::AcqRel);

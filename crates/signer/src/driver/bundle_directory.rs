@@ -16,12 +16,11 @@ const MAX_QUEUED_BYTES: usize = 64 << 20;
 pub(super) struct BundleDirectory {
     operations: mpsc::UnboundedSender<(BundleOperation, OwnedSemaphorePermit)>,
     free_bytes: Arc<Semaphore>,
-    pub loaded_bundles: mpsc::Receiver<Evidence>,
 }
 
 impl BundleDirectory {
     /// Also returns the evidence ids of the stored bundles.
-    pub fn open(data_dir: &Path) -> (Self, BTreeSet<Hash>) {
+    pub fn open(data_dir: &Path, bundle_sender: mpsc::Sender<Evidence>) -> (Self, BTreeSet<Hash>) {
         let directory: Arc<Path> = data_dir.join("bundles").into();
         // The first bundle creates the directory, and reports any error in it.
         let evidence_ids = (directory.read_dir().into_iter().flatten().flatten())
@@ -35,7 +34,6 @@ impl BundleDirectory {
             })
             .collect();
         let (operations, mut receiver) = mpsc::unbounded_channel();
-        let (bundle_sender, loaded_bundles) = mpsc::channel(1);
         tokio::spawn(async move {
             while let Some((operation, _permit)) = receiver.recv().await {
                 let directory = directory.clone();
@@ -57,7 +55,6 @@ impl BundleDirectory {
             Self {
                 operations,
                 free_bytes,
-                loaded_bundles,
             },
             evidence_ids,
         )

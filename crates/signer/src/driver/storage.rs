@@ -6,6 +6,7 @@ use std::{
     io, mem,
     path::{Path, PathBuf},
     sync::{Arc, Condvar, Mutex, MutexGuard},
+    task::Waker,
     thread,
     time::{Duration, Instant},
 };
@@ -14,7 +15,6 @@ use frostproof_node::get_unix_ms;
 use frostproof_protocol::PublicKey;
 use frostproof_provision::files::{Access, replace_file};
 use prometheus_client::metrics::counter::Counter;
-use tokio::sync::Notify;
 
 use crate::audit::{AUDIT_DIRECTORY, LogWriter, Record};
 
@@ -46,6 +46,7 @@ struct State {
     /// `None` while the thread is idle.
     busy_since: Option<Instant>,
     synced_batch_number: u64,
+    waker: Option<Waker>,
     has_failed: bool,
     is_stopping: bool,
     has_stopped: bool,
@@ -55,12 +56,16 @@ struct State {
 struct Shared {
     state: Mutex<State>,
     changed: Condvar,
-    write_ended: Notify,
 }
 
 impl Shared {
     fn lock_state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("storage lock is poisoned")
+    }
+
+    fn wake_signer(&self) {
+        let waker = self.lock_state().waker.take();
+        waker.into_iter().for_each(Waker::wake);
     }
 
     fn update_state(&self, update: impl FnOnce(&mut State)) {
@@ -98,10 +103,13 @@ impl Storage {
             && (state.busy_since).is_none_or(|since| now < since + STALL_TIMEOUT)
     }
 
-    /// Waits until a write has succeeded or failed, and returns the last durable batch. Cancel safe.
-    pub async fn wait_for_sync(&self) -> u64 {
-        self.0.write_ended.notified().await;
-        self.0.lock_state().synced_batch_number
+    /// Returns the last durable batch. If a later one is queued, the end of its write wakes `waker`.
+    pub fn poll_synced_batch_number(&self, waker: &Waker) -> u64 {
+        let mut state = self.0.lock_state();
+        if state.synced_batch_number < state.queued.number {
+            state.waker = Some(waker.clone());
+        }
+        state.synced_batch_number
     }
 
     pub fn append_records(&self, batch_number: u64, records: Vec<Record>) {
@@ -155,7 +163,7 @@ impl Worker {
                 Ok(()) => {}
                 Err(error) => {
                     self.errors.inc();
-                    shared.write_ended.notify_one();
+                    shared.wake_signer();
                     if !had_failed {
                         tracing::error!(data_dir = %self.data_dir.display(), %error, "cannot write the audit log; declining all rounds");
                     }
@@ -198,7 +206,7 @@ impl Worker {
         writer.append_records(&batch.records)?;
         batch.records = Vec::new();
         self.shared.lock_state().synced_batch_number = batch.number;
-        self.shared.write_ended.notify_one();
+        self.shared.wake_signer();
         writer.reserve_space(get_unix_ms())?;
         while let Some((file_name, json)) = batch.evidence_files.last() {
             save_evidence_file(&self.data_dir.join(EVIDENCE_DIRECTORY), file_name, json)?;

@@ -1,0 +1,273 @@
+//! Runs the state machine in the task that has an input for it, so that a round crosses no channel.
+//!
+//! All tasks share one thread, so the lock is never contended. One task of its own serves the timer,
+//! the audit log's syncs and any backlog.
+
+use std::{
+    future::poll_fn,
+    pin::{Pin, pin},
+    sync::{Arc, Mutex, MutexGuard, Weak},
+    task::{Context, Poll, Waker},
+    time::Duration,
+};
+
+use frostproof_distribution::Subscriber;
+use frostproof_node::{EncodedMessage, LinkTable, PeerEvent, VmGeneration};
+use frostproof_protocol::{Manifest, PublicKey, wire::decode_message};
+use frostproof_transport::{EventSink, LinkEvent};
+use tokio::{
+    task::{JoinSet, coop::unconstrained},
+    time::Sleep,
+};
+
+use super::{
+    bundle_directory::BundleDirectory, clock::Clock, policy_hook::HookRunner, storage::Storage,
+};
+use crate::{Incoming, Keyring, Metrics, Outgoing, Output, Policy, Signer, Time};
+
+/// One slice verifies what has arrived, and the next signs it while the disk syncs.
+const SLICES_PER_POLL: usize = 2;
+
+/// What the state machine's outputs act on.
+pub(super) struct Environment {
+    pub manifest: Arc<Manifest>,
+    pub metrics: Metrics,
+    pub subscriber: Arc<Subscriber>,
+    pub bundles: BundleDirectory,
+    pub storage: Storage,
+    pub vm_generation: VmGeneration,
+    pub hook_runner: Option<Arc<HookRunner>>,
+}
+
+#[derive(Clone)]
+pub(super) struct EventLoop(Arc<Mutex<State>>);
+
+struct State {
+    this: Weak<Mutex<Self>>,
+    signer: Signer,
+    environment: Environment,
+    clock: Clock,
+    links: LinkTable,
+    hook_queries: JoinSet<()>,
+    synced_batch_number: u64,
+    /// Wakes [`EventLoop::run`].
+    waker: Waker,
+    timer: Pin<Box<Sleep>>,
+    /// Inputs then only queue their work, so that all links are read between slices.
+    has_backlog: bool,
+}
+
+impl EventLoop {
+    pub fn new(signer: Signer, environment: Environment) -> Self {
+        Self(Arc::new_cyclic(|this| {
+            Mutex::new(State {
+                this: this.clone(),
+                signer,
+                environment,
+                clock: Clock::start(),
+                links: LinkTable::default(),
+                hook_queries: JoinSet::new(),
+                synced_batch_number: 0,
+                waker: Waker::noop().clone(),
+                timer: Box::pin(tokio::time::sleep(Duration::MAX)),
+                has_backlog: true,
+            })
+        }))
+    }
+
+    pub async fn run(self) {
+        loop {
+            poll_fn(|context| self.lock_state().poll_backlog(context)).await;
+            // The links write the replies of these slices before the next ones start.
+            tokio::task::yield_now().await;
+        }
+    }
+
+    pub fn create_event_sink(&self) -> EventSink {
+        let event_loop = self.clone();
+        EventSink::Handler(Arc::new(move |events| {
+            event_loop
+                .update_state(|state, now| events.for_each(|event| state.handle_event(now, event)));
+        }))
+    }
+
+    pub fn update_signer(&self, update: impl FnOnce(&mut Signer, Time)) {
+        self.update_state(|state, now| update(&mut state.signer, now));
+    }
+
+    pub fn apply_reload(&self, keyring: Keyring, policy: Policy) {
+        self.update_state(|state, now| {
+            state.environment.manifest = keyring.manifest.clone();
+            state.environment.hook_runner = policy.hook.clone().map(HookRunner::new);
+            // The state machine queries the new hook for the rounds that were waiting.
+            state.hook_queries = JoinSet::new();
+            state.signer.handle_reload(now, keyring, policy);
+        });
+    }
+
+    fn update_state(&self, update: impl FnOnce(&mut State, Time)) {
+        let mut state = self.lock_state();
+        let now = state.poll_environment();
+        update(&mut state, now);
+        state.perform_outputs();
+        if !state.has_backlog {
+            state.run_slices(now);
+            if state.has_backlog {
+                state.waker.wake_by_ref();
+            }
+        }
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().expect("the state machine has not panicked")
+    }
+}
+
+impl State {
+    /// Is ready while work is due.
+    fn poll_backlog(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        self.waker.clone_from(context.waker());
+        let now = self.poll_environment();
+        self.run_slices(now);
+        match self.has_backlog {
+            true => Poll::Ready(()),
+            false => Poll::Pending,
+        }
+    }
+
+    fn run_slices(&mut self, mut now: Time) {
+        let is_due =
+            |deadline: Option<Duration>, now: Time| deadline.is_some_and(|at| at <= now.monotonic);
+        for _ in 0..SLICES_PER_POLL {
+            if !is_due(self.signer.get_next_timeout(), now) {
+                break;
+            }
+            self.signer.handle_timeout(now);
+            self.perform_outputs();
+            now = self.clock.get_time();
+        }
+        let batch_number = self
+            .environment
+            .storage
+            .poll_synced_batch_number(&self.waker);
+        if batch_number != self.synced_batch_number {
+            self.synced_batch_number = batch_number;
+            self.signer.handle_audit_log_synced(now, batch_number);
+            self.perform_outputs();
+        }
+        let deadline = self.signer.get_next_timeout();
+        self.has_backlog = is_due(deadline, now);
+        // A timer that fires early costs one empty poll, which is cheaper than a reset per input.
+        if let Some(deadline) = deadline.map(|at| self.clock.get_instant(at).into())
+            && !self.has_backlog
+            && (self.timer.is_elapsed() || deadline < self.timer.deadline())
+        {
+            self.timer.as_mut().reset(deadline);
+            // Without `unconstrained`, a task that has used up its budget would register no waker.
+            let timer = pin!(unconstrained(self.timer.as_mut()));
+            self.has_backlog = timer.poll(&mut Context::from_waker(&self.waker)).is_ready();
+        }
+    }
+
+    /// Returns the time, and updates the state of the audit log. Call it before a share can be made.
+    fn poll_environment(&mut self) -> Time {
+        self.environment.vm_generation.restart_if_changed();
+        let now = self.clock.get_time();
+        let is_available = self
+            .environment
+            .storage
+            .is_available(self.clock.get_instant(now.monotonic));
+        self.signer.set_audit_log_available(is_available);
+        now
+    }
+
+    fn handle_event(&mut self, now: Time, event: LinkEvent) {
+        let Some(event) = self.environment.subscriber.filter_event(event) else {
+            return;
+        };
+        self.links.push_event(event);
+        while let Some(event) = self.links.poll_event() {
+            match event {
+                PeerEvent::Connected(peer) => self.signer.handle_connect(now, peer),
+                PeerEvent::Disconnected(peer) => self.signer.handle_disconnect(now, peer),
+                PeerEvent::Frame(peer, frame) => self.handle_frame(now, peer, &frame),
+            }
+            self.perform_outputs();
+        }
+    }
+
+    fn handle_frame(&mut self, now: Time, peer: PublicKey, frame: &[u8]) {
+        let message = match self.environment.manifest.get_coordinator(&peer) {
+            Some(_) => decode_message(frame).map(Incoming::Coordinator),
+            None => decode_message(frame).map(Incoming::Gateway),
+        };
+        match message {
+            Ok(message) => self.signer.handle_message(now, peer, message),
+            Err(error) => {
+                tracing::warn!(%peer, %error, "closing a link after a malformed frame");
+                self.environment.metrics.malformed_messages.inc();
+                self.links.close_link(&peer);
+            }
+        }
+    }
+
+    fn perform_outputs(&mut self) {
+        while let Some(output) = self.signer.poll_output() {
+            match output {
+                Output::Send { peer, message } => {
+                    // P5: a restored copy holds nonces that the original may have used.
+                    self.environment.vm_generation.restart_if_changed();
+                    match message {
+                        Outgoing::Coordinator(message) => self
+                            .links
+                            .send_message(&peer, &EncodedMessage::new(message)),
+                        Outgoing::Gateway(message) => self
+                            .links
+                            .send_message(&peer, &EncodedMessage::new(message)),
+                    }
+                }
+                Output::AppendAuditLog {
+                    batch_number,
+                    records,
+                } => self
+                    .environment
+                    .storage
+                    .append_records(batch_number, records),
+                Output::SaveEvidence { file_name, json } => {
+                    self.environment.storage.save_evidence(file_name, json);
+                }
+                Output::Bundle(operation) => self.environment.bundles.queue_operation(operation),
+                Output::Verify(job) => {
+                    let event_loop = self.get_event_loop();
+                    tokio::spawn(async move {
+                        // The job is cancelled only when the runtime shuts down.
+                        if let Ok(result) = tokio::task::spawn_blocking(|| job.run()).await {
+                            event_loop.update_signer(|signer, now| {
+                                signer.handle_verification(now, result)
+                            });
+                        }
+                    });
+                }
+                Output::QueryPolicyHook { query_id, query } => {
+                    let runner = self
+                        .environment
+                        .hook_runner
+                        .clone()
+                        .expect("the policy has a hook");
+                    let event_loop = self.get_event_loop();
+                    while self.hook_queries.try_join_next().is_some() {}
+                    self.hook_queries.spawn(async move {
+                        let verdict = runner.get_verdict(&query).await;
+                        event_loop.update_signer(|signer, now| {
+                            signer.handle_policy_verdict(now, query_id, verdict)
+                        });
+                    });
+                }
+            }
+        }
+    }
+
+    fn get_event_loop(&self) -> EventLoop {
+        EventLoop(self.this.upgrade().expect("the caller holds the state"))
+    }
+}
