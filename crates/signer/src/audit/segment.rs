@@ -1,7 +1,8 @@
 //! The bytes of one segment file: lines of `{"hash":"HEX","record":JSON}`, then padding.
 
 use std::{
-    fs, io,
+    fs,
+    io::{self, Write},
     path::{Path, PathBuf},
 };
 
@@ -47,7 +48,9 @@ fn compute_chain_hash(previous_hash: &Hash, record_json: &str) -> Hash {
 pub(super) fn encode_line(previous_hash: &Hash, record: &Record, output: &mut Vec<u8>) -> Hash {
     let json = serde_json::to_string(record).expect("a record has only string keys");
     let hash = compute_chain_hash(previous_hash, &json);
-    output.extend_from_slice(format!("{LINE_PREFIX}{hash}{RECORD_PREFIX}{json}}}\n").as_bytes());
+    output.reserve(json.len() + 128);
+    writeln!(output, "{LINE_PREFIX}{hash}{RECORD_PREFIX}{json}}}")
+        .expect("a vector accepts any write");
     hash
 }
 

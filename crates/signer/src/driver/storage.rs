@@ -154,7 +154,7 @@ impl Worker {
     fn run(mut self) {
         let shared = self.shared.clone();
         let mut batch = Batch::default();
-        let mut is_stopping = false;
+        let (mut is_starting, mut is_stopping) = (true, false);
         loop {
             let result = self.write_batch(&mut batch);
             let had_failed = mem::replace(&mut shared.lock_state().has_failed, result.is_err());
@@ -169,10 +169,13 @@ impl Worker {
                     }
                 }
             }
-            shared.update_state(|state| {
-                state.busy_since = None;
-                state.has_stopped = is_stopping;
-            });
+            let mut state = shared.lock_state();
+            (state.busy_since, state.has_stopped) = (None, is_stopping);
+            drop(state);
+            // Only `start` and `stop` wait for this thread, and a notification is a system call.
+            if mem::take(&mut is_starting) || is_stopping {
+                shared.changed.notify_all();
+            }
             if is_stopping {
                 return;
             }

@@ -47,6 +47,8 @@ impl fmt::Debug for VerificationJob {
 /// Admitted requests before their verification. The requests of one message stay together.
 #[derive(Default)]
 pub(super) struct RequestQueue {
+    /// Set only while `queue` is empty. Most requests arrive alone, and need none of its bookkeeping.
+    first: Option<(Owner, Vec<SignRequest>)>,
     queue: OwnerQueue<Vec<SignRequest>>,
     is_job_running: bool,
     /// Unset if the link that started the job has ended.
@@ -62,7 +64,15 @@ fn compute_total_cost(requests: &[SignRequest]) -> Cost {
 impl RequestQueue {
     pub fn push_requests(&mut self, owner: Owner, requests: Vec<SignRequest>) {
         let cost = compute_total_cost(&requests);
-        self.queue.push_item(owner, requests, cost);
+        if self.first.is_none() && self.queue.is_empty() && cost <= SLICE_COST {
+            self.first = Some((owner, requests));
+        } else {
+            if let Some((owner, requests)) = self.first.take() {
+                let cost = compute_total_cost(&requests);
+                self.queue.push_item(owner, requests, cost);
+            }
+            self.queue.push_item(owner, requests, cost);
+        }
         self.is_blocked = false;
     }
 
@@ -72,15 +82,20 @@ impl RequestQueue {
     }
 
     pub fn remove_coordinator(&mut self, coordinator: &PublicKey) {
+        self.first
+            .take_if(|(owner, _)| owner.coordinator == *coordinator);
         self.queue.remove_coordinator(coordinator);
         self.job_coordinator.take_if(|other| other == coordinator);
     }
 
     fn is_ready(&self) -> bool {
-        !self.queue.is_empty() && !self.is_blocked
+        self.first.is_some() || !self.queue.is_empty() && !self.is_blocked
     }
 
     fn pop_requests(&mut self) -> Option<(Owner, Vec<SignRequest>)> {
+        if self.first.is_some() || self.queue.is_empty() {
+            return self.first.take();
+        }
         let item = self.queue.pop_item(|_, requests| {
             !self.is_job_running || compute_total_cost(requests) <= SLICE_COST
         });
