@@ -337,7 +337,8 @@ impl Signer {
             }
         }
         for link in self.links.values_mut() {
-            link.pool.expire_nonces(now.monotonic, &self.nonce_source);
+            link.pool
+                .handle_deadlines(now.monotonic, &self.nonce_source);
         }
     }
 

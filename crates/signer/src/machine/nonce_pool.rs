@@ -18,6 +18,11 @@ use crate::Limits;
 const RESERVE_SIZE: usize = 8;
 /// Bounds the time for which one request for commitments delays queued rounds.
 const MAX_OFFER_SIZE: usize = 64;
+/// A new link gets this many commitments at once, which is enough for all but a burst.
+const FIRST_OFFER_SIZE: usize = 16;
+/// The rest of its pool follows after a random part of this time. All signers connect to a restarted
+/// coordinator together, and their offers would delay its handshakes and its first rounds.
+const MAX_FILL_DELAY: Duration = Duration::from_secs(5);
 /// Rounds that are in flight when a pool is replaced can use the old nonces for this long.
 const GRACE_PERIOD: Duration = Duration::from_secs(10);
 
@@ -77,6 +82,8 @@ pub(super) struct NoncePool {
     pending_count: usize,
     /// Replacements that wait for the end of a burst.
     deferred_count: usize,
+    /// When a new link gets the rest of its pool.
+    fill_at: Option<Duration>,
     offer_count: u64,
     must_replace_pool: bool,
     has_offered: bool,
@@ -86,7 +93,7 @@ pub(super) struct NoncePool {
 impl NoncePool {
     pub fn new(limits: &Limits) -> Self {
         Self {
-            pending_count: limits.initial_pool_size.get().into(),
+            pending_count: FIRST_OFFER_SIZE.min(limits.initial_pool_size.get().into()),
             ..Self::default()
         }
     }
@@ -104,7 +111,10 @@ impl NoncePool {
     }
 
     pub fn get_deadline(&self) -> Option<Duration> {
-        (self.expiry_check_at.into_iter().chain(self.grace_ends_at)).min()
+        [self.expiry_check_at, self.grace_ends_at, self.fill_at]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     pub fn request_commitments(&mut self, count: usize) {
@@ -132,7 +142,10 @@ impl NoncePool {
         self.pending_count += mem::take(&mut self.deferred_count);
         let count = self.pending_count.min(MAX_OFFER_SIZE);
         self.pending_count -= count;
-        self.has_offered = true;
+        if !mem::replace(&mut self.has_offered, true) && source.initial_pool_size > FIRST_OFFER_SIZE
+        {
+            self.fill_at = Some(now + MAX_FILL_DELAY.mul_f64(source.rng.random_range(0.2..1.0)));
+        }
         let nonces = self.generate_nonces(now, count, source);
         SignerToCoordinator::Commitments {
             commitments: nonces.into_iter().map(|item| self.offer(item)).collect(),
@@ -185,9 +198,13 @@ impl NoncePool {
         }
     }
 
-    /// Replaces the pool once its oldest nonce expires. A busy pool consumes its nonces earlier, so
+    /// Fills a new pool, and replaces one once its oldest nonce expires. A busy pool consumes its nonces earlier, so
     /// this also shrinks a pool that a burst has grown.
-    pub fn expire_nonces(&mut self, now: Duration, source: &NonceSource) {
+    pub fn handle_deadlines(&mut self, now: Duration, source: &NonceSource) {
+        if self.fill_at.take_if(|at| *at <= now).is_some() {
+            let pool_size = self.offered.len() + self.pending_count + self.deferred_count;
+            self.pending_count += source.initial_pool_size.saturating_sub(pool_size);
+        }
         if self.expiry_check_at.is_some_and(|at| at <= now) {
             let nonces = self.offered.values().chain(&self.reserve);
             self.expiry_check_at = nonces.map(|entry| entry.expires_at).min();

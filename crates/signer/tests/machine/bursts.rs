@@ -95,3 +95,13 @@ fn burst_uses_the_standing_pool_and_its_replacements_follow_the_replies() {
     );
     assert_eq!(BTreeSet::from_iter(harness.get_pool(0)).len(), 128);
 }
+
+#[test]
+fn new_link_gets_a_small_offer_at_once_and_the_standing_pool_later() {
+    let mut harness = start_with_policy("");
+    harness.reconnect_coordinator(0);
+    for (delay_ms, expected_size) in [(999, 16), (4001, 128)] {
+        harness.advance_time(std::time::Duration::from_millis(delay_ms));
+        assert_eq!(harness.get_pool(0).len(), expected_size);
+    }
+}

@@ -38,12 +38,15 @@ fn start_signer() -> Harness {
     Harness::start(create_peers(2), options)
 }
 
+/// Its standing pools are full.
 fn start_with_policy(policy: &str) -> Harness {
     let options = SignerOptions {
         policy: toml::from_str(policy).unwrap(),
         ..SignerOptions::default()
     };
-    Harness::start(create_peers(2), options)
+    let mut harness = Harness::start(create_peers(2), options);
+    harness.advance_time(std::time::Duration::from_secs(5));
+    harness
 }
 
 /// Sends a valid request for `file_name` from the coordinator with `coordinator_index`.

@@ -101,6 +101,9 @@ async fn measure_cost_per_round() {
         let cluster = clusters.push_mut(Cluster::create("limits.initial_pool_size = 128"));
         cluster.program = program;
         cluster.start_signer().await;
+        while cluster.pool.len() < 128 {
+            cluster.receive_message().await;
+        }
     }
     measure_rounds(&mut clusters, 1, 500, Duration::from_millis(25)).await;
     measure_rounds(&mut clusters, 128, 30, Duration::ZERO).await;

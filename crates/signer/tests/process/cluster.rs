@@ -19,7 +19,6 @@ use frostproof_protocol::{
 };
 use frostproof_provision::{save_key_shares, save_manifest, save_signing_key};
 use frostproof_signer::{
-    Limits,
     audit::{AUDIT_DIRECTORY, read_log},
     fixture::{Peers, create_statement},
 };
@@ -70,10 +69,25 @@ impl Listener {
         }
     }
 
-    /// Fails if a frame precedes the end of the link.
-    pub async fn expect_disconnect(&mut self) {
-        let event = wait_for(self.events.recv()).await.unwrap();
-        assert!(matches!(event, LinkEvent::Disconnected(_)), "{event:?}");
+    /// Waits for the end of the link and for its successor, in either order. Fails on any message
+    /// but commitments.
+    pub async fn expect_reconnect(&mut self) {
+        let mut link_event_count = 0;
+        while link_event_count < 2 {
+            match wait_for(self.events.recv()).await.unwrap() {
+                LinkEvent::Frame(_, frame) => {
+                    let message = decode_message(&frame).unwrap();
+                    assert!(
+                        matches!(message, SignerToCoordinator::Commitments { .. }),
+                        "{message:?}"
+                    );
+                    continue;
+                }
+                LinkEvent::Connected(link) => self.link = Some(link),
+                LinkEvent::Disconnected(_) => {}
+            }
+            link_event_count += 1;
+        }
     }
 
     pub fn send_frame(&self, frame: impl Into<Vec<u8>>) {
@@ -194,25 +208,23 @@ impl Cluster {
 
     pub async fn start_signer(&mut self) {
         self.spawn_signer();
-        self.accept_signer().await;
+        self.announce_leader().await;
+        self.accept_pool().await;
     }
 
-    pub async fn accept_signer(&mut self) {
+    pub async fn announce_leader(&mut self) {
         self.gateway.accept_link().await;
         self.gateway
             .send_frame(encode_message(&GatewayToSigner::Leader {
                 term: 1,
                 evidence_ids: Vec::new(),
             }));
-        self.accept_pool().await;
     }
 
     pub async fn accept_pool(&mut self) {
         self.coordinator.accept_link().await;
         self.pool.clear();
-        while self.pool.len() < Limits::default().initial_pool_size.get().into() {
-            assert_eq!(self.receive_message().await, None);
-        }
+        assert_eq!(self.receive_message().await, None);
     }
 
     pub fn get_pid(&self) -> Pid {
@@ -270,7 +282,15 @@ impl Cluster {
     pub async fn request_share(&mut self, group_index: usize, file_name: &str) -> RoundOutcome {
         let request = self.create_request(group_index, file_name);
         self.send_request(request);
-        self.receive_message().await.unwrap()
+        self.receive_outcome().await
+    }
+
+    pub async fn receive_outcome(&mut self) -> RoundOutcome {
+        loop {
+            if let Some(outcome) = self.receive_message().await {
+                return outcome;
+            }
+        }
     }
 
     /// Verifies the audit log, and returns the names in its statements.

@@ -89,13 +89,12 @@ async fn withholds_the_share_of_a_round_that_spans_a_restore() {
     write_vm_generation(&device, 2);
     fs::write(resumed, "").unwrap();
 
-    cluster.coordinator.expect_disconnect().await;
-    cluster.accept_signer().await;
+    cluster.coordinator.expect_reconnect().await;
+    cluster.pool.clear();
+    cluster.announce_leader().await;
+    assert_eq!(cluster.receive_message().await, None);
     cluster.send_request(request);
-    assert_eq!(
-        cluster.receive_message().await,
-        Some(Decline(UnknownCommitment))
-    );
+    assert_eq!(cluster.receive_outcome().await, Decline(UnknownCommitment));
     assert!(matches!(cluster.request_share(0, "a").await, Share(_)));
 }
 
@@ -107,10 +106,7 @@ async fn restarts_after_sigkill_and_declines_old_commitments() {
     cluster.wait_for_exit().await;
     cluster.start_signer().await;
     cluster.send_request(request);
-    assert_eq!(
-        cluster.receive_message().await,
-        Some(Decline(UnknownCommitment))
-    );
+    assert_eq!(cluster.receive_outcome().await, Decline(UnknownCommitment));
     assert!(matches!(cluster.request_share(0, "a").await, Share(_)));
 }
 
@@ -121,10 +117,7 @@ async fn reconnects_with_a_new_pool_after_a_malformed_frame() {
     cluster.coordinator.send_frame([0xff; 9]);
     cluster.accept_pool().await;
     cluster.send_request(request);
-    assert_eq!(
-        cluster.receive_message().await,
-        Some(Decline(UnknownCommitment))
-    );
+    assert_eq!(cluster.receive_outcome().await, Decline(UnknownCommitment));
 }
 
 #[tokio::test]
@@ -303,8 +296,8 @@ async fn declines_on_a_blocked_disk_and_still_observes() {
     let case = cluster.peers.create_case(&request, 3).unwrap();
     cluster.send_request(request);
     assert_eq!(
-        cluster.receive_message().await,
-        Some(Decline(AuditLogUnavailable))
+        cluster.receive_outcome().await,
+        Decline(AuditLogUnavailable)
     );
 
     cluster
