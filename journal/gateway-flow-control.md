@@ -42,3 +42,28 @@ State machine tests with two modelled coordinators at 80 ms, in virtual time (`c
 Open cases were pushed into each signer's send queue, all of them at each reconnect, and a full queue closes the link. Credits in the state
 machine would have covered cases, which signers answer, but not bundles, which released signers never acknowledge. So the state machine now names
 a stored document, and a task per signer loads and sends one whenever the link has drained. That also took the last disk read off the leader's thread.
+
+## The search for isolation faults
+
+`simulate --isolation` gives one group a random burst, faulty members and a faulty coordinator, and compares the p99 of three other groups with the same members before and after.
+
+| state | seeds that raise it by over half | worst p99, from 86 ms |
+| --- | --- | --- |
+| this dispatcher, with the coordinator of 61f9eda | 14 of 48 | not signed |
+| with the rebuilt coordinator | 6 of 48 | 193 ms |
+| with the three changes below, which were not measured apart | 0 of 60 | |
+
+- A group's share grew with the coordinators' credit and their number, so a release had 3,000 requests in flight. It now has 1,024 at most.
+- The rule "no hedge behind a backlog" was not enough. When signers are the bottleneck, requests are late long before the credit is used up, and no backlog forms at the leader.
+  The hedged requests are now bounded in number, and shared like the credit.
+- The model charged half of a round's CPU time on arrival, in arrival order, which real signers avoid by taking turns. It now charges the reply.
+
+With the real state machines, 10 of 15 and six coordinators:
+
+| case | 61f9eda, on real clusters | now, simulated |
+| --- | --- | --- |
+| 8,000 pending, six members decline | 1,000 useless shares a second at each member | 4,299 attempts in the first 5 s with the warm-up's, then 7 a second |
+| members limited to 600 statements a minute | 2 signatures a second | 10.0 a second over a minute |
+| 12,000 expired | refused up to 491 s late | within 10 s |
+
+The dispatcher and the circuit breaker have 23 named constants and no token bucket, against 26 and one. That is far from the third that we aimed for.

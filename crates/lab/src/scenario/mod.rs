@@ -39,6 +39,7 @@ pub const NAMED_SCENARIOS: &[(&str, &str)] = include_scenarios![
     "intermittent-members",
     "hub-cheater",
     "hub-forger",
+    "many-cheaters",
     "mixed-cheaters",
     "false-accusers",
     "equivocation-flood",

@@ -98,6 +98,24 @@ async fn leader_is_cut_off_from_the_coordinators() {
     cluster.run_and_check(partition_leader).await;
 }
 
+/// The leader still hears one coordinator, which cannot sign.
+#[tokio::test(flavor = "multi_thread")]
+async fn leader_and_one_coordinator_are_cut_off_from_the_signers() {
+    let cluster = FaultCluster::start().await;
+    let partition_pair = async {
+        let leader = cluster.wait_for_leader().await?;
+        cluster.network.block_traffic(move |sender, receiver| {
+            let is_inside = |name: &str| name == leader || name == "coordinator-0";
+            let is_outside = |name: &str| !is_inside(name) && !is_gateway(name);
+            is_inside(sender) && is_outside(receiver) || is_outside(sender) && is_inside(receiver)
+        });
+        cluster.expect_progress().await?;
+        cluster.network.heal_partition();
+        Ok(())
+    };
+    cluster.run_and_check(partition_pair).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn coordinator_is_cut_off_from_gateways_or_signers() {
     let cluster = FaultCluster::start().await;
