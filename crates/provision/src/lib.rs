@@ -24,7 +24,7 @@ pub use enrollment::{
     sign_enrollment,
 };
 pub use error::{Error, Result, summarize_names};
-pub use extract::{Extractor, extract_manifest};
+pub use extract::{Extractor, extract_manifest, reduce_to_extract};
 pub use import::{ImportedPackage, PublicShare, PublicShares, import_key_packages};
 pub use key_files::{
     SecretShare, load_key_shares, load_signing_key, save_key_shares, save_signing_key,

@@ -21,6 +21,7 @@ use frostproof_node::{
 use frostproof_protocol::{Manifest, PublicKey, get_public_key, wire::MAX_FRAME_BYTES};
 use frostproof_provision::{
     ManifestUpdate, approvals::Approvals, load_key_shares, load_node_manifest, load_signing_key,
+    reduce_to_extract,
 };
 use frostproof_transport::{Identity, LinkOptions};
 use tokio::sync::{mpsc, watch};
@@ -183,7 +184,14 @@ fn load_update(
         Some(path) => Config::load(path)?.policy,
         None => config.policy.clone(),
     };
-    let keyring = load_keyring(config, &policy, Some(update))?;
+    let mut update = update.clone();
+    // The operator may have installed the whole manifest.
+    if update.delivered.is_some()
+        && let Some(extract) = reduce_to_extract(&update.current, signer_key)
+    {
+        update.current = Arc::new(extract);
+    }
+    let keyring = load_keyring(config, &policy, Some(&update))?;
     anyhow::ensure!(
         get_public_key(&keyring.operator_key) == *signer_key,
         "key_file holds another operator key, which needs a restart"

@@ -12,7 +12,7 @@ use frostproof_provision::{
     files::{Access, create_file},
     load_key_shares, load_manifest, load_signing_key,
     publication::{RegistryKeys, SignedManifest},
-    read_manifest, save_manifest, validate_manifest,
+    read_manifest, reduce_to_extract, save_manifest, validate_manifest,
 };
 
 use super::consent::Consent;
@@ -118,14 +118,15 @@ impl Arguments {
         let (manifest, _) = extract.verify(&registry_keys, Some(get_public_key(key)))?;
         validate_manifest(&manifest)?;
         if self.manifest.exists() {
-            check_manifest_update(&read_manifest(&self.manifest)?, &manifest).with_context(
-                || {
-                    format!(
-                        "the published extract cannot replace {}",
-                        self.manifest.display()
-                    )
-                },
-            )?;
+            let installed = read_manifest(&self.manifest)?;
+            let installed =
+                reduce_to_extract(&installed, &get_public_key(key)).unwrap_or(installed);
+            check_manifest_update(&installed, &manifest).with_context(|| {
+                format!(
+                    "the published extract cannot replace {}",
+                    self.manifest.display()
+                )
+            })?;
         }
         Ok(manifest)
     }

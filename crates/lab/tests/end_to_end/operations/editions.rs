@@ -3,7 +3,10 @@
 use frostproof_check::Checker;
 use frostproof_client::Error;
 use frostproof_evidence::parse_bundle_json;
-use frostproof_lab::harness::{WAIT_TIMEOUT, wait_until};
+use frostproof_lab::{
+    directory::Topology,
+    harness::{WAIT_TIMEOUT, wait_until},
+};
 use frostproof_node::get_unix_ms;
 use frostproof_protocol::{Manifest, Signed, get_public_key};
 use frostproof_provision::{load_signing_key, publication::Signatures, read_manifest};
@@ -155,4 +158,25 @@ async fn uploaded_enrollments_make_evidence_checkable_and_cannot_be_retracted() 
     Checker::new(&extract)
         .check_evidence(&parse_bundle_json(&bundle).unwrap())
         .unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn signer_with_the_whole_manifest_accepts_a_delivered_extract() {
+    let topology = Topology {
+        signers: 16,
+        groups: 1,
+        ..Topology::default()
+    };
+    let cluster = TestCluster::start_with(&topology, Default::default(), json!([])).await;
+    for node in list_signers(&cluster) {
+        cluster.wipe_node(&node.name).unwrap();
+        std::fs::copy(
+            &cluster.cluster.manifest,
+            node.config.with_file_name("manifest.json"),
+        )
+        .unwrap();
+        cluster.restart_node(&node.name).unwrap();
+    }
+    publish_edition(&cluster, |_| ()).await.unwrap();
+    wait_for_serial(&cluster, 2).await.unwrap();
 }
