@@ -120,8 +120,8 @@ async fn commit_command(replica: &Replica) -> Duration {
 }
 
 /// Each client sends its next command when the previous one is answered.
-async fn measure_phase(name: &str, replica: &Replica, client_count: usize) {
-    let (start, start_cpu_time) = (Instant::now(), get_cpu_time());
+async fn run_closed_loop(replica: &Replica, client_count: usize) -> Vec<Duration> {
+    let start = Instant::now();
     let mut clients = JoinSet::new();
     for _ in 0..client_count {
         let replica = replica.clone();
@@ -133,7 +133,36 @@ async fn measure_phase(name: &str, replica: &Replica, client_count: usize) {
             latencies
         });
     }
-    let mut latencies = clients.join_all().await.concat();
+    clients.join_all().await.concat()
+}
+
+/// Sends `rate` commands per second, to the replicas in turn.
+async fn run_open_loop(replicas: &[Replica], rate: u32) -> Vec<Duration> {
+    let mut ticker = tokio::time::interval(Duration::from_secs(1) / rate);
+    let mut calls = JoinSet::new();
+    let command_count = (PHASE_DURATION * rate).as_secs() as usize;
+    for replica in replicas.iter().cycle().take(command_count) {
+        ticker.tick().await;
+        let replica = replica.clone();
+        calls.spawn(async move { commit_command(&replica).await });
+    }
+    calls.join_all().await
+}
+
+async fn measure_phase(
+    name: &str,
+    machine: &NullMachine,
+    load: impl Future<Output = Vec<Duration>>,
+) {
+    let get_index = || {
+        machine
+            .0
+            .lock()
+            .as_ref()
+            .map_or(0, |position| position.index)
+    };
+    let (start, start_cpu_time, start_index) = (Instant::now(), get_cpu_time(), get_index());
+    let mut latencies = load.await;
     let (elapsed, cpu_time, count) = (
         start.elapsed(),
         get_cpu_time() - start_cpu_time,
@@ -142,9 +171,10 @@ async fn measure_phase(name: &str, replica: &Replica, client_count: usize) {
     latencies.sort();
     let [p50, p99, p999] = [500, 990, 999].map(|per_mille| latencies[count * per_mille / 1000]);
     println!(
-        "{name}, {client_count} clients: {:.0}/s, p50 {p50:.2?}, p99 {p99:.2?}, p99.9 {p999:.2?}, CPU {:.1?} per command",
+        "{name}: {:.0}/s, p50 {p50:.2?}, p99 {p99:.2?}, p99.9 {p999:.2?}, CPU {:.1?} per command, {:.1} commands per entry",
         count as f64 / elapsed.as_secs_f64(),
         cpu_time / count as u32,
+        count as f64 / (get_index() - start_index) as f64,
     );
 }
 
@@ -181,8 +211,19 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let leader = find_leader(&replicas).await;
     let first_term = replicas[leader].watch_status().borrow().term;
     for client_count in [1, 16, 256] {
-        measure_phase("leader", &replicas[leader], client_count).await;
-        measure_phase("follower", &replicas[(leader + 1) % 3], client_count).await;
+        for (role, index) in [("leader", leader), ("follower", (leader + 1) % 3)] {
+            let load = run_closed_loop(&replicas[index], client_count);
+            measure_phase(
+                &format!("{role}, {client_count} clients"),
+                &machines[leader],
+                load,
+            )
+            .await;
+        }
+    }
+    for rate in [2000, 20_000, 50_000] {
+        let load = run_open_loop(&replicas, rate);
+        measure_phase(&format!("{rate} offered"), &machines[leader], load).await;
     }
     println!(
         "elections under load: {}",
