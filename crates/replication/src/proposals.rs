@@ -67,8 +67,11 @@ pub(crate) async fn commit_proposals(node: &Node, mut queue: mpsc::Receiver<Prop
                     large_proposals.push(commit_large_proposal(node, &large_window, proposal));
                 });
                 if let Some(deadline) = batch.last().map(|proposal| proposal.deadline) {
-                    timer.as_mut().reset(Instant::now() + commit_duration / BATCHES_PER_COMMIT);
-                    is_paused = !is_full;
+                    // While proposals arrive singly, a pause would merge too few to save anything.
+                    is_paused = !is_full && batch.len() > 1;
+                    if is_paused {
+                        timer.as_mut().reset(Instant::now() + commit_duration / BATCHES_PER_COMMIT);
+                    }
                     batches.push(commit_batch(node, batch, deadline));
                 }
             }
