@@ -216,7 +216,7 @@ impl Replica {
 
     /// If this replica leads, hands over to the peer at `successor_index`, or to a fast peer.
     ///
-    /// Ignored if that peer cannot lead, and within a second of a handover to this replica.
+    /// Ignored if that peer cannot lead, and for 1 to 32 s after a handover.
     pub fn request_leadership_transfer(&self, successor_index: Option<usize>) {
         self.failover
             .request_handover(HandoverCause::Requested(successor_index));

@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use crate::types::Ballot;
 
-/// A leader that got its role by a handover ignores requests to pass it on for this long.
+/// After a handover, requests for another are ignored for this long.
 const MIN_TERM_DURATION: Duration = Duration::from_secs(1);
+/// That time doubles up to this one while handovers keep following each other, and so do not help.
+const MAX_TERM_BACKOFF: Duration = Duration::from_secs(32);
 /// If the successor is slow as well, the load on a leader is the cause and handovers only add to it.
 /// So it hands over for slowness only after it has been fast for this long.
 const REQUIRED_FAST_DURATION: Duration = Duration::from_secs(5);
@@ -25,6 +27,8 @@ pub(crate) enum HandoverCause {
 pub(super) struct Handover {
     /// Set while the leadership that this replica received may not be passed on for slowness.
     hold: Option<Hold>,
+    /// The time of the last handover between any replicas, and the minimum term after it.
+    backoff: Option<(Duration, Duration)>,
     /// The leadership that this replica has given up, and when.
     resignation: Option<(Ballot, Duration)>,
 }
@@ -35,8 +39,11 @@ struct Hold {
 }
 
 impl Handover {
-    pub fn record_succession(&mut self, now: Duration) {
-        self.hold = Some(Hold {
+    pub fn record_handover(&mut self, now: Duration, is_successor: bool) {
+        let recent = (self.backoff).filter(|(at, _)| now < *at + MAX_TERM_BACKOFF * 2);
+        let duration = recent.map_or(MIN_TERM_DURATION, |(_, duration)| duration * 2);
+        self.backoff = Some((now, duration.min(MAX_TERM_BACKOFF)));
+        self.hold = is_successor.then_some(Hold {
             started_at: now,
             last_slow_at: now,
         });
@@ -53,15 +60,18 @@ impl Handover {
     }
 
     pub fn is_allowed(&self, now: Duration, cause: HandoverCause) -> bool {
-        self.hold.as_ref().is_none_or(|hold| match cause {
+        match cause {
             HandoverCause::Shutdown | HandoverCause::DiskBlocked => true,
-            HandoverCause::Requested(_) => now >= hold.started_at + MIN_TERM_DURATION,
-            HandoverCause::Slow => false,
-        })
+            HandoverCause::Requested(_) => {
+                (self.backoff).is_none_or(|(at, duration)| now >= at + duration)
+            }
+            HandoverCause::Slow => self.hold.is_none(),
+        }
     }
 
     pub fn record_resignation(&mut self, now: Duration, ballot: Ballot) {
-        (self.hold, self.resignation) = (None, Some((ballot, now)));
+        self.record_handover(now, false);
+        self.resignation = Some((ballot, now));
     }
 
     pub fn get_resignation_time(&self, ballot: Ballot) -> Option<Duration> {

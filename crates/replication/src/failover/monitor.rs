@@ -101,9 +101,9 @@ impl ClusterMonitor {
         is_pre_vote && !self.has_leader()
     }
 
-    /// The leader has named this replica as its successor.
-    pub fn handle_succession(&mut self, now: Duration) {
-        self.handover.record_succession(now);
+    /// The leader has named its successor, which it tells every voter.
+    pub fn handle_succession(&mut self, now: Duration, is_successor: bool) {
+        self.handover.record_handover(now, is_successor);
     }
 
     /// The next `poll_action` serves the request or drops it. `Shutdown` is permanent.
@@ -178,12 +178,9 @@ impl ClusterMonitor {
 
     /// An election takes a round trip and three writes.
     fn get_election_duration(&self) -> Duration {
-        let delay = self
-            .list_peer_delays()
-            .into_iter()
-            .min()
-            .unwrap_or_default();
-        (*self.timeout_range.start() + delay * 3).min(*self.timeout_range.end())
+        let (min_timeout, max_timeout) = self.timeout_range.clone().into_inner();
+        let delay = self.list_peer_delays().into_iter().min();
+        (min_timeout + delay.unwrap_or(min_timeout) * 3).min(max_timeout)
     }
 
     fn list_peer_delays(&self) -> Vec<Duration> {

@@ -7,7 +7,7 @@ use super::sample_window::{SampleWindow, WINDOW_SIZE};
 use crate::heartbeat::{HEARTBEAT_INTERVAL, Heartbeat};
 
 /// The failure timeout is this multiple of the longest recent gap between two heartbeats.
-const GAP_MULTIPLIER: u32 = 3;
+const GAP_MULTIPLIER: u32 = 2;
 /// How long a gap is remembered. A longer memory avoids elections, and delays the necessary ones.
 const TIMEOUT_HALF_LIFE: Duration = Duration::from_secs(15);
 /// Few gaps have been seen after a start. The timeout is at its maximum for this long, and then

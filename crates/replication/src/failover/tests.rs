@@ -154,13 +154,36 @@ fn leader_hands_over_for_a_slow_disk_but_not_for_one_slow_write() {
 #[test]
 fn successor_that_is_slow_from_the_start_keeps_the_leadership() {
     let mut leader = Leader::start();
-    leader.monitor.handle_succession(leader.now);
+    leader.monitor.handle_succession(leader.now, true);
     leader.storage.write_age = SECOND / 10;
     assert_eq!(leader.run_for(SECOND * 60), None);
     leader.storage.write_age = Duration::ZERO;
     assert_eq!(leader.run_for(SECOND * 7), None);
     leader.storage.write_age = SECOND / 10;
     assert_eq!(leader.run_for(SECOND), SLOW_HANDOVER);
+}
+
+#[test]
+fn requests_are_ignored_for_longer_after_each_handover_of_a_series() {
+    for (handover_count, interval, expected_s) in [
+        (1, SECOND, 1),
+        (3, SECOND, 4),
+        (9, SECOND, 32),
+        (3, SECOND * 70, 1),
+    ] {
+        let mut leader = Leader::start();
+        for _ in 0..handover_count {
+            leader.run_for(interval);
+            leader.monitor.handle_succession(leader.now, true);
+        }
+        let started_at = leader.now;
+        while leader.run_tick(1).is_none() {
+            leader
+                .monitor
+                .request_handover(HandoverCause::Requested(None));
+        }
+        assert_eq!(leader.now - started_at, SECOND * expected_s);
+    }
 }
 
 #[test]
