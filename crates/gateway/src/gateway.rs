@@ -251,7 +251,7 @@ impl Gateway {
                 .handle_declines(context, index, request_id, &declines),
             CoordinatorToGateway::Unable { request_id } => {
                 self.dispatcher
-                    .handle_blocked(context, index, request_id, 0, &[])
+                    .handle_blocked(context, index, request_id, u64::MAX, &[])
             }
             CoordinatorToGateway::Blocked {
                 request_id,
@@ -366,7 +366,9 @@ impl Gateway {
 
     /// A follower's driver reports this to the leader.
     pub fn update_reachability(&mut self, now: Now) -> &Reachability {
-        let coordinators = self.dispatcher.list_reachable_coordinators(now.monotonic);
+        let coordinators = self
+            .dispatcher
+            .list_reachable_coordinators(now.monotonic, self.term.is_some());
         self.handover.update_reachability(coordinators)
     }
 

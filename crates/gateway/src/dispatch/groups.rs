@@ -134,13 +134,20 @@ impl Groups {
         }
     }
 
+    /// Returns the median over all groups.
+    pub(super) fn get_latency(&self) -> Duration {
+        match self.latency.has_samples() {
+            true => self.latency.get_latency(),
+            false => INITIAL_LATENCY,
+        }
+    }
+
     /// Returns how long one coordinator should need for a request, at most.
     pub(super) fn get_timeout(&self, index: GroupIndex, size_bytes: usize) -> Duration {
         let own = &self.states[index].latency;
-        let latency = match self.latency.has_samples() {
-            false => INITIAL_LATENCY,
-            true if own.has_samples() => self.latency.get_latency().max(own.get_latency()),
-            true => self.latency.get_latency(),
+        let latency = match own.has_samples() {
+            true => self.get_latency().max(own.get_latency()),
+            false => self.get_latency(),
         };
         ((latency + compute_transfer_time(size_bytes)) * ROUND_TRIPS_PER_DISPATCH + MIN_MARGIN)
             .max(INITIAL_LATENCY)

@@ -8,15 +8,23 @@ use frostproof_protocol::{
 };
 
 use super::{
-    CoordinatorIndex, DispatchState, Dispatcher, Stage, Timer, coordinators::HEARTBEAT_INTERVAL,
+    CoordinatorIndex, DispatchState, Dispatcher, Stage, Timer,
+    coordinators::{HEARTBEAT_INTERVAL, MAX_SILENCE_TIMEOUT},
 };
 use crate::context::Context;
 
+/// The more work a new leader could repeat, the more heartbeat intervals it waits for `Retained`.
+const REQUESTS_PER_ADOPTION_INTERVAL: usize = 256;
+
 impl Dispatcher {
     pub(crate) fn start_term(&mut self, context: &Context) {
-        if !self.requests.is_empty() {
-            self.timers
-                .set(Timer::Adoption, context.now.monotonic + HEARTBEAT_INTERVAL);
+        let interval_count = self.requests.len().div_ceil(REQUESTS_PER_ADOPTION_INTERVAL) as u32;
+        if interval_count > 0 {
+            self.timers.set(
+                Timer::Adoption,
+                context.now.monotonic
+                    + (HEARTBEAT_INTERVAL * interval_count).min(MAX_SILENCE_TIMEOUT),
+            );
         }
     }
 
@@ -54,7 +62,9 @@ impl Dispatcher {
         self.has_new_credit |= self
             .coordinators
             .record_message(index, context.now.monotonic);
-        while let Some(silent_index) = self.coordinators.take_silent() {
+        // Long latencies mean busy machines, where stalls are common and a false alarm repeats much work.
+        let min_timeout = self.groups.get_latency() / 2;
+        while let Some(silent_index) = self.coordinators.take_silent(min_timeout) {
             self.fail_over_requests(context, silent_index);
         }
         Some(index)
@@ -134,9 +144,15 @@ impl Dispatcher {
             && self.timers.contains(&Timer::Adoption)
     }
 
-    pub(crate) fn list_reachable_coordinators(&self, now: Duration) -> Vec<PublicKey> {
+    /// A busy leader reads later than its idle followers, and so would its successor.
+    pub(crate) fn list_reachable_coordinators(
+        &self,
+        now: Duration,
+        is_leader: bool,
+    ) -> Vec<PublicKey> {
+        let min_timeout = MAX_SILENCE_TIMEOUT * u32::from(is_leader);
         self.coordinators
-            .iter_reachable(now)
+            .iter_reachable(now, min_timeout)
             .map(|state| state.key)
             .collect()
     }
@@ -146,7 +162,7 @@ impl Dispatcher {
         !self.requests.is_empty()
             && !self
                 .coordinators
-                .iter_reachable(now)
+                .iter_reachable(now, MAX_SILENCE_TIMEOUT)
                 .any(|state| state.has_ready_signers)
     }
 

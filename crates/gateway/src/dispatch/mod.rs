@@ -180,6 +180,7 @@ impl Dispatcher {
             return;
         }
         if std::mem::take(&mut self.has_new_credit) {
+            self.coordinators.divide_total_window();
             self.queue.resume_all_owners();
         }
         let (mut batch_index, mut batch_size) = (None, 0);

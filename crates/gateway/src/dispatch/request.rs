@@ -61,6 +61,8 @@ pub(super) struct DispatchRecord {
     pub timed_from: Option<Duration>,
     /// Each dispatch pays for the verification of one answer.
     pub is_answer_expected: bool,
+    /// An earlier leader sent it.
+    pub is_adopted: bool,
     /// False if it was closed only because the link ended.
     pub has_failed: bool,
 }
@@ -184,6 +186,7 @@ impl PendingRequest {
             lease_ends_at: now + lease,
             timed_from,
             is_answer_expected: true,
+            is_adopted: !is_timed,
             has_failed: false,
         });
         self.dispatch_count = self.dispatch_count.saturating_add(1);

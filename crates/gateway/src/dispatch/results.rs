@@ -57,7 +57,7 @@ impl SignatureCheck {
 impl Dispatcher {
     pub(crate) fn handle_signature(&mut self, context: &Context, answer: Answer) {
         let index = answer.coordinator_index;
-        self.coordinators[index].is_ignoring_dispatches = false;
+        self.coordinators[index].last_answer_at = Some(context.now.monotonic);
         self.finish_trial(context, index, answer.request_id);
         self.adopt_request(context, index, answer.request_id);
         if let Some(pending) = self.requests.get_mut(&answer.request_id)
@@ -128,6 +128,7 @@ impl Dispatcher {
             attempt_count: answer.attempt_count,
             attempts: answer.attempts,
         };
+        self.coordinators.record_signature(context.now.monotonic);
         context.propose_result(id, result);
         self.remove_request(context, id, Some(index));
 
@@ -153,7 +154,7 @@ impl Dispatcher {
         id: RequestId,
         declines: &[(MemberIndex, Signed<PolicyDecline>)],
     ) {
-        self.coordinators[index].is_ignoring_dispatches = false;
+        self.coordinators[index].last_answer_at = Some(context.now.monotonic);
         if let Some(pending) = self.requests.get_mut(&id)
             && let Some(group) = &self.groups[pending.group_index].entry
             && pending.take_expected_answer(index)
@@ -173,7 +174,7 @@ impl Dispatcher {
         unavailable_mask: u64,
         declines: &[(MemberIndex, Signed<PolicyDecline>)],
     ) {
-        self.coordinators[index].is_ignoring_dispatches = false;
+        self.coordinators[index].last_answer_at = Some(context.now.monotonic);
         if !self.coordinators[index].request_ids.contains(&id) {
             // The first `Cancel` may have overtaken a large dispatch.
             let message = GatewayToCoordinator::Cancel { request_id: id };

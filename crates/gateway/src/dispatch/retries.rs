@@ -17,8 +17,9 @@ impl Dispatcher {
         });
         if let Some(record) = expired {
             let index = record.coordinator_index;
-            self.coordinators[index].is_ignoring_dispatches |=
-                record.get_state() == DispatchState::Active;
+            if record.get_state() == DispatchState::Active && !record.is_adopted {
+                self.coordinators[index].last_ignored_at = Some(record.sent_at);
+            }
             // One request runs on, so that a group which needs longer than its lease gets measured.
             let state = match self.groups[pending.group_index].has_lapsed_dispatch {
                 true => DispatchState::Closed,
@@ -32,20 +33,10 @@ impl Dispatcher {
         else {
             unreachable!("a request's timer belongs to a lease or a hedge");
         };
-        // Hedges use only spare credit. Behind a backlog, one would displace a first dispatch.
-        let has_backlog =
-            self.is_saturated || self.queue.count_items(&pending.get_lane()) >= TURN_SIZE;
-        let in_flight_count = self
-            .coordinators
-            .iter_responsive()
-            .map(|(_, state)| state.window.used.request_count)
-            .sum();
-        if !pending.was_suspended
-            && (has_backlog
-                || !self
-                    .hedges
-                    .try_add(pending.group_index, id, in_flight_count))
-        {
+        if self.try_hedge(id) {
+            self.retry_request(context, id, coordinator_index);
+        } else {
+            let pending = &self.requests[&id];
             let timeout = self
                 .groups
                 .get_timeout(pending.group_index, pending.get_size_bytes());
@@ -58,10 +49,26 @@ impl Dispatcher {
                     hedge_at,
                 },
             );
-        } else {
-            self.retry_request(context, id, coordinator_index);
         }
         self.rate_coordinator(context, id, coordinator_index, true);
+    }
+
+    /// Returns whether a request that may still succeed can stop waiting for its coordinator. Behind
+    /// a backlog, a hedge would displace a first dispatch.
+    fn try_hedge(&mut self, id: RequestId) -> bool {
+        let pending = &self.requests[&id];
+        let has_backlog =
+            self.is_saturated || self.queue.count_items(&pending.get_lane()) >= TURN_SIZE;
+        let in_flight_count = self
+            .coordinators
+            .iter_responsive()
+            .map(|(_, state)| state.window.used.request_count)
+            .sum();
+        pending.was_suspended
+            || !has_backlog
+                && self
+                    .hedges
+                    .try_add(pending.group_index, id, in_flight_count)
     }
 
     /// Moves a dispatch to `state`, and counts the failure against its group.
@@ -103,7 +110,9 @@ impl Dispatcher {
             context.send_to_coordinator(self.coordinators[index].key, message);
         }
         self.set_dispatch_state(request_id, index, state);
-        self.retry_request(context, request_id, index);
+        if state != DispatchState::Blocked || self.try_hedge(request_id) {
+            self.retry_request(context, request_id, index);
+        }
         self.refuse_if_unsignable(context, request_id);
         self.refuse_expired_requests(context, group_index);
     }

@@ -7,9 +7,6 @@ use super::{
     request::PendingRequest,
 };
 
-/// Over all coordinators. It keeps members busy for a round trip of 200 ms, and more would only queue.
-const MAX_GROUP_REQUEST_COUNT: usize = 1024;
-
 pub(super) enum Selection {
     Coordinator(CoordinatorIndex),
     /// The group has to wait for credit.
@@ -28,16 +25,8 @@ pub(super) fn select_coordinator(
 ) -> Selection {
     let is_retry = !pending.dispatches.is_empty();
     let (size_bytes, priority) = (pending.get_size_bytes(), pending.request.header.priority);
-    let preferred_count = coordinators
-        .iter_responsive()
-        .filter(|(_, state)| state.is_preferred())
-        .count();
     let has_room = |index: &CoordinatorIndex| {
-        let share = group.get_share(*index).load;
-        share.request_count * preferred_count < MAX_GROUP_REQUEST_COUNT
-            && coordinators[*index]
-                .window
-                .has_room(share, size_bytes, priority)
+        (coordinators[*index].window).has_room(group.get_share(*index).load, size_bytes, priority)
     };
     // A retry that waits blocks its group, so it does not wait for a demoted coordinator.
     let eligible = (coordinators.iter_responsive())

@@ -94,7 +94,7 @@ fn dispatches_stay_within_the_granted_credit() {
     for index in 0..1000 {
         harness.submit_request("group-1", &index.to_string(), NO_DEADLINE);
     }
-    assert_eq!(harness.dispatches.len(), 2 * 200 / 4);
+    assert_eq!(harness.dispatches.len(), 2 * 200_usize.div_ceil(3));
 }
 
 /// T16, for a delay of every result and for the delays of packet loss, also where latencies vary.
@@ -184,4 +184,73 @@ fn no_request_waits_for_a_returning_coordinator_until_it_has_proven_fast() {
             "{trial_counts:?}"
         );
     }
+}
+
+#[test]
+fn leader_hands_over_after_a_second_of_silence_but_not_for_reading_late() {
+    let mut harness = Harness::new();
+    harness.submit_request("group-1", "a", NO_DEADLINE);
+    let report = harness
+        .gateway
+        .update_reachability(harness.get_now())
+        .clone();
+    let mut compare_for = |duration_ms| {
+        (0..duration_ms / REACHABILITY_INTERVAL.as_millis()).find_map(|_| {
+            harness.elapsed += REACHABILITY_INTERVAL;
+            harness.gateway.select_successor(
+                harness.get_now(),
+                1,
+                vec![(0, report.clone()), (2, report.clone())],
+            )
+        })
+    };
+    assert_eq!(compare_for(1000), None);
+    assert_eq!(compare_for(100), Some(2));
+}
+
+#[test]
+fn total_window_grows_with_the_rate_of_results_and_not_with_the_credit() {
+    for (latency_ms, expected_counts) in [(1000, 682..683), (20, 900..usize::MAX)] {
+        let (mut harness, mut model) = (Harness::new(), CoordinatorModel::default());
+        (0..2).for_each(|index| send_status(&mut harness, index, 100_000));
+        for index in 0..12_000 {
+            harness.submit_request("group-1", &index.to_string(), NO_DEADLINE);
+        }
+        let counts = (0..5).map(|_| {
+            model.run(&mut harness, latency_ms, |_, _| Reply::Sign { latency_ms });
+            harness.dispatches.len()
+        });
+        let max_count = counts.max().unwrap();
+        assert!(
+            expected_counts.contains(&max_count),
+            "{max_count} in flight"
+        );
+    }
+}
+
+#[test]
+fn unanswered_adopted_request_is_dispatched_again_without_a_handover() {
+    let mut harness = Harness::new();
+    let request_ids = vec![harness.submit_request("group-1", "a", NO_DEADLINE)];
+    let (coordinator, _) = harness.dispatches.pop_front().unwrap();
+    harness.start_standby();
+    (0..2).for_each(|index| send_status(&mut harness, index, 1024));
+    harness.start_term();
+    harness.send_as_coordinator(coordinator, CoordinatorToGateway::Retained { request_ids });
+    let expected = harness
+        .gateway
+        .update_reachability(harness.get_now())
+        .clone();
+    harness.advance_clock(5200);
+    assert_eq!(
+        *harness.gateway.update_reachability(harness.get_now()),
+        expected
+    );
+    harness.advance_clock(1000);
+    assert!(
+        harness
+            .dispatches
+            .iter()
+            .any(|(key, _)| *key == coordinator)
+    );
 }

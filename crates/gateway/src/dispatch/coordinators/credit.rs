@@ -11,12 +11,11 @@ const INITIAL_CREDIT: Load = Load {
     request_count: 1024,
     size_bytes: MAX_CREDIT_BYTES,
 };
-/// A group may hold this fraction of what remains free, so that no number of groups takes it all.
-/// The share of bytes is smaller, since they delay the other groups on each link that they cross.
-const SHARE_DIVISORS: Load = Load {
-    request_count: 3,
-    size_bytes: 32,
-};
+/// A group may hold half as many requests as remain free, so that no number of groups takes them all. It
+/// gets only this fraction of the free bytes, which delay the other groups on each link that they cross.
+const BYTE_SHARE_DIVISOR: usize = 32;
+/// Backfill leaves most of its group's share to the other requests.
+const BACKFILL_SHARE_DIVISOR: usize = 4;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(in crate::dispatch) struct Load {
@@ -43,6 +42,8 @@ impl Load {
 
 pub(in crate::dispatch) struct CreditWindow {
     granted: Load,
+    /// This coordinator's part of the total window.
+    pub max_request_count: usize,
     pub used: Load,
 }
 
@@ -50,6 +51,7 @@ impl Default for CreditWindow {
     fn default() -> Self {
         Self {
             granted: INITIAL_CREDIT,
+            max_request_count: usize::MAX,
             used: Load::default(),
         }
     }
@@ -66,20 +68,22 @@ impl CreditWindow {
     }
 
     pub fn get_free_count(&self) -> usize {
-        (self.granted.request_count).saturating_sub(self.used.request_count)
+        self.granted
+            .request_count
+            .min(self.max_request_count)
+            .saturating_sub(self.used.request_count)
     }
 
     /// Returns whether a group that holds `share` here may add a request.
     pub fn has_room(&self, share: Load, size_bytes: usize, priority: Priority) -> bool {
         let free_bytes = self.granted.size_bytes.saturating_sub(self.used.size_bytes);
-        // Backfill takes a share of the group's share, which leaves room for its other requests.
         let divisor = match priority {
             Priority::Normal => 1,
-            Priority::Backfill => SHARE_DIVISORS.request_count,
+            Priority::Backfill => BACKFILL_SHARE_DIVISOR,
         };
-        let max_count = self.get_free_count() / SHARE_DIVISORS.request_count / divisor;
+        let max_count = self.get_free_count() / 2 / divisor;
         share.request_count < max_count.max(TURN_SIZE)
-            && share.size_bytes < free_bytes / SHARE_DIVISORS.size_bytes / divisor
+            && share.size_bytes < free_bytes / BYTE_SHARE_DIVISOR / divisor
             && size_bytes <= free_bytes / 2
     }
 }

@@ -8,7 +8,7 @@ use frostproof_protocol::wire::COORDINATOR_STATUS_INTERVAL_MS;
 pub(in crate::dispatch) const HEARTBEAT_INTERVAL: Duration =
     Duration::from_millis(COORDINATOR_STATUS_INTERVAL_MS);
 /// A coordinator cannot stretch its timeout further by sending heartbeats rarely.
-const MAX_SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
+pub(in crate::dispatch) const MAX_SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Runs only while messages of some coordinator arrive. When all seem silent, the cause is more
 /// likely this gateway's pause or its network, and none of them is blamed.
@@ -60,15 +60,17 @@ impl Liveness {
     }
 
     /// Returns whether the coordinator has been silent while others were heard.
-    pub(super) fn is_silent(&self, clock: &SilenceClock) -> bool {
-        clock.elapsed >= self.last_message_reading + self.get_timeout()
+    pub(super) fn is_silent(&self, clock: &SilenceClock, min_timeout: Duration) -> bool {
+        clock.elapsed >= self.last_message_reading + self.get_timeout(min_timeout)
     }
 
-    pub(super) fn is_heard(&self, now: Duration) -> bool {
-        now < self.last_message_at + self.get_timeout()
+    pub(super) fn is_heard(&self, now: Duration, min_timeout: Duration) -> bool {
+        now < self.last_message_at + self.get_timeout(min_timeout)
     }
 
-    fn get_timeout(&self) -> Duration {
-        (self.heartbeat_gaps.get_timeout(2 * HEARTBEAT_INTERVAL)).min(MAX_SILENCE_TIMEOUT)
+    fn get_timeout(&self, min_timeout: Duration) -> Duration {
+        (self.heartbeat_gaps.get_timeout(2 * HEARTBEAT_INTERVAL))
+            .max(min_timeout)
+            .min(MAX_SILENCE_TIMEOUT)
     }
 }

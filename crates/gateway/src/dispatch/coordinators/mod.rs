@@ -3,6 +3,7 @@
 mod credit;
 mod liveness;
 mod rating;
+mod total_window;
 
 use std::{
     collections::BTreeSet,
@@ -18,9 +19,13 @@ use self::{
     credit::CreditWindow,
     liveness::{Liveness, SilenceClock},
     rating::Rating,
+    total_window::TotalWindow,
 };
-pub(super) use self::{credit::Load, liveness::HEARTBEAT_INTERVAL};
-use super::{MIN_MARGIN, trials::Trial};
+pub(super) use self::{
+    credit::Load,
+    liveness::{HEARTBEAT_INTERVAL, MAX_SILENCE_TIMEOUT},
+};
+use super::{MAX_BATCH_SIZE, MIN_MARGIN, trials::Trial};
 
 /// A coordinator keeps its index across links.
 pub(super) type CoordinatorIndex = usize;
@@ -29,6 +34,7 @@ pub(super) type CoordinatorIndex = usize;
 pub(super) struct Coordinators {
     states: Vec<CoordinatorState>,
     clock: SilenceClock,
+    total_window: TotalWindow,
     dispatch_count: u64,
 }
 
@@ -41,8 +47,9 @@ pub(super) struct CoordinatorState {
     pub may_report_retained: bool,
     /// Whether it sends `Status`, and therefore `Retained`.
     pub has_sent_status: bool,
-    /// Whether a dispatch has ended unanswered since its last answer.
-    pub is_ignoring_dispatches: bool,
+    pub last_answer_at: Option<Duration>,
+    /// When the last dispatch was sent whose lease ended without an answer.
+    pub last_ignored_at: Option<Duration>,
     pub has_ready_signers: bool,
     pub latency: LatencyEstimator,
     pub last_dispatch_count: u64,
@@ -61,7 +68,8 @@ impl Coordinators {
             request_ids: BTreeSet::new(),
             may_report_retained: true,
             has_sent_status: false,
-            is_ignoring_dispatches: false,
+            last_answer_at: None,
+            last_ignored_at: None,
             has_ready_signers: true,
             latency: LatencyEstimator::default(),
             last_dispatch_count: 0,
@@ -114,9 +122,9 @@ impl Coordinators {
     }
 
     /// Returns a coordinator that has newly fallen silent.
-    pub(super) fn take_silent(&mut self) -> Option<CoordinatorIndex> {
-        let (index, _) =
-            (self.iter_responsive()).find(|(_, state)| state.liveness.is_silent(&self.clock))?;
+    pub(super) fn take_silent(&mut self, min_timeout: Duration) -> Option<CoordinatorIndex> {
+        let (index, _) = (self.iter_responsive())
+            .find(|(_, state)| state.liveness.is_silent(&self.clock, min_timeout))?;
         self.states[index].is_silent = true;
         Some(index)
     }
@@ -128,9 +136,32 @@ impl Coordinators {
     }
 
     /// Returns the coordinators whose links work in both directions, as far as is known.
-    pub(super) fn iter_reachable(&self, now: Duration) -> impl Iterator<Item = &CoordinatorState> {
-        (self.iter_responsive().map(|(_, state)| state))
-            .filter(move |state| state.liveness.is_heard(now) && !state.is_ignoring_dispatches)
+    pub(super) fn iter_reachable(
+        &self,
+        now: Duration,
+        min_timeout: Duration,
+    ) -> impl Iterator<Item = &CoordinatorState> {
+        (self.iter_responsive().map(|(_, state)| state)).filter(move |state| {
+            state.liveness.is_heard(now, min_timeout)
+                && state.last_ignored_at <= state.last_answer_at
+        })
+    }
+
+    pub(super) fn record_signature(&mut self, now: Duration) {
+        self.total_window.record_result(now);
+    }
+
+    pub(super) fn divide_total_window(&mut self) {
+        let preferred_count = self
+            .iter_responsive()
+            .filter(|(_, state)| state.is_preferred())
+            .count();
+        let request_count = self.total_window.get_request_count() / preferred_count.max(1);
+        for state in &mut self.states {
+            let is_used = state.is_preferred() || preferred_count == 0;
+            state.window.max_request_count =
+                (request_count * usize::from(is_used)).max(MAX_BATCH_SIZE);
+        }
     }
 
     pub(super) fn record_dispatch(&mut self, index: CoordinatorIndex) {
