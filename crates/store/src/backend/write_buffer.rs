@@ -21,6 +21,8 @@ use super::{Entries, Order, WriteBatch};
 use crate::keys::{Key, is_single_use};
 
 const FLUSH_DELAY: Duration = Duration::from_millis(200);
+/// Past this size, a flush starts at once, so that it ends before the buffer is full.
+const FLUSH_THRESHOLD_BYTES: usize = MAX_BUFFERED_BYTES / 8;
 /// Past this size, a writer waits for the engine.
 const MAX_BUFFERED_BYTES: usize = 32 << 20;
 
@@ -94,11 +96,12 @@ impl WriteBuffer {
     pub(super) fn write(&self, batch: WriteBatch) -> io::Result<()> {
         let mut state = self.shared.lock_state();
         state.check_failure()?;
-        if state.active.is_empty() {
-            self.shared.changed.notify_one();
-        }
+        let was_empty = state.active.is_empty();
         for (key, value) in batch {
             state.record_change(key, value);
+        }
+        if was_empty || state.active_bytes >= FLUSH_THRESHOLD_BYTES {
+            self.shared.changed.notify_one();
         }
         let is_full = state.active_bytes > MAX_BUFFERED_BYTES;
         drop(state);
@@ -152,7 +155,9 @@ impl Shared {
             let state = (self.changed.wait_while(self.lock_state(), is_idle))
                 .expect("lock is not poisoned");
             let (state, _) = (self.changed)
-                .wait_timeout_while(state, FLUSH_DELAY, |state| !state.is_stopping)
+                .wait_timeout_while(state, FLUSH_DELAY, |state| {
+                    !state.is_stopping && state.active_bytes < FLUSH_THRESHOLD_BYTES
+                })
                 .expect("lock is not poisoned");
             let is_stopping = state.is_stopping;
             drop(state);
