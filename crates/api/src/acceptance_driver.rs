@@ -2,7 +2,7 @@
 //!
 //! Proposals and look-ups are tasks of their own, so they end even if their clients disconnect.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use frostproof_node::get_unix_ms;
 use frostproof_protocol::RequestId;
@@ -10,11 +10,14 @@ use frostproof_store::Outcome;
 use futures::{FutureExt, future::join_all};
 use tokio::{
     sync::oneshot,
-    time::{Instant, timeout_at},
+    time::{Instant, sleep, timeout_at},
 };
 
 use crate::{
-    acceptance::{Acceptor, Acknowledged, Answer, CallSize, LookUp, Output, Proposal, Submission},
+    acceptance::{
+        Acceptor, Acknowledged, Answer, CallSize, LookUp, Output, Proposal, Submission,
+        WindowPermit,
+    },
     authentication::Caller,
     context::Api,
     problem::{ErrorCode, Problem},
@@ -127,6 +130,9 @@ impl Api {
                 Output::Propose(proposal) => {
                     drop(tokio::spawn(self.clone().commit_proposal(proposal)))
                 }
+                Output::Pause(duration, permit) => {
+                    drop(tokio::spawn(self.clone().hold_permit(duration, permit)))
+                }
                 Output::LookUp(look_up) => drop(tokio::spawn(self.clone().run_look_up(look_up))),
             }
         }
@@ -134,9 +140,8 @@ impl Api {
 
     async fn commit_proposal(self: Arc<Self>, proposal: Proposal) {
         let (proposal, commands) = self
-            .run_job(proposal.call_size, |api| {
-                let proposal = proposal
-                    .authorize_requests(&api.authorizer, api.context.reader.get_command_version());
+            .run_job(proposal.get_call_size(), |api| {
+                let proposal = proposal.authorize_requests(&api.authorizer, &api.context.reader);
                 let commands = proposal
                     .create_commands()
                     .map(|command| command.encode())
@@ -144,8 +149,16 @@ impl Api {
                 (proposal, commands)
             })
             .await;
+        let started_at = Instant::now();
         let result = self.propose_commands(commands).await;
-        self.update_acceptor(|acceptor| acceptor.handle_commit(proposal, result));
+        self.update_acceptor(|acceptor| {
+            acceptor.handle_commit(proposal, result, started_at.elapsed())
+        });
+    }
+
+    async fn hold_permit(self: Arc<Self>, duration: Duration, permit: WindowPermit) {
+        self.shutdown.run_until_cancelled(sleep(duration)).await;
+        self.update_acceptor(|acceptor| acceptor.release_permit(permit));
     }
 
     async fn run_look_up(self: Arc<Self>, look_up: LookUp<AnswerSender>) {

@@ -17,6 +17,7 @@ use std::{
     collections::{HashMap, VecDeque},
     mem,
     sync::Arc,
+    time::Duration,
 };
 
 use frostproof_protocol::{Group, RequestId};
@@ -24,12 +25,12 @@ use frostproof_store::{LoadTable, Outcome, RequestHeader, RequestOrigin, Respons
 
 pub use self::{
     look_up::LookUp,
-    proposal::{AuthorizedProposal, CallSize, Proposal},
+    proposal::{AuthorizedProposal, CallSize, Proposal, WindowPermit},
     submission::{Authorizer, Submission},
 };
 use self::{
     look_up::WaitingCall,
-    proposal::{ProposalQueue, ProposedRequest},
+    proposal::{ProposalQueue, ProposedRequest, TrafficClass},
     submission::ValidRequest,
 };
 use crate::{
@@ -54,6 +55,8 @@ pub enum Output<Call> {
     Answer(Call, Answer),
     Propose(Proposal),
     LookUp(LookUp<Call>),
+    /// The driver passes the permit to `release_permit` after this long.
+    Pause(Duration, WindowPermit),
 }
 
 /// One for each gateway. `Call` is whatever the driver needs to deliver an answer.
@@ -64,12 +67,12 @@ pub struct Acceptor<Call> {
     /// calls that repeated its idempotency key.
     uncommitted: HashMap<RequestId, (WaitingCall<Call>, Vec<WaitingCall<Call>>)>,
     uncommitted_loads: LoadTable,
-    /// Indexed by `CallSize`.
-    queues: [ProposalQueue; 2],
+    /// Indexed by `TrafficClass`.
+    queues: [ProposalQueue; TrafficClass::ALL.len()],
     /// The calls that arrive during one look-up share the next one, and its read barrier.
     next_look_up: Vec<WaitingCall<Call>>,
     is_look_up_running: bool,
-    answers: VecDeque<(Call, Answer)>,
+    outputs: VecDeque<Output<Call>>,
 }
 
 impl<Call> Acceptor<Call> {
@@ -79,10 +82,10 @@ impl<Call> Acceptor<Call> {
             reader,
             uncommitted: HashMap::new(),
             uncommitted_loads: LoadTable::default(),
-            queues: [CallSize::Small, CallSize::Large].map(ProposalQueue::new),
+            queues: TrafficClass::ALL.map(ProposalQueue::new),
             next_look_up: Vec::new(),
             is_look_up_running: false,
-            answers: VecDeque::new(),
+            outputs: VecDeque::new(),
         }
     }
 
@@ -109,14 +112,17 @@ impl<Call> Acceptor<Call> {
         match request.and_then(|request| self.admit_request(request)) {
             Ok(request) => {
                 self.uncommitted.insert(id, (waiting, Vec::new()));
-                self.queues[call_size as usize].push_request(request);
+                let class = TrafficClass::from_request(&request, call_size);
+                self.queues[class as usize].push_request(request);
             }
             // Neither load nor a changed manifest may fail the retry of a stored request.
             Err(problem) if has_idempotency_key => {
                 waiting.rejection = Some(problem);
                 self.next_look_up.push(waiting);
             }
-            Err(problem) => self.answers.push_back((waiting.call, Err(problem))),
+            Err(problem) => self
+                .outputs
+                .push_back(Output::Answer(waiting.call, Err(problem))),
         }
     }
 
@@ -125,15 +131,26 @@ impl<Call> Acceptor<Call> {
         &mut self,
         proposal: AuthorizedProposal,
         result: Result<Vec<Response>, Problem>,
+        commit_duration: Duration,
     ) {
-        self.queues[proposal.call_size as usize].release_window(&proposal);
-        for (index, proposed) in proposal.requests.into_iter().enumerate() {
+        match proposal.compute_pause(commit_duration, &self.reader) {
+            Some(pause) if result.is_ok() => self
+                .outputs
+                .push_back(Output::Pause(pause, proposal.permit)),
+            _ => self.release_permit(proposal.permit),
+        }
+        let mut responses = result.iter().flatten();
+        for proposed in proposal.requests {
             let request = proposed.request.clone();
             let (header, size_bytes) = (&request.header, request.statement.get_size_bytes());
             self.uncommitted_loads
                 .remove_request(&header.group, header.priority, size_bytes);
             match &result {
-                Ok(responses) => self.handle_response(proposed, responses[index]),
+                Ok(_) if proposed.is_stored => self.handle_response(proposed, Response::Unchanged),
+                Ok(_) => self.handle_response(
+                    proposed,
+                    *responses.next().expect("each command has a response"),
+                ),
                 Err(problem) => self.fail_calls(header.id, problem),
             }
         }
@@ -153,6 +170,10 @@ impl<Call> Acceptor<Call> {
         }
     }
 
+    pub fn release_permit(&mut self, permit: WindowPermit) {
+        self.queues[permit.class as usize].release_permit(permit);
+    }
+
     pub fn handle_look_up_end(&mut self) {
         assert!(
             mem::take(&mut self.is_look_up_running),
@@ -161,8 +182,8 @@ impl<Call> Acceptor<Call> {
     }
 
     pub fn poll_output(&mut self) -> Option<Output<Call>> {
-        if let Some((call, answer)) = self.answers.pop_front() {
-            return Some(Output::Answer(call, answer));
+        if let Some(output) = self.outputs.pop_front() {
+            return Some(output);
         }
         if let Some(proposal) = self
             .queues
@@ -221,14 +242,15 @@ impl<Call> Acceptor<Call> {
                 return self.next_look_up.push(first_call);
             }
         };
-        self.answers.push_back((first_call.call, answer));
+        self.outputs
+            .push_back(Output::Answer(first_call.call, answer));
     }
 
     fn fail_calls(&mut self, id: RequestId, problem: &Problem) {
         let (first_call, repeated_calls) = self.take_calls(id);
         let calls = [first_call].into_iter().chain(repeated_calls);
-        self.answers
-            .extend(calls.map(|waiting| (waiting.call, Err(problem.clone()))));
+        self.outputs
+            .extend(calls.map(|waiting| Output::Answer(waiting.call, Err(problem.clone()))));
     }
 
     fn take_calls(&mut self, id: RequestId) -> (WaitingCall<Call>, Vec<WaitingCall<Call>>) {

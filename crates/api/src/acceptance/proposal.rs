@@ -1,10 +1,10 @@
 //! Admitted requests wait here in fair order, because the log behind it is first in, first out.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
-use frostproof_flow::{FairQueue, compute_cost};
+use frostproof_flow::{FairQueue, ROUND_COST, compute_cost};
 use frostproof_protocol::{Group, Hash, Name, Priority};
-use frostproof_store::{Command, Request, RequestHeader, RequestOrigin};
+use frostproof_store::{Command, Request, RequestHeader, RequestOrigin, StoreReader};
 
 use super::{Authorizer, submission::ValidRequest};
 use crate::body::SMALL_BODY_BYTES;
@@ -13,9 +13,11 @@ use crate::body::SMALL_BODY_BYTES;
 pub(super) const WINDOW_BYTES: usize = 1 << 20;
 /// About what a command holds beside its statement.
 const HEADER_BYTES: usize = 512;
+/// Every other commit waits while a large payload is in the log. So if there are others, the next
+/// one follows after this many times the duration of its commit.
+const PAUSE_FACTOR: u32 = 3;
 
-/// The size of the call that carries a request. Each has its own window, so that a small call
-/// never waits for the commit of a large payload to make room.
+/// The size of the call that carries a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CallSize {
     Small,
@@ -32,8 +34,37 @@ impl CallSize {
     }
 }
 
+/// Each has its own queue and window, so that no request waits for a much larger one to make room.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum TrafficClass {
+    SmallCall,
+    LargeCall,
+    /// In a large call, and its bytes cost more than its round.
+    LargePayload,
+}
+
+impl TrafficClass {
+    pub const ALL: [Self; 3] = [Self::SmallCall, Self::LargeCall, Self::LargePayload];
+
+    pub fn from_request(request: &ValidRequest, call_size: CallSize) -> Self {
+        match call_size {
+            CallSize::Small => Self::SmallCall,
+            _ if compute_cost(request.fields.statement.get_size_bytes()) > 2 * ROUND_COST => {
+                Self::LargePayload
+            }
+            _ => Self::LargeCall,
+        }
+    }
+}
+
+/// The part of a window that one proposal holds.
+pub struct WindowPermit {
+    pub(super) class: TrafficClass,
+    size_bytes: usize,
+}
+
 pub(super) struct ProposalQueue {
-    call_size: CallSize,
+    class: TrafficClass,
     requests: FairQueue<(Name, Priority), ValidRequest>,
     /// Exceeds the window by less than one proposal.
     proposed_bytes: usize,
@@ -41,14 +72,14 @@ pub(super) struct ProposalQueue {
 
 /// Requests for one log entry.
 pub struct Proposal {
-    pub call_size: CallSize,
-    size_bytes: usize,
+    permit: WindowPermit,
     requests: Vec<ValidRequest>,
 }
 
 pub struct AuthorizedProposal {
-    pub(super) call_size: CallSize,
-    size_bytes: usize,
+    pub(super) permit: WindowPermit,
+    /// The store's count before the commit.
+    accepted_count: u64,
     pub(super) requests: Vec<ProposedRequest>,
 }
 
@@ -57,13 +88,15 @@ pub(super) struct ProposedRequest {
     /// `None` at command version 1.
     pub origin: Option<RequestOrigin>,
     pub group: Arc<Group>,
+    /// Another gateway committed it while it was queued here, so it needs no command.
+    pub is_stored: bool,
     token_hash: Hash,
 }
 
 impl ProposalQueue {
-    pub fn new(call_size: CallSize) -> Self {
+    pub fn new(class: TrafficClass) -> Self {
         Self {
-            call_size,
+            class,
             requests: FairQueue::default(),
             proposed_bytes: 0,
         }
@@ -91,26 +124,36 @@ impl ProposalQueue {
             requests.push(request);
         }
         self.proposed_bytes += size_bytes;
-        Some(Proposal {
-            call_size: self.call_size,
+        let permit = WindowPermit {
+            class: self.class,
             size_bytes,
-            requests,
-        })
+        };
+        Some(Proposal { permit, requests })
     }
 
-    pub fn release_window(&mut self, proposal: &AuthorizedProposal) {
-        self.proposed_bytes = (self.proposed_bytes.checked_sub(proposal.size_bytes))
-            .expect("the proposal is from this queue");
+    pub fn release_permit(&mut self, permit: WindowPermit) {
+        self.proposed_bytes = (self.proposed_bytes.checked_sub(permit.size_bytes))
+            .expect("the permit is from this queue");
     }
 }
 
 impl Proposal {
+    /// Only for `CallSize::Large` does `authorize_requests` read the disk.
+    pub fn get_call_size(&self) -> CallSize {
+        match self.permit.class {
+            TrafficClass::SmallCall => CallSize::Small,
+            TrafficClass::LargeCall | TrafficClass::LargePayload => CallSize::Large,
+        }
+    }
+
     /// Signs the missing authorizations. It comes last, so that rejections and repeated calls are cheap.
     pub fn authorize_requests(
         self,
         authorizer: &Authorizer,
-        command_version: u32,
+        reader: &StoreReader,
     ) -> AuthorizedProposal {
+        let command_version = reader.get_command_version();
+        let is_large_payload = self.permit.class == TrafficClass::LargePayload;
         let authorize_request = |request: ValidRequest| {
             let ValidRequest {
                 id,
@@ -144,20 +187,36 @@ impl Proposal {
                     token_id: token.id.clone(),
                 }),
                 group,
+                is_stored: is_large_payload && matches!(reader.get_request(&id), Ok(Some(_))),
                 token_hash: token.token_hash,
             }
         };
         AuthorizedProposal {
-            call_size: self.call_size,
-            size_bytes: self.size_bytes,
+            permit: self.permit,
+            accepted_count: reader.get_totals().accepted_count,
             requests: self.requests.into_iter().map(authorize_request).collect(),
         }
     }
 }
 
 impl AuthorizedProposal {
+    /// Returns how long the proposal keeps its permit after its commit.
+    pub(super) fn compute_pause(
+        &self,
+        commit_duration: Duration,
+        reader: &StoreReader,
+    ) -> Option<Duration> {
+        let is_log_shared = || {
+            reader.get_totals().accepted_count > self.accepted_count + self.requests.len() as u64
+        };
+        (self.permit.class == TrafficClass::LargePayload && is_log_shared())
+            .then(|| commit_duration * PAUSE_FACTOR)
+    }
+
+    /// May yield none.
     pub fn create_commands(&self) -> impl Iterator<Item = Command> {
-        self.requests.iter().map(|proposed| {
+        let requests = self.requests.iter().filter(|proposed| !proposed.is_stored);
+        requests.map(|proposed| {
             let request = proposed.request.clone();
             match proposed.origin.clone() {
                 Some(origin) => {

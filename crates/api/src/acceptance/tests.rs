@@ -6,16 +6,19 @@ use frostproof_store::{Command, MemoryBackend, Store};
 use super::{proposal::WINDOW_BYTES, *};
 use crate::{NewRequest, create_admin_token_command, problem::ErrorCode};
 
+const COMMIT_DURATION: Duration = Duration::from_millis(20);
+
 /// A call is identified by its number.
 struct Harness {
     acceptor: Acceptor<usize>,
     store: Store<MemoryBackend>,
     manifest: Manifest,
     authorizer: Authorizer,
-    applied_index: u64,
+    command_count: u64,
     proposals: VecDeque<AuthorizedProposal>,
     look_up: Option<LookUp<usize>>,
     look_up_count: usize,
+    pauses: Vec<Duration>,
     answers: Vec<Option<Answer>>,
 }
 
@@ -40,10 +43,11 @@ impl Harness {
             store,
             manifest: Manifest::new(document).unwrap(),
             authorizer: Authorizer::new(&node_key),
-            applied_index: 0,
+            command_count: 0,
             proposals: VecDeque::new(),
             look_up: None,
             look_up_count: 0,
+            pauses: Vec::new(),
             answers: Vec::new(),
         };
         harness.apply_commands(vec![create_admin_token_command("token")]);
@@ -86,9 +90,9 @@ impl Harness {
     }
 
     fn apply_commands(&mut self, commands: Vec<Command>) -> Vec<Response> {
-        self.applied_index += 1;
+        self.command_count += commands.len() as u64;
         let position = AppliedPosition {
-            index: self.applied_index,
+            index: self.command_count,
             metadata: Vec::new(),
         };
         self.store.apply_commands(commands, position).unwrap()
@@ -100,9 +104,13 @@ impl Harness {
                 Output::Answer(call, answer) => {
                     assert!(self.answers[call].replace(answer).is_none())
                 }
-                Output::Propose(proposal) => self
-                    .proposals
-                    .push_back(proposal.authorize_requests(&self.authorizer, 2)),
+                Output::Propose(proposal) => self.proposals.push_back(
+                    proposal.authorize_requests(&self.authorizer, &self.store.get_reader()),
+                ),
+                Output::Pause(duration, permit) => {
+                    self.pauses.push(duration);
+                    self.acceptor.release_permit(permit);
+                }
                 Output::LookUp(look_up) => assert!(self.look_up.replace(look_up).is_none()),
             }
         }
@@ -120,7 +128,8 @@ impl Harness {
                         .map(|proposed| proposed.group.get_id().to_string()),
                 );
                 let responses = self.apply_commands(proposal.create_commands().collect());
-                self.acceptor.handle_commit(proposal, Ok(responses));
+                self.acceptor
+                    .handle_commit(proposal, Ok(responses), COMMIT_DURATION);
             } else if let Some(look_up) = self.look_up.take() {
                 self.look_up_count += 1;
                 for (call, answer) in look_up.run(Ok(self.store.get_reader()), &self.manifest) {
@@ -201,6 +210,7 @@ fn batches_of_large_payloads_put_one_of_them_ahead_of_other_groups() {
     harness.submit_request(CallSize::Small, 3, "single", 2000);
     assert_eq!(harness.proposals.len(), 2);
     (0..20).for_each(|key| harness.submit_request(CallSize::Large, 3, key, 2000));
+    assert_eq!(harness.proposals.len(), 22);
     let groups = harness.run_until_idle();
     assert_eq!(groups[1..22], ["group-3"; 21]);
     assert_eq!(harness.summarize_answers(), [Ok(false); 156]);
@@ -221,6 +231,7 @@ fn failed_commit_fails_the_queued_requests_and_frees_their_capacity() {
     harness.acceptor.handle_commit(
         proposal,
         Err(Problem::new(ErrorCode::Unavailable, "timeout")),
+        COMMIT_DURATION,
     );
     harness.collect_outputs();
     assert_eq!(harness.summarize_answers(), [Err(503); 4]);
@@ -230,4 +241,28 @@ fn failed_commit_fails_the_queued_requests_and_frees_their_capacity() {
         harness.summarize_answers()[4..],
         [Ok(true), Ok(false), Ok(false), Ok(true)]
     );
+}
+
+#[test]
+fn large_payload_is_followed_by_a_pause_only_if_others_used_the_log() {
+    let mut harness = Harness::new(AdmissionLimits::default());
+    (0..3).for_each(|key| harness.submit_request(CallSize::Large, 0, key, 1 << 20));
+    harness.submit_request(CallSize::Small, 1, "single", 2000);
+    harness.proposals.swap(0, 1);
+    harness.run_until_idle();
+    assert_eq!(harness.pauses, [3 * COMMIT_DURATION]);
+}
+
+#[test]
+fn large_payload_that_another_gateway_committed_meanwhile_is_not_replicated_again() {
+    let [mut harness, mut other] = [(); 2].map(|()| Harness::new(AdmissionLimits::default()));
+    for key in ["first", "second"] {
+        harness.submit_request(CallSize::Large, 0, key, 1 << 20);
+    }
+    other.submit_request(CallSize::Large, 0, "second", 1 << 20);
+    harness.apply_commands(other.proposals[0].create_commands().collect());
+    let command_count = harness.command_count;
+    harness.run_until_idle();
+    assert_eq!(harness.command_count, command_count + 1);
+    assert_eq!(harness.summarize_answers(), [Ok(false), Ok(true)]);
 }

@@ -2,7 +2,10 @@
 
 use frostproof_api::{
     AdmissionLimits, NewRequest, Problem,
-    acceptance::{Acceptor, AuthorizedProposal, Authorizer, CallSize, LookUp, Output, Submission},
+    acceptance::{
+        Acceptor, AuthorizedProposal, Authorizer, CallSize, LookUp, Output, Submission,
+        WindowPermit,
+    },
 };
 use frostproof_store::{Response, StoreReader};
 use rand::RngExt;
@@ -26,6 +29,7 @@ pub(super) enum AcceptanceEvent {
     Commit(AuthorizedProposal),
     Respond(AuthorizedProposal, Result<Vec<Response>, Problem>),
     LookUp(LookUp<Call>),
+    EndPause(WindowPermit),
 }
 
 impl Simulation {
@@ -65,7 +69,13 @@ impl Simulation {
                 if self.rng.random_bool(0.8) {
                     self.apply_log(index);
                 }
-                self.get_api(index).acceptor.handle_commit(proposal, result);
+                let duration = self.plan.max_commit_delay;
+                self.get_api(index)
+                    .acceptor
+                    .handle_commit(proposal, result, duration);
+            }
+            AcceptanceEvent::EndPause(permit) => {
+                self.get_api(index).acceptor.release_permit(permit)
             }
             AcceptanceEvent::LookUp(look_up) => {
                 let reader = self.read_replica(index).ok_or_else(create_log_problem);
@@ -138,9 +148,12 @@ impl Simulation {
                     let ApiProcess {
                         authorizer, reader, ..
                     } = self.get_api(index);
-                    let proposal =
-                        proposal.authorize_requests(authorizer, reader.get_command_version());
+                    let proposal = proposal.authorize_requests(authorizer, reader);
                     self.schedule_acceptance_event(index, AcceptanceEvent::Commit(proposal));
+                }
+                Output::Pause(duration, permit) => {
+                    let event = NodeEvent::Acceptance(AcceptanceEvent::EndPause(permit));
+                    self.schedule_node_event(duration, index, event);
                 }
                 Output::LookUp(look_up) => {
                     self.schedule_acceptance_event(index, AcceptanceEvent::LookUp(look_up))
