@@ -13,7 +13,6 @@ use frostproof_protocol::{Group, Manifest, Name, RequestId, SigningKey};
 use frostproof_store::{ClusterView, Command, RequestStatus, Response, StoreReader};
 use prometheus_client::registry::Registry;
 use tokio::{
-    runtime::Handle,
     sync::{Semaphore, watch},
     time::Instant,
 };
@@ -74,9 +73,9 @@ pub(crate) struct Api {
 }
 
 impl Api {
-    pub fn new(context: ApiContext, options: &HttpOptions) -> Arc<Self> {
+    pub fn new(context: ApiContext, options: &HttpOptions, thread_count: usize) -> Arc<Self> {
         let isolation = IsolationMonitor::start(context.replica.clone());
-        let max_job_count = Handle::current().metrics().num_workers().div_ceil(2);
+        let max_job_count = thread_count.div_ceil(2);
         Arc::new(Self {
             authorizer: Authorizer::new(&context.node_key),
             acceptor: Mutex::new(Acceptor::new(options.admission, context.reader.clone())),
@@ -144,6 +143,9 @@ impl Api {
     /// Returns one response for each command.
     pub async fn propose_commands(&self, commands: Vec<Bytes>) -> Result<Vec<Response>, Problem> {
         let command_count = commands.len();
+        if command_count == 0 {
+            return Ok(Vec::new());
+        }
         let proposal = self.context.replica.propose(commands);
         let isolation = self.isolation.get_token();
         let proposal = isolation.run_until_cancelled(proposal);

@@ -25,6 +25,7 @@ mod request_view;
 mod response_meter;
 mod routes;
 mod server;
+mod threads;
 mod tls;
 
 pub use authentication::{create_admin_token_command, generate_token};
@@ -36,7 +37,7 @@ pub use problem::Problem;
 pub use request_body::NewRequest;
 pub use server::{ApiServer, ServeError};
 
-/// Binds `config.listen` and serves on a runtime of its own, with as many threads as the caller's.
+/// Binds `config.listen` and serves on threads of its own, as many as the caller's runtime has.
 /// No load of calls can then delay the caller's tasks by more than their share of the cores.
 pub async fn serve(config: HttpConfig, context: ApiContext) -> Result<ApiServer, ServeError> {
     ApiServer::start(&config, context)

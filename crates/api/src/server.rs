@@ -33,14 +33,15 @@ use hyper_util::{
 };
 use tokio::{
     net::TcpStream,
-    runtime::{Builder, Handle, Runtime},
+    runtime::Handle,
     time::{sleep, timeout},
 };
 use tokio_util::{sync::DropGuard, task::TaskTracker};
 
 use crate::{
     ApiContext, HttpConfig, authentication::hash_bearer_token, context::Api,
-    lingering_stream::LingeringStream, response_meter::ConnectionCloser, tls::TlsServer,
+    lingering_stream::LingeringStream, response_meter::ConnectionCloser, threads::start_threads,
+    tls::TlsServer,
 };
 
 /// How long a client may make no progress: in the TLS handshake, before its first request, in a
@@ -78,18 +79,7 @@ pub struct ApiServer {
     local_address: SocketAddr,
     server: Arc<Server>,
     stop_on_drop: DropGuard,
-    _runtime: BackgroundRuntime,
-}
-
-/// Unlike a bare runtime, it may be dropped by a task.
-struct BackgroundRuntime(Option<Runtime>);
-
-impl Drop for BackgroundRuntime {
-    fn drop(&mut self) {
-        if let Some(runtime) = self.0.take() {
-            runtime.shutdown_background();
-        }
-    }
+    _threads: DropGuard,
 }
 
 impl ApiServer {
@@ -99,12 +89,11 @@ impl ApiServer {
             return Err(ServeError::PlaintextOnPublicAddress(*listen));
         }
         let tls = options.tls.clone().map(TlsServer::load).transpose()?;
-        let mut builder = Builder::new_multi_thread();
-        builder.worker_threads(Handle::current().metrics().num_workers());
-        let runtime = builder.thread_name("http").enable_all().build()?;
-        let (handle, runtime) = (runtime.handle().clone(), BackgroundRuntime(Some(runtime)));
-        let _runtime_context = handle.enter();
-        let api = Api::new(context, options);
+        let thread_count = Handle::current().metrics().num_workers();
+        let (runtimes, _threads) = start_threads(thread_count)?;
+        let first_runtime = runtimes[0].clone();
+        let _runtime_context = first_runtime.enter();
+        let api = Api::new(context, options, thread_count);
         let listener = bind_tcp_listener(*listen)?;
         let local_address = listener.local_addr()?;
 
@@ -118,7 +107,7 @@ impl ApiServer {
             tasks: TaskTracker::new(),
             api,
         });
-        let accept_loop = server.clone().accept_connections(listener);
+        let accept_loop = server.clone().accept_connections(listener, runtimes);
         server
             .tasks
             .spawn(shutdown.clone().run_until_cancelled_owned(accept_loop));
@@ -126,7 +115,7 @@ impl ApiServer {
             local_address,
             server,
             stop_on_drop: shutdown.drop_guard(),
-            _runtime: runtime,
+            _threads,
         })
     }
 
@@ -198,8 +187,12 @@ struct Server {
 }
 
 impl Server {
-    async fn accept_connections(self: Arc<Self>, mut listener: BoundedListener) {
-        loop {
+    async fn accept_connections(
+        self: Arc<Self>,
+        mut listener: BoundedListener,
+        runtimes: Vec<Handle>,
+    ) {
+        for runtime in runtimes.iter().cycle() {
             let (stream, address, permit) = listener.accept_connection().await;
             let server = self.clone();
             let connection = async move {
@@ -208,7 +201,7 @@ impl Server {
                     tracing::debug!(%address, %error, "HTTP connection failed");
                 }
             };
-            self.tasks.spawn(connection);
+            self.tasks.spawn_on(connection, runtime);
         }
     }
 
@@ -223,6 +216,8 @@ impl Server {
         stream: TcpStream,
         permit: &ConnectionPermit,
     ) -> Result<(), axum::BoxError> {
+        // Registers the socket with this thread's runtime.
+        let stream = TcpStream::from_std(stream.into_std()?)?;
         stream.set_nodelay(true)?;
         // Otherwise megabytes of one HTTP/2 response wait in the kernel, ahead of a probe's answer.
         #[cfg(target_os = "linux")]
