@@ -55,6 +55,9 @@ impl Dispatcher {
                     request.header.authorization = authorization;
                     self.remove_request(context, id, None);
                     self.add_request(context, sequence, Arc::new(request));
+                    self.requests
+                        .entry(id)
+                        .and_modify(|pending| pending.is_reauthorized = true);
                 }
             }
             Some(FormerGateway::Stolen) | None => {}

@@ -123,9 +123,10 @@ impl Dispatcher {
             && !state.request_ids.contains(&id)
             && state.window.get_free_count() > 0
             && self.requests.get(&id).is_some_and(|pending| {
-                pending
-                    .find_dispatch(index)
-                    .is_none_or(|record| !record.has_failed)
+                !pending.is_reauthorized
+                    && pending
+                        .find_dispatch(index)
+                        .is_none_or(|record| !record.has_failed)
                     && state.window.has_room(
                         Default::default(),
                         pending.get_size_bytes(),

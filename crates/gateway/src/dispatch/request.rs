@@ -33,6 +33,8 @@ pub(super) struct PendingRequest {
     pub has_failed: bool,
     /// From then on, the circuit breaker releases it for one dispatch at a time.
     pub was_suspended: bool,
+    /// A coordinator may retain it with the authorization that signers no longer honour.
+    pub is_reauthorized: bool,
     pub declines: Vec<(MemberIndex, PolicyReason)>,
 }
 
@@ -111,6 +113,7 @@ impl PendingRequest {
             dispatch_count: 0,
             has_failed: false,
             was_suspended: false,
+            is_reauthorized: false,
             declines: Vec::new(),
         }
     }

@@ -10,7 +10,7 @@ use crate::{
     harness::{Harness, NO_DEADLINE},
 };
 
-fn send_status(harness: &mut Harness, index: usize, request_count: u32) {
+pub fn send_status(harness: &mut Harness, index: usize, request_count: u32) {
     let status = CoordinatorToGateway::Status {
         ready_signer_count: 15,
         credit: Credit {

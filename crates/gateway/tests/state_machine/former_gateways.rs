@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use frostproof_protocol::{
     Authorization, Canonical, FormerGateway, Manifest, PublicKey, RequestId, RequesterEntry,
-    verify_signature,
+    verify_signature, wire::CoordinatorToGateway,
 };
 use frostproof_store::{RefusalCode, RequestResult};
 
@@ -35,9 +35,8 @@ fn retire_key(former_gateway: Option<FormerGateway>) -> (Harness, [RequestId; 2]
         .iter()
         .map(|entry| entry.name.clone())
         .collect();
-    harness
-        .gateway
-        .handle_manifest(Arc::new(Manifest::new(document).unwrap()));
+    harness.manifest = Arc::new(Manifest::new(document).unwrap());
+    harness.gateway.handle_manifest(harness.manifest.clone());
     let second_id = harness.submit_request("group-1", "second", u64::MAX);
     (harness, [first_id, second_id])
 }
@@ -91,4 +90,28 @@ fn requests_of_a_retired_client_key_are_not_authorized_again() {
             .map(|(_, dispatch)| dispatch.authorization.requester_key),
     );
     assert_eq!(keys, [PublicKey([0; 32])]);
+}
+
+#[test]
+fn new_leader_adopts_no_request_with_a_replaced_authorization() {
+    let (mut harness, ids) = retire_key(Some(FormerGateway::Replaced));
+    harness.start_standby();
+    (0..2).for_each(|index| crate::failover::send_status(&mut harness, index, 1024));
+    harness.start_term();
+    harness.dispatches.clear();
+    for key in harness.coordinators {
+        harness.send_as_coordinator(
+            key,
+            CoordinatorToGateway::Retained {
+                request_ids: ids.to_vec(),
+            },
+        );
+    }
+    assert!(
+        harness
+            .dispatches
+            .iter()
+            .map(|(_, dispatch)| dispatch.request_id)
+            .eq(ids)
+    );
 }

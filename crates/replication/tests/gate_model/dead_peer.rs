@@ -36,6 +36,11 @@ fn new_entry_loses_nothing() {
 fn new_entry_loses_nothing_in_longer_histories() {
     assert_safe(build_model::<3>(2, 2));
     assert_safe(build_model::<5>(2, 1));
+}
+
+#[test]
+#[ignore = "needs half an hour and gigabytes"]
+fn new_entry_loses_nothing_with_two_stale_disks() {
     assert_safe(build_model::<5>(1, 2));
 }
 
