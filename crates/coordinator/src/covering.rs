@@ -10,20 +10,27 @@ use rand::{Rng, RngExt};
 use crate::{
     ExtraSets, SchedulingConfig,
     selection::{Candidates, Rank},
-    signers::Signers,
 };
 
 /// P4: the most sets that start together, and the most attempts of a request with one cheater.
 pub const MAX_SET_COUNT: usize = 3;
-/// A machine has no spare capacity once its delay is this fraction of the round trip to be saved.
-const MAX_DELAY_RATIO: f32 = 1.0 / 8.0;
 /// Above this, hashing the statement for each set costs more than all the rest of a round.
 pub const MAX_COVERED_BYTES: usize = 64 << 10;
+/// The fraction of the timeout margin that an idle machine needs to wake up, sign and sync.
+const IDLE_DELAY_RATIO: f32 = 1.0 / 6.0;
+/// A stall counts for about this many requests.
+const STALL_WINDOW: f32 = 512.0;
+/// From this many stalls in the window, they cost more on average than extra sets can.
+const MAX_STALL_COUNT: f32 = STALL_WINDOW / 32.0;
 
 pub struct Covering {
     mode: ExtraSets,
+    /// The least timeout margin. A machine that delays replies by as much has no spare capacity.
+    margin: Duration,
     /// Every attempt takes a token if there is one, and extra sets get the rest.
     spare_attempts: TokenBucket,
+    /// Decays exponentially.
+    stall_count: f32,
 }
 
 impl Covering {
@@ -31,7 +38,9 @@ impl Covering {
         let rate = f64::from(config.extra_set_rate);
         Self {
             mode: config.extra_sets,
+            margin: config.get_min_timeout_margin(),
             spare_attempts: TokenBucket::new(rate, (rate / 10.0).max(MAX_SET_COUNT as f64)),
+            stall_count: 0.0,
         }
     }
 
@@ -39,23 +48,35 @@ impl Covering {
         self.spare_attempts.try_take(now, 1.0);
     }
 
-    /// Returns the members of the first set that a further set should omit.
+    /// Records the timeout of a healthy member that had no other package.
+    pub fn record_stall(&mut self) {
+        self.stall_count += 1.0;
+    }
+
+    /// Takes back a stall that was over too soon for an extra set to help.
+    pub fn retract_stall(&mut self) {
+        self.stall_count = (self.stall_count - 1.0).max(0.0);
+    }
+
+    /// Returns the members of a request's first set that a further set should omit.
     pub fn select_covered_members(
-        &self,
-        signers: &Signers,
+        &mut self,
+        queueing_delay: Duration,
         candidates: &Candidates,
         first_mask: u64,
         rng: &mut impl Rng,
     ) -> u64 {
-        let round_trip = get_round_trip(candidates, first_mask);
-        let load = signers.get_queueing_delay().div_duration_f32(round_trip) / MAX_DELAY_RATIO;
+        self.stall_count -= self.stall_count / STALL_WINDOW;
+        // Without stalls, extra sets are not worth any queueing. The share of covered requests falls
+        // from all at half of the limit to none at the limit.
+        let limit = self
+            .margin
+            .mul_f32((IDLE_DELAY_RATIO + self.stall_count / MAX_STALL_COUNT).min(1.0));
         match self.mode {
             ExtraSets::Always => first_mask,
-            // The share of covered requests falls from all at half of the limit to none at the limit.
-            ExtraSets::Adaptive if load < rng.random_range(0.5..1.0) => {
+            ExtraSets::Adaptive if queueing_delay < limit.mul_f32(rng.random_range(0.5..1.0)) => {
                 // A near member's timeout is mostly margin, so its retry is quick.
-                let margin = signers.get_timeout_margin();
-                first_mask & candidates.build_mask(|candidate| candidate.round_trip > margin)
+                first_mask & candidates.build_mask(|candidate| candidate.round_trip > self.margin)
             }
             ExtraSets::Adaptive | ExtraSets::Never => 0,
         }
@@ -70,11 +91,10 @@ impl Covering {
         common_mask: u64,
         covered_mask: u64,
     ) -> Option<u64> {
-        let max_queue_time = get_round_trip(candidates, u64::MAX).mul_f32(MAX_DELAY_RATIO);
         let idle_mask = candidates.build_mask(|candidate| {
             candidate.rank == Rank::default()
                 && candidate.has_capacity
-                && (candidate.queue_time <= max_queue_time || self.mode == ExtraSets::Always)
+                && candidate.queue_time < self.margin
         });
         let masks = [
             !common_mask,
@@ -85,13 +105,4 @@ impl Covering {
             common_mask & covered_mask & !mask != 0 && self.spare_attempts.has_tokens(now, 1.0)
         })
     }
-}
-
-/// Returns the longest round trip of the best t members in `mask`.
-fn get_round_trip(candidates: &Candidates, mask: u64) -> Duration {
-    let members = candidates.iter_masked(mask).take(candidates.threshold);
-    members
-        .map(|candidate| candidate.round_trip)
-        .max()
-        .unwrap_or_default()
 }

@@ -21,11 +21,15 @@ const RETENTION_TIME: Duration = Duration::from_secs(10);
 pub struct Slot {
     pub member: MemberIndex,
     pub signer_index: usize,
-    /// Fixed at the member's selection, so that the member cannot lengthen it.
+    /// Applies while the member answers no other package.
     pub timeout: Duration,
+    /// Fixed at the member's selection, so that the member cannot lengthen it. It exceeds `timeout`
+    /// only behind other packages.
+    pub max_timeout: Duration,
     /// The expected time for the payload, and for the packages before this one.
     pub queue_time: Duration,
-    pub is_first_in_queue: bool,
+    /// The member was healthy and had no other package, so its reply says something about all signers.
+    pub is_sample: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,6 +65,10 @@ pub struct Attempt {
 impl Attempt {
     pub fn get_slot(&self, member: MemberIndex) -> &Slot {
         (self.slots.iter().find(|slot| slot.member == member)).expect("the member was selected")
+    }
+
+    pub fn get_slot_mut(&mut self, member: MemberIndex) -> &mut Slot {
+        (self.slots.iter_mut().find(|slot| slot.member == member)).expect("the member was selected")
     }
 
     pub fn find_pending_member(&self, signer_index: usize) -> Option<MemberIndex> {

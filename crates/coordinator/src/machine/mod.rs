@@ -123,7 +123,7 @@ impl Coordinator {
             self.disconnect_peer(now, signer.key);
         }
         self.manifest = manifest;
-        self.start_queued_work(now);
+        self.start_blame_work(now);
     }
 
     /// Ignores a message whose sender does not have the matching role in the manifest.
@@ -141,7 +141,7 @@ impl Coordinator {
             }
             Input::Gateway(key, message) => self.handle_gateway_message(now, key, message),
         }
-        self.start_queued_work(now);
+        self.start_blame_work(now);
     }
 
     pub fn handle_job_result(&mut self, now: Duration, result: JobResult) {
@@ -151,7 +151,7 @@ impl Coordinator {
             Outcome::Aggregated(signature) => self.handle_aggregate(now, round_counter, signature),
             Outcome::SharesChecked(findings) => self.handle_findings(now, round_counter, findings),
         }
-        self.start_queued_work(now);
+        self.start_blame_work(now);
     }
 
     pub fn handle_timeout(&mut self, now: Duration) {
@@ -175,13 +175,16 @@ impl Coordinator {
         if self.gateways.get_next_status_time() <= now {
             self.send_status(now);
         }
-        self.start_queued_work(now);
+        self.start_attempts(now);
+        self.start_blame_work(now);
     }
 
     /// Returns a time that may be in the past.
     pub fn get_next_timeout(&self) -> Option<Duration> {
         let deadlines = [
             Some(self.gateways.get_next_status_time()),
+            // Attempts start only here, so the scheduler sees all dispatches that arrived together.
+            self.can_start_attempt().then_some(Duration::ZERO),
             self.signers.get_next_timeout(),
             self.requests.get_next_timeout(),
             self.attempts.get_next_timeout(),
@@ -202,13 +205,12 @@ impl Coordinator {
         self.jobs.pop_front()
     }
 
-    fn start_queued_work(&mut self, now: Duration) {
+    fn start_blame_work(&mut self, now: Duration) {
         while let Some(round_counter) = self.attempts.find_evictable() {
             self.expire_attempt(round_counter);
         }
         self.start_check(now);
         self.send_transcripts(now);
-        self.start_attempts(now);
     }
 
     fn is_gateway(&self, key: &PublicKey) -> bool {

@@ -15,6 +15,7 @@ use crate::{
     failure::Failure,
     job::Work,
     member_mask::{has_member, iter_members},
+    signers::SILENCE_TIMEOUT,
 };
 
 impl Coordinator {
@@ -98,8 +99,15 @@ impl Coordinator {
         signer.refund_message(now);
         let failure = match outcome {
             RoundOutcome::Share(envelope) if attempt.try_add_envelope(member, envelope) => {
-                if has_member(attempt.late_mask, member) && signer.is_demoted_for_timeout() {
-                    signer.demotion.record_late_share(now);
+                signer.get_link_mut().last_share_at = now;
+                if has_member(attempt.late_mask, member) {
+                    if signer.is_demoted_for_timeout() {
+                        signer.demotion.record_late_share(now);
+                    }
+                    let slot = attempt.get_slot(member);
+                    if slot.is_sample && now < attempt.sent_at + slot.timeout + SILENCE_TIMEOUT {
+                        self.covering.retract_stall();
+                    }
                 }
                 self.signers
                     .record_share_latency(now, attempt.sent_at, attempt.get_slot(member));
@@ -130,7 +138,19 @@ impl Coordinator {
             return self.expire_attempt(round_counter);
         }
         for member in iter_members(timed_out_mask) {
-            let signer_index = self.attempts[round_counter].get_slot(member).signer_index;
+            let attempt = &mut self.attempts[round_counter];
+            let (sent_at, slot) = (attempt.sent_at, attempt.get_slot_mut(member));
+            let signer_index = slot.signer_index;
+            let busy_until = self.signers[signer_index].get_link_mut().last_share_at
+                + SILENCE_TIMEOUT
+                + self.signers.get_timeout_margin();
+            slot.timeout = busy_until
+                .saturating_sub(sent_at)
+                .clamp(slot.timeout, slot.max_timeout);
+            if now < sent_at + slot.timeout {
+                self.attempts.update_timer(round_counter);
+                continue;
+            }
             self.mark_late(now, round_counter, signer_index);
             // The timeouts of its later packages allow for a queue that is not moving.
             if self.signers.has_stalled(now, signer_index) {
@@ -148,6 +168,9 @@ impl Coordinator {
             && !has_member(attempt.late_mask, member)
         {
             attempt.late_mask |= 1 << member;
+            if attempt.get_slot(member).is_sample {
+                self.covering.record_stall();
+            }
             self.fail_member(now, round_counter, member, Failure::Timeout);
             self.advance_attempt(round_counter);
         }

@@ -17,15 +17,23 @@ use crate::{
     job::Work,
     member_mask::{build_mask, has_member, iter_members},
     selection::{Candidates, Health, Rank},
+    signers::SILENCE_TIMEOUT,
 };
 
 /// Enough to keep all worker threads busy. Further requests wait in the fair queue, and not in the
 /// thread pool.
 const MAX_PREPARING_COUNT: usize = 64;
+/// A signer that keeps answering may need this multiple of its expected queue time: it may have a
+/// slow core, share it with other processes, and serve many coordinators.
+const MAX_QUEUE_TIME_FACTOR: u32 = 32;
 
 impl Coordinator {
+    pub(super) fn can_start_attempt(&self) -> bool {
+        self.preparing_count < MAX_PREPARING_COUNT && self.requests.has_next()
+    }
+
     pub(super) fn start_attempts(&mut self, now: Duration) {
-        while self.preparing_count < MAX_PREPARING_COUNT
+        while self.can_start_attempt()
             && let Some(serial) = self.requests.peek_next()
         {
             match self.serve_request(now, serial) {
@@ -123,7 +131,7 @@ impl Coordinator {
             return;
         }
         let covered_mask = (self.covering).select_covered_members(
-            &self.signers,
+            self.signers.get_queueing_delay(),
             candidates,
             first_mask,
             &mut self.rng,
@@ -208,6 +216,12 @@ impl Coordinator {
         mask: u64,
         kind: AttemptKind,
     ) {
+        // The other coordinators send their parts of a burst at the same time.
+        let burst_allowance = SILENCE_TIMEOUT
+            * self
+                .requests
+                .has_backlog(self.requests[serial].group_index)
+                .into();
         let request = &mut self.requests[serial];
         let (group, cost) = (&self.groups[request.group_index], request.get_cost());
         assert_eq!(mask & group.excluded_mask, 0);
@@ -215,12 +229,17 @@ impl Coordinator {
             let signer_index = group.get_signer_index(candidate.member);
             let link = self.signers[signer_index].get_link_mut();
             let payload_cost = request.get_size_bytes() as Cost;
+            let timeout =
+                candidate.timeout + link.get_queue_allowance(payload_cost) + burst_allowance;
+            let queue_time = link.get_queue_time(payload_cost);
             Slot {
                 member: candidate.member,
                 signer_index,
-                timeout: candidate.timeout + link.get_queue_allowance(payload_cost),
-                queue_time: link.get_queue_time(payload_cost),
-                is_first_in_queue: link.get_pending_rounds().is_empty(),
+                timeout,
+                max_timeout: timeout + MAX_QUEUE_TIME_FACTOR * link.get_queue_time(0),
+                queue_time,
+                is_sample: link.get_pending_rounds().is_empty()
+                    && candidate.rank == Rank::default(),
             }
         }));
         assert_eq!(slots.len(), group.get_threshold());

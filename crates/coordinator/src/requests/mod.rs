@@ -15,6 +15,7 @@ use frostproof_protocol::{
 };
 
 pub use self::request::Request;
+use crate::covering::MAX_SET_COUNT;
 
 /// Backfill gets this fraction of a turn.
 const BACKFILL_QUANTUM: Cost = ROUND_COST / 16;
@@ -102,8 +103,10 @@ impl Requests {
             .sum()
     }
 
+    /// A burst shows in the queue first, before much of it is pending.
     pub fn has_backlog(&self, group_index: usize) -> bool {
         self.group_costs.get(&group_index) > Some(&BACKLOG_COST)
+            || self.count_queued(group_index) > MAX_SET_COUNT
     }
 
     /// Returns whether `dispatch` repeats a pending request. Removes any other request with its id,
@@ -187,6 +190,10 @@ impl Requests {
             self.enqueue(serial);
         }
         self.queue.resume_all_owners();
+    }
+
+    pub fn has_next(&self) -> bool {
+        self.queue.is_ready()
     }
 
     /// Returns the request whose turn it is. Follow with [`Self::pop_next`] or [`Self::pause_group`].

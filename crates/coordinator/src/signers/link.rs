@@ -27,6 +27,7 @@ pub struct Link {
     pub latency: Latency,
     /// The earliest deadline since the last message.
     pub silent_at: Option<Duration>,
+    pub last_share_at: Duration,
     /// The round counters of the attempts that await this signer's reply.
     pending_rounds: BTreeSet<u64>,
     pending_cost: Cost,

@@ -20,12 +20,8 @@ use frostproof_protocol::{
 };
 use rand::{RngExt, rngs::StdRng};
 
-pub use self::state::Signer;
-use self::{
-    link::Link,
-    pool::Pool,
-    reachability::{Reachability, SILENCE_TIMEOUT},
-};
+use self::{link::Link, pool::Pool, reachability::Reachability};
+pub use self::{reachability::SILENCE_TIMEOUT, state::Signer};
 use crate::{Output, SchedulingConfig, attempts::Slot, failure::Failure};
 
 /// Measurements may lengthen a timeout up to this. Beyond it, only the members that a group needs can.
@@ -163,9 +159,8 @@ impl Signers {
 
     pub fn record_share_latency(&mut self, now: Duration, sent_at: Duration, slot: &Slot) {
         let latency = &mut self[slot.signer_index].get_link_mut().latency;
-        // Behind other packages, the delay is the difference of two larger and uncertain times.
         if let Some(delay) = latency.record_share(now, sent_at, slot.queue_time)
-            && slot.is_first_in_queue
+            && slot.is_sample
         {
             self.queueing_delay.record(delay);
         }

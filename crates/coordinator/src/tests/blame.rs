@@ -178,6 +178,7 @@ fn open_case_holds_its_request_until_it_is_closed() {
     network.run_for(ms(300));
     assert_eq!(network.list_attempts(), []);
     network.broadcast_from_gateway(GatewayToCoordinator::CaseClosed { case_id });
+    network.run_for(ms(0));
     assert!(!has_member(network.list_attempts()[0].1, 2));
 }
 

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use rand::RngExt;
+
 use super::{
     network::{Cryptography, Network, ms},
     scripted_signer::Behavior,
@@ -9,11 +11,15 @@ use super::{
 use crate::{AttemptKind, SchedulingConfig, member_mask::has_member};
 
 /// Returns the extra sets per request. All members are distant, so a covered request has two.
-fn measure_extra_sets(network: &mut Network, requests_per_second: u32) -> f64 {
+fn measure_extra_sets(network: &mut Network, requests_per_second: u32, has_stalls: bool) -> f64 {
     const REQUEST_COUNT: usize = 1500;
     let mut extra_counts = [0; 2];
     for extra_count in &mut extra_counts {
         for index in 0..REQUEST_COUNT {
+            if has_stalls && index % 30 == 0 {
+                let signer_index = network.rng.random_range(0..network.signers.len());
+                network.signers[signer_index].busy_until = network.now + ms(400);
+            }
             network.submit_requests(index % 200, 1);
             network.run_for(Duration::from_secs(1) / requests_per_second);
         }
@@ -36,9 +42,9 @@ fn start_model() -> Network {
 #[test]
 fn extra_sets_are_shed_gradually_as_queueing_grows_and_return_afterwards() {
     let mut network = start_model();
-    let [idle, busy, saturated, recovered] = [1, 10, 40, 1].map(|delay_ms| {
-        network.mean_wakeup_delay = ms(delay_ms);
-        measure_extra_sets(&mut network, 200)
+    let [idle, busy, saturated, recovered] = [200, 1500, 5000, 200].map(|delay_us| {
+        network.mean_wakeup_delay = Duration::from_micros(delay_us);
+        measure_extra_sets(&mut network, 200, false)
     });
     assert!(idle > 1.9 && recovered > 1.8, "{idle}, {recovered}");
     assert!((0.2..1.8).contains(&busy), "{busy}");
@@ -46,10 +52,20 @@ fn extra_sets_are_shed_gradually_as_queueing_grows_and_return_afterwards() {
 }
 
 #[test]
+fn frequent_stalls_justify_some_queueing_but_no_overload() {
+    let mut network = start_model();
+    let [busy, saturated] = [5, 40].map(|delay_ms| {
+        network.mean_wakeup_delay = ms(delay_ms);
+        measure_extra_sets(&mut network, 200, true)
+    });
+    assert!(busy > 1.6 && saturated < 0.05, "{busy}, {saturated}");
+}
+
+#[test]
 fn extra_sets_get_only_the_rate_that_requests_leave() {
     let mut network = start_model();
     for (rate, expected) in [(500, 2.0), (1250, 1.0), (3000, 0.0)] {
-        let actual = measure_extra_sets(&mut network, rate);
+        let actual = measure_extra_sets(&mut network, rate, false);
         assert!((actual - expected).abs() < 0.1, "{actual} at {rate}/s");
     }
 }

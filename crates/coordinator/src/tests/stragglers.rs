@@ -282,6 +282,7 @@ fn members_that_pose_as_distant_delay_a_request_by_one_second_at_most() {
     network.run_for(ms(100));
     network.set_behavior(5..6, Behavior::Honest);
     network.submit_requests(0, 1);
+    network.run_for(ms(0));
     assert!(has_member(network.list_attempts().pop().unwrap().1, 0));
     network.run_for(ms(1100));
     assert!(network.requests[1].latency.is_some());
