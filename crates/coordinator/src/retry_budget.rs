@@ -7,6 +7,8 @@ use frostproof_node::TokenBucket;
 
 /// Several times the share of attempts that stragglers spoil, and a small part of any overload.
 const RETRIES_PER_REQUEST: f64 = 0.1;
+/// Refills the burst within two minutes at any request rate.
+const RETRIES_PER_SECOND: f64 = 5.0;
 /// One stalled member spoils at most a window of attempts.
 const BURST_SIZE: f64 = crate::signers::MAX_REQUESTED_POOL_SIZE as f64;
 
@@ -14,10 +16,7 @@ pub struct RetryBudget(TokenBucket);
 
 impl Default for RetryBudget {
     fn default() -> Self {
-        Self(TokenBucket::new(
-            BURST_SIZE * RETRIES_PER_REQUEST,
-            BURST_SIZE,
-        ))
+        Self(TokenBucket::new(RETRIES_PER_SECOND, BURST_SIZE))
     }
 }
 

@@ -66,8 +66,10 @@ impl Pool {
         } else {
             2 * size.max(MAX_SET_COUNT)
         };
+        // A smaller pool would be all reserve.
+        let max_size = (*size_limits.end()).max(2 * MAX_SET_COUNT);
         let count = needed_size
-            .min(*size_limits.end())
+            .min(max_size)
             .max(*size_limits.start())
             .saturating_sub(size);
         self.requested_count += count;
