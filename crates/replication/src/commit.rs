@@ -11,7 +11,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use crate::applier::Raft;
 use crate::error::CallError;
 use crate::node::Node;
-use crate::rpc::{AppliedBatch, Request, Response};
+use crate::rpc::{AppliedBatch, Request, Response, StageRequest};
 use crate::types::{CommandBatch, has_large_command};
 
 /// Repeats the batch at each new leader until `deadline`, and waits for the local apply.
@@ -76,10 +76,11 @@ pub(crate) async fn commit_locally(
 /// one whose transfer is still running receives no later entry until it ends.
 async fn stage_batch(node: &Node, batch: &CommandBatch) {
     let started_at = Instant::now();
+    let request = StageRequest::new(batch);
     let followers = node.peers.list_members();
     let mut transfers: FuturesUnordered<_> = (followers.iter())
         .filter(|(node_id, _)| node.failover.is_reachable(*node_id))
-        .filter_map(|(_, follower)| follower.staged.start_transfer(&follower.bulk, batch))
+        .filter_map(|(_, follower)| follower.staged.start_transfer(&follower.bulk, &request))
         .collect();
     let successes = transfers
         .by_ref()

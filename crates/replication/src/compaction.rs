@@ -59,7 +59,7 @@ async fn request_purge(node: &Node, raft: &Raft) {
         }
         purge_end
     };
-    // Both calls fail only when Raft has stopped, which `publish_status` reports with its cause.
+    // Both calls fail only when Raft has stopped, which `FailoverDriver` reports with its cause.
     if persisted_end < purge_end {
         let _ = raft.trigger().snapshot().await;
     }

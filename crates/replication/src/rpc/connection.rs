@@ -24,6 +24,24 @@ pub(crate) const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
 
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
 
+/// Clones share the frame, and may each be sent on another connection.
+#[derive(Clone)]
+pub(crate) struct EncodedRequest {
+    request_id: u64,
+    frame: Bytes,
+}
+
+impl From<Request> for EncodedRequest {
+    fn from(request: Request) -> Self {
+        static NEXT_REQUEST_ID: AtomicU64 = AtomicU64::new(NOTIFICATION_ID + 1);
+        let request_id = NEXT_REQUEST_ID.fetch_add(1, Ordering::Relaxed);
+        Self {
+            request_id,
+            frame: encode_frame(request_id, &request),
+        }
+    }
+}
+
 type PendingCalls = Mutex<HashMap<u64, oneshot::Sender<Response>>>;
 
 /// Dropping the connection closes its link.
@@ -32,7 +50,6 @@ pub(crate) struct PeerConnection {
     link: watch::Receiver<Option<Link>>,
     pending_calls: Arc<PendingCalls>,
     feature_version: Arc<AtomicU32>,
-    next_request_id: AtomicU64,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -113,7 +130,6 @@ impl PeerDialer {
             link,
             pending_calls,
             feature_version,
-            next_request_id: AtomicU64::new(NOTIFICATION_ID + 1),
             _task: AbortOnDropHandle::new(task),
         }
     }
@@ -137,7 +153,7 @@ impl PeerConnection {
     }
 
     /// Waits up to `CONNECT_TIMEOUT` for a link, and up to `RESPONSE_TIMEOUT` for the response.
-    pub async fn call(&self, request: Request) -> Result<Response, CallError> {
+    pub async fn call(&self, request: impl Into<EncodedRequest>) -> Result<Response, CallError> {
         self.wait_for_link(CONNECT_TIMEOUT).await;
         timeout(RESPONSE_TIMEOUT, self.send_request(request))
             .await
@@ -150,11 +166,12 @@ impl PeerConnection {
     }
 
     /// Fails at once without a link, and otherwise waits for the response or the end of the link.
-    pub async fn send_request(&self, request: Request) -> Result<Response, CallError> {
+    pub async fn send_request(
+        &self,
+        request: impl Into<EncodedRequest>,
+    ) -> Result<Response, CallError> {
         let name = &self.name;
-        let request_id = self.next_request_id.fetch_add(1, Ordering::Relaxed);
-        let frame = encode_frame(request_id, &request);
-        drop(request);
+        let EncodedRequest { request_id, frame } = request.into();
 
         let (sender, receiver) = oneshot::channel();
         self.pending_calls.lock().insert(request_id, sender);

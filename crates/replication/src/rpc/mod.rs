@@ -12,7 +12,7 @@ pub(crate) use messages::{
     Append, AppliedBatch, DetailedProbe, FetchResponse, OperatorRequest, ProbeResponse, Request,
     Response,
 };
-pub(crate) use staging::IncomingBatches;
+pub(crate) use staging::{IncomingBatches, StageRequest};
 
 /// Capacity of the channel between a link and the task that handles its frames.
 pub(crate) const LINK_EVENT_CAPACITY: usize = 256;

@@ -13,7 +13,7 @@ use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::connection::PeerConnection;
+use super::connection::{EncodedRequest, PeerConnection};
 use super::messages::{Append, Request, StagedEntry};
 use crate::error::CallError;
 use crate::types::{CommandBatch, MAX_COMMAND_BYTES, Payload};
@@ -24,6 +24,24 @@ const MAX_INCOMING_BYTES: usize = MAX_OUTGOING_BYTES + MAX_COMMAND_BYTES;
 
 /// Resolves to whether the follower holds the batch.
 pub(crate) type Transfer = Shared<BoxFuture<'static, bool>>;
+
+/// Encoded once for all followers.
+pub(crate) struct StageRequest<'a> {
+    id: u128,
+    batch: &'a CommandBatch,
+    request: EncodedRequest,
+}
+
+impl<'a> StageRequest<'a> {
+    pub fn new(batch: &'a CommandBatch) -> Self {
+        let id = rand::random();
+        Self {
+            id,
+            batch,
+            request: Request::Stage(id, batch.clone()).into(),
+        }
+    }
+}
 
 struct OutgoingBatch {
     id: u128,
@@ -42,7 +60,7 @@ impl OutgoingBatches {
     pub fn start_transfer(
         &self,
         connection: &Arc<PeerConnection>,
-        batch: &CommandBatch,
+        StageRequest { id, batch, request }: &StageRequest,
     ) -> Option<Transfer> {
         let mut batches = self.0.lock();
         batches.retain(|outgoing| outgoing.commands.strong_count() > 0);
@@ -53,14 +71,13 @@ impl OutgoingBatches {
         if connection.get_feature_version() < 2 || staged_bytes > MAX_OUTGOING_BYTES {
             return None;
         }
-        let id = rand::random();
-        let (connection, request) = (connection.clone(), Request::Stage(id, batch.clone()));
+        let (connection, request) = (connection.clone(), request.clone());
         let task = tokio::spawn(async move { connection.call(request).await.is_ok() });
         let transfer = (AbortOnDropHandle::new(task).map(Result::unwrap_or_default))
             .boxed()
             .shared();
         batches.push(OutgoingBatch {
-            id,
+            id: *id,
             commands: Arc::downgrade(&batch.0),
             size_bytes: batch.get_size_bytes(),
             transfer: transfer.clone(),

@@ -58,6 +58,20 @@ async fn follower_forwards_commands_up_to_the_size_limit() {
 }
 
 #[tokio::test]
+async fn large_commands_survive_crashes_while_they_are_staged() {
+    let mut cluster = Cluster::launch(3).await;
+    let (leader, followers) = cluster.wait_for_leader().await;
+    for crashed in [followers[1], leader] {
+        let load = cluster.start_load(followers[0], 150 << 10);
+        cluster.wait_for_commits(4).await;
+        cluster.crash_node(crashed).await;
+        load.stop().await;
+        cluster.start_all().await;
+    }
+    cluster.assert_nothing_lost().await;
+}
+
+#[tokio::test]
 async fn single_replica_restarts_after_compaction() {
     let mut cluster = Cluster::launch(1).await;
     for _ in 0..3 {
