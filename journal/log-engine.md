@@ -49,7 +49,8 @@ the boot gate fetches the rest either way.
   a leader that cannot receive goes silent. That holds per follower, not per majority. With five replicas, one dead and the leader
   cut from two more, the leader kept renewing the lease of the last follower, which refused every pre-vote, and three connected
   replicas elected nobody. `majority_replaces_a_leader_that_reaches_one_of_its_members` shows it. openraft's
-  `quorum_loss_probe_interval` fixes it, at the price of an election after any stall of 375 ms.
+  `quorum_loss_probe_interval` fixes it, at the price of an election after any stall of 375 ms. Heartbeats
+  between all replicas have since replaced it, and the failover below (`failure-detection.md`).
 
 A lone commit missed the aim of well under 1 ms on the loaded machine. The best run, before the change to replies, had a p50 of
 0.73 ms, a p99 of 1.27 ms, and 116,000 commands/s with 256 clients; the worst had a p50 of 1.67 ms and 25,800 commands/s. In a

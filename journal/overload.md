@@ -137,6 +137,16 @@ can still stay near 600/s (`independent-check.md`). Not tried:
 - spreading the resent headers over time;
 - no failover while all coordinators seem stalled at once, which points at the leader.
 
+### Why the leader stayed slow
+
+We had read it as a cost of being new. But in `independent-check.md` the slow terms nearly all belong to one machine, which lost CPU time to its host, and most leaders
+that followed it were as fast as the first. The 490 to 660 kB in its coordinator sockets are about the whole window of 2,048 results, so its rate was the window divided by the time that a result waited to be read.
+Those reads queued in one runtime with 2,500 signer links, whose one report a second does not shrink with the throughput.
+
+One run of 0.1.0 on 8 saturated CPUs, with 1,200 signers and 3,000 requests/s, agrees that this runtime starves. Its threads ran for 0.18 s and waited for a CPU for 2.7 s in each second
+under the first leader, and for 0.19 s and 3.4 s under its successor. That run recorded no rate per second, so the 44 s themselves were not reproduced.
+The leader's task now has a thread of its own, and a slow leader hands over (`failure-detection.md`).
+
 ## What is left
 
 Rejecting is not free. At 12,000/s the gateways used 4.3 cores and the load generator 2.6, and about 5,000 of the 17,000 calls a second were repeated

@@ -1,0 +1,64 @@
+# Noticing a failed or slow leader
+
+## Problem
+
+An election started 625 to 750 ms after a leader fell silent, against a budget of 200 ms for the whole call. A leader with delay, packet loss or a starved CPU was never
+replaced. The timers must also suit gateways that are 60 ms apart, and tests on two busy cores, without tuning.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Shorten openraft's lease to 50 ms | Rejected by reading its source. The timer fires at 1.67 to 2 leases, and is fixed at the start. A leader also refuses writes unless a majority has acknowledged something that it sent within the lease, which never happens at 60 ms. |
+| `quorum_loss_probe_interval`, for a leader that reaches a minority | Built, passed its test, and removed. After any stall of one lease the leader stays silent for two more. |
+| An election when the leader's link closes (`experiments/link-close-election`) | Replaced. It misses silent failures, and a killed gateway with 2,500 links was noticed only after 80 to 100 ms. |
+| **Heartbeats between all replicas, beside Raft** | Chosen. openraft's own timer stays, for peers of release 0.1.0. |
+
+A heartbeat carries the sender's vote and last log id, whether it has a leader, and whether it reaches a majority. So it is a standing pre-vote, which saves a round trip, and all
+replicas rank the candidates alike, which avoids split votes. An echoed timestamp gives the round trip and shows a one-way cut. Silence is counted in the receiver's own ticks, so
+its own stall suspects nobody. Five replicas send about 1,800 heartbeats a second.
+
+The longest proposal or read barrier on a remaining replica, under turmoil (`tests/simulation/failover.rs`), in three runs. Times are simulated, and writes take none.
+
+| round trip | fault | ms |
+| --- | --- | --- |
+| 2 ms | the leader's links close | 22 to 24 |
+| 2 ms | the leader of three or five falls silent | 58 to 76 |
+| 2 ms | the leader and one more of five fall silent | 58 to 82 |
+| 60 ms | the same | 430 to 470 |
+
+## Fixed against adaptive timeouts
+
+The adaptive timeout is twice the longest recent gap between a peer's heartbeats, between 50 and 500 ms, with a half-life of 15 s. One gap at most doubles it. Setting
+`max_failure_timeout` to `min_failure_timeout` gives the fixed one. Needless elections, without those at start-up, in one run each:
+
+| machine | fixed, 50 ms | three times the gap |
+| --- | --- | --- |
+| two cores with four busy loops and two clusters, 10 minutes | 3, or 18 an hour | 0 |
+
+Three times the gap came first. With the full topology on one saturated machine, gaps of 30 to 60 ms came every second, the timeouts were near 130 ms, and elections started 70 to
+165 ms after the fault. The elections themselves took 5 to 8 ms.
+
+## Slow replicas
+
+Each replica publishes one delay: the round trip to its nearest majority, a cost for packet loss, and the lag of its log and its applied state, each as a percentile of the last second.
+
+- **Loss barely shows in the round trip,** since the next heartbeat repairs it within 10 ms. It shows as two heartbeats that arrive together. At 1 s per unit of loss rate, a leader with 5% loss
+  needed 1.8 s to hand over, and its readiness flickered: the counts were near 3 of 100. The cost is now 1.6 s, and a replica stays slow for a second. Only the lab's model of loss was tried here.
+- **When all slowed down together,** the first to notice was an outlier until the others' figures arrived. An outlier must now last 200 ms.
+- **A distant replica looks like a slow one.** It must not lead, but failing its readiness forever would stop a rolling upgrade. So readiness also compares a replica with its own past.
+- **A blocked disk can block the Raft task,** which then sends no handover. The leader also resigns in its heartbeats, and the followers elect.
+- **Under overload every leader is slow.** A successor must first be fast for 5 s before it hands over for slowness. In two minutes of overload with three gateways, that allowed two handovers,
+  while the gateway's own requests caused over twenty. Requests now back off, from 1 to 32 s.
+
+With 150 signers and 400 requests/s on 8 CPUs, a leader whose fsync took 100 ms handed over after 0.9 s. With 100 ms of delay or a fifth of a CPU it was replaced by an election at the first gap.
+
+## A mistake
+
+openraft's first metrics have an empty membership, of which any set is a quorum. So every restarting follower campaigned at once, and deposed the leader. No test failed, since
+all of them tolerate elections; the logs of a benchmark showed it. `restart_of_a_follower_causes_no_election` covers it.
+
+## Beside release 0.1.0
+
+A peer that announces no version counts as reachable while its link is up. We upgraded three gateways one at a time under load, with payloads of up to 200 kB, and paused the leader twice
+at each stage. All 1,765 requests were signed. Until the leader and a majority of the others are upgraded, a silent leader takes as long to replace as before.
