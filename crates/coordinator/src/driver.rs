@@ -116,6 +116,7 @@ async fn serve(config: Config, hooks: impl Hooks<Coordinator>) -> anyhow::Result
         machine: HookedCoordinator::new(coordinator, hooks),
         started_at: Instant::now(),
         links: LinkTable::default(),
+        subscriber,
         result_sender,
         vm_generation,
     };
@@ -126,11 +127,7 @@ async fn serve(config: Config, hooks: impl Hooks<Coordinator>) -> anyhow::Result
                 driver.machine.handle_job_result(driver.get_time(), result);
             }
             Some(event) = signer_events.recv() => driver.handle_event(Role::Signer, event),
-            Some(event) = gateway_events.recv() => {
-                if let Some(event) = subscriber.filter_event(event) {
-                    driver.handle_event(Role::Gateway, event);
-                }
-            }
+            Some(event) = gateway_events.recv() => driver.handle_event(Role::Gateway, event),
             () = &mut timer => {}
             Ok(()) = manifests.changed() => {
                 let manifest = manifests.borrow_and_update().clone();
@@ -203,6 +200,7 @@ struct Driver<H> {
     machine: HookedCoordinator<H>,
     started_at: Instant,
     links: LinkTable,
+    subscriber: Arc<Subscriber>,
     result_sender: mpsc::UnboundedSender<JobResult>,
     vm_generation: VmGeneration,
 }
@@ -214,6 +212,11 @@ impl<H: Hooks<Coordinator>> Driver<H> {
 
     fn handle_event(&mut self, role: Role, event: LinkEvent) {
         let now = self.get_time();
+        let event = match role {
+            Role::Gateway => self.subscriber.filter_event(event),
+            _ => Some(event),
+        };
+        let Some(event) = event else { return };
         self.links.push_event(event);
         while let Some(event) = self.links.poll_event() {
             match event {

@@ -1,7 +1,7 @@
 //! Published editions and uploaded enrollments.
 
 use frostproof_check::Checker;
-use frostproof_client::Error;
+use frostproof_client::{Client, ClientOptions, Error};
 use frostproof_evidence::parse_bundle_json;
 use frostproof_lab::{
     directory::Topology,
@@ -179,4 +179,29 @@ async fn signer_with_the_whole_manifest_accepts_a_delivered_extract() {
     }
     publish_edition(&cluster, |_| ()).await.unwrap();
     wait_for_serial(&cluster, 2).await.unwrap();
+}
+
+/// A starting coordinator's links connect together, so its driver handles their events in one batch.
+#[tokio::test(flavor = "multi_thread")]
+async fn restarted_coordinator_reports_its_serial_to_every_gateway() {
+    let cluster = TestCluster::start(json!([])).await;
+    let wait_for_reports = async |expected| {
+        for url in &cluster.cluster.gateway_urls {
+            let client =
+                Client::new(ClientOptions::new([url], Some(&cluster.cluster.token))).unwrap();
+            let has_report = async || {
+                let mut nodes = client.get_manifest_status().await?.nodes.into_iter();
+                Ok(nodes.find(|node| &*node.name == "coordinator-0" && node.serial == expected))
+            };
+            wait_until("the gateway has the report", has_report)
+                .await
+                .unwrap();
+        }
+    };
+    for _ in 0..40 {
+        cluster.kill_node("coordinator-0").unwrap();
+        wait_for_reports(None).await;
+        cluster.restart_node("coordinator-0").unwrap();
+        wait_for_reports(Some(1)).await;
+    }
 }
