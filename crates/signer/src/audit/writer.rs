@@ -111,11 +111,17 @@ impl LogWriter {
         Ok(())
     }
 
+    pub fn needs_space(&self) -> bool {
+        self.allocated_bytes - self.written_bytes < self.get_extension_bytes() / 4
+    }
+
+    fn get_extension_bytes(&self) -> u64 {
+        (self.written_bytes).clamp(MIN_PREALLOCATED_BYTES, MAX_PREALLOCATED_BYTES)
+    }
+
     /// Keeps padding ahead of the records, so that a full disk shows here before an append fails.
     pub fn reserve_space(&mut self, unix_ms: u64) -> io::Result<()> {
-        let extension_bytes =
-            (self.written_bytes).clamp(MIN_PREALLOCATED_BYTES, MAX_PREALLOCATED_BYTES);
-        if self.allocated_bytes - self.written_bytes >= extension_bytes / 4 {
+        if !self.needs_space() {
             return Ok(());
         }
         if self.written_bytes >= MAX_SEGMENT_BYTES {
@@ -124,6 +130,7 @@ impl LogWriter {
                 Self::create_segment(directory, self.operator_key, index, self.head_hash, unix_ms)?;
             return Ok(());
         }
+        let extension_bytes = self.get_extension_bytes();
         let padding = vec![PADDING; extension_bytes as usize];
         self.file.write_all_at(&padding, self.allocated_bytes)?;
         self.file.sync_data()?;

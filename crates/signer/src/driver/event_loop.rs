@@ -1,6 +1,6 @@
 //! Runs the state machine in the task that has an input for it, so that a round crosses no channel.
 //!
-//! All tasks share one thread, so the lock is never contended. One task of its own serves the timer,
+//! One task runs at a time, so the lock is never contended. One task of its own serves the timer,
 //! the audit log's syncs and any backlog.
 
 use std::{

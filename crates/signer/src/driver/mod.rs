@@ -8,6 +8,7 @@ mod event_loop;
 mod file_watch;
 mod heap;
 mod policy_hook;
+mod standby;
 mod storage;
 
 use std::{pin::pin, sync::Arc, time::Instant};
@@ -31,6 +32,7 @@ use self::{
     event_loop::{Environment, EventLoop},
     file_watch::FileWatch,
     policy_hook::HookRunner,
+    standby::{BlockingCall, run_with_standby},
     storage::Storage,
 };
 use crate::{Config, Hooks, Keyring, Metrics, Policy, Signer, SignerOptions};
@@ -41,16 +43,14 @@ pub fn run(config: Config, hooks: impl Hooks<Signer>) -> anyhow::Result<()> {
     config.validate()?;
     disable_core_dumps().context("cannot disable core dumps")?;
     let _lock = lock_data_directory(&config.data_dir)?;
-    let runtime = tokio::runtime::Builder::new_current_thread()
-        .enable_all()
-        .build()?;
-    // A spawned task is woken through the run queue; the `block_on` future needs a system call.
-    let result = runtime.block_on(runtime.spawn(serve(config, Box::new(hooks))));
-    runtime.shutdown_background();
-    result?
+    run_with_standby(|calls| serve(config, Box::new(hooks), calls))?
 }
 
-async fn serve(config: Config, hooks: Box<dyn Hooks<Signer>>) -> anyhow::Result<()> {
+async fn serve(
+    config: Config,
+    hooks: Box<dyn Hooks<Signer>>,
+    calls: mpsc::Sender<BlockingCall>,
+) -> anyhow::Result<()> {
     let mut shutdown = pin!(wait_for_shutdown());
     let reload_signal = ReloadSignal::install();
     let vm_generation = VmGeneration::open(config.vmclock_device.as_deref())?;
@@ -63,6 +63,7 @@ async fn serve(config: Config, hooks: Box<dyn Hooks<Signer>>) -> anyhow::Result<
         config.data_dir.clone(),
         operator_key,
         metrics.audit_log_errors.clone(),
+        calls,
     )?;
     let _metrics_server = match config.metrics_listen {
         Some(listen) => {

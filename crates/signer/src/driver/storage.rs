@@ -1,6 +1,7 @@
-//! The thread that writes the audit log and evidence files. The signing thread never blocks on it.
+//! Writes the audit log and evidence files, so that a hung disk blocks no task.
 //!
-//! One sync covers all records that were queued while the previous one ran.
+//! One sync covers all records that were queued while the previous one ran. A thread of its own
+//! overlaps the syncs with signing, except where waking it would cost more than that gains.
 
 use std::{
     io, mem,
@@ -15,12 +16,17 @@ use frostproof_node::get_unix_ms;
 use frostproof_protocol::PublicKey;
 use frostproof_provision::files::{Access, replace_file};
 use prometheus_client::metrics::counter::Counter;
+use tokio::sync::mpsc;
 
+use super::standby::BlockingCall;
 use crate::audit::{AUDIT_DIRECTORY, LogWriter, Record};
 
 const EVIDENCE_DIRECTORY: &str = "evidence";
 /// The log counts as blocked while a write has been outstanding for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// While syncs are faster than this, the signing thread syncs a lone record itself. A round that
+/// arrives meanwhile is delayed by no more than a slice of other rounds would delay it.
+const MAX_DIRECT_SYNC_DURATION: Duration = Duration::from_millis(1);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The log counts as blocked from this many queued records, so rounds add no more.
 const MAX_QUEUED_RECORD_COUNT: usize = 1 << 16;
@@ -43,17 +49,23 @@ impl Batch {
 #[derive(Default)]
 struct State {
     queued: Batch,
-    /// `None` while the thread is idle.
+    /// `None` between writes.
     busy_since: Option<Instant>,
     synced_batch_number: u64,
     waker: Option<Waker>,
+    is_disk_fast: bool,
+    /// The log is to be opened or extended.
+    needs_space: bool,
     has_failed: bool,
     is_stopping: bool,
     has_stopped: bool,
 }
 
-#[derive(Default)]
 struct Shared {
+    /// Locked during a write, and before `state`.
+    files: Mutex<Files>,
+    calls: mpsc::Sender<BlockingCall>,
+    errors: Counter,
     state: Mutex<State>,
     changed: Condvar,
 }
@@ -79,18 +91,31 @@ pub(super) struct Storage(Arc<Shared>);
 
 impl Storage {
     /// Returns once the first attempt to open the log has ended or timed out.
-    pub fn start(data_dir: PathBuf, operator_key: PublicKey, errors: Counter) -> io::Result<Self> {
-        let shared = Arc::new(Shared::default());
-        shared.lock_state().busy_since = Some(Instant::now());
-        let worker = Worker {
-            shared: shared.clone(),
-            data_dir,
-            operator_key,
+    pub fn start(
+        data_dir: PathBuf,
+        operator_key: PublicKey,
+        errors: Counter,
+        calls: mpsc::Sender<BlockingCall>,
+    ) -> io::Result<Self> {
+        let shared = Arc::new(Shared {
+            files: Mutex::new(Files {
+                data_dir,
+                operator_key,
+                writer: None,
+                batch: Batch::default(),
+            }),
+            calls,
             errors,
-            writer: None,
-        };
+            state: Mutex::new(State {
+                busy_since: Some(Instant::now()),
+                needs_space: true,
+                ..State::default()
+            }),
+            changed: Condvar::new(),
+        });
+        let thread_shared = shared.clone();
         let builder = thread::Builder::new().name("audit-log".to_owned());
-        builder.spawn(|| worker.run())?;
+        builder.spawn(move || thread_shared.run_thread())?;
         let storage = Self(shared);
         storage.wait_while(|state| state.busy_since.is_some());
         Ok(storage)
@@ -113,13 +138,26 @@ impl Storage {
     }
 
     pub fn append_records(&self, batch_number: u64, records: Vec<Record>) {
-        self.0.update_state(|state| {
-            // Only cases add records while the log is unavailable.
-            if state.queued.records.len() < 2 * MAX_QUEUED_RECORD_COUNT {
-                state.queued.records.extend(records);
-                state.queued.number = batch_number;
-            }
-        });
+        let mut state = self.0.lock_state();
+        // Only cases add records while the log is unavailable.
+        if state.queued.records.len() >= 2 * MAX_QUEUED_RECORD_COUNT {
+            return;
+        }
+        state.queued.records.extend(records);
+        state.queued.number = batch_number;
+        let is_direct =
+            state.is_disk_fast && state.queued.records.len() == 1 && state.busy_since.is_none();
+        drop(state);
+        let shared = self.0.clone();
+        if !is_direct
+            || self
+                .0
+                .calls
+                .try_send(Box::new(move || shared.sync_directly()))
+                .is_err()
+        {
+            self.0.changed.notify_all();
+        }
     }
 
     pub fn save_evidence(&self, file_name: String, json: String) {
@@ -134,6 +172,10 @@ impl Storage {
         if state.has_failed || !state.has_stopped {
             tracing::error!("stopping with an unavailable audit log; its last records may be lost");
         }
+        if !state.has_stopped {
+            // The main thread may be the one that the disk blocks.
+            std::process::exit(1);
+        }
     }
 
     fn wait_while(&self, condition: impl FnMut(&mut State) -> bool) {
@@ -142,78 +184,114 @@ impl Storage {
     }
 }
 
-struct Worker {
-    shared: Arc<Shared>,
+struct Files {
     data_dir: PathBuf,
     operator_key: PublicKey,
-    errors: Counter,
     writer: Option<LogWriter>,
+    /// Taken from the queue, and not yet durable.
+    batch: Batch,
 }
 
-impl Worker {
-    fn run(mut self) {
-        let shared = self.shared.clone();
-        let mut batch = Batch::default();
-        let (mut is_starting, mut is_stopping) = (true, false);
+impl Shared {
+    fn run_thread(&self) {
         loop {
-            let result = self.write_batch(&mut batch);
-            let had_failed = mem::replace(&mut shared.lock_state().has_failed, result.is_err());
-            match &result {
-                Ok(()) if had_failed => tracing::info!("the audit log is writable again"),
-                Ok(()) => {}
-                Err(error) => {
-                    self.errors.inc();
-                    shared.wake_signer();
-                    if !had_failed {
-                        tracing::error!(data_dir = %self.data_dir.display(), %error, "cannot write the audit log; declining all rounds");
-                    }
-                }
-            }
-            let mut state = shared.lock_state();
-            (state.busy_since, state.has_stopped) = (None, is_stopping);
-            drop(state);
-            // Only `start` and `stop` wait for this thread, and a notification is a system call.
-            if mem::take(&mut is_starting) || is_stopping {
-                shared.changed.notify_all();
-            }
+            let is_idle = |state: &mut State| {
+                state.queued.is_empty()
+                    && !(state.has_failed || state.needs_space || state.is_stopping)
+            };
+            let is_stopping = (self.changed.wait_while(self.lock_state(), is_idle))
+                .expect("storage lock is poisoned")
+                .is_stopping;
+            let is_written = self.write_queued(
+                &mut self.files.lock().expect("no write has panicked"),
+                false,
+            );
+            self.update_state(|state| state.has_stopped = is_stopping);
             if is_stopping {
                 return;
             }
-            if result.is_err() {
+            if !is_written {
                 thread::sleep(RETRY_DELAY);
             }
-            let is_idle =
-                |state: &mut State| result.is_ok() && state.queued.is_empty() && !state.is_stopping;
-            let mut state = (shared.changed.wait_while(shared.lock_state(), is_idle))
-                .expect("storage lock is poisoned");
-            is_stopping = state.is_stopping;
-            state.busy_since = Some(Instant::now());
-            if batch.records.len() < MAX_QUEUED_RECORD_COUNT {
-                batch.records.extend(mem::take(&mut state.queued.records));
-                batch.number = state.queued.number;
-            }
-            (batch.evidence_files).append(&mut state.queued.evidence_files);
         }
     }
 
-    /// Removes from `batch` what has become durable.
-    fn write_batch(&mut self, batch: &mut Batch) -> io::Result<()> {
-        let writer = match &mut self.writer {
+    /// Leaves to the thread all that no share waits for.
+    fn sync_directly(&self) -> Option<Waker> {
+        // The thread looks at the queue again after it has released the lock.
+        let mut files = self.files.try_lock().ok()?;
+        let waker = self.lock_state().waker.take();
+        if !self.write_queued(&mut files, true)
+            || files.writer.as_ref().is_some_and(LogWriter::needs_space)
+        {
+            self.update_state(|state| state.needs_space = true);
+        }
+        waker
+    }
+
+    /// Returns whether the write succeeded.
+    fn write_queued(&self, files: &mut Files, is_records_only: bool) -> bool {
+        let mut state = self.lock_state();
+        state.busy_since = Some(Instant::now());
+        if files.batch.records.len() < MAX_QUEUED_RECORD_COUNT {
+            files
+                .batch
+                .records
+                .extend(mem::take(&mut state.queued.records));
+            files.batch.number = state.queued.number;
+        }
+        if !is_records_only {
+            state.needs_space = false;
+            (files.batch.evidence_files).append(&mut state.queued.evidence_files);
+        }
+        drop(state);
+        let result = self.write_batch(files, is_records_only);
+        let mut state = self.lock_state();
+        state.busy_since = None;
+        state.is_disk_fast &= result.is_ok();
+        let had_failed = mem::replace(&mut state.has_failed, result.is_err());
+        drop(state);
+        match &result {
+            Ok(()) if had_failed => tracing::info!("the audit log is writable again"),
+            Ok(()) => {}
+            Err(error) => {
+                self.errors.inc();
+                self.wake_signer();
+                if !had_failed {
+                    tracing::error!(data_dir = %files.data_dir.display(), %error, "cannot write the audit log; declining all rounds");
+                }
+            }
+        }
+        result.is_ok()
+    }
+
+    /// Removes from the batch what has become durable.
+    fn write_batch(&self, files: &mut Files, is_records_only: bool) -> io::Result<()> {
+        let writer = match &mut files.writer {
             Some(writer) => writer,
             None => {
-                let directory = self.data_dir.join(AUDIT_DIRECTORY);
-                let writer = LogWriter::open(&directory, self.operator_key, get_unix_ms())?;
-                self.writer.insert(writer)
+                let directory = files.data_dir.join(AUDIT_DIRECTORY);
+                let writer = LogWriter::open(&directory, files.operator_key, get_unix_ms())?;
+                files.writer.insert(writer)
             }
         };
-        writer.append_records(&batch.records)?;
-        batch.records = Vec::new();
-        self.shared.lock_state().synced_batch_number = batch.number;
-        self.shared.wake_signer();
+        if !files.batch.records.is_empty() {
+            let started_at = Instant::now();
+            writer.append_records(&files.batch.records)?;
+            files.batch.records = Vec::new();
+            let mut state = self.lock_state();
+            state.synced_batch_number = files.batch.number;
+            state.is_disk_fast = started_at.elapsed() < MAX_DIRECT_SYNC_DURATION;
+            drop(state);
+            self.wake_signer();
+        }
+        if is_records_only {
+            return Ok(());
+        }
         writer.reserve_space(get_unix_ms())?;
-        while let Some((file_name, json)) = batch.evidence_files.last() {
-            save_evidence_file(&self.data_dir.join(EVIDENCE_DIRECTORY), file_name, json)?;
-            batch.evidence_files.pop();
+        while let Some((file_name, json)) = files.batch.evidence_files.last() {
+            save_evidence_file(&files.data_dir.join(EVIDENCE_DIRECTORY), file_name, json)?;
+            files.batch.evidence_files.pop();
         }
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use frostproof::cluster::NodeRole;
-use frostproof_lab::harness::wait_until;
+use frostproof_lab::{harness::wait_until, http::create_client_builder};
 
 use super::cluster::{DiskState, FaultCluster};
 
@@ -103,6 +103,38 @@ async fn signers_with_full_or_blocked_disks_are_routed_around() {
         cluster.expect_progress_without_spare_nodes().await
     };
     cluster.run_and_check(fail_disks).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn signer_whose_sync_hangs_sends_no_share_and_keeps_serving() {
+    let cluster = FaultCluster::start().await;
+    let names = cluster.list_node_names(NodeRole::Signer);
+    for name in &names[10..] {
+        cluster.kill_node(name).unwrap();
+    }
+    cluster.sign_release("group-0", 1).await.unwrap();
+    cluster
+        .set_disk_state(names[0], DiskState::Blocked)
+        .unwrap();
+    let url = cluster
+        .cluster
+        .get_node(names[0])
+        .unwrap()
+        .metrics_url
+        .replace("/metrics", "/readyz");
+    let is_unready = async || {
+        let response = create_client_builder().build()?.get(&url).send().await?;
+        Ok((response.status() == 503).then_some(()))
+    };
+    let mut signing = std::pin::pin!(cluster.sign_release("group-0", 1));
+    tokio::select! {
+        result = &mut signing => panic!("signing ended with {result:?} before the sync"),
+        result = wait_until("the signer reports its blocked log", is_unready) => result.unwrap(),
+    }
+    cluster
+        .set_disk_state(names[0], DiskState::Healthy)
+        .unwrap();
+    signing.await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
