@@ -70,3 +70,55 @@ async fn monitor_leader(monitor: Weak<IsolationMonitor>) {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicBool, Ordering};
+
+    use bytes::Bytes;
+    use frostproof_replication::Status;
+    use futures::{
+        FutureExt,
+        future::{BoxFuture, pending},
+    };
+    use tokio::time::sleep;
+
+    use super::*;
+    use crate::LogError;
+
+    struct SilentLog {
+        has_leader: AtomicBool,
+    }
+
+    impl CommandLog for SilentLog {
+        fn propose(&self, _: Vec<Bytes>) -> BoxFuture<'_, Result<Vec<Bytes>, LogError>> {
+            pending().boxed()
+        }
+
+        fn read_barrier(&self) -> BoxFuture<'_, Result<(), LogError>> {
+            pending().boxed()
+        }
+
+        fn get_status(&self) -> Status {
+            Status {
+                leader_index: self.has_leader.load(Ordering::Relaxed).then_some(0),
+                ..Status::default()
+            }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn holds_calls_across_an_election_and_none_during_a_lasting_isolation() {
+        let log = Arc::new(SilentLog {
+            has_leader: false.into(),
+        });
+        let monitor = IsolationMonitor::start(log.clone());
+        let earlier_token = monitor.get_token();
+        sleep(Duration::from_millis(500)).await;
+        assert!(!earlier_token.is_cancelled());
+        sleep(Duration::from_millis(250)).await;
+        assert!(earlier_token.is_cancelled() && monitor.get_token().is_cancelled());
+        log.has_leader.store(true, Ordering::Relaxed);
+        assert!(!monitor.get_token().is_cancelled());
+    }
+}

@@ -35,6 +35,11 @@ impl Dispatcher {
         else {
             return;
         };
+        // The signature must be under the key that the request was accepted for.
+        let binding = context.reader.get_group_binding(&header.group);
+        if !binding.is_some_and(|binding| binding.matches_descriptor(group.descriptor_hash)) {
+            return;
+        }
         match context.manifest.find_former_gateway(&key) {
             Some(FormerGateway::Stolen) if context.reader.get_command_version() >= 2 => {
                 let result = RequestResult::Refused {

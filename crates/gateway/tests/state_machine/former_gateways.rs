@@ -3,15 +3,22 @@
 use std::sync::Arc;
 
 use frostproof_protocol::{
-    Authorization, Canonical, FormerGateway, Manifest, PublicKey, RequestId, RequesterEntry,
-    verify_signature, wire::CoordinatorToGateway,
+    Authorization, Canonical, FormerGateway, Manifest, ManifestDocument, PublicKey, RequestId,
+    RequesterEntry, verify_signature, wire::CoordinatorToGateway,
 };
 use frostproof_store::{RefusalCode, RequestResult};
 
 use crate::harness::{Harness, get_node_key};
 
-/// Submits one request before the retirement of its key, and one after it.
 fn retire_key(former_gateway: Option<FormerGateway>) -> (Harness, [RequestId; 2]) {
+    retire_key_and_edit(former_gateway, |_| {})
+}
+
+/// Submits one request before the retirement of its key, and one after it.
+fn retire_key_and_edit(
+    former_gateway: Option<FormerGateway>,
+    edit: fn(&mut ManifestDocument),
+) -> (Harness, [RequestId; 2]) {
     let mut harness = Harness::new();
     let first_id = harness.submit_request("group-1", "first", u64::MAX);
     harness.dispatches.clear();
@@ -35,6 +42,7 @@ fn retire_key(former_gateway: Option<FormerGateway>) -> (Harness, [RequestId; 2]
         .iter()
         .map(|entry| entry.name.clone())
         .collect();
+    edit(&mut document);
     harness.manifest = Arc::new(Manifest::new(document).unwrap());
     harness.gateway.handle_manifest(harness.manifest.clone());
     let second_id = harness.submit_request("group-1", "second", u64::MAX);
@@ -114,4 +122,16 @@ fn new_leader_adopts_no_request_with_a_replaced_authorization() {
             .map(|(_, dispatch)| dispatch.request_id)
             .eq(ids)
     );
+}
+
+#[test]
+fn leader_whose_manifest_changes_the_group_key_authorizes_nothing_again() {
+    let (harness, _) = retire_key_and_edit(Some(FormerGateway::Replaced), |document| {
+        let requesters = document.groups[1].requesters.clone();
+        document.groups[0].id = document.groups.remove(1).id;
+        document.groups[0].requesters = requesters;
+    });
+    let mut requester_keys =
+        (harness.dispatches.iter()).map(|(_, dispatch)| dispatch.authorization.requester_key);
+    assert!(requester_keys.all(|key| key != get_node_key("leader")));
 }

@@ -134,7 +134,19 @@ impl Harness {
             accepted_at_unix_ms: 0,
             deadline_unix_ms,
         };
-        self.commit_command(Command::Submit(Arc::new(Request { header, statement })));
+        let origin = self
+            .manifest
+            .get_group(&header.group)
+            .map(|group| RequestOrigin {
+                descriptor_hash: group.descriptor_hash,
+                call_id: 0,
+                token_id: String::new(),
+            });
+        let request = Arc::new(Request { header, statement });
+        self.commit_command(match origin {
+            Some(origin) => Command::Accept { request, origin },
+            None => Command::Submit(request),
+        });
         id
     }
 
