@@ -22,3 +22,10 @@ The first two are combined. A `Blocked` report counts only while the dispatcher 
 The view is not in the log: links flap, and a display is not worth a commit. Start times would then restart with each election, so a new leader takes
 them from the last view that it received. The view is published every second, and at once when the number of links changes. Otherwise a cluster
 that had just become ready would say for up to 2 s that no group can sign.
+
+The first version hung the leader within seconds. It held a borrow of the replica's status while it asked the failure detector for the followers' reports,
+and the detector updates that status under its own lock.
+
+With five members dead and one that delays its shares by 1.5 s, the group signed every 1.5 s, and yet was reported as stalled in 12 of 16 polls. So a stall now
+counts from 5 s on. The same member was listed as slow with 0 ms, because each timeout triggers pings, which it answers at once. The list now shows
+its last share's time if that is longer.

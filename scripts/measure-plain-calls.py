@@ -54,7 +54,8 @@ def find_gateway_pid() -> int:
     connection.request("GET", f"{url.path}/v1/status", headers=headers)
     leader = json.load(connection.getresponse())["leader"]
     gateways = [node for node in cluster["nodes"] if node["role"] == "gateway"]
-    return next(node["pid"] for node in gateways if (node["name"] == leader) == (role == "leader"))
+    gateway = next(node for node in gateways if (node["name"] == leader) == (role == "leader"))
+    return int(gateway["pid"])
 
 
 pid = find_gateway_pid()

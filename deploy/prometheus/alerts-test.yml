@@ -147,3 +147,11 @@ tests:
       - expr: count(ALERTS{alertname="FrostproofGatewayNotReady",alertstate="firing"})
         eval_time: 80m
         exp_samples: [{value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'frostproof_gateway_offline_gateways{instance="a"}', values: 0x40 1x40}
+    alert_rule_test: [{eval_time: 40m, alertname: FrostproofGatewayDown}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="FrostproofGatewayDown",alertstate="firing"})
+        eval_time: 80m
+        exp_samples: [{value: 1}]

@@ -8,19 +8,28 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "A request has been pending for over a minute"
-          description: "List the pending requests in the console. Their group may have too few members online, or no coordinator is connected."
+          description: "frostproof requests --state pending gives the cause for each request."
       - alert: FrostproofGroupCannotSign
         expr: max(frostproof_gateway_groups{spare_members="negative"}) > 0
+        for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} groups have fewer members than their threshold"
-          description: "Exclusions are final. Create a new group and retire the old one."
+          summary: "{{ $value }} groups have fewer available members than their threshold"
+          description: "frostproof groups GROUP names the members that are offline or declining; contact their organizations. If too many are excluded, create a new group and retire this one."
       - alert: FrostproofGroupLowOnSpareMembers
         expr: max(sum by (instance) (frostproof_gateway_groups{spare_members=~"0|1|2"})) > 0
+        for: 15m
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} groups have at most two spare members"
-          description: "Plan a new group before more members are excluded or go offline."
+          description: "Contact the members that are offline, or plan a new group if they are excluded."
+      - alert: FrostproofGatewayDown
+        expr: max(frostproof_gateway_offline_gateways) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} gateways are down or cut off from the leader"
+          description: "frostproof status names them. Restart or replace them before another fails."
       - alert: FrostproofNoLeader
         expr: max(frostproof_gateway_is_leader) == 0
         for: 30s

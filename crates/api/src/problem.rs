@@ -105,6 +105,10 @@ impl Problem {
         }
     }
 
+    pub fn into_detail(self) -> String {
+        self.detail
+    }
+
     pub fn get_status(&self) -> u16 {
         self.status
     }

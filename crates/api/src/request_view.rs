@@ -9,12 +9,12 @@ use base64::{Engine, engine::general_purpose::STANDARD};
 use frostproof_formats::{
     DsseEnvelope, HashAlgorithm, build_dsse_envelope, compute_key_id, encode_signature_file,
 };
-use frostproof_protocol::{MinisignStatement, Name, Priority, RequestId, Statement};
+use frostproof_protocol::{Group, MinisignStatement, Name, Priority, RequestId, Statement};
 use frostproof_store::RequestResult;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{acceptance::Acknowledged, problem::PROBLEM_CONTENT_TYPE};
+use crate::{acceptance::Acknowledged, context::Api, problem::PROBLEM_CONTENT_TYPE};
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -40,6 +40,8 @@ pub(crate) struct RequestView {
     replayed: bool,
     #[serde(flatten)]
     statement: StatementFields,
+    #[serde(flatten)]
+    pending: PendingFields,
     #[serde(flatten)]
     signed: SignedFields,
     #[serde(flatten)]
@@ -88,6 +90,37 @@ impl From<&Statement> for StatementFields {
             namespace,
             hash_algorithm: digest.map(|(algorithm, _)| algorithm.name),
             digest_hex: digest.map(|(_, digest)| hex::encode(digest)),
+        }
+    }
+}
+
+/// Present if `state` is `pending`.
+#[derive(Default, Serialize, ToSchema)]
+struct PendingFields {
+    /// `in_progress`, `members_unavailable`, `no_coordinator` or `no_leader`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pending_cause: Option<&'static str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pending_detail: Option<String>,
+}
+
+impl PendingFields {
+    fn new(api: &Api, group: &Group) -> Self {
+        let view = api.context.cluster_view.borrow().clone();
+        let (cause, detail) = match view
+            .get_availability(group, &api.context.reader)
+            .find_obstacle()
+        {
+            Some(obstacle) => obstacle,
+            None if view.is_reported() => ("in_progress", "it is queued or being signed".into()),
+            None => (
+                "no_leader",
+                "this gateway has no report from a leader".into(),
+            ),
+        };
+        Self {
+            pending_cause: Some(cause),
+            pending_detail: Some(detail),
         }
     }
 }
@@ -141,7 +174,7 @@ impl RequestState {
 
 impl RequestView {
     /// Without `statement`, the view omits the fields that are built from it.
-    pub fn new(request: Acknowledged, statement: Option<Statement>) -> Self {
+    pub fn new(api: &Api, request: Acknowledged, statement: Option<Statement>) -> Self {
         let Acknowledged {
             header,
             origin,
@@ -200,6 +233,10 @@ impl RequestView {
             status: state.get_status().as_u16(),
             replayed: is_replayed,
             statement: statement.as_ref().map(Into::into).unwrap_or_default(),
+            pending: match state {
+                RequestState::Pending => PendingFields::new(api, &group),
+                _ => PendingFields::default(),
+            },
             signed,
             refusal,
             idempotency_key: header.idempotency_key,

@@ -58,7 +58,7 @@ pub struct GroupInfo {
     pub descriptor_hash: Hash,
     pub formats: Vec<Format>,
     pub members: Vec<MemberInfo>,
-    /// Members that are not excluded, minus the threshold.
+    /// Members that are not excluded, offline, declining or silent, minus the threshold.
     pub spare_member_count: i32,
     #[serde(flatten)]
     pub other_fields: Map<String, Value>,

@@ -4,12 +4,15 @@
  * @typedef {{name: string, is_connected: boolean, is_banned: boolean, ready_signer_count?: number,
  *   outstanding_request_count?: number, latency_ms?: number}} Coordinator
  * @typedef {{name: string, reported_by: string, round_trip_ms: number, failure_count: number}} SlowSigner
+ * @typedef {{state: string, reason: ?string, since_unix_ms: number}} Outage
+ * @typedef {Record<string, Outage>} Outages By node name.
  * @typedef {{leader: ?string, gateway: ?string, ready: boolean, boot_gate: string, version: string,
  *   deployment_id: string, manifest_serial: number, signer_count: number, now_unix_ms: number,
  *   signed_request_count: number, refused_request_count: number, pending_request_count: number,
  *   oldest_pending_unix_ms: ?number, exclusion_count: number, banned_coordinator_count: number,
  *   signatures_per_second: number, p50_wait_ms: ?number, p99_wait_ms: ?number, max_wait_ms: ?number,
- *   cluster: {connected_signer_count?: number, coordinators: Coordinator[], slow_signers: SlowSigner[]}}} Status
+ *   cluster: {connected_signer_count: number, coordinators: Coordinator[], slow_signers: SlowSigner[],
+ *     offline_gateways: Outages, offline_signers: Outages, stalled_groups: Record<string, Outages>}}} Status
  * @typedef {{id: string, threshold: number, key_id: string, formats: string[], retired: boolean,
  *   members: {name: string, organization: string}[]}} Group
  * @typedef {{group: string, member: string, evidence_id: string, excluded_at_unix_ms: number}} Exclusion
@@ -17,7 +20,8 @@
  * @typedef {{id: string, group: string, state: "pending" | "signed" | "refused", idempotency_key: ?string,
  *   release: ?string, priority: string, accepted_at_unix_ms: number, finished_at_unix_ms: ?number,
  *   attempt_count?: number, code?: string, detail?: string, signature?: string, key_id?: string, envelope?: object,
- *   signature_file?: string, token_id?: string, hash_algorithm?: string, digest_hex?: string}} SigningRequest
+ *   signature_file?: string, token_id?: string, hash_algorithm?: string, digest_hex?: string,
+ *   pending_detail?: string}} SigningRequest
  * @typedef {{start_offset_ms: number, selected: string[], silent: string[], declined: string[],
  *   invalid: string[]}} Attempt
  */

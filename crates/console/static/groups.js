@@ -1,10 +1,11 @@
 // The list of groups, and one group's members.
 
+/** @import {Outage} from "./api.js" */
 /** @import {View} from "./dom.js" */
 /** @import {GroupState, State} from "./state.js" */
 import {
   createBadge, createBlock, createFieldList, createLink, createNote, createPagedTable, createPanel,
-  createSearchInput, createSpan, createTable, createUserText, formatCount, updateChildren, NOT_LOADED_TEXT,
+  createSearchInput, createSpan, createTable, createTime, createUserText, formatCount, updateChildren, NOT_LOADED_TEXT,
 } from "./dom.js";
 
 /** @param {number} spareCount */
@@ -18,6 +19,8 @@ function createSpareBadge(group) {
   const { text, className } = describeSpareCount(group.spareCount);
   return group.retired ? createBadge("muted", "retired") : createBadge(className, text);
 }
+
+const describeOutage = (/** @type {Outage} */ { state, reason }) => (reason ? `${state} (${reason})` : state);
 
 const getSlowNames = (/** @type {State} */ state) => new Set(state.status?.cluster.slow_signers.map(({ name }) => name));
 
@@ -37,7 +40,7 @@ export function createSpareDistribution(groups) {
     return [createLink(text, "groups", { spare: `${spareCount}` }), bar, createSpan("", formatCount(groupCount))];
   });
   return createBlock("",
-    createNote("Members that are not excluded, minus the threshold."), createBlock("distribution", ...cells));
+    createNote("Members that are not excluded, offline, declining or silent, minus the threshold."), createBlock("distribution", ...cells));
 }
 
 /**
@@ -54,15 +57,14 @@ export function createGroupsView(state, parameters) {
       (spare === null || (!group.retired && `${Math.max(-1, group.spareCount)}` === spare))
       && (group.id.includes(text) || group.members.some(({ name }) => name === text)));
   };
-  const table = createPagedTable("page", ["Group", "Spare members", "Threshold", "Excluded", "Slow"], listGroups, (group) => {
+  const table = createPagedTable("page", ["Group", "Spare members", "Threshold", "Unavailable", "Slow"], listGroups, (group) => {
     const slowNames = getSlowNames(state);
-    const excludedNames = group.exclusions.map(({ member }) => member);
-    const slowMembers = group.members.filter(({ name }) => slowNames.has(name) && !excludedNames.includes(name));
+    const slowMembers = group.members.filter(({ name }) => slowNames.has(name) && !group.outages.has(name));
     return [
       createLink(group.id, "groups/detail", { id: group.id }),
       createSpareBadge(group),
       `${group.threshold} of ${group.members.length}`,
-      createSpan("", ...excludedNames.map((name) => createBadge("critical", name))),
+      createSpan("", ...[...group.outages].map(([name, outage]) => createBadge("critical", `${name} ${outage.state}`))),
       createSpan("", ...slowMembers.map(({ name }) => createBadge("warning", name))),
     ];
   });
@@ -81,13 +83,15 @@ export function createGroupView(state, parameters) {
     const group = state.groups?.find(({ id }) => id === parameters.get("id"));
     if (!group) return updateChildren(root, createNote(state.groups ? "The token's scope has no group with this id." : NOT_LOADED_TEXT));
     const slowNames = getSlowNames(state);
-    const rows = group.members.map(({ name, organization }) => [
-      createLink(name, "groups", { search: name }),
-      createUserText(organization),
-      group.exclusions.some(({ member }) => member === name)
-        ? createBadge("critical", "excluded")
-        : slowNames.has(name) ? createBadge("warning", "slow") : "",
-    ]);
+    const rows = group.members.map(({ name, organization }) => {
+      const outage = group.outages.get(name);
+      return [
+        createLink(name, "groups", { search: name }),
+        createUserText(organization),
+        outage ? createBadge("critical", describeOutage(outage)) : slowNames.has(name) ? createBadge("warning", "slow") : "",
+        outage ? createTime(outage.since_unix_ms) : "",
+      ];
+    });
     updateChildren(root,
       createPanel(group.id, createFieldList([
         ["Spare members", createSpareBadge(group)],
@@ -97,7 +101,7 @@ export function createGroupView(state, parameters) {
         ["Related", createSpan("",
           createLink("Requests", "requests", { group: group.id }), " · ", createLink("Evidence", "evidence", { search: group.id }))],
       ])),
-      createPanel("Members", createTable(["Signer", "Organization", "State"], rows)));
+      createPanel("Members", createTable(["Signer", "Organization", "State", "Since"], rows)));
   }
   return { root, update };
 }

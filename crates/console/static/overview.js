@@ -4,7 +4,7 @@
 /** @import {Sample, State} from "./state.js" */
 import {
   createBadge, createBlock, createElement, createLink, createNote, createPagedTable, createPanel, createSpan,
-  createTable, formatCount, formatDuration, updateChildren,
+  createTable, createTime, formatCount, formatDuration, updateChildren,
 } from "./dom.js";
 import { createSpareDistribution } from "./groups.js";
 import { HISTORY_MS } from "./state.js";
@@ -34,13 +34,15 @@ export function createOverview(state) {
     ({ name, proof, consequence }) => [createLink(name, "evidence", { search: name }), proof, createBadge("critical", consequence)],
     PAGE_SIZE,
   );
-  const root = createBlock("", tiles, charts,
+  const problems = createBlock("");
+  const root = createBlock("", problems, tiles, charts,
     createBlock("columns", createPanel("Groups by spare members", distribution), createPanel("Coordinators", coordinators)),
     createBlock("columns",
-      createPanel("Slow members", createNote("Selected last for now. Slowness never leads to an exclusion."), slowMembers.root),
+      createPanel("Slow members", createNote("Their replies are outliers or time out. Slowness never leads to an exclusion."), slowMembers.root),
       createPanel("Proven cheaters", createNote("Each has signed evidence that anyone can check offline."), cheaters.root)));
 
   function update() {
+    updateChildren(problems, createProblemPanel(state));
     updateChildren(tiles, ...createTiles(state));
     updateChildren(charts,
       createPanel("Signatures per second", createChart(state.samples, [["rate", "rate", "accent"]], formatCount)),
@@ -77,6 +79,21 @@ function listCheaters({ exclusions, bans }) {
       name, proof: "invalid share", consequence: `excluded from ${formatCount(count)} group${count === 1 ? "" : "s"}`,
     })),
   ];
+}
+
+/** @param {State} state */
+function createProblemPanel(state) {
+  const report = getLeaderReport(state);
+  /** @type {Content[][]} */
+  const problems = Object.entries(report?.offline_gateways ?? {}).map(([name, outage]) =>
+    [`${name} is down since `, createTime(outage.since_unix_ms)]);
+  if (report?.coordinators.every((entry) => !entry.is_connected)) problems.push(["No coordinator is connected"]);
+  const groups = state.groups?.filter(({ retired, spareCount }) => !retired && spareCount < 0) ?? [];
+  for (const { id, outages, members } of groups.slice(0, PAGE_SIZE)) {
+    problems.push([createLink(id, "groups/detail", { id }), ` cannot sign: ${outages.size} of ${members.length} members are unavailable`]);
+  }
+  if (groups.length > PAGE_SIZE) problems.push([createLink(`${formatCount(groups.length - PAGE_SIZE)} more groups`, "groups", { spare: "-1" })]);
+  return problems.length ? createPanel("Problems", ...problems.map((parts) => createBlock("critical", ...parts))) : "";
 }
 
 /** @param {State} state */

@@ -40,6 +40,7 @@ export function createRequestView(_state, parameters) {
     ];
     if (request.token_id) fields.push(["Token id", createSpan("identifier", createLink(request.token_id, "requests", { token_id: request.token_id }))]);
     if (request.digest_hex) fields.push(["Digest", createSpan("identifier", `${request.hash_algorithm}:${request.digest_hex}`)]);
+    if (request.pending_detail) fields.push(["Cause", request.pending_detail]);
     if (request.code) fields.push(["Refusal", createUserText(`${request.code}: ${request.detail}`)]);
     updateChildren(root,
       createPanel(`Request ${request.id}`, createFieldList(fields)),

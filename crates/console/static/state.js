@@ -1,6 +1,6 @@
 // The polled state. Long lists are fetched again only when the status shows that they changed.
 
-/** @import {Ban, Exclusion, Group, Status} from "./api.js" */
+/** @import {Ban, Exclusion, Group, Outage, Status} from "./api.js" */
 import { fetchAllItems, fetchJson } from "./api.js";
 
 export const HISTORY_MS = 5 * 60_000;
@@ -9,7 +9,7 @@ export const POLL_INTERVAL_MS = 1500;
 const STATUS_TIMEOUT_MS = 3000;
 
 /** @typedef {{unixMs: number, rate?: number, p50Ms?: ?number, p99Ms?: ?number}} Sample */
-/** @typedef {Group & {exclusions: Exclusion[], spareCount: number}} GroupState */
+/** @typedef {Group & {outages: Map<string, Outage>, spareCount: number}} GroupState */
 
 /** The field of the status that changes with each list. */
 const VERSION_FIELDS = /** @type {const} */ ({
@@ -63,7 +63,7 @@ export class State {
     const [groups, exclusions] = [getItems("groups"), getItems("exclusions")];
     this.exclusions = exclusions?.toReversed() ?? null;
     this.bans = getItems("equivocations")?.toReversed() ?? null;
-    this.groups = groups && exclusions && joinExclusions(groups, exclusions);
+    this.groups = this.status && groups && exclusions && joinOutages(groups, exclusions, this.status);
   }
 
   #addSample() {
@@ -86,20 +86,25 @@ function describeReadiness(status) {
 /**
  * @param {Group[]} groups
  * @param {Exclusion[]} exclusions
+ * @param {Status} status
+ * @returns {GroupState[]}
  */
-function joinExclusions(groups, exclusions) {
-  /** @type {Map<string, GroupState>} */
-  const groupsById = new Map(groups.map((group) => [
-    group.id,
-    { ...group, exclusions: [], spareCount: group.members.length - group.threshold },
-  ]));
-  for (const exclusion of exclusions) {
-    const group = groupsById.get(exclusion.group);
-    if (!group) continue;
-    group.exclusions.push(exclusion);
-    group.spareCount -= 1;
+function joinOutages(groups, exclusions, { cluster }) {
+  const offlineSigners = new Map(Object.entries(cluster.offline_signers));
+  const stalledGroups = new Map(Object.entries(cluster.stalled_groups));
+  const outagesById = new Map(groups.map(({ id, members }) => {
+    const outages = new Map(Object.entries(stalledGroups.get(id) ?? {}));
+    for (const { name } of members) {
+      const outage = offlineSigners.get(name);
+      if (outage) outages.set(name, outage);
+    }
+    return [id, outages];
+  }));
+  for (const { group, member, excluded_at_unix_ms } of exclusions) {
+    outagesById.get(group)?.set(member, { state: "excluded", reason: null, since_unix_ms: excluded_at_unix_ms });
   }
-  return [...groupsById.values()].sort(
-    (left, right) => Number(left.retired) - Number(right.retired) || left.spareCount - right.spareCount,
-  );
+  return groups.map((group) => {
+    const outages = outagesById.get(group.id) ?? new Map();
+    return { ...group, outages, spareCount: group.members.length - outages.size - group.threshold };
+  }).sort((left, right) => Number(left.retired) - Number(right.retired) || left.spareCount - right.spareCount);
 }

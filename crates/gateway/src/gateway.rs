@@ -1,7 +1,7 @@
 //! The state machine of a gateway.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque},
+    collections::{BTreeSet, HashMap, HashSet, VecDeque},
     sync::Arc,
     time::Duration,
 };
@@ -9,9 +9,9 @@ use std::{
 use frostproof_api::acceptance::Authorizer;
 use frostproof_protocol::{
     Manifest, PublicKey, Role, SigningKey,
-    wire::{CoordinatorToGateway, MAX_SLOW_SIGNER_COUNT, SignerToGateway, SlowSigner},
+    wire::{CoordinatorToGateway, SignerToGateway},
 };
-use frostproof_store::{ClusterView, CoordinatorView, SlowSignerView, StoreEvent, StoreReader};
+use frostproof_store::{ClusterView, StoreEvent, StoreReader};
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use crate::{
@@ -21,6 +21,7 @@ use crate::{
     context::Context,
     dispatch::{Answer, Dispatcher},
     handover::{Handover, Stall},
+    reports::Reports,
     verification::{Check, CheckResult},
 };
 
@@ -39,14 +40,7 @@ pub struct Gateway {
     dispatcher: Dispatcher,
     blame: Blame,
     announcements: Announcements,
-    reports: BTreeMap<PublicKey, CoordinatorReport>,
-}
-
-/// What a coordinator says about its signers, for display only.
-#[derive(Default)]
-struct CoordinatorReport {
-    ready_signer_count: u32,
-    slow_signers: Vec<SlowSigner>,
+    reports: Reports,
 }
 
 impl Gateway {
@@ -81,7 +75,7 @@ impl Gateway {
             dispatcher: Dispatcher::new(),
             blame: Blame::new(),
             announcements: Announcements::default(),
-            reports: BTreeMap::new(),
+            reports: Reports::default(),
         };
         for event in subscription.initial_events {
             gateway.handle_store_event(now, event);
@@ -152,7 +146,7 @@ impl Gateway {
                 let coordinator_key = record.coordinator_key;
                 self.announcements.add_ban(context, record);
                 context.connected_coordinators.remove(&coordinator_key);
-                self.reports.remove(&coordinator_key);
+                self.reports.remove_coordinator(&coordinator_key);
             }
             StoreEvent::TokenAdded(_) | StoreEvent::TokenRevoked(_) => {}
         }
@@ -196,7 +190,7 @@ impl Gateway {
         self.context.now = now;
         self.context.connected_signers.remove(&peer);
         self.context.connected_coordinators.remove(&peer);
-        self.reports.remove(&peer);
+        self.reports.remove_coordinator(&peer);
         self.dispatcher.remove_coordinator(&self.context, &peer);
         self.handover.record_link(&self.context, &peer, false);
     }
@@ -212,9 +206,9 @@ impl Gateway {
         let Some(index) = self.dispatcher.record_message(context, &sender) else {
             return;
         };
+        self.reports.record_message(context, sender, &message);
         match message {
             CoordinatorToGateway::Heartbeat { ready_signer_count } => {
-                self.reports.entry(sender).or_default().ready_signer_count = ready_signer_count;
                 self.dispatcher
                     .handle_heartbeat(context, index, ready_signer_count, None);
             }
@@ -222,7 +216,6 @@ impl Gateway {
                 ready_signer_count,
                 credit,
             } => {
-                self.reports.entry(sender).or_default().ready_signer_count = ready_signer_count;
                 self.dispatcher
                     .handle_heartbeat(context, index, ready_signer_count, Some(credit));
             }
@@ -270,10 +263,7 @@ impl Gateway {
             CoordinatorToGateway::Retained { request_ids } => {
                 self.dispatcher.handle_retained(context, index, request_ids)
             }
-            CoordinatorToGateway::SlowSigners(mut slow_signers) => {
-                slow_signers.truncate(MAX_SLOW_SIGNER_COUNT);
-                self.reports.entry(sender).or_default().slow_signers = slow_signers;
-            }
+            CoordinatorToGateway::SlowSigners(_) => {}
         }
     }
 
@@ -406,49 +396,12 @@ impl Gateway {
             .select_successor(&self.context, own_index, reports, stalls)
     }
 
-    pub fn create_cluster_view(&self) -> ClusterView {
-        let Context {
-            manifest,
-            connected_coordinators,
-            connected_signers,
-            banned_coordinators,
-            ..
-        } = &self.context;
-        let mut view = ClusterView {
-            connected_signer_count: connected_signers.len() as u32,
-            ..ClusterView::default()
-        };
-        for entry in manifest
-            .get_document()
-            .coordinators
-            .iter()
-            .filter(|entry| !entry.retired)
-        {
-            let report = self.reports.get(&entry.key);
-            let (outstanding_request_count, latency) =
-                self.dispatcher.get_coordinator_load(&entry.key);
-            view.coordinators.push(CoordinatorView {
-                name: entry.name.clone(),
-                is_connected: connected_coordinators.contains(&entry.key),
-                is_banned: banned_coordinators.contains(&entry.key),
-                ready_signer_count: report.map_or(0, |report| report.ready_signer_count),
-                outstanding_request_count: outstanding_request_count as u32,
-                latency_ms: latency.as_millis() as u32,
-            });
-            view.slow_signers.extend(
-                report
-                    .iter()
-                    .flat_map(|report| &report.slow_signers)
-                    .filter_map(|slow| {
-                        Some(SlowSignerView {
-                            name: manifest.get_signer(&slow.operator_key)?.name.clone(),
-                            reported_by: entry.name.clone(),
-                            round_trip_ms: slow.round_trip_ms,
-                            failure_count: slow.failure_count,
-                        })
-                    }),
-            );
-        }
-        view
+    pub fn get_link_count(&self) -> usize {
+        self.context.connected_signers.len() + self.context.connected_coordinators.len()
+    }
+
+    pub fn create_cluster_view(&mut self, now: Now) -> ClusterView {
+        self.context.now = now;
+        self.reports.create_view(&self.context, &self.dispatcher)
     }
 }

@@ -14,6 +14,7 @@ mod gateway;
 mod handover;
 mod hooks;
 mod metrics;
+mod reports;
 mod verification;
 
 pub use config::Config;

@@ -27,7 +27,9 @@ mod working_set;
 
 pub use activity::{ActivitySummary, MAXIMUM_WINDOW_MS, RATE_WINDOW_MS};
 pub use backend::{DiskBackend, MemoryBackend};
-pub use cluster_view::{ClusterView, CoordinatorView, SlowSignerView};
+pub use cluster_view::{
+    ClusterView, CoordinatorView, GroupAvailability, Outage, OutageKind, SlowSignerView,
+};
 pub use command::{COMMAND_VERSION, Command, Response};
 pub use group_binding::GroupBinding;
 pub use listing::{Page, RequestFilter, RequestState};

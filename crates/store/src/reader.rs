@@ -62,8 +62,8 @@ impl StoreReader {
             .read(&Table::Statement.build_sequence_key(sequence))
     }
 
-    pub fn get_pending_statement(&self, id: &RequestId) -> Option<Statement> {
-        Some(self.lock().pending.get(id)?.request.statement.clone())
+    pub fn get_pending_request(&self, id: &RequestId) -> Option<Arc<crate::Request>> {
+        Some(self.lock().pending.get(id)?.request.clone())
     }
 
     pub fn is_pending(&self, id: &RequestId) -> bool {

@@ -49,6 +49,8 @@ class RequestStatus(ResponseBody):
     finished_at_unix_ms: int | None = None
     signature: Base64Bytes | None = None
     attempt_count: int | None = None
+    pending_cause: str | None = None
+    pending_detail: str | None = None
     code: str | None = None
     detail: str | None = None
 
@@ -70,6 +72,9 @@ class Member(ResponseBody):
     name: str
     organization: str
     excluded: bool
+    state: str | None = None
+    reason: str | None = None
+    since_unix_ms: int | None = None
 
 
 class Exclusion(ResponseBody):
@@ -95,6 +100,9 @@ class Group(ResponseBody):
     members: list[Member]
     exclusions: list[Exclusion]
     spare_member_count: int
+    online_member_count: int | None = None
+    can_sign: bool | None = None
+    detail: str | None = None
     retired: bool
 
 

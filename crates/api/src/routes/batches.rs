@@ -140,7 +140,7 @@ impl BatchCall {
             let mut retry_after = None;
             let results = answers.into_iter().zip(statements).map(|item| match item {
                 (Ok(request), statement) => {
-                    BatchResult::Acknowledged(Box::new(RequestView::new(*request, statement)))
+                    BatchResult::Acknowledged(Box::new(RequestView::new(api, *request, statement)))
                 }
                 (Err(problem), _) => {
                     api.context.metrics.record_rejection(&problem);

@@ -28,7 +28,7 @@ pub(super) struct ExclusionView {
     pub member: Name,
     #[schema(value_type = String)]
     evidence_id: Hash,
-    excluded_at_unix_ms: u64,
+    pub excluded_at_unix_ms: u64,
 }
 
 impl From<&ExclusionRecord> for ExclusionView {

@@ -13,6 +13,7 @@ use crate::{
     authentication::Caller,
     context::Api,
     extract::{Path, Query},
+    group_binding::check_group_ready,
     problem::Problem,
 };
 
@@ -29,8 +30,14 @@ pub(super) struct GroupView {
     formats: Vec<String>,
     members: Vec<MemberView>,
     exclusions: Vec<ExclusionView>,
-    /// Members that are not excluded, minus the threshold. The group cannot sign if it is negative.
+    /// Members whose `state` is `active`, minus the threshold. The group cannot sign if it is negative.
     spare_member_count: i32,
+    /// Members that are neither excluded nor offline. Null until a leader has reported.
+    online_member_count: Option<usize>,
+    /// Null until a leader has reported, unless the group can never sign.
+    can_sign: Option<bool>,
+    /// Why the group cannot sign.
+    detail: Option<String>,
     retired: bool,
 }
 
@@ -40,6 +47,12 @@ struct MemberView {
     name: String,
     organization: String,
     excluded: bool,
+    /// `active`, `excluded`, `offline`, `declining` or `silent`.
+    state: &'static str,
+    /// What a declining member answers.
+    reason: Option<String>,
+    /// When `state` began. Null for `active`.
+    since_unix_ms: Option<u64>,
 }
 
 impl GroupView {
@@ -54,14 +67,43 @@ impl GroupView {
                 exclusions.extend(records.map(ExclusionView::from));
             });
         }
+        let view = api.context.cluster_view.borrow().clone();
+        let availability = view.get_availability(group, reader);
+        let detail = match group.retired {
+            true => Some(format!("group {} is retired", group.get_id())),
+            false => (check_group_ready(&api.get_manifest(), reader, group)
+                .err()
+                .map(Problem::into_detail))
+            .or_else(|| Some(availability.find_obstacle()?.1)),
+        };
         let members = group
             .member_names
             .iter()
             .zip(&descriptor.members)
-            .map(|(name, member)| MemberView {
-                name: name.to_string(),
-                organization: member.organization.clone(),
-                excluded: exclusions.iter().any(|exclusion| exclusion.member == *name),
+            .map(|(name, member)| {
+                let exclusion = exclusions
+                    .iter()
+                    .find(|exclusion| exclusion.member == *name);
+                let (state, reason, since_unix_ms) =
+                    match (exclusion, availability.get_outage(name)) {
+                        (Some(exclusion), _) => {
+                            ("excluded", None, Some(exclusion.excluded_at_unix_ms))
+                        }
+                        (None, Some(outage)) => (
+                            outage.state.into(),
+                            outage.reason.clone(),
+                            Some(outage.since_unix_ms),
+                        ),
+                        (None, None) => ("active", None, None),
+                    };
+                MemberView {
+                    name: name.to_string(),
+                    organization: member.organization.clone(),
+                    excluded: exclusion.is_some(),
+                    state,
+                    reason,
+                    since_unix_ms,
+                }
             });
         Self {
             id: group.get_id().to_string(),
@@ -71,7 +113,12 @@ impl GroupView {
             descriptor_hash: group.descriptor_hash.to_string(),
             formats: group.formats.iter().map(ToString::to_string).collect(),
             members: members.collect(),
-            spare_member_count: descriptor.get_fault_tolerance() as i32 - exclusions.len() as i32,
+            spare_member_count: availability.count_spare_members(),
+            online_member_count: view
+                .is_reported()
+                .then(|| availability.count_online_members()),
+            can_sign: (view.is_reported() || detail.is_some()).then_some(detail.is_none()),
+            detail,
             exclusions,
             retired: group.retired,
         }

@@ -74,14 +74,15 @@ async fn build_response(
     sequence: Option<u64>,
 ) -> Result<Response, Problem> {
     let Some(sequence) = sequence.filter(|_| request.outcome.is_some()) else {
-        let statement =
-            sequence.and_then(|_| api.context.reader.get_pending_statement(&request.header.id));
-        return Ok(RequestView::new(request, statement).into_response());
+        let statement = sequence
+            .and_then(|_| api.context.reader.get_pending_request(&request.header.id))
+            .map(|pending| pending.statement.clone());
+        return Ok(RequestView::new(api, request, statement).into_response());
     };
     api.run_job(CallSize::Large, move |api| {
         let statement = (api.context.reader.get_statement(sequence)?)
             .ok_or_else(|| create_not_found(&request.header.id.to_string()))?;
-        Ok(RequestView::new(request, Some(statement)).into_response())
+        Ok(RequestView::new(api, request, Some(statement)).into_response())
     })
     .await
 }
@@ -272,6 +273,7 @@ pub(super) async fn list_requests(
         let manifest = api.get_manifest();
         let items = (page.items.into_iter()).map(|status| {
             Ok(RequestView::new(
+                api,
                 Acknowledged::from_stored(status, &manifest)?,
                 None,
             ))

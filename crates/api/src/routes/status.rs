@@ -1,6 +1,9 @@
 //! Status, health and metrics. They describe the answering gateway and need no leader.
 
-use std::{collections::HashSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, HashSet},
+    sync::Arc,
+};
 
 use axum::{Json, extract::State, http::header, response::IntoResponse};
 use frostproof_node::{METRICS_CONTENT_TYPE, encode_metrics, get_unix_ms};
@@ -35,6 +38,8 @@ pub(super) struct Status {
     deployment_id: String,
     manifest_serial: u64,
     group_count: usize,
+    /// Groups that are not retired and have fewer available members than their threshold.
+    unavailable_group_count: usize,
     signer_count: usize,
     now_unix_ms: u64,
     /// For a token with a list of groups, finished requests are counted from this gateway's start.
@@ -54,19 +59,33 @@ pub(super) struct Status {
     open_case_count: usize,
     exclusion_count: usize,
     banned_coordinator_count: usize,
-    /// What the leader observes: `connected_signer_count`, `coordinators` and `slow_signers`.
+    /// What the leader observes: `connected_signer_count`, `coordinators`, `slow_signers`,
+    /// `offline_gateways`, `offline_signers` and `stalled_groups`.
     #[schema(value_type = Object)]
     cluster: Value,
 }
 
-/// Removes what describes signers other than `members`, or the load of all groups.
-fn restrict_view(view: &ClusterView, members: &HashSet<&Name>) -> Value {
+/// Removes what describes other groups, or signers other than `members`.
+fn restrict_view(
+    view: &ClusterView,
+    members: &HashSet<&Name>,
+    is_visible: impl Fn(&Name) -> bool,
+) -> Value {
     let coordinators = view.coordinators.iter().map(|entry| {
         json!({"name": entry.name, "is_connected": entry.is_connected, "is_banned": entry.is_banned})
     });
+    let offline_signers = BTreeMap::from_iter(
+        view.offline_signers
+            .iter()
+            .filter(|(name, _)| members.contains(name)),
+    );
     let slow_signers = view.slow_signers.iter();
     json!({
         "coordinators": Vec::from_iter(coordinators),
+        "offline_gateways": view.offline_gateways,
+        "offline_signers": offline_signers,
+        "connected_signer_count": if view.is_reported() { members.len() - offline_signers.len() } else { 0 },
+        "stalled_groups": BTreeMap::from_iter(view.stalled_groups.iter().filter(|(id, _)| is_visible(id))),
         "slow_signers": Vec::from_iter(slow_signers.filter(|signer| members.contains(&signer.name))),
     })
 }
@@ -98,7 +117,7 @@ pub(super) async fn get_status(
     let view = api.context.cluster_view.borrow().clone();
     let (signer_count, cluster) = if token.scope.get_groups().is_some() {
         let members = HashSet::from_iter(groups.iter().flat_map(|group| &group.member_names));
-        (members.len(), restrict_view(&view, &members))
+        (members.len(), restrict_view(&view, &members, &is_visible))
     } else {
         (document.signers.len(), json!(*view))
     };
@@ -122,6 +141,9 @@ pub(super) async fn get_status(
         deployment_id: document.deployment_id.to_string(),
         manifest_serial: document.serial,
         group_count: groups.len(),
+        unavailable_group_count: (groups.iter().filter(|group| !group.retired))
+            .filter(|group| view.get_availability(group, reader).count_spare_members() < 0)
+            .count(),
         signer_count,
         now_unix_ms,
         accepted_request_count: activity.signed_count

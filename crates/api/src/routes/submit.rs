@@ -71,8 +71,8 @@ pub(super) async fn submit_request(
         let _retained_permit = request.is_replayed.then_some(body_permit);
         api.wait_for_outcomes(vec![&mut request], deadline).await;
         Ok(api
-            .run_job(call_size, |_| {
-                RequestView::new(*request, statement).into_response()
+            .run_job(call_size, |api| {
+                RequestView::new(api, *request, statement).into_response()
             })
             .await)
     };

@@ -1,7 +1,9 @@
+use std::collections::BTreeMap;
+
 use frostproof_node::get_unix_ms;
 use frostproof_store::{
-    ClusterView, Command, CoordinatorView, MAXIMUM_WINDOW_MS, Outcome, RATE_WINDOW_MS,
-    RequestResult, SlowSignerView, TokenScope, derive_request_id,
+    ClusterView, Command, CoordinatorView, MAXIMUM_WINDOW_MS, Outage, OutageKind, Outcome,
+    RATE_WINDOW_MS, RequestResult, SlowSignerView, TokenScope, derive_request_id,
 };
 use serde_json::{Value, json};
 
@@ -84,11 +86,26 @@ async fn responses_to_a_scoped_token_do_not_depend_on_other_groups() {
             round_trip_ms: 900,
             failure_count: 1,
         });
+        let outage = Outage {
+            state: OutageKind::Offline,
+            reason: None,
+            since_unix_ms: 1,
+        };
+        let outages = BTreeMap::from_iter(
+            slow_signers
+                .clone()
+                .map(|signer| (signer.name, outage.clone())),
+        );
         cluster.cluster_view.send_replace(
             ClusterView {
                 connected_signer_count: load,
                 slow_signers: slow_signers.collect(),
                 coordinators: vec![coordinator],
+                stalled_groups: BTreeMap::from_iter(
+                    (load > 1).then(|| ("group-0".parse().unwrap(), outages.clone())),
+                ),
+                offline_signers: outages,
+                ..ClusterView::default()
             }
             .into(),
         );

@@ -1,9 +1,10 @@
 //! `frostproof groups`.
 
 use anyhow::Result;
-use frostproof_client::GroupInfo;
+use frostproof_check::escape_control_characters;
+use frostproof_client::{GroupInfo, MemberInfo};
 use frostproof_protocol::Name;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::{connection::Connection, output::*};
 
@@ -28,22 +29,28 @@ impl Arguments {
         };
         let group = client.get_group(group_id).await?;
         self.output.print_result(&group, || {
-            let rows = group.members.iter().map(|member| {
-                let state = if member.excluded {
-                    "excluded"
-                } else {
-                    "active"
-                };
-                [
-                    member.name.to_string(),
-                    member.organization.clone(),
-                    state.to_owned(),
-                ]
-            });
-            let members = format_table(["MEMBER", "ORGANIZATION", "STATE"], rows);
-            format!("{}\n{members}", format_groups(std::slice::from_ref(&group)))
+            let headings = ["MEMBER", "ORGANIZATION", "STATE", "SINCE", "REASON"];
+            let members = format_table(headings, group.members.iter().map(format_member));
+            let detail = (group.other_fields.get("detail").and_then(Value::as_str))
+                .map(|detail| format!("Cannot sign: {}\n\n", escape_control_characters(detail)));
+            format!(
+                "{}\n{}{members}",
+                format_groups(std::slice::from_ref(&group)),
+                detail.unwrap_or_default()
+            )
         })
     }
+}
+
+fn format_member(member: &MemberInfo) -> [String; 5] {
+    let fields = &member.other_fields;
+    [
+        member.name.to_string(),
+        member.organization.clone(),
+        format_value(fields.get("state")),
+        format_time(fields.get("since_unix_ms").and_then(Value::as_u64)),
+        format_value(fields.get("reason")),
+    ]
 }
 
 fn format_groups(groups: &[GroupInfo]) -> String {
@@ -51,10 +58,28 @@ fn format_groups(groups: &[GroupInfo]) -> String {
         [
             group.id.to_string(),
             format!("{} of {}", group.threshold, group.members.len()),
+            format_value(group.other_fields.get("online_member_count")),
             group.spare_member_count.to_string(),
+            match group.other_fields.get("can_sign").and_then(Value::as_bool) {
+                Some(true) => "can sign",
+                Some(false) => "cannot sign",
+                None => "unknown",
+            }
+            .to_owned(),
             format_value(Some(&json!(group.formats))),
             group.key_id.clone(),
         ]
     });
-    format_table(["GROUP", "THRESHOLD", "SPARE", "FORMATS", "KEY ID"], rows)
+    format_table(
+        [
+            "GROUP",
+            "THRESHOLD",
+            "ONLINE",
+            "SPARE",
+            "STATE",
+            "FORMATS",
+            "KEY ID",
+        ],
+        rows,
+    )
 }

@@ -84,7 +84,9 @@ fn format_row(request: &RequestStatus) -> [String; 6] {
         request.id.to_string(),
         request.group.to_string(),
         match &request.state {
-            RequestState::Pending => "pending".to_owned(),
+            RequestState::Pending => {
+                format!("pending ({})", format_value(fields.get("pending_cause")))
+            }
             RequestState::Signed { .. } => "signed".to_owned(),
             RequestState::Refused { code, .. } => format!("refused ({code})"),
         },

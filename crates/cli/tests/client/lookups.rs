@@ -161,3 +161,18 @@ fn ca_file_accepts_the_self_signed_certificate_of_the_stock_tool() {
         );
     }
 }
+
+#[test]
+fn look_ups_explain_a_stall() {
+    let mut harness = Harness::start_default();
+    harness.kill_signers();
+    harness.write_files("package", 1);
+    wait_until(|| {
+        harness.run_command("sign --group group-0 --timeout-seconds 1 package-0", 4);
+        (harness.run_command("requests", 0).stdout).contains("pending (members_unavailable)")
+    });
+    wait_until(|| {
+        let output = harness.run_command("groups group-0", 0).stdout;
+        output.contains("cannot sign") && output.matches("  offline  2").count() == 5
+    });
+}

@@ -15,6 +15,8 @@ pub struct Latency {
     min_round_trip: Option<Duration>,
     /// From shares. Pings count too, so that a member that was slow is selected and measured again.
     pub reply: LatencyEstimator,
+    /// For display, since fast pongs can outnumber late shares in `reply`.
+    pub last_share_time: Duration,
     next_sample_at: Duration,
     /// The send times of the unanswered pings. A ping's token is its send time.
     pending_pings: Option<RangeInclusive<Duration>>,
@@ -34,6 +36,7 @@ impl Latency {
         sent_at: Duration,
         queue_time: Duration,
     ) -> Option<Duration> {
+        self.last_share_time = now - sent_at;
         if sent_at < self.next_sample_at {
             return None;
         }

@@ -313,7 +313,9 @@ impl Signers {
             .take(MAX_SLOW_SIGNER_COUNT)
             .map(|(signer, latency)| SlowSigner {
                 operator_key: signer.key,
-                round_trip_ms: latency.as_millis() as u32,
+                round_trip_ms: (signer.get_ready_link())
+                    .map_or(latency, |link| latency.max(link.latency.last_share_time))
+                    .as_millis() as u32,
                 failure_count: signer.demotion.failure_count,
             })
             .collect()

@@ -23,6 +23,7 @@ use super::{
     documents::DocumentSender,
     link_events::LinkEvents,
     term::{Term, receive_verdicts},
+    view_publisher::ViewPublisher,
 };
 use crate::{Gateway, Hooks, Metrics, Now, Output, REACHABILITY_INTERVAL};
 
@@ -50,6 +51,7 @@ pub(super) struct LeaderDriver<H> {
     gateway: Gateway,
     store_events: UnboundedReceiver<StoreEvent>,
     term: Option<Term>,
+    view_publisher: ViewPublisher,
 }
 
 impl<H> DriverInputs<H> {
@@ -85,6 +87,11 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
         let links = LinkTable::default();
         let (gateway, store_events) = inputs.create_standby(&links);
         Self {
+            view_publisher: ViewPublisher::new(
+                inputs.replica.clone(),
+                inputs.reader.clone(),
+                inputs.cluster_view.clone(),
+            ),
             actions: Actions::default(),
             inputs,
             links,
@@ -182,12 +189,14 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
     fn compare_reachability(&mut self) {
         let (now, replica) = (self.inputs.get_now(), &self.inputs.replica);
         if self.term.is_none() {
+            self.view_publisher.receive_view(now);
             return replica
                 .publish_follower_report(encode_message(self.gateway.update_reachability(now)));
         }
         let Some(node_id) = replica.watch_status().borrow().leader_index else {
-            return;
+            return self.view_publisher.receive_view(now);
         };
+        self.view_publisher.publish_view(now, &mut self.gateway);
         let reports = (replica.get_follower_reports().into_iter())
             .filter_map(|(index, report)| Some((index, decode_message(&report).ok()?)));
         if let Some(index) = self
@@ -203,20 +212,6 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
     }
 
     fn handle_tick(&mut self) {
-        let view = match &self.term {
-            Some(_) => {
-                let view = self.gateway.create_cluster_view();
-                self.inputs
-                    .replica
-                    .publish_leader_report(encode_message(&view));
-                Some(view)
-            }
-            None => (self.inputs.replica.get_leader_report())
-                .and_then(|report| decode_message(&report).ok()),
-        };
-        self.inputs
-            .cluster_view
-            .send_replace(Arc::new(view.unwrap_or_default()));
         let totals = self.inputs.reader.get_totals();
         if let Some(retention) = self
             .inputs

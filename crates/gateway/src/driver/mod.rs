@@ -10,6 +10,7 @@ mod setup;
 mod state_metrics;
 mod subscription;
 mod term;
+mod view_publisher;
 
 use std::{num::NonZeroUsize, pin::pin, sync::Arc, time::Duration};
 

@@ -33,14 +33,21 @@ impl fmt::Debug for StateCollector {
 
 impl StateCollector {
     /// Counts the groups that are not retired. The result is indexed as [`SPARE_MEMBER_LABELS`].
-    fn count_groups(&self, manifest: &Manifest) -> [i64; SPARE_MEMBER_LABELS.len()] {
+    fn count_groups(
+        &self,
+        manifest: &Manifest,
+        view: &ClusterView,
+    ) -> [i64; SPARE_MEMBER_LABELS.len()] {
         let mut group_counts = [0; SPARE_MEMBER_LABELS.len()];
-        let entries = manifest.get_document().groups.iter();
-        let groups = entries.filter_map(|entry| manifest.get_group(&entry.id));
-        for group in groups.filter(|group| !group.retired) {
-            let excluded_mask = self.reader.get_excluded_mask(&group.descriptor_hash);
-            let index = (group.descriptor.get_fault_tolerance() + 1)
-                .saturating_sub(excluded_mask.count_ones() as usize);
+        for group in manifest
+            .get_groups()
+            .values()
+            .filter(|group| !group.retired)
+        {
+            let spare_count = view
+                .get_availability(group, &self.reader)
+                .count_spare_members();
+            let index = usize::try_from(spare_count + 1).unwrap_or(0);
             group_counts[index.min(SPARE_MEMBER_LABELS.len() - 1)] += 1;
         }
         group_counts
@@ -77,6 +84,8 @@ impl Collector for StateCollector {
             ("gateway_is_slow", "1 while this follower is much slower than the other gateways", status.is_slow.into()),
             ("gateway_manifest_serial", "Serial number of the loaded manifest", manifest.get_document().serial),
             ("gateway_connected_signers", "Signers with a link to the leader", view.connected_signer_count.into()),
+            ("gateway_offline_signers", "Signers without a link to the leader", view.offline_signers.len() as u64),
+            ("gateway_offline_gateways", "Voters that the leader does not hear, or that cannot serve", view.offline_gateways.len() as u64),
             ("gateway_connected_coordinators", "Coordinators with a link to the leader", coordinator_count as u64),
             ("gateway_disk_free_bytes", "Free space of the data directory's file system", free_disk_bytes),
             ("gateway_disk_min_free_bytes", "The free space below which new requests are rejected", self.min_free_disk_bytes),
@@ -102,7 +111,10 @@ impl Collector for StateCollector {
             None,
             MetricType::Gauge,
         )?;
-        for (label, group_count) in SPARE_MEMBER_LABELS.iter().zip(self.count_groups(&manifest)) {
+        for (label, group_count) in SPARE_MEMBER_LABELS
+            .iter()
+            .zip(self.count_groups(&manifest, &view))
+        {
             family
                 .encode_family(&[("spare_members", *label)])?
                 .encode_gauge(&group_count)?;

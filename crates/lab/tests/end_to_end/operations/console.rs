@@ -144,3 +144,21 @@ async fn stock_tool_chromium_follows_an_incident_behind_a_proxy() {
         encode_signature_file(&request.statement, &signed.group_key, &signed.signature)
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs chromium, node and `npm ci` in crates/console"]
+async fn stock_tool_chromium_finds_the_cause_of_a_stall() {
+    let cluster = TestCluster::start(json!([])).await;
+    (0..6)
+        .try_for_each(|index| cluster.kill_node(&format!("signer-{index}")))
+        .unwrap();
+    cluster.kill_node("gateway-2").unwrap();
+    cluster
+        .client
+        .submit(&create_request("group-0", "stalled"), WAIT_TIMEOUT)
+        .await
+        .unwrap();
+    let input = json!({"url": cluster.cluster.gateway_urls[0], "token": cluster.cluster.token});
+    let script = get_repository_path("crates/console/tests/stall.js");
+    run_command("node", &[&script, &input.to_string()]).unwrap();
+}

@@ -10,6 +10,7 @@ mod monitoring;
 mod procedures;
 mod proxy;
 mod registry;
+mod stalls;
 
 use frostproof_client::Error;
 use frostproof_lab::harness::WAIT_TIMEOUT;

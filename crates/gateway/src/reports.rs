@@ -1,0 +1,191 @@
+//! What the coordinators say about signers, and the view that the leader builds from it. None of it
+//! is verified, so it is for display only.
+
+use std::collections::BTreeMap;
+
+use frostproof_protocol::{
+    MAX_MEMBER_COUNT, MemberIndex, Name, PublicKey,
+    wire::{CoordinatorToGateway, DeclineReason, MAX_SLOW_SIGNER_COUNT, SlowSigner},
+};
+use frostproof_store::{ClusterView, CoordinatorView, Outage, OutageKind, SlowSignerView};
+use heck::ToSnakeCase;
+
+use crate::{StalledGroup, context::Context, dispatch::Dispatcher};
+
+/// Keeps the view, which goes to each follower every second, under about 1 MiB.
+const MAX_STALLED_GROUP_COUNT: usize = 1024;
+/// A group that signs at least this often is slow, and not stalled.
+const MIN_STALL_MS: u64 = 5000;
+
+#[derive(Default)]
+pub(crate) struct Reports {
+    coordinators: BTreeMap<PublicKey, CoordinatorReport>,
+    /// The last one of each group.
+    failures: BTreeMap<Name, FailureReport>,
+}
+
+#[derive(Default)]
+struct CoordinatorReport {
+    ready_signer_count: u32,
+    slow_signers: Vec<SlowSigner>,
+}
+
+struct FailureReport {
+    sender: PublicKey,
+    unix_ms: u64,
+    masks: [(OutageKind, u64); 3],
+    decline_reasons: Vec<(MemberIndex, DeclineReason)>,
+}
+
+impl Reports {
+    pub(crate) fn record_message(
+        &mut self,
+        context: &Context,
+        sender: PublicKey,
+        message: &CoordinatorToGateway,
+    ) {
+        match message {
+            CoordinatorToGateway::Heartbeat { ready_signer_count }
+            | CoordinatorToGateway::Status {
+                ready_signer_count, ..
+            } => {
+                self.coordinators
+                    .entry(sender)
+                    .or_default()
+                    .ready_signer_count = *ready_signer_count;
+            }
+            CoordinatorToGateway::SlowSigners(signers) => {
+                self.coordinators.entry(sender).or_default().slow_signers =
+                    Vec::from_iter(signers.iter().copied().take(MAX_SLOW_SIGNER_COUNT));
+            }
+            CoordinatorToGateway::Blocked {
+                request_id,
+                offline_mask,
+                declined_mask,
+                silent_mask,
+                decline_reasons,
+                ..
+            } => {
+                let Some(request) = context.reader.get_pending_request(request_id) else {
+                    return;
+                };
+                let report = FailureReport {
+                    sender,
+                    unix_ms: context.now.unix_ms,
+                    masks: [
+                        (OutageKind::Offline, *offline_mask),
+                        (OutageKind::Declining, *declined_mask),
+                        (OutageKind::Silent, *silent_mask),
+                    ],
+                    decline_reasons: decline_reasons
+                        .iter()
+                        .copied()
+                        .take(MAX_MEMBER_COUNT)
+                        .collect(),
+                };
+                self.failures.insert(request.header.group.clone(), report);
+            }
+            _ => {}
+        }
+    }
+
+    pub(crate) fn remove_coordinator(&mut self, key: &PublicKey) {
+        self.coordinators.remove(key);
+        self.failures.retain(|_, report| report.sender != *key);
+    }
+
+    /// Each outage in the result begins now, or with the stall of its group.
+    pub(crate) fn create_view(&self, context: &Context, dispatcher: &Dispatcher) -> ClusterView {
+        let manifest = &context.manifest;
+        let offline_signers = (manifest.get_document().signers.iter())
+            .filter(|entry| !entry.retired && !context.connected_signers.contains(&entry.key))
+            .map(|entry| {
+                (
+                    entry.name.clone(),
+                    create_offline_outage(context.now.unix_ms),
+                )
+            });
+        let stalled_groups = (dispatcher.list_stalled_groups())
+            .filter(|stalled| context.now.unix_ms >= stalled.since_unix_ms + MIN_STALL_MS)
+            .filter_map(|stalled| {
+                Some((stalled.group.clone(), self.list_outages(context, &stalled)?))
+            });
+        let mut view = ClusterView {
+            connected_signer_count: context.connected_signers.len() as u32,
+            offline_signers: offline_signers.collect(),
+            stalled_groups: stalled_groups.take(MAX_STALLED_GROUP_COUNT).collect(),
+            ..ClusterView::default()
+        };
+        for entry in manifest
+            .get_document()
+            .coordinators
+            .iter()
+            .filter(|entry| !entry.retired)
+        {
+            let report = self.coordinators.get(&entry.key);
+            let (outstanding_request_count, latency) = dispatcher.get_coordinator_load(&entry.key);
+            view.coordinators.push(CoordinatorView {
+                name: entry.name.clone(),
+                is_connected: context.connected_coordinators.contains(&entry.key),
+                is_banned: context.banned_coordinators.contains(&entry.key),
+                ready_signer_count: report.map_or(0, |report| report.ready_signer_count),
+                outstanding_request_count: outstanding_request_count as u32,
+                latency_ms: latency.as_millis() as u32,
+            });
+            let slow_signers = (report.iter().flat_map(|report| &report.slow_signers))
+                .filter(|slow| context.connected_signers.contains(&slow.operator_key));
+            view.slow_signers.extend(slow_signers.filter_map(|slow| {
+                Some(SlowSignerView {
+                    name: manifest.get_signer(&slow.operator_key)?.name.clone(),
+                    reported_by: entry.name.clone(),
+                    round_trip_ms: slow.round_trip_ms,
+                    failure_count: slow.failure_count,
+                })
+            }));
+        }
+        view
+    }
+
+    /// Omits the members that have no link to this gateway, and returns `None` if none remains.
+    fn list_outages(
+        &self,
+        context: &Context,
+        stalled: &StalledGroup,
+    ) -> Option<BTreeMap<Name, Outage>> {
+        let report = (self.failures.get(&stalled.group))
+            .filter(|report| report.unix_ms >= stalled.since_unix_ms)?;
+        let group = context.manifest.get_group(&stalled.group)?;
+        let outages = (group.descriptor.iter_members())
+            .filter(|(_, member)| context.connected_signers.contains(&member.operator_key))
+            .filter_map(|(index, _)| {
+                let &(state, _) = report
+                    .masks
+                    .iter()
+                    .find(|(_, mask)| mask >> index & 1 == 1)?;
+                let transient = report
+                    .decline_reasons
+                    .iter()
+                    .find(|(member, _)| *member == index);
+                let reason = (state == OutageKind::Declining).then(|| {
+                    transient.map_or("policy".to_owned(), |(_, reason)| {
+                        format!("{reason:?}").to_snake_case()
+                    })
+                });
+                let outage = Outage {
+                    state,
+                    reason,
+                    since_unix_ms: stalled.since_unix_ms,
+                };
+                Some((group.member_names[usize::from(index)].clone(), outage))
+            });
+        Some(BTreeMap::from_iter(outages)).filter(|outages| !outages.is_empty())
+    }
+}
+
+pub(crate) fn create_offline_outage(since_unix_ms: u64) -> Outage {
+    Outage {
+        state: OutageKind::Offline,
+        reason: None,
+        since_unix_ms,
+    }
+}

@@ -1,0 +1,177 @@
+//! Every gateway says why a request is not signed.
+
+use anyhow::Result;
+use frostproof::cluster::NodeRole;
+use frostproof_lab::{
+    harness::{WAIT_TIMEOUT, wait_until},
+    http::create_client_builder,
+};
+use frostproof_node::get_unix_ms;
+use serde_json::{Value, json};
+
+use crate::support::{TestCluster, create_request};
+
+/// Waits until the answer of each running gateway satisfies `is_expected`, and returns the last.
+async fn wait_for_answers(
+    cluster: &TestCluster,
+    path: &str,
+    is_expected: impl Fn(&Value) -> bool,
+) -> Result<Value> {
+    let http = create_client_builder().build()?;
+    let mut answer = Value::Null;
+    for (name, url) in cluster
+        .list_node_names(NodeRole::Gateway)
+        .into_iter()
+        .zip(&cluster.cluster.gateway_urls)
+    {
+        let get_answer = async || {
+            let call = http
+                .get(format!("{url}{path}"))
+                .bearer_auth(&cluster.cluster.token);
+            let text = call.send().await?.text().await?;
+            Ok(Some(serde_json::from_str(&text).unwrap_or(text.into())).filter(&is_expected))
+        };
+        if cluster.supervise(|supervisor| supervisor.is_running(name)) {
+            answer = wait_until(&format!("{name} answers {path} as expected"), get_answer).await?;
+        }
+    }
+    Ok(answer)
+}
+
+fn find_member<'a>(group: &'a Value, name: &str) -> &'a Value {
+    let mut members = group["members"].as_array().into_iter().flatten();
+    members
+        .find(|member| member["name"] == name)
+        .unwrap_or(&Value::Null)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn offline_nodes_are_named_with_times_that_outlast_the_leader() -> Result<()> {
+    const PATH: &str = "/v1/groups/group-0";
+    let cluster = TestCluster::start(json!([])).await;
+    let is_healthy = |group: &Value| group["can_sign"] == true && group["spare_member_count"] == 5;
+    wait_for_answers(&cluster, PATH, is_healthy).await?;
+    let names = Vec::from_iter((0..6).map(|index| format!("signer-{index}")));
+    let killed_at_unix_ms = get_unix_ms();
+    names.iter().try_for_each(|name| cluster.kill_node(name))?;
+    let group = wait_for_answers(&cluster, PATH, |group| group["online_member_count"] == 9).await?;
+    assert_eq!(
+        (&group["can_sign"], &group["spare_member_count"]),
+        (&json!(false), &json!(-1))
+    );
+    for member in names.iter().map(|name| find_member(&group, name)) {
+        assert_eq!(member["state"], "offline");
+        assert!(
+            (killed_at_unix_ms..=get_unix_ms())
+                .contains(&member["since_unix_ms"].as_u64().unwrap())
+        );
+    }
+    let has_line = |text: &Value| {
+        text.as_str()
+            .is_some_and(|text| text.contains("{spare_members=\"negative\"} 4\n"))
+    };
+    wait_for_answers(&cluster, "/metrics", has_line).await?;
+
+    let leader = cluster.wait_for_leader().await?;
+    cluster.kill_node(&leader)?;
+    let is_reported = |status: &Value| {
+        status["cluster"]["offline_gateways"]
+            .as_object()
+            .is_some_and(|outages| outages.keys().eq([&leader]))
+    };
+    let status = wait_for_answers(&cluster, "/v1/status", is_reported).await?;
+    let get_start = |kind: &str, name: &str| {
+        status["cluster"][kind][name]["since_unix_ms"]
+            .as_u64()
+            .unwrap()
+    };
+    assert!(get_start("offline_signers", "signer-0") < get_start("offline_gateways", &leader));
+
+    let request = create_request("group-0", "stalled");
+    let request_path = format!(
+        "/v1/requests/{}",
+        cluster.client.submit(&request, WAIT_TIMEOUT).await?
+    );
+    let names_all = |request: &Value| {
+        request["pending_cause"] == "members_unavailable"
+            && names
+                .iter()
+                .all(|name| request["pending_detail"].to_string().contains(name))
+    };
+    wait_for_answers(&cluster, &request_path, names_all).await?;
+    let coordinators = cluster.list_node_names(NodeRole::Coordinator);
+    coordinators
+        .iter()
+        .try_for_each(|name| cluster.kill_node(name))?;
+    names
+        .iter()
+        .try_for_each(|name| cluster.restart_node(name))?;
+    wait_for_answers(&cluster, &request_path, |request| {
+        request["pending_cause"] == "no_coordinator"
+    })
+    .await?;
+    cluster.restart_node(coordinators[0])?;
+    cluster.client.sign(&request, WAIT_TIMEOUT).await?;
+    wait_for_answers(&cluster, PATH, is_healthy).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn declining_and_silent_members_are_named_in_their_group_only() -> Result<()> {
+    let behaviors = (0..6).map(|index| {
+        let mut behavior =
+            json!({"node": format!("signer-{index}"), "behavior": "decline", "group": "group-0"});
+        if index >= 3 {
+            (behavior["behavior"], behavior["phase"]) = ("silent".into(), "share".into());
+        }
+        behavior
+    });
+    let cluster = TestCluster::start(behaviors.collect()).await;
+    cluster.arm()?;
+    let is_stalled = async || {
+        cluster
+            .client
+            .submit(&create_request("group-0", "stalled"), WAIT_TIMEOUT)
+            .await?;
+        let group = cluster.client.get_group(&"group-0".parse()?).await?;
+        Ok((group.spare_member_count < 0).then_some(()))
+    };
+    wait_until("the behaviors are active", is_stalled).await?;
+    let is_explained = |group: &Value| {
+        let states = (0..7).map(|index| &find_member(group, &format!("signer-{index}"))["state"]);
+        states.eq([["declining"; 3], ["silent"; 3]]
+            .as_flattened()
+            .iter()
+            .chain(&["active"]))
+            && group["online_member_count"] == 15
+    };
+    let group = wait_for_answers(&cluster, "/v1/groups/group-0", is_explained).await?;
+    assert_eq!(group["can_sign"], false);
+    assert_eq!(find_member(&group, "signer-0")["reason"], "rate_limited");
+    wait_for_answers(&cluster, "/v1/groups/group-1", |group| {
+        group["spare_member_count"] == 5
+    })
+    .await
+    .map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn slow_member_is_listed_while_every_signature_needs_it() -> Result<()> {
+    let cluster =
+        TestCluster::start(json!([{"node": "signer-14", "behavior": "slow", "delay_ms": 1500}]))
+            .await;
+    (0..5).try_for_each(|index| cluster.kill_node(&format!("signer-{index}")))?;
+    cluster.arm()?;
+    let find_entry = async || {
+        let status = json!(cluster.client.get_status().await.unwrap());
+        let mut entries = status["cluster"]["slow_signers"].as_array()?.iter();
+        entries
+            .any(|entry| {
+                entry["name"] == "signer-14" && entry["round_trip_ms"].as_u64() >= Some(1500)
+            })
+            .then_some(())
+    };
+    cluster
+        .sign_until("group-0", "signer-14 is listed with its delay", find_entry)
+        .await;
+    Ok(())
+}
