@@ -45,6 +45,7 @@ Each replica publishes one delay: the round trip to its nearest majority, a cost
 
 - **Loss barely shows in the round trip,** since the next heartbeat repairs it within 10 ms. It shows as two heartbeats that arrive together. At 1 s per unit of loss rate, a leader with 5% loss
   needed 1.8 s to hand over, and its readiness flickered: the counts were near 3 of 100. The cost is now 1.6 s, and a replica stays slow for a second. Only the lab's model of loss was tried here.
+- **Jitter of 10 ms looks like loss.** A leader that had only one link left handed over in 41 of 150 runs of a simulated test. Loss now counts only as far as two links show it.
 - **When all slowed down together,** the first to notice was an outlier until the others' figures arrived. An outlier must now last 200 ms.
 - **A distant replica looks like a slow one.** It must not lead, but failing its readiness forever would stop a rolling upgrade. So readiness also compares a replica with its own past.
 - **A blocked disk can block the Raft task,** which then sends no handover. The leader also resigns in its heartbeats, and the followers elect.

@@ -1,8 +1,9 @@
 //! Measures a disk operation from outside, since one that is blocked cannot report it.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 /// For operations that never overlap.
 #[derive(Default)]

@@ -142,8 +142,16 @@ impl ClusterMonitor {
 
     /// Returns the delay of the link that completes the fastest quorum.
     fn compute_quorum_delay(&self, local: &LocalState) -> Option<Duration> {
+        // Loss on one link may be the peer's, or chance. It counts as far as a second link has it too.
+        let mut loss_counts: Vec<_> = self
+            .peers
+            .values()
+            .map(PeerMonitor::get_link_loss_count)
+            .collect();
+        loss_counts.sort_unstable();
+        let max_loss_count = loss_counts.into_iter().nth_back(1).unwrap_or(0);
         let delays: BTreeMap<_, _> = (self.peers.iter())
-            .filter_map(|(index, peer)| Some((*index, peer.get_delay()?)))
+            .filter_map(|(index, peer)| Some((*index, peer.get_delay(max_loss_count)?)))
             .collect();
         let completes_quorum = |limit: &Duration| {
             self.has_quorum(local, |index| {

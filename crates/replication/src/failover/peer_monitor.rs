@@ -133,12 +133,18 @@ impl PeerMonitor {
         self.losses.iter().map(u32::from).sum()
     }
 
-    /// Returns the round trip, plus the expected cost of the packet loss.
-    pub fn get_delay(&self) -> Option<Duration> {
-        let loss_count = self.get_heartbeat()?.loss_count.max(self.get_loss_count());
-        Some(
-            self.round_trips.get_percentile(ROUND_TRIP_PERCENTILE)?
-                + LOSS_PENALTY / WINDOW_SIZE as u32 * loss_count,
-        )
+    /// Returns the count of the worse direction, or 0 for an unreachable peer.
+    pub fn get_link_loss_count(&self) -> u32 {
+        (self.get_heartbeat()).map_or(0, |heartbeat| {
+            heartbeat.loss_count.max(self.get_loss_count())
+        })
+    }
+
+    /// Returns the round trip, plus the expected cost of up to `max_loss_count` losses.
+    pub fn get_delay(&self, max_loss_count: u32) -> Option<Duration> {
+        self.get_heartbeat()?;
+        let round_trip = self.round_trips.get_percentile(ROUND_TRIP_PERCENTILE)?;
+        let loss_count = self.get_link_loss_count().min(max_loss_count);
+        Some(round_trip + LOSS_PENALTY / WINDOW_SIZE as u32 * loss_count)
     }
 }

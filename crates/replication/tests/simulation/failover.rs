@@ -79,7 +79,7 @@ fn distant_replicas_keep_their_leader_until_it_fails() {
 
 #[test]
 fn restart_of_a_follower_causes_no_election() {
-    let mut cluster = Cluster::launch(3, 9);
+    let mut cluster = Cluster::launch_with_latency(3, 9, SITE_LATENCY);
     let (leader, followers) = cluster.wait_for_leader();
     let term = cluster.get_status(leader).term;
     for follower in followers {
