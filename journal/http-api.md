@@ -40,6 +40,15 @@ Items are parsed, looked up and authorized in chunks of 64 on blocking threads, 
 Signing thus starts while the rest is still being parsed, and other callers' commands interleave. After one item finds the log
 unavailable the rest fail at once; otherwise 10,000 items would take twenty timeouts.
 
+## Idle and stalled clients
+
+| fault | fix | rejected |
+| --- | --- | --- |
+| `serde_json` quotes a whole string where it expects another type, escaped to six times its size. | Every string goes to a visitor, whose error stops formatting after 1 KiB. | Truncating the finished message, as before, is too late. |
+| Idle connections used up the file descriptors. | Each listener has a share of the open-file limit. The HTTP listeners replace the oldest connection without a token. | A plain limit lets strangers lock clients out. The link listeners still have that weakness, for 15 s at a time, because a handshake may be slow when all signers reconnect. |
+| Clients that stopped reading held the response budget. | A share for each token, and the connection closes after 10 s without progress. | Copying slices to the connection would spare it, but leaves 400 KB for each stream outside the budget. |
+| SIGTERM waited 2 s for connections. | It waits for calls and their responses. | A longer wait for connections would let each idle client delay a restart. |
+
 ## What outside tools found
 
 - Python's `http.client` failed on the call after a 413. hyper closes a connection whose request body is unread without sending

@@ -63,3 +63,17 @@ The engine stays: the median, memory and restart time hardly depend on the histo
 installation, a disk for each gateway, and installing during the download, which would save up to 63 s and the temporary copy.
 
 `value-log.md` has the later profile, which confirmed the guess, and the changes that followed.
+
+## The store by itself
+
+The store's `benchmark` example, with one replica on a machine of 8 cores and nothing else on its disk. Each cell has p50 and p99 in ms, for each run.
+
+| stored requests, rate | apply, per batch | look-up of an absent id | of a stored id | log `fdatasync` |
+| --- | --- | --- | --- | --- |
+| none, 900/s | 0.08, 0.20; 0.10, 0.22 | 0.001, 0.003; 0.001, 0.004 | 0.02, 0.05; 0.02, 0.07 | 0.37, 0.81; 0.44, 0.91 |
+| 20 million, 900/s | 0.19, 0.39 | 0.010, 0.040 | 0.11, 0.44 | 0.58, 1.06 |
+| none, 9,000/s | 0.75, 1.9 | 0.002, 0.009 | 0.03, 0.20 | 0.55, 1.8 |
+| 20 million, 9,000/s | 1.8, 6.1; 1.7, 5.7 | 0.006, 0.027; 0.008, 0.031 | 0.20, 1.3; 0.16, 0.61 | 0.85, 3.7; 0.84, 2.9 |
+
+At 900/s a request's two commits grow by about 0.7 ms at p99, so the store does not explain a p99 that doubles. What grows in the profile is the check that an id is new: filters, their index and the block cache.
+The receiving gateway made that check a second time, on its HTTP thread, and no longer does. Pinning all filters would save the cache look-ups, but memory would then grow with the history, so it was not built.
