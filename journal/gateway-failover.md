@@ -30,6 +30,19 @@ Rates of outliers alone were a wrong guess. On a nearly saturated machine (300 s
 In a model with 60 ms of jitter it kept 687 of 2,000 requests, since no single result was an outlier. A result now also counts as late when it and its coordinator's median exceed the
 threshold of all the medians, which leaves it under 20.
 
+## Returning coordinators
+
+The first version gave a coordinator its full share as soon as it was heard again, while its signers were still reconnecting. On the full topology a restart added 797 ms.
+
+| option | verdict |
+| --- | --- |
+| Single real requests as probes, as before | Each late probe waits for its hedge, about 270 ms, which alone exceeds the target. |
+| Wait until it reports nearly as many signers as the others | One coordinator that lies about its count could push out the rest. |
+| Copies of requests, one at a time, until about 20 are punctual | Chosen, for slow coordinators too. |
+
+Its gain on real clusters is not established. In `zone-failover` with 600 signers on 8 cores, the longest wait after a zone's restart was 625 ms without it and 1,874 ms with it, in a run with further changes of leader.
+After the fix to handovers below it was 257 ms. Those are single runs on a machine that the restart itself saturates.
+
 ## Partitions
 
 | option | verdict |
@@ -44,3 +57,6 @@ A quarter of the simulator's seeds now cut 30, 60 or 90% of all links for good, 
 followers, so that no follower could report one, 93 of 498 such seeds left a request pending.
 Then 7 of 989 still did. Followers reported only coordinators with ready signers, but a signer becomes ready only after it has heard from a leader, and
 the leader reached neither. Followers now report every coordinator that they hear.
+
+The leader first counted a coordinator as lacking after the same 60 ms. Under overload it reads later than its idle followers, and it handed over 28 times in 118 s, each time to a
+successor with the same load. It now takes a second of silence. So a leader that loses only its coordinators, and not its followers, costs a second.

@@ -66,4 +66,34 @@ With the real state machines, 10 of 15 and six coordinators:
 | members limited to 600 statements a minute | 2 signatures a second | 10.0 a second over a minute |
 | 12,000 expired | refused up to 491 s late | within 10 s |
 
-The dispatcher and the circuit breaker have 23 named constants and no token bucket, against 26 and one. That is far from the third that we aimed for.
+The dispatcher and the circuit breaker have 25 named constants and no token bucket, against 26 and one. That is far from the third that we aimed for.
+
+## Overload
+
+The first version collapsed where 61f9eda did not: 600 signers, four coordinators and three gateways on 8 cores, 1,200 requests a second for 12 s at 80 ms, one run each.
+
+| commit | signed/s | p50; p99, ms | repeated dispatches | attempts per signature | signers' CPU per signature |
+| --- | --- | --- | --- | --- | --- |
+| 61f9eda | 1,179 | 126; 195 | 44 | 1.02 | 4.0 ms |
+| 8c212d4 | 677 | 4,389; 12,830 | 9,057 | 1.47 | |
+| a3b61c7 | 1,106 | 522; 1,018 | 1,177 | 1.02 | 4.8 ms |
+
+Four mistakes were fixed between the last two, beside changes to signers and coordinators, and not measured apart:
+
+- We had dropped the total window, trusting the coordinators' credits. But they share the signers, so the credits added up to seconds of queueing. The window is back. It now grows with the rate
+  of results, since a fixed 2,048 would cap the cluster at 10,000 a second at 200 ms. A group's third of it replaced the limit of 1,024.
+- A report of silent members sent the request to the next coordinator outside the bound on hedges.
+- A starved coordinator counted as lost after 60 ms, and all its requests were repeated. The timeout is now at least half the median latency.
+- A new leader waited 20 ms for retained work, however much was at stake.
+
+That machine is still past its capacity, because signers now cost more, but it no longer loses throughput to repeated work.
+
+## Exclusions
+
+A case used to take two of 200 tokens a second, and its judgement blocked the leader's task. Judgements now run on other threads, 250 cases are sent a second, and of several cases about one member only the first is sent at once.
+`many-cheaters --duration-s 12` on the full topology and one 32-core machine, at a3b61c7, one run each:
+
+| covering sets | exclusions | p50; p99 to the exclusion, ms | most verifications in a second |
+| --- | --- | --- | --- |
+| the default | 169 | 528; 811 | 3,182 |
+| never | 136 | 281; 513 | 2,654 |

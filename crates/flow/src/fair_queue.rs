@@ -65,6 +65,10 @@ impl<Owner: Clone + Eq + Hash, Item> FairQueue<Owner, Item> {
         !self.rotation.is_empty()
     }
 
+    pub fn count_ready_owners(&self) -> usize {
+        self.rotation.len()
+    }
+
     pub fn get_total_cost(&self) -> Cost {
         self.total_cost
     }

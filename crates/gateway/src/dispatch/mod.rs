@@ -185,6 +185,7 @@ impl Dispatcher {
         }
         let (mut batch_index, mut batch_size) = (None, 0);
         self.is_saturated = false;
+        let is_burst = self.queue.count_ready_owners() >= TURN_SIZE;
         while batch_size < MAX_BATCH_SIZE
             && let Some((&lane, &RequestKey { id, .. })) = self.queue.peek()
         {
@@ -208,8 +209,9 @@ impl Dispatcher {
                         descriptor_hash: entry.descriptor_hash,
                         statement: statement.clone(),
                         authorization: header.authorization,
-                        // A probe will probably fail, so it is worth no covering sets.
-                        priority: if group.breaker.is_open() {
+                        // Backfill gets no covering sets. A probe will probably fail, and a burst, as
+                        // after a failover, leaves no capacity to spare.
+                        priority: if group.breaker.is_open() || is_burst {
                             Priority::Backfill
                         } else {
                             header.priority
@@ -217,6 +219,13 @@ impl Dispatcher {
                     }));
                     context.metrics.dispatches.inc();
                     (context.metrics.redispatches).inc_by(u64::from(pending.dispatch_count > 0));
+                    // The requests of a batch are late together, so only its first rates the coordinator.
+                    if batch_index != Some(index) && pending.is_representative() {
+                        self.groups[lane.0]
+                            .get_share_mut(index)
+                            .sampled_id
+                            .get_or_insert(id);
+                    }
                     self.start_trial(context, id, index, &dispatch);
                     context.send_to_coordinator(self.coordinators[index].key, dispatch);
                     self.queue.pop();
@@ -247,9 +256,6 @@ impl Dispatcher {
         let pending = self.requests.get_mut(&id).expect("the request is pending");
         let timeout = (self.groups).get_timeout(pending.group_index, pending.get_size_bytes());
         let group = &mut self.groups[pending.group_index];
-        if is_timed && pending.is_representative() {
-            group.get_share_mut(index).sampled_id.get_or_insert(id);
-        }
         let backoff_factor = match pending.was_suspended {
             true => 1,
             false => 2_u32.saturating_pow(pending.dispatch_count),

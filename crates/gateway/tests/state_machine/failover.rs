@@ -254,3 +254,14 @@ fn unanswered_adopted_request_is_dispatched_again_without_a_handover() {
             .any(|(key, _)| *key == coordinator)
     );
 }
+
+#[test]
+fn one_late_batch_of_several_groups_demotes_no_coordinator() {
+    let mut harness = Harness::new();
+    for group in ["group-0", "group-1", "group-2"] {
+        harness.commit_request(group, "a", NO_DEADLINE);
+    }
+    harness.advance_clock(400);
+    assert_eq!(harness.metrics.redispatches.get(), 3);
+    assert_eq!(harness.metrics.coordinator_demotions.get(), 0);
+}
