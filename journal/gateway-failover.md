@@ -43,6 +43,25 @@ The first version gave a coordinator its full share as soon as it was heard agai
 Its gain on real clusters is not established. In `zone-failover` with 600 signers on 8 cores, the longest wait after a zone's restart was 625 ms without it and 1,874 ms with it, in a run with further changes of leader.
 After the fix to handovers below it was 257 ms. Those are single runs on a machine that the restart itself saturates.
 
+## The burst after an election
+
+A timeline of attempts per 50 ms showed that the election is only half of the wait. The backlog went to one coordinator, with three covering sets for each request, took up to 250 ms, and got that coordinator
+demoted. Now requests go without covering sets while 16 or more groups are waiting, and only the first request of a batch rates its coordinator.
+
+`zone-failover --signers 600 --groups 1000 --rate 200 --duration-s 27` on 8 cores, alternating. The first "after" row has only the first change. Times are in ms, for the zone cut, paused and killed.
+
+| | longest added wait | of which until the election | demotions |
+| --- | --- | --- | --- |
+| before | 502, 263, 390 | 226, 159, 165 | 5 |
+| after | 188, 173, 198 | 86, 90, 48 | 2 |
+| after | 221, 206, 417 | 142, 128, 126 | 0 |
+| before | 147, 173, 312 | 64, 85, 115 | 1 |
+| after | 162, 173, 208 | 59, 99, 167 | 0 |
+| before | 293, 174, 504 | 146, 87, 195 | 1 |
+
+The median of the part after the election fell from 147 to 83 ms, and the ranges overlap. On the full topology at 900 a second, one run before these changes had 576, 489 and 893 ms, on a machine
+whose median without faults was already 126 ms. Two of those three came at the zone's return.
+
 ## Partitions
 
 | option | verdict |

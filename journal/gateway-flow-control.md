@@ -97,3 +97,8 @@ A case used to take two of 200 tokens a second, and its judgement blocked the le
 | --- | --- | --- | --- |
 | the default | 169 | 528; 811 | 3,182 |
 | never | 136 | 281; 513 | 2,654 |
+
+## Large releases
+
+A release of 10,000 still misses its 2.5 s: 9.7 s beside 900 requests a second on the full topology at a3b61c7, one run. With 600 signers on 8 cores it took 6.5 s without one repeated dispatch, and at 5.2 ms per signature
+that is all of the machine's CPU. The run on 32 cores was not profiled. A group's window of 682 would allow 4,000 a second at the 170 ms that other requests took meanwhile.
