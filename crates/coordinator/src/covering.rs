@@ -16,8 +16,6 @@ use crate::{
 pub const MAX_SET_COUNT: usize = 3;
 /// Above this, hashing the statement for each set costs more than all the rest of a round.
 pub const MAX_COVERED_BYTES: usize = 64 << 10;
-/// The fraction of the timeout margin that an idle machine needs to wake up, sign and sync.
-const IDLE_DELAY_RATIO: f32 = 1.0 / 6.0;
 /// A stall counts for about this many requests.
 const STALL_WINDOW: f32 = 512.0;
 /// From this many stalls in the window, they cost more on average than extra sets can.
@@ -71,7 +69,7 @@ impl Covering {
         // from all at half of the limit to none at the limit.
         let limit = self
             .margin
-            .mul_f32((IDLE_DELAY_RATIO + self.stall_count / MAX_STALL_COUNT).min(1.0));
+            .mul_f32(((1.0 + self.stall_count) / MAX_STALL_COUNT).min(1.0));
         match self.mode {
             ExtraSets::Always => first_mask,
             ExtraSets::Adaptive if queueing_delay < limit.mul_f32(rng.random_range(0.5..1.0)) => {

@@ -107,7 +107,9 @@ impl Candidates {
                 round_trip: link.latency.get_round_trip(),
                 timeout,
                 queue_time,
-                cost: latency + queue_time + (timeout - latency).mul_f32(fraction),
+                cost: latency
+                    + link.get_queue_allowance(0) / 2
+                    + (timeout - latency).mul_f32(fraction),
                 has_capacity,
             })
         };

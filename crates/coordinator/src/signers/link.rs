@@ -8,8 +8,8 @@ use super::{latency::Latency, pool::Pool};
 
 /// The expected time of one round at a signer, on one core.
 const SERVICE_TIME: Duration = Duration::from_micros(300);
-/// A timeout allows this multiple of the expected queue time, since the signer also serves the
-/// other coordinators.
+/// A timeout allows this multiple of the queue time, since the signer also serves the other
+/// coordinators. Selection expects half of it.
 const QUEUE_TIME_FACTOR: u32 = 6;
 /// With one more package of the largest size, this fits the send queue of a link.
 const WINDOW: Cost = 20 << 20;
@@ -63,12 +63,9 @@ impl Link {
             + SERVICE_TIME * self.pool.get_requested_count() as u32
     }
 
-    /// Returns the packages that keep the signer busy for a whole timeout. More would only queue.
+    /// Returns the packages that keep the signer busy for a round trip. More would only queue.
     pub fn compute_useful_pool_size(&self, margin: Duration) -> usize {
-        self.latency
-            .reply
-            .get_timeout(margin)
-            .div_duration_f32(SERVICE_TIME) as usize
+        (self.latency.get_round_trip() + margin).div_duration_f32(SERVICE_TIME) as usize
     }
 
     pub fn add_round(&mut self, round_counter: u64, cost: Cost) {

@@ -42,7 +42,7 @@ fn start_model() -> Network {
 #[test]
 fn extra_sets_are_shed_gradually_as_queueing_grows_and_return_afterwards() {
     let mut network = start_model();
-    let [idle, busy, saturated, recovered] = [200, 1500, 5000, 200].map(|delay_us| {
+    let [idle, busy, saturated, recovered] = [0, 300, 5000, 0].map(|delay_us| {
         network.mean_wakeup_delay = Duration::from_micros(delay_us);
         measure_extra_sets(&mut network, 200, false)
     });
