@@ -79,3 +79,6 @@ the leader reached neither. Followers now report every coordinator that they hea
 
 The leader first counted a coordinator as lacking after the same 60 ms. Under overload it reads later than its idle followers, and it handed over 28 times in 118 s, each time to a
 successor with the same load. It now takes a second of silence. So a leader that loses only its coordinators, and not its followers, costs a second.
+
+In seeds 4,000 to 11,999 just before b783fd2, every request finished, and one seed failed P6. The only holder of a second header had a half-open link to the leader for a minute, while a replaying
+coordinator pushed that header out of its last 64. That is the limit that `docs/protocol.md` states, and the checker was left to report it.

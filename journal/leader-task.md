@@ -27,6 +27,19 @@ Three alternating runs, in µs per signature. The host drifted, as the last colu
 | keep each group's manifest entry, in place of two searches by name | 6.3, 8.0, 7.4 | 1.7, 2.1, 1.9 | 2.2, 3.1, 2.7 | 12.2, 15.1, 15.0 |
 
 So the state machine alone would sustain 50,000 to 70,000 signatures a second. Moving the header log to another thread would remove 40% of what remains. It was not built: a case would have
-to wait for that thread before it may open (P6), and the task is not the limit.
+to wait for that thread before it may open (P6).
 
 With 32,000 requests pending, a new leader's first dispatch takes 0.3 ms. Loading them takes 66 to 122 ms, which the standby has spent beforehand.
+
+## In a real process
+
+900 requests a second, 300 signers and four coordinators on the same 8 cores, which were nearly saturated. One run of 12 s, from the threads' `schedstat`:
+
+| per signature | CPU time | times scheduled | the whole process |
+| --- | --- | --- | --- |
+| the leader's thread | 122 µs | 0.58 | 577 µs |
+| its verification threads | 8 µs | 0.08 | |
+| a follower's standby, with 200 heartbeats a second | 35 µs | 0.20 | 387 µs |
+
+That is four times the benchmark's figure. At this rate the thread runs once per 1.7 signatures, so system calls and cold caches are the likely difference, and they should shrink as batches grow.
+The thread was not measured near the cluster's capacity.
