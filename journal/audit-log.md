@@ -3,7 +3,38 @@
 Problem: each organization needs its own record of what it signed. 2,500 signers share a disk with the gateways' Raft
 logs, a hung disk must stall nobody, and a coordinator can replay one authorization forever.
 
-## Shares do not wait for the disk
+## Shares wait for their records
+
+An independent check signed once and killed all signers: no log held the record. The first design, in the next section, had accepted
+that. A log that lacks exactly the shares before a crash is of little use after a compromise, so P10 now forbids it.
+
+Approval emits the record, the next slice computes the share, and the share is held until its batch is synced. A repeated
+statement waits for the first record only. If the write fails, the held share is dropped and the round declined; the record is written later all the
+same, so the log may list a share that never left, but not the reverse.
+
+| option | verdict |
+| --- | --- |
+| Record before the package is verified, to overlap more | The record has no package hash yet, and any malformed package would be logged as signed. |
+| Sign, then record | Nothing overlaps. |
+| Record between verification and signing | Chosen. The sync overlaps the share, its self-check, its envelope and the following slices. |
+
+The cost, in `measure_cost_per_round` ([signer-cpu.md](signer-cpu.md) has the method). One run each, the two programs taking turns. The
+differences include the other changes to the signer since 0.1.0.
+
+| data on | traffic | CPU per round, µs: 0.1.0, now | time to the last share, ms: 0.1.0, now |
+| --- | --- | --- | --- |
+| tmpfs | single rounds | 464, 556 | 0.54, 0.64 |
+| a virtual disk | single rounds | 427, 703 | 0.51, 1.06 |
+| tmpfs | bursts of 128 | 159, 170 | 20.2, 17.4 |
+| a virtual disk | bursts of 128 | 146, 171 | 19.6, 18.9 |
+
+Without the overlap, the burst took 27.5 ms on the disk. In an earlier run, while compilers saturated that disk, a single round took 4.1 ms. A
+signature waits for the slowest of ten syncs, and one machine cannot sync for 2,500 signers, so benchmarks there put their data on tmpfs.
+
+Two more holes of the same kind were closed. The new `audit/` directory was not synced into its parent. And a restart after a failed sync read
+records from pages that existed only in the cache.
+
+## The first design: shares did not wait
 
 Taken over from the starting design. A sync before each share would be 9,000 syncs/s at 900 signatures/s, on the
 critical path. Records are buffered for a second and written by a second thread, so a crash loses that second. A failed

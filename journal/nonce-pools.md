@@ -40,3 +40,35 @@ pools in one second. These three were compared by reasoning, not measured.
 
 The first version refused to grow past 1,024. Commitments that a coordinator has taken and lost then hold their
 slots until expiry, and can starve the link. A full pool now drops its oldest nonce.
+
+## Restored memory snapshots
+
+A virtual machine that is restored from a snapshot holds the nonces that the original may have used since. Linux exposes the hypervisor's
+generation counter in `/dev/vmclock0`.
+
+| on a change of the counter | verdict |
+| --- | --- |
+| Drop the pools, and give the coordinator a new boot id | The first plan. It leaves the TLS sessions, whose keys and sequence numbers both copies would use, the coordinator's generator in user space, and packages that a job is preparing under the old boot id. |
+| Exit, and let the supervisor restart the node | Not every node has one. |
+| Execute the program again | Chosen. Nothing survives, whatever state is added later. It costs one restart, and the links of a restored machine are usually dead anyway. |
+
+The counter is read with `pread`, in which the kernel handles the sequence lock. Mapping the page would save a few system calls per round, but needs
+`unsafe`. The check that matters comes after a share is computed: if the snapshot is taken later, all copies send the same share. The kernel's generator
+is part of the snapshot too, so its output is XORed with a stream from the counter and the start time.
+
+No machine with the device was available. The tests use a file with its layout, and the systemd unit has not been started with it.
+
+## Standing pools
+
+A release first waited a round trip for commitments. Pools now stand at 128, and a burst's replacements follow its replies, up to that many.
+
+| `initial_pool_size` | median release of 120 packages, ms | p99 of other requests, ms |
+| --- | --- | --- |
+| 16 | 247, 246 | 113, 114 |
+| 128 | 167, 181, 165 | 118, 128, 110 |
+
+These are alternating runs on one machine of 8 cores, with 500 signers, a round trip of 80 ms and 50 other requests a second. The largest signer has 2.5 MB of
+anonymous memory at 180 requests/s, against 2.2 MB in 0.1.0. The deferral of replacements was not measured by itself.
+
+The first version offered all 128 on connecting. When a coordinator restarts, that is 320,000 nonces and 20 MB at once, about 11 s of CPU time
+by estimate. A new link now gets 16, and the rest at a random time within 5 s.

@@ -65,3 +65,36 @@ machine that was running other work. The figures cover both ends. An exchange is
 | 2,500 idle links | 0.02 cores |
 | resident memory per link, after that traffic | 55 KiB |
 | establishing 2,500 links, one thread at each end | 0.8 to 1.0 s |
+
+## Link version 2
+
+Signers cannot upgrade together, and one of 0.1.0 closes a link on an unknown message or hello.
+
+| how a node announces what it understands | verdict |
+| --- | --- |
+| A first message with feature bits | An old listener closes the link, the listener has sent before it arrives, and each state machine must track it. |
+| A higher version in the hello | Both ends send their hello at once, and the old one rejects it. |
+| ALPN in the TLS handshake | Chosen. An old peer ignores it in either direction, and it costs no round trip. |
+
+The link table drops or rewrites later messages for an old peer. Fourteen signers of 0.1.0 signed 736 requests, 16 of them of about 1 MiB, and accused a cheater
+under the new registry.
+
+## Large messages
+
+A message of 1 MiB delayed everything behind it, and 32 of them closed the link.
+
+| option | verdict |
+| --- | --- |
+| A second connection | Doubles 27,500 links, and the pool belongs to one of them. |
+| A multiplexer with a stream for each group | Each open stream may hold a partial frame of 8 MiB. |
+| One large frame at a time, in pieces between the small ones | Chosen. A link holds one partial frame, as before. |
+
+A small credit window would bound the bytes ahead of a small message, but 256 KiB over 80 ms is 3 MB/s. So the window is one whole frame and bounds only the
+receiver's memory, while `TCP_NOTSENT_LOWAT` keeps the kernel's queue short. Queues inside the network are still TCP's to control. These options were compared by
+reasoning; the tests check order and credit, not times.
+
+## Payloads of 8 MiB
+
+A signer of 0.1.0 rejects a manifest with a new field, and would then fail to start for all its groups. So a plain default for new groups was unsafe. Each public
+share now says what its member supports, and the default is the least of those. A gateway also opens no case beyond the group's limit: a cheater and a coordinator
+could otherwise make a bundle that old members cannot fetch, and they sign nothing until they have it.
