@@ -64,7 +64,7 @@ A release first waited a round trip for commitments. Pools now stand at 128, and
 
 | `initial_pool_size` | median release of 120 packages, ms | p99 of other requests, ms |
 | --- | --- | --- |
-| 16 | 247, 246 | 113, 114 |
+| 16 | 247, 246, 236 | 113, 114, 121 |
 | 128 | 167, 181, 165 | 118, 128, 110 |
 
 These are alternating runs on one machine of 8 cores, with 500 signers, a round trip of 80 ms and 50 other requests a second. The largest signer has 2.5 MB of
