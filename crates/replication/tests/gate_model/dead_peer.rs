@@ -69,11 +69,15 @@ fn skipping_a_stopped_peer_loses_an_entry() {
 #[test]
 #[ignore = "needs several minutes and gigabytes"]
 fn skipping_one_stopped_peer_of_five_tolerates_only_one_stale_disk() {
-    assert_safe(build_skipping_model::<5>(SkipRule::StoppedPeer, 1));
-    assert_entry_lost(GateModel::<5> {
+    let build_model = |restart_count| GateModel::<5> {
+        join_rule: JoinRule::Never,
+        ..build_skipping_model(SkipRule::StoppedPeer, restart_count)
+    };
+    assert_entry_lost(GateModel {
         has_serial_elections: true,
-        ..build_skipping_model(SkipRule::StoppedPeer, 2)
+        ..build_model(2)
     });
+    assert_safe(build_model(1));
 }
 
 #[test]

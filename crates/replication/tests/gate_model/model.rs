@@ -381,6 +381,12 @@ impl<const N: usize> GateModel<N> {
             Action::Stop(index) => {
                 state.has_removed_replica = true;
                 Self::stop_replica(state, index);
+                // G2 notices a peer that answered only the first sweep.
+                for other in 0..N {
+                    if let Phase::Probing { sweep_bit, .. } = state.replicas[other].phase {
+                        state.start_sweep(other, sweep_bit);
+                    }
+                }
             }
             Action::Start(index) => self.start_replica(state, index),
             Action::DeclareLost(index) => {
