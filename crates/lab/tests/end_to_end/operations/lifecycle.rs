@@ -172,8 +172,9 @@ async fn every_gateway_is_rekeyed_under_load_starting_with_the_leader() {
         let leader = cluster.wait_for_leader().await?;
         let mut names = ["gateway-0", "gateway-1", "gateway-2"];
         names.sort_by_key(|name| *name != leader);
-        for name in names {
+        for (name, serial) in names.into_iter().zip(3..) {
             rekey_gateway(&cluster, name).await?;
+            wait_for_serial(&cluster, serial).await?;
         }
         Ok(())
     };
