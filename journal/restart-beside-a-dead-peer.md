@@ -17,10 +17,10 @@ Each row has two ballots, G5 beside G1 to G4, and no compaction unless it says s
 | G5 | 3 | 2 | 2 | 7.8 million | safe |
 | G5 | 5 | 1 | 1 | 0.6 million | safe |
 | G5 | 5 | 2 | 1 | 25 million | safe |
-| G5 | 5 | 1 | 2 | | did not finish in 40 CPU minutes |
+| G5 | 5 | 1 | 2 | 237 million | safe |
 | Skip a stopped peer | 3 | 1 | 1 | | lost |
 | Skip a stopped peer, without G5 | 5 | 1 | 2 | | lost in 19 steps |
-| The same, so with one stale disk | 5 | 1 | 1 | | did not finish |
+| The same, so with one stale disk | 5 | 1 | 1 | 60 million | safe |
 | Skip a peer that is declared lost, without a fence | 5 | 1 | 1 | | lost in 18 steps |
 | The same with a fence (G6), and its return | 3 | 1 | 2 | 2.6 million | safe |
 | G6 and the return | 5 | 1 | 1 | 177 million | safe |
