@@ -141,6 +141,13 @@ async fn check_stored_cluster(release: &Path) -> Result<()> {
             .then_some(()))
     };
     wait_until("the gateway is ready", is_ready).await?;
+    // The stored responses were made with every member online, which the groups' fields now show.
+    let are_members_online = async || {
+        let groups = fetch_json(cluster, &cluster.token, "/v1/groups").await?;
+        let is_reported = groups["items"][0]["online_member_count"].is_number();
+        Ok((is_reported && !groups.to_string().contains(r#""state":"offline""#)).then_some(()))
+    };
+    wait_until("no member is offline", are_members_online).await?;
 
     for (path, expected) in &expected.responses {
         let actual = fetch_json(cluster, &cluster.token, path).await?;
