@@ -80,5 +80,17 @@ the leader reached neither. Followers now report every coordinator that they hea
 The leader first counted a coordinator as lacking after the same 60 ms. Under overload it reads later than its idle followers, and it handed over 28 times in 118 s, each time to a
 successor with the same load. It now takes a second of silence. So a leader that loses only its coordinators, and not its followers, costs a second.
 
+Followers first reported every signer to which they had an open link. When a machine with 30 of 150 signers lost power, the leader wrote to them and got resets, while the followers' idle links stayed open.
+The leadership moved three times in 3.2 s, each successor discovering the resets in turn, and the handover backoff rose for nothing.
+
+| option | verdict |
+| --- | --- |
+| A longer confirmation time | A half-open link can last 100 s, and every needed handover would wait as long. |
+| Followers write to the link, or use TCP keepalive | That provokes a reset from a host that is back, but takes 15 s for one that is still down. |
+| Signers send heartbeats to every gateway | 12,500 messages a second at all times, for a rare event. |
+| Followers ping the signers that the leader's view lists as offline, and report those that answer | Chosen. It adds a round trip to a needed handover. |
+
+A signer of 0.1.0 has no message that it answers to a follower. It gets the first option, since a leader that lacks a running signer's link only delays that signer's first signature and its answers to cases.
+
 In seeds 4,000 to 11,999 just before b783fd2, every request finished, and one seed failed P6. The only holder of a second header had a half-open link to the leader for a minute, while a replaying
 coordinator pushed that header out of its last 64. That is the limit that `docs/protocol.md` states, and the checker was left to report it.

@@ -8,7 +8,7 @@ use std::{
 
 use frostproof_api::acceptance::Authorizer;
 use frostproof_protocol::{
-    Manifest, PublicKey, Role, SigningKey,
+    Manifest, PublicKey, Role, SignerEntry, SigningKey,
     wire::{CoordinatorToGateway, SignerToGateway},
 };
 use frostproof_store::{ClusterView, StoreEvent, StoreReader};
@@ -66,11 +66,9 @@ impl Gateway {
             excluded_masks: HashMap::new(),
             banned_coordinators: HashSet::new(),
         };
-        let mut handover = Handover::default();
-        handover.index_signers(&context);
         let mut gateway = Self {
             term: None,
-            handover,
+            handover: Handover::default(),
             context,
             dispatcher: Dispatcher::new(),
             blame: Blame::new(),
@@ -101,7 +99,6 @@ impl Gateway {
     pub fn handle_manifest(&mut self, manifest: Arc<Manifest>) {
         self.context.manifest = manifest;
         self.announcements.rebuild_index(&self.context);
-        self.handover.index_signers(&self.context);
         self.dispatcher.check_authorizations(&mut self.context);
         self.dispatcher.handle_manifest(&mut self.context);
     }
@@ -168,7 +165,6 @@ impl Gateway {
             }
             Some(Role::Signer) => {
                 context.connected_signers.insert(peer);
-                self.handover.record_link(context, &peer, true);
                 if let Some(term) = self.term {
                     (context.outputs).push_back(self.announcements.announce_to_signer(peer, term));
                     self.blame.send_cases_to_signer(context, peer);
@@ -192,7 +188,7 @@ impl Gateway {
         self.context.connected_coordinators.remove(&peer);
         self.reports.remove_coordinator(&peer);
         self.dispatcher.remove_coordinator(&self.context, &peer);
-        self.handover.record_link(&self.context, &peer, false);
+        self.handover.remove_link(&peer);
     }
 
     pub fn handle_coordinator_message(
@@ -270,10 +266,9 @@ impl Gateway {
     pub fn handle_signer_message(&mut self, now: Now, sender: PublicKey, message: SignerToGateway) {
         let context = &mut self.context;
         context.now = now;
-        if self.term.is_none() || !context.connected_signers.contains(&sender) {
-            return;
-        }
         match message {
+            SignerToGateway::Pong => self.handover.record_pong(now.monotonic, &sender),
+            _ if self.term.is_none() || !context.connected_signers.contains(&sender) => {}
             SignerToGateway::FetchEvidence { evidence_ids } => {
                 self.announcements
                     .handle_fetch(context, sender, &evidence_ids)
@@ -354,12 +349,26 @@ impl Gateway {
         self.dispatcher.list_stalled_groups()
     }
 
+    /// Returns the signers to which a follower's driver must send a `Ping`. It calls this every
+    /// [`REACHABILITY_INTERVAL`](crate::REACHABILITY_INTERVAL).
+    pub fn select_ping_targets(
+        &mut self,
+        now: Now,
+        is_offline_at_leader: impl Fn(&SignerEntry) -> bool,
+    ) -> Vec<PublicKey> {
+        self.context.now = now;
+        self.handover
+            .select_ping_targets(&self.context, is_offline_at_leader)
+    }
+
     /// A follower's driver reports this to the leader.
     pub fn update_reachability(&mut self, now: Now) -> &Reachability {
+        self.context.now = now;
         let coordinators = self
             .dispatcher
             .list_reachable_coordinators(now.monotonic, self.term.is_some());
-        self.handover.update_reachability(coordinators)
+        self.handover
+            .update_reachability(&self.context, coordinators)
     }
 
     /// Returns the node index of a follower that should lead instead. The leader's driver calls it

@@ -1,9 +1,10 @@
 //! Finds a follower that reaches a coordinator or a member which the leader needs and lacks (P2).
 
-use std::time::Duration;
+use std::{collections::BTreeMap, mem, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use frostproof_protocol::{Group, PublicKey, Role};
+use frostproof_protocol::{Group, PublicKey, SignerEntry};
+use frostproof_transport::LinkOptions;
 
 use crate::context::Context;
 
@@ -13,13 +14,15 @@ pub const REACHABILITY_INTERVAL: Duration = Duration::from_millis(25);
 const CONFIRMATION_TIME: Duration = REACHABILITY_INTERVAL.saturating_mul(3);
 /// A stall that earlier handovers did not end causes them ever more rarely, down to this interval.
 const MAX_CONFIRMATION_TIME: Duration = Duration::from_secs(10);
+/// A pong counts for two intervals.
+const PING_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The peers that one gateway reaches. Followers report it to the leader.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Reachability {
     coordinators: Vec<PublicKey>,
     manifest_serial: u64,
-    /// Bit i is set if the signer at index i of that manifest has a link.
+    /// Bit i is set if the signer at index i of that manifest answers this gateway's pings.
     signer_bits: Vec<u8>,
 }
 
@@ -35,8 +38,28 @@ pub(crate) struct Stall<'a> {
 #[derive(Default)]
 pub(crate) struct Handover {
     own: Reachability,
+    /// A follower's links to the signers that the leader lacks. An idle link stays open long after
+    /// its peer's host has failed, so it proves nothing by itself.
+    link_probes: BTreeMap<PublicKey, LinkProbe>,
     /// Since when some follower has reached a peer that a stall needs.
     has_candidate_since: Option<Duration>,
+}
+
+struct LinkProbe {
+    started_at: Duration,
+    next_ping_at: Duration,
+    answered_at: Option<Duration>,
+}
+
+impl LinkProbe {
+    fn is_confirmed(&self, now: Duration) -> bool {
+        let options = LinkOptions::default();
+        match self.answered_at {
+            Some(answered_at) => now < answered_at + 2 * PING_INTERVAL,
+            // A signer of version 0.1 receives no ping, but the transport closes a dead link by then.
+            None => now > self.started_at + options.idle_timeout + options.heartbeat_interval,
+        }
+    }
 }
 
 impl Reachability {
@@ -48,36 +71,70 @@ impl Reachability {
         (self.coordinators.iter()).any(|key| !own.coordinators.contains(key))
     }
 
-    fn has_other_member(&self, own: &Self, context: &Context, group: &Group) -> bool {
-        self.manifest_serial == own.manifest_serial
+    fn has_other_member(&self, context: &Context, group: &Group) -> bool {
+        self.manifest_serial == context.manifest.get_document().serial
             && (group.descriptor.members.iter())
+                .filter(|member| !context.connected_signers.contains(&member.operator_key))
                 .filter_map(|member| context.manifest.get_peer(&member.operator_key))
-                .any(|peer| self.has_signer(peer.index) && !own.has_signer(peer.index))
+                .any(|peer| self.has_signer(peer.index))
     }
 }
 
 impl Handover {
-    /// Must follow each change of the manifest.
-    pub(crate) fn index_signers(&mut self, context: &Context) {
-        let document = context.manifest.get_document();
-        self.own.manifest_serial = document.serial;
-        self.own.signer_bits = vec![0; document.signers.len().div_ceil(8)];
-        (context.connected_signers.iter()).for_each(|key| self.record_link(context, key, true));
+    pub(crate) fn select_ping_targets(
+        &mut self,
+        context: &Context,
+        is_offline_at_leader: impl Fn(&SignerEntry) -> bool,
+    ) -> Vec<PublicKey> {
+        let (mut previous_probes, now) = (mem::take(&mut self.link_probes), context.now.monotonic);
+        let mut targets = Vec::new();
+        for entry in &context.manifest.get_document().signers {
+            if !is_offline_at_leader(entry) || !context.connected_signers.contains(&entry.key) {
+                continue;
+            }
+            let mut probe = previous_probes.remove(&entry.key).unwrap_or(LinkProbe {
+                started_at: now,
+                next_ping_at: now,
+                answered_at: None,
+            });
+            if now >= probe.next_ping_at {
+                probe.next_ping_at = now + PING_INTERVAL;
+                targets.push(entry.key);
+            }
+            self.link_probes.insert(entry.key, probe);
+        }
+        targets
     }
 
-    pub(crate) fn record_link(&mut self, context: &Context, key: &PublicKey, is_connected: bool) {
-        if let Some(peer) = context
-            .manifest
-            .get_peer(key)
-            .filter(|peer| peer.role == Role::Signer)
-        {
-            let (byte, bit_index) = (&mut self.own.signer_bits[peer.index / 8], peer.index % 8);
-            *byte = *byte & !(1 << bit_index) | u8::from(is_connected) << bit_index;
+    pub(crate) fn record_pong(&mut self, now: Duration, key: &PublicKey) {
+        if let Some(probe) = self.link_probes.get_mut(key) {
+            probe.answered_at = Some(now);
         }
     }
 
-    pub(crate) fn update_reachability(&mut self, coordinators: Vec<PublicKey>) -> &Reachability {
-        self.own.coordinators = coordinators;
+    pub(crate) fn remove_link(&mut self, key: &PublicKey) {
+        self.link_probes.remove(key);
+    }
+
+    pub(crate) fn update_reachability(
+        &mut self,
+        context: &Context,
+        coordinators: Vec<PublicKey>,
+    ) -> &Reachability {
+        let mut signer_bits = Vec::new();
+        for (key, probe) in &self.link_probes {
+            if probe.is_confirmed(context.now.monotonic)
+                && let Some(peer) = context.manifest.get_peer(key)
+            {
+                signer_bits.resize(signer_bits.len().max(peer.index / 8 + 1), 0);
+                signer_bits[peer.index / 8] |= 1 << (peer.index % 8);
+            }
+        }
+        self.own = Reachability {
+            coordinators,
+            manifest_serial: context.manifest.get_document().serial,
+            signer_bits,
+        };
         &self.own
     }
 
@@ -93,7 +150,7 @@ impl Handover {
         let (own, now) = (&self.own, context.now.monotonic);
         let since = self.has_candidate_since.take().unwrap_or(now);
         reports.retain(|(_, report)| {
-            report.has_other_coordinator(own) || report.signer_bits != own.signer_bits
+            report.has_other_coordinator(own) || !report.signer_bits.is_empty()
         });
         if reports.is_empty() {
             return None;
@@ -106,7 +163,7 @@ impl Handover {
                 if stall.needs_coordinator && report.has_other_coordinator(own)
                     || stall
                         .group
-                        .is_some_and(|group| report.has_other_member(own, context, group))
+                        .is_some_and(|group| report.has_other_member(context, group))
                 {
                     self.has_candidate_since = Some(since);
                     successors.extend(is_due.then_some(*index));

@@ -6,7 +6,7 @@ use frostproof_distribution::Publisher;
 use frostproof_node::{Actions, EncodedMessage, LinkTable, PeerEvent, get_unix_ms};
 use frostproof_protocol::{
     Manifest, PublicKey, SigningKey,
-    wire::{decode_message, encode_message},
+    wire::{GatewayToSigner, decode_message, encode_message},
 };
 use frostproof_replication::{Replica, Status};
 use frostproof_store::{ClusterView, Command, StoreEvent, StoreReader};
@@ -190,6 +190,12 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
         let (now, replica) = (self.inputs.get_now(), &self.inputs.replica);
         if self.term.is_none() {
             self.view_publisher.receive_view(now);
+            for key in self.gateway.select_ping_targets(now, |signer| {
+                self.view_publisher.is_offline_at_leader(&signer.name)
+            }) {
+                self.links
+                    .send_message(&key, &EncodedMessage::new(GatewayToSigner::Ping));
+            }
             return replica
                 .publish_follower_report(encode_message(self.gateway.update_reachability(now)));
         }
@@ -202,11 +208,15 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
         if let Some(index) = self
             .gateway
             .select_successor(now, node_id, reports.collect())
+            && let Some(term) = &mut self.term
         {
-            tracing::warn!(
-                index,
-                "another gateway reaches a coordinator or member that this one lacks; transferring leadership"
-            );
+            // The replica drops requests during its backoff, so they repeat while the cause lasts.
+            if term.requested_successor.replace(index) != Some(index) {
+                tracing::warn!(
+                    index,
+                    "another gateway reaches a coordinator or member that this one lacks; transferring leadership"
+                );
+            }
             replica.request_leadership_transfer(Some(index));
         }
     }

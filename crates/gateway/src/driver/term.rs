@@ -17,6 +17,7 @@ const VERIFICATION_JOB_COST: Cost = 8 * ROUND_COST;
 
 pub(super) struct Term {
     pub(super) number: u64,
+    pub(super) requested_successor: Option<usize>,
     replica: Replica,
     queued_commands: Vec<Bytes>,
     queued_bytes: usize,
@@ -29,6 +30,7 @@ impl Term {
     pub(super) fn new(number: u64, replica: Replica) -> Self {
         Self {
             number,
+            requested_successor: None,
             replica,
             queued_commands: Vec::new(),
             queued_bytes: 0,

@@ -47,6 +47,10 @@ impl ViewPublisher {
         }
     }
 
+    pub(super) fn is_offline_at_leader(&self, signer_name: &Name) -> bool {
+        self.last_view.offline_signers.contains_key(signer_name)
+    }
+
     /// For a follower.
     pub(super) fn receive_view(&mut self, now: Now) {
         self.missing_voters.clear();

@@ -5,6 +5,7 @@ mod coordinator_model;
 mod dispatch;
 mod failover;
 mod former_gateways;
+mod handover;
 mod harness;
 mod isolation;
 mod returned_exclusions;

@@ -5,7 +5,10 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use frostproof_gateway::{Gateway, REACHABILITY_INTERVAL};
-use frostproof_protocol::{Hash, RequestId};
+use frostproof_protocol::{
+    Hash, RequestId,
+    wire::{GatewayToSigner, encode_message},
+};
 use frostproof_replication::AppliedPosition;
 use frostproof_store::{Command, MemoryBackend, Response, Store, StoreEvent, StoreReader};
 use rand::{RngExt, seq::IndexedRandom};
@@ -128,15 +131,22 @@ impl Simulation {
             return;
         };
         let (mut reports, mut successor) = (Vec::new(), None);
+        let leader_links = self.nodes[leader].links.clone();
         for index in self
             .list_running_majority()
             .into_iter()
             .filter(|index| *index != leader)
         {
             let (_, now) = self.nodes[index].read_clocks(self.now);
+            let mut ping_targets = Vec::new();
             (self.nodes[index].process).update_replica(|replica| {
+                ping_targets = (replica.gateway)
+                    .select_ping_targets(now, |signer| !leader_links.contains_key(&signer.key));
                 reports.push((index, replica.gateway.update_reachability(now).clone()))
             });
+            for key in ping_targets {
+                self.send_frame(index, &key, encode_message(&GatewayToSigner::Ping));
+            }
         }
         let (_, now) = self.nodes[leader].read_clocks(self.now);
         (self.nodes[leader].process).update_replica(|replica| {

@@ -1,5 +1,5 @@
-//! Between a gateway and a signer. Only the gateway leader sends; a signer answers on the link
-//! with the highest announced term.
+//! Between a gateway and a signer. Except for pings, only the gateway leader sends, and a signer
+//! answers on the link with the highest announced term.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -24,6 +24,8 @@ pub enum GatewayToSigner {
     Evidence(Evidence),
     /// Resent until the signer answers or the case is closed.
     Case(Box<Case>),
+    /// From a follower, while the leader has no link to the signer.
+    Ping,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -43,6 +45,8 @@ pub enum SignerToGateway {
     /// An exclusion that the leader's list lacks. Resent until the leader announces it. A ban that
     /// the list lacks is returned as `Equivocation`.
     Exclusion(Box<ExclusionBundle>),
+    /// Goes to the sender of the `Ping`. All other messages go to the leader.
+    Pong,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -27,6 +27,9 @@ impl Signer {
                 }
             }
             GatewayToSigner::Evidence(evidence) => self.handle_evidence(&evidence),
+            GatewayToSigner::Ping => {
+                self.send_message(peer, Outgoing::Gateway(SignerToGateway::Pong), None)
+            }
             GatewayToSigner::Case(case) => {
                 let case_id = case.proof.compute_hash();
                 let answer = self.answer_case(case_id, &case);

@@ -81,3 +81,11 @@ fn follows_a_new_leader_beside_a_silent_one_and_signs_while_it_fetches() {
     ));
     expect_share(&harness.submit_request(0, &request));
 }
+
+#[test]
+fn answers_a_ping_to_the_follower_that_sent_it() {
+    let mut harness = start_signer();
+    harness.send_from_gateway(1, GatewayToSigner::Ping);
+    let expected = (harness.peers.get_gateway(1), SignerToGateway::Pong);
+    assert_eq!(harness.gateway_messages, [expected]);
+}

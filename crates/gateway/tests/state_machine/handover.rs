@@ -1,0 +1,67 @@
+//! Handovers to a follower that reaches members which the leader lacks.
+
+use std::{ops::Range, time::Duration};
+
+use frostproof_gateway::REACHABILITY_INTERVAL;
+use frostproof_protocol::wire::SignerToGateway;
+
+use crate::{
+    coordinator_model::{CoordinatorModel, Reply},
+    harness::{Harness, NO_DEADLINE},
+};
+
+const INTERVAL_MS: u64 = REACHABILITY_INTERVAL.as_millis() as u64;
+const SUBMISSION_TIME_MS: u64 = 5000;
+
+/// The leader lacks six members of a group. The follower's links to them stay open, and they answer
+/// pings during `answer_period_ms`.
+fn measure_handover_time(answer_period_ms: Range<u64>) -> Duration {
+    let (mut leader, mut follower) = (Harness::new(), Harness::new());
+    follower.start_standby();
+    let members = &leader
+        .manifest
+        .get_group("group-1")
+        .unwrap()
+        .descriptor
+        .members;
+    let offline_keys = Vec::from_iter(members[..6].iter().map(|member| member.operator_key));
+    for key in &offline_keys {
+        leader.gateway.handle_disconnect(leader.get_now(), *key);
+    }
+    let mut model = CoordinatorModel::default();
+    while leader.elapsed < Duration::from_secs(120) {
+        model.run(&mut leader, INTERVAL_MS, |_, _| Reply::SixMembersDecline);
+        let (now, standby) = (leader.get_now(), &mut follower.gateway);
+        if now.unix_ms == SUBMISSION_TIME_MS {
+            leader.submit_request("group-1", "a", NO_DEADLINE);
+        }
+        for key in standby.select_ping_targets(now, |signer| offline_keys.contains(&signer.key)) {
+            assert!(offline_keys.contains(&key));
+            if answer_period_ms.contains(&now.unix_ms) {
+                standby.handle_signer_message(now, key, SignerToGateway::Pong);
+            }
+        }
+        let reports = vec![(1, standby.update_reachability(now).clone())];
+        if leader.gateway.select_successor(now, 0, reports).is_some() {
+            break;
+        }
+    }
+    leader.elapsed
+}
+
+#[test]
+fn leader_hands_over_to_a_follower_whose_pings_the_members_answer() {
+    let time = measure_handover_time(0..u64::MAX);
+    assert!((5..8).contains(&time.as_secs()), "{time:?}");
+}
+
+#[test]
+fn unanswered_links_cause_no_handover_until_the_transport_would_have_closed_dead_ones() {
+    let time = measure_handover_time(0..0);
+    assert!((100..=110).contains(&time.as_secs()), "{time:?}");
+}
+
+#[test]
+fn members_that_have_stopped_answering_cause_no_handover() {
+    assert_eq!(measure_handover_time(0..3000), Duration::from_secs(120));
+}
