@@ -1,5 +1,6 @@
 //! Bursts, fairness, saturation and memory bounds.
 
+use frostproof_dealer::{DealerOptions, Deployment};
 use frostproof_protocol::{Priority, wire::SignerToCoordinator};
 
 use super::{
@@ -43,6 +44,38 @@ fn huge_release_does_not_delay_other_groups() {
         assert!(network.get_max_latency(burst) < ms(1500));
         assert_eq!(network.get_metrics().member_timeouts.get(), 0);
     }
+}
+
+/// No coordinator sees the packages that the others have sent to the near members.
+#[test]
+fn release_through_four_coordinators_is_balanced_over_near_and_distant_members() {
+    let options = DealerOptions {
+        coordinator_count: 4,
+        ..DealerOptions::default()
+    };
+    let config = SchedulingConfig {
+        pool_size: 256,
+        ..create_single_set_config()
+    };
+    let mut network = Network::with_deployment(
+        config,
+        &Deployment::generate(&options).unwrap(),
+        Cryptography::Modelled,
+        1,
+    );
+    network.set_round_trip(0..5, ms(1));
+    network.start();
+    let started_at = network.now;
+    for index in 0..10_000 {
+        while index >= network.signed_count + 1024 {
+            network.run_for(ms(1));
+        }
+        network.create_request(0, Priority::Normal);
+        network.dispatch_request(index % 4, index);
+    }
+    network.wait_until_signed();
+    let duration = network.now - started_at;
+    assert!(duration < ms(2000), "{duration:?}");
 }
 
 #[test]
