@@ -13,7 +13,7 @@ The last let a member stretch its timeout from 97 ms to 30 s by answering old pi
 | Retry, fallback, normal and backfill queues; buckets for retries, fallbacks and probes; a limit on live attempts | One fair queue, bounded by the leader's credit. A retry goes first in its group, and costs that group's turn. |
 | A request state with four values, and counters of live attempts in three places | A request is queued or not. Any event that may matter queues it, and the scheduler derives the rest from its attempts. |
 | A window in packages, two reserves and a pool | The pool is the window. |
-| Windowed minima, a percentile margin, moving deadlines | The shared estimator, and a timeout that is fixed at selection. |
+| Windowed minima, a percentile margin, moving deadlines | The shared estimator, and timeouts whose bounds are fixed at selection. |
 | Checks that held copies of their rounds, were dropped from full queues and were queued again | A check is a round counter in one of three priorities. The attempt stays until it is checked. |
 | A proven cheater counts as four failures | It ranks after the members that have not failed, and before those that have. |
 
@@ -30,7 +30,18 @@ The limits of the old tests were kept. The first version failed seven, of which 
 - **Pools of up to 512** then delayed another group by over 100 ms behind a release, and kept too many attempts of a stuck group. The limit
   is now the bandwidth-delay product.
 - **The plain outlier threshold as the margin** gave 1.15 attempts per request under exponential delays with a mean of 100 ms, against a
-  limit of 1.10. The retry budget had hidden that. The margin is now 1.5 times the threshold, and there is no budget.
+  limit of 1.10. The retry budget had hidden that. The margin is now 1.5 times the threshold.
+
+## What real machines caught
+
+We believed that an adaptive margin made a retry budget unnecessary, and that one fixed timeout would do. Both were wrong.
+
+| observation | cause | change | afterwards |
+| --- | --- | --- | --- |
+| At 9,000/s on separate machines, 44% of requests were retried, and 5% were reported as blocked. | Signers that share a disk stall together and briefly, which moves no median. | Retries for overdue members have a budget again. Such members get one backoff before the gateway is told. | 8% and none |
+| With back-to-back releases and no faults, 38% were retried. | A signer serves several coordinators, so its queue moved several times slower than allowed. | A queued package may wait up to a second fixed bound while its signer keeps sending shares. | 13% in a similar overload on a smaller machine; 0.1% with one release of 10,000 |
+
+The crate now has about 40 constants where it had 75, and four token buckets. It is a tenth longer, with the leader changes below.
 
 ## Leader changes
 
