@@ -29,7 +29,13 @@ impl Dispatcher {
             return;
         };
         let header = &pending.request.header;
-        let key = header.authorization.requester_key;
+        // A key may be declared stolen after this leader has replaced its authorizations.
+        let is_stolen =
+            |key: &_| context.manifest.find_former_gateway(key) == Some(FormerGateway::Stolen);
+        let key = (context.reader.get_pending_request(&id))
+            .map(|stored| stored.header.authorization.requester_key)
+            .filter(is_stolen)
+            .unwrap_or(header.authorization.requester_key);
         let Some(group) = (context.manifest.get_group(&header.group))
             .filter(|group| !group.requester_keys.contains(&key))
         else {

@@ -77,6 +77,22 @@ fn requests_of_a_replaced_key_are_authorized_again() {
 fn requests_of_a_stolen_key_are_refused() {
     let (harness, ids) = retire_key(Some(FormerGateway::Stolen));
     assert!(harness.dispatches.is_empty());
+    assert_authorizations_revoked(&harness, ids);
+}
+
+#[test]
+fn requests_of_a_replaced_key_are_refused_once_it_is_declared_stolen() {
+    let (mut harness, ids) = retire_key(Some(FormerGateway::Replaced));
+    let mut document = harness.manifest.get_document().clone();
+    document.requesters[0].former_gateway = Some(FormerGateway::Stolen);
+    harness
+        .gateway
+        .handle_manifest(Arc::new(Manifest::new(document).unwrap()));
+    harness.process_outputs();
+    assert_authorizations_revoked(&harness, ids);
+}
+
+fn assert_authorizations_revoked(harness: &Harness, ids: [RequestId; 2]) {
     for id in ids {
         assert!(matches!(
             harness.get_result(id),
