@@ -150,8 +150,13 @@ fn start_and_reload_may_add_and_retire_but_not_delete_or_redefine() {
         change(&mut document);
         save_manifest(&path, &document).unwrap();
         // A refused edition is not recorded, so the second attempt has the same result.
-        assert_eq!(load(current).err(), load(current).err());
-        load(current)
+        let result = load(current);
+        assert_eq!(result.as_ref().err(), load(current).as_ref().err());
+        if result.is_err() {
+            save_manifest(&path, &old).unwrap();
+            load(None).expect("the node still starts with the previous edition");
+        }
+        result
     };
     let cases: [(Change, &str); 11] = [
         (|d| d.serial = 1, "needs a serial above 2"),

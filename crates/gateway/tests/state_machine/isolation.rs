@@ -196,3 +196,25 @@ fn late_requests_of_one_group_get_few_hedges_and_leave_some_to_another_group() {
         2
     );
 }
+
+#[test]
+fn backfill_gets_one_dispatch_for_sixteen_of_another_group() {
+    let mut harness = Harness::new();
+    for (group, priority) in [
+        ("group-1", Priority::Backfill),
+        ("group-2", Priority::Normal),
+    ] {
+        harness.priority = priority;
+        for index in 0..200 {
+            harness.commit_request(group, &index.to_string(), NO_DEADLINE);
+        }
+    }
+    harness.process_outputs();
+    let backfill_count = (harness.dispatches.iter().take(170))
+        .filter(|(_, dispatch)| dispatch.priority == Priority::Backfill)
+        .count();
+    assert!(
+        (9..=11).contains(&backfill_count),
+        "{backfill_count} of 170"
+    );
+}

@@ -8,12 +8,12 @@ use frostproof_transport::{Identity, LinkEvent, LinkOptions, spawn_listener};
 use tempfile::TempDir;
 use tokio::sync::mpsc;
 
-use crate::log::LogStore;
+use crate::log::{LogStore, Record};
 use crate::rpc::messages::{decode_frame, encode_frame};
 use crate::rpc::{ProbeResponse, Request, Response};
 use crate::storage_contract_tests::PositionMachine;
-use crate::types::{Ballot, Vote};
-use crate::{GateState, Peer, Replica, ReplicaConfig, ReplicaSettings};
+use crate::types::{Ballot, ClusterIdentity, Entry, LogId, Payload, Vote};
+use crate::{GateState, Peer, Replica, ReplicaConfig, ReplicaSettings, Status};
 
 fn build_key(node_index: u32) -> SigningKey {
     SigningKey::from_bytes(&[node_index as u8; 32])
@@ -78,17 +78,12 @@ async fn spawn_scripted_peer(node_index: u32, script: &'static [(u128, u64)]) ->
     peer
 }
 
-#[tokio::test]
-async fn gate_persists_the_highest_ballot_of_a_sweep_without_restarts() {
-    let directory = TempDir::new().unwrap();
+/// Starts replica 0, which lists `other_peers` after itself.
+async fn start_replica(directory: &TempDir, other_peers: &[Peer]) -> Replica {
     let config = ReplicaConfig {
         data_dir: directory.path().to_owned(),
         node_index: 0,
-        peers: vec![
-            build_peer(0, "127.0.0.1:0".to_owned()),
-            spawn_scripted_peer(1, &[(1, 1)]).await,
-            spawn_scripted_peer(2, &[(1, 2), (2, 3), (2, 7)]).await,
-        ],
+        peers: [&[build_peer(0, "127.0.0.1:0".to_owned())], other_peers].concat(),
         peers_serial: 1,
         listen: ([127, 0, 0, 1], 0).into(),
         signing_key: build_key(0),
@@ -98,9 +93,68 @@ async fn gate_persists_the_highest_ballot_of_a_sweep_without_restarts() {
             ..ReplicaSettings::default()
         },
     };
-    let replica = Replica::start(config, PositionMachine::default())
+    Replica::start(config, PositionMachine::default())
         .await
-        .unwrap();
+        .unwrap()
+}
+
+/// Creates the directory of a replica of three whose membership has no keys, as in feature version 1.
+fn create_directory_without_member_keys() -> TempDir {
+    let directory = TempDir::new().unwrap();
+    let log = LogStore::open(&directory.path().join("log"), 16 << 10).unwrap();
+    let ballot = Ballot {
+        term: 0,
+        node_id: 0,
+    };
+    let records = [
+        Record::Entry(Entry {
+            log_id: LogId { ballot, index: 0 },
+            payload: Payload::VoterIds(vec![0, 1, 2]),
+        }),
+        Record::Identity(ClusterIdentity {
+            cluster_id: [0; 32],
+            replica_count: 3,
+            incarnation: 1,
+        }),
+    ];
+    log.write_records_blocking(&records).unwrap();
+    directory
+}
+
+#[tokio::test]
+async fn membership_without_keys_refuses_another_replica_count() {
+    let directory = create_directory_without_member_keys();
+    let replica = start_replica(&directory, &[]).await;
+    let mut status = replica.watch_status();
+    tokio::select! {
+        error = replica.wait_for_failure() => assert!(error.to_string().contains("the cluster has 3"), "{error}"),
+        Ok(_) = status.wait_for(|status| status.gate == GateState::WaitingForLeader) => panic!("the replica passed the gate"),
+    }
+}
+
+#[tokio::test]
+async fn membership_without_keys_refuses_another_order_of_peers() {
+    let directory = create_directory_without_member_keys();
+    let peers = [
+        spawn_scripted_peer(2, &[(1, 1)]).await,
+        spawn_scripted_peer(1, &[(1, 1)]).await,
+    ];
+    let replica = start_replica(&directory, &peers).await;
+    let is_refused = |status: &Status| {
+        assert_ne!(status.gate, GateState::WaitingForLeader);
+        matches!(&status.gate, GateState::PeerMismatch { cause, .. } if cause.contains("configured as index 2"))
+    };
+    replica.watch_status().wait_for(is_refused).await.unwrap();
+}
+
+#[tokio::test]
+async fn gate_persists_the_highest_ballot_of_a_sweep_without_restarts() {
+    let directory = TempDir::new().unwrap();
+    let peers = [
+        spawn_scripted_peer(1, &[(1, 1)]).await,
+        spawn_scripted_peer(2, &[(1, 2), (2, 3), (2, 7)]).await,
+    ];
+    let replica = start_replica(&directory, &peers).await;
     replica
         .watch_status()
         .wait_for(|status| status.gate == GateState::WaitingForLeader)
