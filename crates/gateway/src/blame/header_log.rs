@@ -7,14 +7,22 @@ use std::{
     time::Duration,
 };
 
-use frostproof_protocol::{EquivocationProof, PublicKey, RoundHeader, Signature, Signed};
+use frostproof_protocol::{
+    EquivocationProof, PublicKey, RoundHeader, Signature, Signed,
+    wire::{HEADER_RETENTION, MAX_HEADER_RESEND_TIME},
+};
 use slab::Slab;
 
 /// Each reporter's ring keeps its newest `MIN_RING_SIZE` reports, and up to `MAX_RING_SIZE` that
 /// are younger than `RETENTION_SECONDS`.
 const MIN_RING_SIZE: usize = 256;
 const MAX_RING_SIZE: usize = 8192;
-const RETENTION_SECONDS: u32 = 15;
+/// The latest that another member resends its header of the same round.
+const RETENTION_SECONDS: u32 =
+    (HEADER_RETENTION.as_secs() + MAX_HEADER_RESEND_TIME.as_secs()) as u32;
+/// About 110 MB. With more rounds, a ring grows only to hold `MIN_RETENTION_SECONDS`.
+const FULL_LOG_ROUND_COUNT: usize = 400_000;
+const MIN_RETENTION_SECONDS: u32 = 15;
 
 /// A keyed hash of a round id, a seventh of its size.
 type RoundKey = u64;
@@ -108,13 +116,20 @@ impl HeaderLog {
     ) {
         let now_seconds = now.as_secs() as u32;
         let ring = self.rings.entry(reporter).or_default();
+        let initial_size = ring.len();
+        let is_full = self.rounds.len() > FULL_LOG_ROUND_COUNT;
         for round_index in round_indexes {
             self.reference_counts[round_index as usize] += 1;
             ring.push_back((round_index, now_seconds));
         }
-        while ring.len() > MAX_RING_SIZE
-            || (ring.len() > MIN_RING_SIZE && ring[0].1 + RETENTION_SECONDS < now_seconds)
-        {
+        while ring.len() > MIN_RING_SIZE {
+            let retention_seconds = match is_full && ring.len() > initial_size {
+                true => MIN_RETENTION_SECONDS,
+                false => RETENTION_SECONDS,
+            };
+            if ring.len() <= MAX_RING_SIZE && now_seconds <= ring[0].1 + retention_seconds {
+                break;
+            }
             let (evicted_index, _) = ring.pop_front().expect("the ring is not empty");
             self.other_signatures.remove(&(evicted_index, reporter));
             let reference_count = &mut self.reference_counts[evicted_index as usize];
@@ -176,18 +191,37 @@ mod tests {
 
     use super::*;
 
+    fn create_body(counter: u64) -> RoundHeader {
+        RoundHeader {
+            round_id: RoundId {
+                coordinator_key: PublicKey([9; 32]),
+                boot_id: BootId([0; 16]),
+                counter,
+            },
+            package_hash: Hash([0; 32]),
+        }
+    }
+
+    #[test]
+    fn full_log_stops_growing() {
+        let mut log = HeaderLog::default();
+        for counter in 0..FULL_LOG_ROUND_COUNT as u64 + 10_000 {
+            let (body, signature) = (create_body(counter), Signature([0; 64]));
+            let reporter = PublicKey([counter as u8; 32]);
+            log.add_report(
+                reporter,
+                Signed { body, signature },
+                Duration::from_secs(counter / 9000),
+            );
+        }
+        assert_eq!(log.rounds.len(), FULL_LOG_ROUND_COUNT);
+    }
+
     #[test]
     fn eviction_frees_everything_that_a_report_stored() {
         let mut log = HeaderLog::default();
         for counter in 0..10 * MIN_RING_SIZE as u64 {
-            let body = RoundHeader {
-                round_id: RoundId {
-                    coordinator_key: PublicKey([9; 32]),
-                    boot_id: BootId([0; 16]),
-                    counter,
-                },
-                package_hash: Hash([0; 32]),
-            };
+            let body = create_body(counter);
             for reporter in [1, 2] {
                 let signature = Signature([reporter; 64]);
                 let findings = log.add_report(

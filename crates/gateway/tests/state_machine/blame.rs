@@ -1,4 +1,4 @@
-use std::ops::Range;
+use std::{ops::Range, time::Duration};
 
 use frostproof_evidence::{
     fixture::{FixtureRound, derive_node_key},
@@ -202,6 +202,20 @@ fn forged_or_flooded_reports_neither_ban_nor_hide_equivocation() {
         (0, 2)
     );
     report_header(&mut harness, "signer-3", other.header);
+    assert_eq!(harness.reader.list_bans().len(), 1);
+}
+
+#[test]
+fn header_that_is_resent_three_minutes_late_still_bans_its_coordinator() {
+    let mut harness = Harness::new();
+    let [header, other] = [b"m", b"n"].map(|message| create_round(&harness, message, 0).header);
+    for counter in 0..1800 {
+        let mut header = header;
+        header.body.round_id.counter = counter;
+        report_header(&mut harness, "signer-1", header);
+        harness.elapsed += Duration::from_millis(100);
+    }
+    report_header(&mut harness, "signer-2", other);
     assert_eq!(harness.reader.list_bans().len(), 1);
 }
 

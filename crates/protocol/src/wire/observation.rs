@@ -1,6 +1,8 @@
 //! Between a gateway and a signer. Except for pings, only the gateway leader sends, and a signer
 //! answers on the link with the highest announced term.
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
@@ -10,6 +12,13 @@ use crate::{
 
 /// The most headers in one [`SignerToGateway::Headers`].
 pub const MAX_HEADER_BATCH_SIZE: usize = 1024;
+
+/// How long a signer keeps a header for resending. Its reports can go to a deposed leader or into a
+/// half-open link until the transport has closed that link (100 s) and dialed again (17 s).
+pub const HEADER_RETENTION: Duration = Duration::from_secs(120);
+
+/// A signer spreads the headers that it resends over at most this time.
+pub const MAX_HEADER_RESEND_TIME: Duration = Duration::from_secs(60);
 
 /// The most ids in one [`SignerToGateway::FetchEvidence`].
 pub const MAX_EVIDENCE_FETCH_COUNT: usize = 4;

@@ -3,24 +3,21 @@
 use std::{collections::BTreeMap, mem, ops::Range, time::Duration};
 
 use frostproof_protocol::{
-    BootId, EquivocationProof, PublicKey, RoundHeader, Signed, wire::MAX_HEADER_BATCH_SIZE,
+    BootId, EquivocationProof, PublicKey, RoundHeader, Signed,
+    wire::{HEADER_RETENTION, MAX_HEADER_BATCH_SIZE, MAX_HEADER_RESEND_TIME},
 };
 
-use super::recent_map::RecentMap;
+use super::{FLUSH_DELAY, recent_map::RecentMap};
 
 /// Per coordinator, so that one coordinator cannot evict another's headers.
 const MAX_HEADER_COUNT: usize = 2 * MAX_HEADER_BATCH_SIZE;
 /// Per coordinator, this many headers are kept and resent whatever their age: the member with the
 /// other header of a round may have been paused or cut off for a long time.
 const MIN_HEADER_COUNT: usize = 64;
-const RETENTION: Duration = Duration::from_secs(60);
-/// A new leader also receives each coordinator's headers from this long before the newest one.
-const RESEND_WINDOW: Duration = Duration::from_secs(10);
-/// Resent headers are spread over this many reports, a second apart. The leader keeps a report for
-/// longer than that, so it still holds the two headers of a conflict together.
-const RESEND_REPORT_COUNT: usize = 8;
-/// Below this many headers, a report costs the leader more than its contents.
-const MIN_RESEND_BATCH_SIZE: usize = 16;
+const MAX_RESEND_REPORT_COUNT: usize =
+    (MAX_HEADER_RESEND_TIME.as_millis() / FLUSH_DELAY.as_millis()) as usize;
+/// From 2,500 signers, such reports take about a tenth of the leader's thread.
+const MIN_RESEND_BATCH_SIZE: usize = 50;
 
 struct CoordinatorHeaders {
     /// Each header with the time of its arrival.
@@ -61,11 +58,13 @@ impl HeaderHistory {
                 second: *header,
             });
         }
+        // Nothing expires while a leader may lack it, as during an election or a series of them.
         while headers.rounds.len() >= MIN_HEADER_COUNT
+            && headers.unreported_count == 0
             && headers.resend_range.is_empty()
-            && (headers.rounds).evict_oldest_if(|(received_at, _)| *received_at + RETENTION < now)
-        {
-        }
+            && (headers.rounds)
+                .evict_oldest_if(|(received_at, _)| *received_at + HEADER_RETENTION < now)
+        {}
         headers.rounds.insert(key, (now, *header));
         headers.header_count += 1;
         headers.unreported_count += 1;
@@ -93,17 +92,16 @@ impl HeaderHistory {
         report
     }
 
-    /// Schedules the headers that a new leader needs, newest first.
+    /// Schedules all reported headers for a new leader or link, newest first.
     pub fn start_resend(&mut self) {
         let mut total_count = 0;
         for headers in self.coordinators.values_mut() {
-            let count = headers.count_recent().max(MIN_HEADER_COUNT);
-            headers.resend_range = headers.header_count.saturating_sub(count)
+            headers.resend_range = headers.header_count - headers.rounds.len()
                 ..headers.header_count - headers.unreported_count;
             total_count += headers.resend_range.len();
         }
         self.resend_batch_size = total_count
-            .div_ceil(RESEND_REPORT_COUNT)
+            .div_ceil(MAX_RESEND_REPORT_COUNT)
             .max(MIN_RESEND_BATCH_SIZE);
     }
 
@@ -120,12 +118,5 @@ impl CoordinatorHeaders {
     fn take_resent_header(&mut self) -> Option<Signed<RoundHeader>> {
         let newer_count = self.header_count - 1 - self.resend_range.next_back()?;
         Some(self.rounds.get_nth_newest(newer_count)?.1)
-    }
-
-    fn count_recent(&self) -> usize {
-        let mut newest_at = None;
-        (self.rounds.iter_newest_first())
-            .take_while(|(at, _)| *at + RESEND_WINDOW >= *newest_at.get_or_insert(*at))
-            .count()
     }
 }

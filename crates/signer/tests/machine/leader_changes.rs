@@ -89,3 +89,60 @@ fn answers_a_ping_to_the_follower_that_sent_it() {
     let expected = (harness.peers.get_gateway(1), SignerToGateway::Pong);
     assert_eq!(harness.gateway_messages, [expected]);
 }
+
+/// Signs one round per second, and returns the round counters that were reported meanwhile.
+fn sign_rounds(harness: &mut Harness, round_count: usize) -> Vec<u64> {
+    for _ in 0..round_count {
+        expect_share(&request_share(harness, 0, "a"));
+        harness.advance_time(Duration::from_secs(1));
+    }
+    take_reported_counters(harness)
+}
+
+#[test]
+fn resends_what_it_reported_to_a_deposed_leader_while_a_link_was_half_open() {
+    let mut harness = start_signer();
+    sign_rounds(&mut harness, 117);
+    harness.announce_leader(1, 2);
+    let counters = sign_rounds(&mut harness, 10);
+    assert!(
+        (0..117).all(|counter| counters.contains(&counter)),
+        "{counters:?}"
+    );
+}
+
+#[test]
+fn series_of_short_terms_loses_no_header() {
+    let mut harness = start_signer();
+    for _ in 0..400 {
+        expect_share(&request_share(&mut harness, 0, "a"));
+    }
+    sign_rounds(&mut harness, 1);
+    for term in 2..70 {
+        harness.announce_leader(1, term);
+        sign_rounds(&mut harness, 2);
+    }
+    assert!(sign_rounds(&mut harness, 15).contains(&0));
+}
+
+#[test]
+fn no_header_expires_without_a_leader() {
+    let mut harness = start_signer();
+    sign_rounds(&mut harness, 1);
+    (harness.signer).handle_disconnect(harness.now, harness.peers.get_gateway(0));
+    sign_rounds(&mut harness, 200);
+    harness.announce_leader(1, 2);
+    let counters = sign_rounds(&mut harness, 2);
+    assert!(
+        (0..200).all(|counter| counters.contains(&counter)),
+        "{counters:?}"
+    );
+}
+
+#[test]
+fn reported_headers_expire_after_two_minutes() {
+    let mut harness = start_signer();
+    sign_rounds(&mut harness, 201);
+    harness.announce_leader(1, 2);
+    assert_eq!(sign_rounds(&mut harness, 10).into_iter().min(), Some(80));
+}
