@@ -330,7 +330,8 @@ impl Gateway {
 
     pub fn poll_verification(&mut self) -> Option<Verification> {
         let check = (self.dispatcher.poll_check().map(Check::Signature))
-            .or_else(|| Some(Check::Shares(Box::new(self.blame.poll_judgement()?))));
+            .or_else(|| Some(Check::Shares(Box::new(self.blame.poll_judgement()?))))
+            .or_else(|| self.blame.poll_exclusion_check().map(Check::Exclusion));
         check.map(Verification)
     }
 
@@ -342,6 +343,9 @@ impl Gateway {
                 self.dispatcher.handle_verdict(&mut self.context, verdict)
             }
             CheckResult::Shares(verdict) => self.blame.handle_verdict(&mut self.context, *verdict),
+            CheckResult::Exclusion(verdict) => self
+                .blame
+                .handle_exclusion_verdict(&mut self.context, verdict),
         }
     }
 

@@ -3,7 +3,7 @@
 use frostproof_flow::{Cost, compute_cost};
 
 use crate::{
-    blame::{Judgement, JudgementVerdict},
+    blame::{ExclusionCheck, ExclusionVerdict, Judgement, JudgementVerdict},
     dispatch::{SignatureCheck, SignatureVerdict},
 };
 
@@ -12,6 +12,7 @@ pub struct Verification(pub(crate) Check);
 pub(crate) enum Check {
     Signature(SignatureCheck),
     Shares(Box<Judgement>),
+    Exclusion(ExclusionCheck),
 }
 
 /// Only [`Verification::run`] creates one.
@@ -20,6 +21,7 @@ pub struct Verdict(pub(crate) CheckResult);
 pub(crate) enum CheckResult {
     Signature(SignatureVerdict),
     Shares(Box<JudgementVerdict>),
+    Exclusion(ExclusionVerdict),
 }
 
 impl Verification {
@@ -28,7 +30,7 @@ impl Verification {
         match &self.0 {
             Check::Signature(check) => compute_cost(check.get_size_bytes()),
             // The reference library takes milliseconds for a package.
-            Check::Shares(_) => Cost::MAX,
+            Check::Shares(_) | Check::Exclusion(_) => Cost::MAX,
         }
     }
 
@@ -36,6 +38,7 @@ impl Verification {
         Verdict(match self.0 {
             Check::Signature(check) => CheckResult::Signature(check.run()),
             Check::Shares(judgement) => CheckResult::Shares(Box::new(judgement.run())),
+            Check::Exclusion(check) => CheckResult::Exclusion(check.run()),
         })
     }
 }

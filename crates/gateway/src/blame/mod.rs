@@ -21,7 +21,6 @@ use frostproof_node::TokenBucket;
 use frostproof_protocol::{Hash, PublicKey, RequestId, RoundId, wire::GatewayToCoordinator};
 use frostproof_store::{CaseKey, CaseRecord};
 
-pub(crate) use self::judgement::{Judgement, JudgementVerdict};
 use self::{
     budgets::FailureBudgets,
     cases::CaseState,
@@ -29,6 +28,10 @@ use self::{
     judgement::Source,
     returned_exclusions::ReturnedExclusions,
     transcripts::{PendingAcknowledgement, TranscriptQueue},
+};
+pub(crate) use self::{
+    judgement::{Judgement, JudgementVerdict},
+    returned_exclusions::{ExclusionCheck, ExclusionVerdict},
 };
 use crate::context::Context;
 
@@ -218,7 +221,7 @@ impl Blame {
     }
 
     fn can_judge(&self) -> bool {
-        !(self.transcripts.is_empty() && self.returned_exclusions.is_empty())
+        (!self.transcripts.is_empty() || self.returned_exclusions.can_start_check())
             && self.running_judgement_count < MAX_RUNNING_JUDGEMENT_COUNT
     }
 

@@ -2,11 +2,11 @@
 //!
 //! A bundle is judged as the offline checker judges it, so a later ban does not void it (B5).
 
-use std::collections::HashSet;
+use std::{collections::HashSet, sync::Arc};
 
 use frostproof_evidence::verify_exclusion;
 use frostproof_flow::{Cost, FairQueue, compute_cost};
-use frostproof_protocol::{ExclusionBundle, PublicKey};
+use frostproof_protocol::{ExclusionBundle, Manifest, Name, PublicKey};
 use frostproof_store::{Command, MemberKey};
 
 use super::Blame;
@@ -20,11 +20,39 @@ pub(super) struct ReturnedExclusions {
     /// Holds at most one bundle of each signer.
     queue: FairQueue<PublicKey, Box<ExclusionBundle>>,
     proposed_keys: HashSet<MemberKey>,
+    unpolled_check: Option<ExclusionCheck>,
+    /// One check runs at a time, so the copies of a valid bundle need none.
+    is_checking: bool,
+}
+
+pub(crate) struct ExclusionCheck {
+    manifest: Arc<Manifest>,
+    sender: PublicKey,
+    accused: MemberKey,
+    bundle: Box<ExclusionBundle>,
+}
+
+pub(crate) struct ExclusionVerdict {
+    check: ExclusionCheck,
+    /// The group and the accused, if the bundle is valid.
+    names: Option<(Name, Name)>,
+}
+
+impl ExclusionCheck {
+    pub(crate) fn run(self) -> ExclusionVerdict {
+        let names = verify_exclusion(&self.manifest, &self.bundle)
+            .ok()
+            .map(|exclusion| {
+                let group = exclusion.get_group().get_id().clone();
+                (group, exclusion.get_accused_name().clone())
+            });
+        ExclusionVerdict { check: self, names }
+    }
 }
 
 impl ReturnedExclusions {
-    pub(super) fn is_empty(&self) -> bool {
-        self.queue.is_empty()
+    pub(super) fn can_start_check(&self) -> bool {
+        !self.queue.is_empty() && !self.is_checking
     }
 
     /// Returns the accused, if `sender` is in its group and its exclusion is not known.
@@ -75,9 +103,11 @@ impl Blame {
         }
     }
 
-    /// Verifies at most one bundle. Every member returns the same one, and the copies cost nothing.
-    pub(super) fn judge_returned_exclusion(&mut self, context: &mut Context) {
+    pub(super) fn judge_returned_exclusion(&mut self, context: &Context) {
         let returned = &mut self.returned_exclusions;
+        if returned.is_checking {
+            return;
+        }
         let Some((sender, bundle)) = returned.queue.pop() else {
             return;
         };
@@ -86,21 +116,37 @@ impl Blame {
         };
         self.verification_budget
             .add_tokens(context.now.monotonic, -1.0);
-        context.metrics.share_verifications.inc();
-        let Ok(exclusion) = verify_exclusion(&context.manifest, &bundle) else {
-            return self.budgets.charge(context, sender);
-        };
-        let (group, member) = (
-            exclusion.get_group().get_id().clone(),
-            exclusion.get_accused_name().clone(),
-        );
-        tracing::warn!(%group, %member, "a signer returned an exclusion that the store lacks");
-        returned.proposed_keys.insert(accused);
-        context.propose(Command::ImportExclusion {
+        returned.is_checking = true;
+        returned.unpolled_check = Some(ExclusionCheck {
+            manifest: context.manifest.clone(),
+            sender,
             accused,
+            bundle,
+        });
+    }
+
+    pub(crate) fn poll_exclusion_check(&mut self) -> Option<ExclusionCheck> {
+        self.returned_exclusions.unpolled_check.take()
+    }
+
+    pub(crate) fn handle_exclusion_verdict(
+        &mut self,
+        context: &mut Context,
+        verdict: ExclusionVerdict,
+    ) {
+        let (returned, check) = (&mut self.returned_exclusions, verdict.check);
+        returned.is_checking = false;
+        context.metrics.share_verifications.inc();
+        let Some((group, member)) = verdict.names else {
+            return self.budgets.charge(context, check.sender);
+        };
+        tracing::warn!(%group, %member, "a signer returned an exclusion that the store lacks");
+        returned.proposed_keys.insert(check.accused);
+        context.propose(Command::ImportExclusion {
+            accused: check.accused,
             group,
             member,
-            bundle,
+            bundle: check.bundle,
             unix_ms: context.now.unix_ms,
         });
     }

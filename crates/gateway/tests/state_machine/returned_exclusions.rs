@@ -54,3 +54,26 @@ fn returned_bundle_that_the_checker_rejects_stores_nothing() {
     assert_eq!(harness.reader.get_totals().evidence_bytes, 0);
     assert_eq!(harness.metrics.share_verifications.get(), 8);
 }
+
+#[test]
+fn returned_bundles_become_verification_jobs_one_at_a_time() {
+    let mut harness = Harness::new();
+    let now = harness.get_now();
+    for sender in ["signer-1", "signer-2"].map(get_node_key) {
+        let message = SignerToGateway::Exclusion(Box::new(create_bundle(&harness, 0)));
+        harness.gateway.handle_signer_message(now, sender, message);
+        harness.gateway.handle_timeout(now);
+    }
+    assert_eq!(harness.gateway.poll_output(), None);
+    let verification = harness.gateway.poll_verification().unwrap();
+    assert!(harness.gateway.poll_verification().is_none());
+    assert!(
+        harness
+            .gateway
+            .get_next_timeout()
+            .is_none_or(|time| time > now.monotonic)
+    );
+    harness.deliver_verdict(verification.run());
+    assert_eq!(harness.reader.get_totals().evidence_count, 1);
+    assert_eq!(harness.metrics.share_verifications.get(), 1);
+}
