@@ -40,6 +40,7 @@ We believed that an adaptive margin made a retry budget unnecessary, and that on
 | --- | --- | --- | --- |
 | At 9,000/s on separate machines, 44% of requests were retried, and 5% were reported as blocked. | Signers that share a disk stall together and briefly, which moves no median. | Retries for overdue members have a budget again. Such members get one backoff before the gateway is told. | 8% and none |
 | With back-to-back releases and no faults, 38% were retried. | A signer serves several coordinators, so its queue moved several times slower than allowed. | A queued package may wait up to a second fixed bound while its signer keeps sending shares. | 13% in a similar overload on a smaller machine; 0.1% with one release of 10,000 |
+| A backlog of nine 8 MiB requests took 30 to 60 s and 3 to 6 attempts each, and delayed small ones. | Found by reading: timeouts counted each link's bytes, but all copies share one uplink. | Bytes in transfer are bounded, and count in timeouts and in the retry budget. | One attempt each in the model. |
 
 The crate now has about 40 constants where it had 75, and four token buckets. It is a tenth longer, with the leader changes below.
 

@@ -14,8 +14,6 @@ use crate::{
 
 /// P4: the most sets that start together, and the most attempts of a request with one cheater.
 pub const MAX_SET_COUNT: usize = 3;
-/// Above this, hashing the statement for each set costs more than all the rest of a round.
-pub const MAX_COVERED_BYTES: usize = 64 << 10;
 /// A stall counts for about this many requests.
 const STALL_WINDOW: f32 = 512.0;
 /// From this many stalls in the window, they cost more on average than extra sets can.

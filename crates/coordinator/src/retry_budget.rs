@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use frostproof_flow::{Cost, ROUND_COST};
 use frostproof_node::TokenBucket;
 
 /// Several times the share of attempts that stragglers spoil, and a small part of any overload.
@@ -26,7 +27,9 @@ impl RetryBudget {
     }
 
     /// Groups with a backlog leave half of the burst to the others.
-    pub fn try_take(&mut self, now: Duration, has_backlog: bool) -> bool {
-        (!has_backlog || self.0.has_tokens(now, BURST_SIZE / 2.0)) && self.0.try_take(now, 1.0)
+    pub fn try_take(&mut self, now: Duration, cost: Cost, has_backlog: bool) -> bool {
+        let count = (cost / ROUND_COST) as f64;
+        (!has_backlog || self.0.has_tokens(now, BURST_SIZE / 2.0 + count))
+            && self.0.try_take(now, count)
     }
 }

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use frostproof_flow::{Cost, Timers};
+use frostproof_flow::{Cost, Timers, compute_cost};
 
 pub use self::attempt::{Aggregation, Attempt, Slot};
 use crate::covering::MAX_SET_COUNT;
@@ -16,6 +16,9 @@ use crate::covering::MAX_SET_COUNT;
 /// A package's cost is about its size in memory. Above this, attempts that are not live are
 /// forgotten early.
 const MAX_RETAINED_COST: Cost = 256 << 20;
+
+/// Above this, sending and hashing the statement costs more than all the rest of a round.
+pub const LARGE_PACKAGE_COST: Cost = compute_cost(64 << 10);
 
 /// The state of all attempts of one request.
 #[derive(Default)]
@@ -128,6 +131,17 @@ impl Attempts {
         }
         progress.unverified_mask = masks[MAX_SET_COUNT - 1];
         progress
+    }
+
+    /// Returns the cost of all copies of large packages that may still be in transfer.
+    pub fn compute_transfer_cost(&self) -> Cost {
+        let attempts = self
+            .attempts
+            .values()
+            .filter(|attempt| attempt.cost > LARGE_PACKAGE_COST);
+        attempts
+            .map(|attempt| attempt.cost * Cost::from(attempt.get_awaited_mask().count_ones()))
+            .sum()
     }
 
     /// Returns the oldest attempt that is not live, if the attempts take too much memory.

@@ -10,7 +10,7 @@ use frostproof_protocol::{
 use super::Coordinator;
 use crate::{
     Job, Output,
-    attempts::Aggregation,
+    attempts::{Aggregation, LARGE_PACKAGE_COST},
     blame::Urgency,
     failure::Failure,
     job::Work,
@@ -223,6 +223,9 @@ impl Coordinator {
     pub(super) fn advance_attempt(&mut self, round_counter: u64) {
         self.attempts.update_timer(round_counter);
         let attempt = &mut self.attempts[round_counter];
+        if attempt.cost > LARGE_PACKAGE_COST {
+            self.requests.enqueue_deferred();
+        }
         if !attempt.is_live {
             self.requests.enqueue(attempt.request_serial);
         }
@@ -294,6 +297,9 @@ impl Coordinator {
         for slot in attempt.iter_slots(attempt.pending_mask) {
             self.signers
                 .release_round(slot.signer_index, round_counter, attempt.cost);
+        }
+        if attempt.cost > LARGE_PACKAGE_COST {
+            self.requests.enqueue_deferred();
         }
         self.checks.remove(round_counter);
         self.requests.enqueue(attempt.request_serial);

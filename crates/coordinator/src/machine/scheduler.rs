@@ -11,13 +11,13 @@ use frostproof_protocol::{
 use super::Coordinator;
 use crate::{
     AttemptKind, Event, Job, Output, PreparedRound, RoundInput,
-    attempts::{Aggregation, Attempt, Progress, Slot},
-    covering::{MAX_COVERED_BYTES, MAX_SET_COUNT},
+    attempts::{Aggregation, Attempt, LARGE_PACKAGE_COST, Progress, Slot},
+    covering::MAX_SET_COUNT,
     failure::Failure,
     job::Work,
     member_mask::{build_mask, has_member, iter_members},
     selection::{Candidates, Health, Rank},
-    signers::SILENCE_TIMEOUT,
+    signers::{SILENCE_TIMEOUT, estimate_service_time},
 };
 
 /// Enough to keep all worker threads busy. Further requests wait in the fair queue, and not in the
@@ -26,6 +26,14 @@ const MAX_PREPARING_COUNT: usize = 64;
 /// A signer that keeps answering may need this multiple of its expected queue time: it may have a
 /// slow core, share it with other processes, and serve many coordinators.
 const MAX_QUEUE_TIME_FACTOR: u32 = 32;
+/// About a second of a gigabit uplink. More large packages at once would only all finish later.
+const MAX_TRANSFER_COST: Cost = 128 << 20;
+
+/// The capacity that a request lacks.
+enum Wait {
+    Members(u64),
+    Uplink,
+}
 
 impl Coordinator {
     pub(super) fn can_start_attempt(&self) -> bool {
@@ -41,7 +49,8 @@ impl Coordinator {
                     self.requests.pop_next();
                     self.report_policy_declines(serial);
                 }
-                Err(awaited_mask) => {
+                Err(Wait::Uplink) => self.requests.defer_next(),
+                Err(Wait::Members(awaited_mask)) => {
                     self.requests.pause_group(serial);
                     let group_index = self.requests[serial].group_index;
                     for member in iter_members(awaited_mask) {
@@ -56,14 +65,19 @@ impl Coordinator {
     }
 
     /// Starts an attempt, unless the request waits for an attempt, a check, a hold or a backoff,
-    /// each of which queues it again. The error has the members whose capacity it waits for.
-    fn serve_request(&mut self, now: Duration, serial: u64) -> Result<(), u64> {
+    /// each of which queues it again.
+    fn serve_request(&mut self, now: Duration, serial: u64) -> Result<(), Wait> {
         let progress = self.attempts.compute_progress(serial);
         let hold = self
             .holds
             .get_remaining_attempt_count(self.requests[serial].dispatch.request_id);
         if progress.is_live || hold == Some(0) {
             return Ok(());
+        }
+        if self.requests[serial].get_cost() > LARGE_PACKAGE_COST
+            && self.attempts.compute_transfer_cost() >= MAX_TRANSFER_COST
+        {
+            return Err(Wait::Uplink);
         }
         self.refill_pools(now, self.requests[serial].group_index);
         let candidates = self.collect_candidates(now, serial, &progress);
@@ -79,7 +93,9 @@ impl Coordinator {
                 self.report_blocked_request(serial, usable_mask);
             }
             if is_backoff_over && candidates.members.len() >= candidates.threshold {
-                let mask = candidates.select_set(capacity_mask)?;
+                let mask = candidates
+                    .select_set(capacity_mask)
+                    .map_err(Wait::Members)?;
                 self.start_attempt(now, serial, &candidates, mask, AttemptKind::Fallback);
             } else if !progress.is_awaiting_reply {
                 self.requests.start_backoff(now, serial);
@@ -87,7 +103,9 @@ impl Coordinator {
             return Ok(());
         }
 
-        candidates.select_set(capacity_mask)?;
+        candidates
+            .select_set(capacity_mask)
+            .map_err(Wait::Members)?;
         let Ok(mask) = candidates.select_set(capacity_mask & !progress.unverified_mask) else {
             self.expedite_checks(serial);
             return Ok(());
@@ -100,9 +118,11 @@ impl Coordinator {
             }
         } else if is_backoff_over
             || !progress.can_complete
-            || self
-                .retry_budget
-                .try_take(now, self.requests.has_backlog(request.group_index))
+            || self.retry_budget.try_take(
+                now,
+                request.get_cost(),
+                self.requests.has_backlog(request.group_index),
+            )
         {
             self.start_attempt(now, serial, &candidates, mask, AttemptKind::Retry);
         } else {
@@ -125,7 +145,7 @@ impl Coordinator {
         );
         let request = &self.requests[serial];
         if request.dispatch.priority == Priority::Backfill
-            || request.get_size_bytes() > MAX_COVERED_BYTES
+            || request.get_cost() > LARGE_PACKAGE_COST
             || self.requests.has_backlog(request.group_index)
         {
             return;
@@ -225,12 +245,23 @@ impl Coordinator {
         let request = &mut self.requests[serial];
         let (group, cost) = (&self.groups[request.group_index], request.get_cost());
         assert_eq!(mask & group.excluded_mask, 0);
+        // All copies share the uplink with the earlier large packages, and with as many later ones.
+        let transfer_allowance = match cost > LARGE_PACKAGE_COST {
+            true => {
+                2 * estimate_service_time(
+                    self.attempts.compute_transfer_cost() + cost * Cost::from(mask.count_ones()),
+                )
+            }
+            false => Duration::ZERO,
+        };
         let mut slots = Vec::from_iter(candidates.iter_masked(mask).map(|candidate| {
             let signer_index = group.get_signer_index(candidate.member);
             let link = self.signers[signer_index].get_link_mut();
             let payload_cost = request.get_size_bytes() as Cost;
-            let timeout =
-                candidate.timeout + link.get_queue_allowance(payload_cost) + burst_allowance;
+            let timeout = candidate.timeout
+                + link.get_queue_allowance(payload_cost)
+                + burst_allowance
+                + transfer_allowance;
             let queue_time = link.get_queue_time(payload_cost);
             Slot {
                 member: candidate.member,

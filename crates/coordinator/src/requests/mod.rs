@@ -3,7 +3,7 @@
 mod request;
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     ops::{Index, IndexMut},
     time::Duration,
 };
@@ -35,6 +35,8 @@ pub struct Requests {
     /// By group index. No entry is zero.
     group_costs: HashMap<usize, Cost>,
     queue: FairQueue<(usize, Priority), u64>,
+    /// Large requests that wait for the uplink. They hold up no small request of their group.
+    deferred_serials: BTreeSet<u64>,
     backoff_timers: Timers<u64>,
 }
 
@@ -73,6 +75,7 @@ impl Requests {
                 Priority::Normal => ROUND_COST,
                 Priority::Backfill => BACKFILL_QUANTUM,
             }),
+            deferred_serials: BTreeSet::new(),
             backoff_timers: Timers::default(),
         }
     }
@@ -156,6 +159,7 @@ impl Requests {
             cost => self.group_costs.insert(request.group_index, cost),
         };
         assert_eq!(self.requests.is_empty(), self.group_costs.is_empty());
+        self.deferred_serials.remove(&serial);
         self.backoff_timers.cancel(serial);
         if request.is_queued {
             self.queue.remove_sorted(&get_owner(&request), &serial);
@@ -204,6 +208,19 @@ impl Requests {
     pub fn pop_next(&mut self) {
         let (_, serial) = self.queue.pop().expect("peek_next returned a request");
         assert!(std::mem::take(&mut self[serial].is_queued));
+    }
+
+    /// Takes the next request out of the queue until [`Self::enqueue_deferred`].
+    pub fn defer_next(&mut self) {
+        let serial = self.peek_next();
+        self.deferred_serials.extend(serial);
+        self.pop_next();
+    }
+
+    pub fn enqueue_deferred(&mut self) {
+        while let Some(serial) = self.deferred_serials.pop_first() {
+            self.enqueue(serial);
+        }
     }
 
     /// Stops the queue of the request's group and priority until [`Self::resume_group`].

@@ -21,7 +21,7 @@ use frostproof_protocol::{
 use rand::{RngExt, rngs::StdRng};
 
 use self::{link::Link, pool::Pool, reachability::Reachability};
-pub use self::{reachability::SILENCE_TIMEOUT, state::Signer};
+pub use self::{link::estimate_service_time, reachability::SILENCE_TIMEOUT, state::Signer};
 use crate::{Output, SchedulingConfig, attempts::Slot, failure::Failure};
 
 /// Measurements may lengthen a timeout up to this. Beyond it, only the members that a group needs can.

@@ -1,7 +1,7 @@
 //! Bursts, fairness, saturation and memory bounds.
 
 use frostproof_dealer::{DealerOptions, Deployment};
-use frostproof_protocol::{Priority, wire::SignerToCoordinator};
+use frostproof_protocol::{Priority, Statement, wire::SignerToCoordinator};
 
 use super::{
     network::{Cryptography, Network, create_single_set_config, ms},
@@ -76,6 +76,26 @@ fn release_through_four_coordinators_is_balanced_over_near_and_distant_members()
     network.wait_until_signed();
     let duration = network.now - started_at;
     assert!(duration < ms(2000), "{duration:?}");
+}
+
+#[test]
+fn large_payloads_share_the_uplink_without_retries_and_delay_no_small_one() {
+    let mut network = start_model(8, 150);
+    network.sign_request();
+    let statement = Statement::Raw {
+        payload: vec![0; 8 << 20].into(),
+    };
+    for group_index in 0..7 {
+        let index = network.create_request(group_index, Priority::Normal);
+        network.requests[index].dispatch.statement = statement.clone();
+        network.dispatch_request(0, index);
+    }
+    network.run_for(ms(100));
+    assert_eq!(network.list_attempts().len(), 3);
+    let small_request = network.submit_requests(6, 1);
+    network.wait_until_signed();
+    assert!(network.get_max_latency(small_request) < ms(85));
+    assert_eq!(network.list_attempts().len(), 9);
 }
 
 #[test]

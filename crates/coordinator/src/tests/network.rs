@@ -88,6 +88,8 @@ pub struct Network {
     pub share_check_delays: Vec<Duration>,
     /// The mean of an exponentially distributed delay before an idle signer runs.
     pub mean_wakeup_delay: Duration,
+    /// Large payloads share an uplink of 40 MiB/s.
+    uplink_busy_until: Duration,
     cryptography: Cryptography,
     signer_indices: HashMap<PublicKey, usize>,
     /// By coordinator index and round counter. Modelled rounds all use the first real one.
@@ -160,6 +162,7 @@ impl Network {
             package_send_times: Vec::new(),
             share_check_delays: Vec::new(),
             mean_wakeup_delay: Duration::ZERO,
+            uplink_busy_until: Duration::ZERO,
             cryptography,
             signer_indices: (deployment.signer_keys.iter().map(get_public_key).zip(0..)).collect(),
             rounds: HashMap::new(),
@@ -435,10 +438,18 @@ impl Network {
                     self.control_message_count += usize::from(is_control);
                     self.package_send_times
                         .extend((!is_control).then_some(self.now));
+                    let mut sent_at = self.now;
+                    if let CoordinatorToSigner::Sign(request) = &message
+                        && let size_mib @ 1.. = request.statement.get_size_bytes() >> 20
+                    {
+                        sent_at = self.uplink_busy_until.max(self.now)
+                            + ms(25 * (size_mib * keys.len()) as u64);
+                        self.uplink_busy_until = sent_at;
+                    }
                     let message = Rc::new(message);
                     for key in keys {
                         let signer_index = self.signer_indices[&key];
-                        let time = self.now + self.signers[signer_index].round_trip / 2;
+                        let time = sent_at + self.signers[signer_index].round_trip / 2;
                         let delivery = Delivery::ToSigner(signer_index, message.clone());
                         self.schedule_delivery(time, coordinator_index, delivery);
                     }
