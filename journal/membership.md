@@ -46,6 +46,13 @@ On two busy cores, one run in five of the test with all changes left one request
 with the old authorization. Each new leader adopted it without dispatching, and handed over when its lease ended. A request that was
 authorized again is now never adopted.
 
+On separate machines, a re-keyed gateway exited at its restart, because its manifest did not list the new key. Its peers close the old
+key's delivery link as soon as they load the edition, so it had never received it. The tests missed this because their gateways shared
+one manifest file. A gateway whose key is not listed now subscribes with that key before it starts its replica. Delivering to the
+removed key was rejected: it would not help a gateway that was offline, is new, or had its key stolen. The reverse order is also
+possible: the edition is published at the re-keyed gateway, which restarts before a peer has fetched it. So the procedure now waits
+until the old name has left the voters.
+
 ## Upgrade
 
 Three gateways of 0.1.0 were upgraded one at a time under a loop of `frostproof sign`, with 0.1.0 as client, coordinators and signers.

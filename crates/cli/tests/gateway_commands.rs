@@ -54,3 +54,20 @@ fn backup_is_restored_and_each_command_says_what_it_did() {
     shell.assert_failure("frostproof groups", "token");
     shell.run("FROSTPROOF_TOKEN=$(cat token) frostproof groups");
 }
+
+#[test]
+fn gateway_with_an_unlisted_key_exits_and_names_the_manual_step() {
+    let mut shell = Shell::start();
+    let mut supervisor = start_cluster(&mut shell, &[Format::Dsse]);
+    let node = supervisor.get_cluster().nodes[0].clone();
+    supervisor.kill_node(&node.name).unwrap();
+    std::fs::remove_file(&node.key_file).unwrap();
+    shell.run(&format!(
+        "frostproof keys generate --key-file {}",
+        node.key_file.display()
+    ));
+    shell.assert_failure(
+        &format!("frostproof gateway --config {}", node.config.display()),
+        "or install it by hand",
+    );
+}

@@ -41,7 +41,7 @@ use self::{
     documents::DocumentSender,
     leadership::{DriverInputs, LeaderDriver},
     link_events::create_link_channels,
-    setup::{STATE_DIRECTORY_NAME, load_replica_config, update_peers},
+    setup::{STATE_DIRECTORY_NAME, load_initial_manifest, update_peers, wait_for_replica_config},
 };
 use crate::{Config, Gateway, Hooks, Metrics, dispatch::MAX_CREDIT_BYTES};
 
@@ -84,8 +84,7 @@ async fn serve(
     let mut shutdown = pin!(wait_for_shutdown());
     let reload_signal = ReloadSignal::install();
     let node_key = load_signing_key(&config.key_file)?;
-    let (manifest, replica_config) = load_replica_config(&config, &node_key)?;
-    let manifest = watch::Sender::new(manifest);
+    let manifest = watch::Sender::new(load_initial_manifest(&config, &node_key)?);
     let mut reloads = Reloads::new(reload_signal, &config.key_file, manifest.clone());
     let publisher = Publisher::open(reloads.get_installer(), &config.data_dir);
     tokio::spawn(subscription::subscribe_to_gateways(
@@ -94,6 +93,10 @@ async fn serve(
         hooks.get_connector(),
         manifest.subscribe(),
     ));
+    let replica_config = tokio::select! {
+        () = &mut shutdown => return Ok(()),
+        result = wait_for_replica_config(&config, &node_key, manifest.subscribe(), &mut reloads) => result?,
+    };
 
     let describe_failure = || {
         format!(

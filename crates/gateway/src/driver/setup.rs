@@ -1,19 +1,26 @@
 //! Loads a gateway's files, and creates the cluster.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, bail};
 use frostproof_api::{create_admin_token_command, generate_token};
+use frostproof_distribution::Reloads;
 use frostproof_node::lock_data_directory;
 use frostproof_protocol::{FormerGateway, Hash, Manifest, Role, SigningKey, get_public_key};
 use frostproof_provision::{load_node_manifest, load_signing_key};
 use frostproof_replication::{Peer, Replica, ReplicaConfig, ReplicaSettings};
 use frostproof_store::{COMMAND_VERSION, Command, Store};
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout_at},
+};
 
 use crate::Config;
 
 pub(super) const STATE_DIRECTORY_NAME: &str = "state";
 pub(super) const LOG_DIRECTORY_NAME: &str = "log";
+/// Covers several connection attempts and the transfer of a manifest, and still reports a wrong key soon.
+const EDITION_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Creates the gateway cluster and returns its admin token. Run it once, on one stopped gateway.
 pub fn initialize(config: Config) -> anyhow::Result<String> {
@@ -52,7 +59,7 @@ pub async fn import_commands(
     Ok(frostproof_replication::import_commands(&replica_config, store, batches).await?)
 }
 
-/// Unlike a reload, a start needs a manifest that lists this gateway.
+/// Fails unless the manifest on disk lists this gateway.
 pub(super) fn load_replica_config(
     config: &Config,
     node_key: &SigningKey,
@@ -61,6 +68,48 @@ pub(super) fn load_replica_config(
         let replica_config = build_replica_config(config, &manifest, node_key.clone())?;
         Ok((manifest, replica_config))
     })
+}
+
+/// A manifest that does not list this gateway is returned too, for the addresses of its peers. It
+/// is not recorded in `data_dir`, so the operator can still replace a wrong file.
+pub(super) fn load_initial_manifest(
+    config: &Config,
+    node_key: &SigningKey,
+) -> anyhow::Result<Arc<Manifest>> {
+    let mut unrecorded = None;
+    let result = load_node_manifest(&config.manifest, &config.data_dir, None, |manifest| {
+        build_replica_config(config, &manifest, node_key.clone())
+            .inspect_err(|_| unrecorded = Some(manifest.clone()))?;
+        Ok(manifest)
+    });
+    unrecorded.map_or(result, Ok)
+}
+
+/// Loads editions until `manifest` lists this gateway, for at most [`EDITION_TIMEOUT`].
+pub(super) async fn wait_for_replica_config(
+    config: &Config,
+    node_key: &SigningKey,
+    manifest: watch::Receiver<Arc<Manifest>>,
+    reloads: &mut Reloads,
+) -> anyhow::Result<ReplicaConfig> {
+    let deadline = Instant::now() + EDITION_TIMEOUT;
+    loop {
+        let error = match build_replica_config(config, &manifest.borrow(), node_key.clone()) {
+            Ok(replica_config) => return Ok(replica_config),
+            Err(error) => error,
+        };
+        tracing::warn!(%error, "waiting for a later edition from the other gateways");
+        let Ok(reload) = timeout_at(deadline, reloads.wait_for_reload()).await else {
+            bail!(
+                "{error}, and no edition with that key was fetched from its gateways in {EDITION_TIMEOUT:?}. \
+                 Check key_file and publish such an edition, or install it by hand as {}",
+                config.manifest.display()
+            );
+        };
+        let update = Some(&reload.update);
+        let result = load_node_manifest(&config.manifest, &config.data_dir, update, anyhow::Ok);
+        reload.finish(result);
+    }
 }
 
 pub(super) fn update_peers(replica: &Replica, manifest: &Manifest) {

@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, fs};
 
 use anyhow::{Result, ensure};
+use frostproof::cluster::Node;
 use frostproof_client::{Client, ClientOptions};
 use frostproof_gateway::{Config, restore_backup, write_backup};
 use frostproof_lab::harness::{WAIT_TIMEOUT, wait_until};
@@ -69,7 +70,21 @@ async fn wait_for_voters(cluster: &TestCluster) -> Result<()> {
     wait_until("the listed gateways vote", has_voters).await
 }
 
-async fn rekey_gateway(cluster: &TestCluster, name: &str) -> Result<()> {
+/// Gives `node` a copy of the cluster's manifest file, as on a separate machine, so that it gets
+/// later editions only by delivery.
+fn copy_manifest(cluster: &TestCluster, node: &Node) -> Result<()> {
+    let path = node.config.with_file_name("manifest.json");
+    fs::copy(&cluster.cluster.manifest, path)?;
+    let config = fs::read_to_string(&node.config)?;
+    ensure!(config.contains("../../manifest.json"));
+    let config = config.replace("../../manifest.json", "manifest.json");
+    Ok(fs::write(&node.config, config)?)
+}
+
+/// Publishes an edition with a new key for the gateway `name`, and replaces its key file.
+async fn replace_key(cluster: &TestCluster, name: &str) -> Result<()> {
+    let node = cluster.cluster.get_node(name)?;
+    copy_manifest(cluster, node)?;
     let key = SigningKey::from_bytes(&rand::random());
     publish_edition(cluster, |document| {
         let entry = GatewayEntry {
@@ -80,12 +95,53 @@ async fn rekey_gateway(cluster: &TestCluster, name: &str) -> Result<()> {
         add_gateway(document, entry);
     })
     .await?;
+    fs::remove_file(&node.key_file)?;
+    Ok(save_signing_key(&node.key_file, &key)?)
+}
+
+/// Asks each gateway, since the removed one may not learn of its removal.
+async fn wait_for_removal(cluster: &TestCluster, name: &str) -> Result<()> {
+    let is_removed = async || {
+        for url in &cluster.cluster.gateway_urls {
+            let client = Client::new(ClientOptions::new([url], Some(&cluster.cluster.token)))?;
+            if let Ok(status) = client.get_status().await
+                && !status.voters.is_empty()
+                && status.voters.iter().all(|voter| **voter != *name)
+            {
+                return Ok(Some(()));
+            }
+        }
+        Ok(None)
+    };
+    wait_until("the old name has left the voters", is_removed).await
+}
+
+async fn rekey_gateway(cluster: &TestCluster, name: &str) -> Result<()> {
+    replace_key(cluster, name).await?;
     cluster.sign_release("group-0", 5).await?;
-    let key_file = &cluster.cluster.get_node(name)?.key_file;
-    fs::remove_file(key_file)?;
-    save_signing_key(key_file, &key)?;
+    wait_for_removal(cluster, name).await?;
     restart_gracefully(cluster, name).await?;
     wait_for_voters(cluster).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn added_and_rekeyed_gateways_fetch_the_edition_that_lists_them() -> Result<()> {
+    let cluster = TestCluster::start(json!([])).await;
+    let added = NewNode::create(&cluster, "gateway-3", "gateway-0")?;
+    copy_manifest(&cluster, &added.node)?;
+
+    cluster.kill_node("gateway-2")?;
+    replace_key(&cluster, "gateway-2").await?;
+    cluster.restart_node("gateway-2")?;
+    cluster.wait_until_ready().await?;
+    wait_for_voters(&cluster).await?;
+
+    publish_edition(&cluster, |document| {
+        add_gateway(document, describe_gateway(&added))
+    })
+    .await?;
+    added.start(&cluster)?;
+    wait_for_voters(&cluster).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -145,9 +201,7 @@ async fn registry_adds_a_group_replaces_a_coordinator_grows_rekeys_and_backs_up_
         }
         add_gateway(document, describe_gateway(&node));
     })?;
-    let config =
-        fs::read_to_string(&node.node.config)?.replace("../../manifest.json", "manifest.json");
-    fs::write(&node.node.config, config)?;
+    copy_manifest(&cluster, &node.node)?;
     let config = Config::load(&node.node.config)?;
     save_manifest(&config.manifest, &edition.manifest)?;
     let (admin_token, _) = restore_backup(&config, &backup_path).await?;
