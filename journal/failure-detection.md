@@ -32,9 +32,14 @@ The longest proposal or read barrier on a remaining replica, under turmoil (`tes
 The adaptive timeout is twice the longest recent gap between a peer's heartbeats, between 50 and 500 ms, with a half-life of 15 s. One gap at most doubles it. Setting
 `max_failure_timeout` to `min_failure_timeout` gives the fixed one. Needless elections, without those at start-up, in one run each:
 
-| machine | fixed, 50 ms | three times the gap |
+| three gateways | fixed, 50 ms | adaptive |
 | --- | --- | --- |
-| two cores with four busy loops and two clusters, 10 minutes | 3, or 18 an hour | 0 |
+| 60 signers at 700 requests/s on 8 CPUs of their own, 80% of the capacity | 0 in 6 minutes | 0 in 30 minutes |
+| two cores, shared with four busy loops, a second cluster and compilers | 3 in 10 minutes, or 18 an hour | 0, at three times the gap |
+| the same, repeated | 5 episodes in 10 minutes, or 30 an hour | 0 |
+
+On the dedicated machine 18 gaps in 6 minutes exceeded 25 ms, so the adaptive timeout was nearly always 50 ms, and detects as fast as the fixed one. On the busy cores the longest gap was 80 ms,
+and three times the gap gave a median timeout of 103 ms. The adaptive timeout costs time only where the fixed one causes elections, so it is the default.
 
 Three times the gap came first. With the full topology on one saturated machine, gaps of 30 to 60 ms came every second, the timeouts were near 130 ms, and elections started 70 to
 165 ms after the fault. The elections themselves took 5 to 8 ms.
