@@ -24,6 +24,8 @@ pub struct Reachability {
     manifest_serial: u64,
     /// Bit i is set if the signer at index i of that manifest answers this gateway's pings.
     signer_bits: Vec<u8>,
+    /// Whether it has a link to a signer that the leader lacks, answered or not.
+    has_further_links: bool,
 }
 
 /// Work that makes no progress at the leader.
@@ -41,8 +43,9 @@ pub(crate) struct Handover {
     /// A follower's links to the signers that the leader lacks. An idle link stays open long after
     /// its peer's host has failed, so it proves nothing by itself.
     link_probes: BTreeMap<PublicKey, LinkProbe>,
-    /// Since when some follower has reached a peer that a stall needs.
-    has_candidate_since: Option<Duration>,
+    /// Grows while some follower reaches a peer that a stall needs, and otherwise shrinks, so that
+    /// one late heartbeat does not restart a confirmation.
+    confirmed_time: Duration,
 }
 
 struct LinkProbe {
@@ -134,6 +137,7 @@ impl Handover {
             coordinators,
             manifest_serial: context.manifest.get_document().serial,
             signer_bits,
+            has_further_links: !self.link_probes.is_empty(),
         };
         &self.own
     }
@@ -147,32 +151,40 @@ impl Handover {
         mut reports: Vec<(usize, Reachability)>,
         stalls: impl Iterator<Item = Stall<'a>>,
     ) -> Option<usize> {
-        let (own, now) = (&self.own, context.now.monotonic);
-        let since = self.has_candidate_since.take().unwrap_or(now);
-        reports.retain(|(_, report)| {
-            report.has_other_coordinator(own) || !report.signer_bits.is_empty()
-        });
-        if reports.is_empty() {
-            return None;
-        }
-        let mut successors = Vec::new();
-        for stall in stalls {
-            let is_due =
-                now >= since + (stall.age / 4).clamp(CONFIRMATION_TIME, MAX_CONFIRMATION_TIME);
+        let own = &self.own;
+        reports.retain(|(_, report)| report.has_other_coordinator(own) || report.has_further_links);
+        let (mut candidates, mut confirmation_time) = (Vec::new(), MAX_CONFIRMATION_TIME);
+        for stall in (!reports.is_empty())
+            .then_some(stalls)
+            .into_iter()
+            .flatten()
+        {
             for (index, report) in &reports {
                 if stall.needs_coordinator && report.has_other_coordinator(own)
                     || stall
                         .group
                         .is_some_and(|group| report.has_other_member(context, group))
                 {
-                    self.has_candidate_since = Some(since);
-                    successors.extend(is_due.then_some(*index));
+                    candidates.push(*index);
+                    confirmation_time = (stall.age / 4).clamp(CONFIRMATION_TIME, confirmation_time);
                 }
             }
         }
-        let successor = successors
+        if candidates.is_empty() {
+            self.confirmed_time = self.confirmed_time.saturating_sub(REACHABILITY_INTERVAL);
+            return None;
+        }
+        self.confirmed_time += REACHABILITY_INTERVAL;
+        if self.confirmed_time <= confirmation_time {
+            return None;
+        }
+        self.confirmed_time = Duration::ZERO;
+        // These cause no handover, but their signers may be needed, or about to answer.
+        let possible_candidates = (reports.iter())
+            .filter(|(_, report)| report.has_further_links && !report.coordinators.is_empty());
+        candidates.extend(possible_candidates.map(|(index, _)| *index));
+        candidates
             .into_iter()
-            .min_by_key(|index| index.wrapping_sub(own_index));
-        successor.inspect(|_| self.has_candidate_since = None)
+            .min_by_key(|index| index.wrapping_sub(own_index))
     }
 }

@@ -1,9 +1,9 @@
-//! Handovers to a follower that reaches members which the leader lacks.
+//! Handovers to a follower that reaches members or coordinators which the leader lacks.
 
 use std::{ops::Range, time::Duration};
 
-use frostproof_gateway::REACHABILITY_INTERVAL;
-use frostproof_protocol::wire::SignerToGateway;
+use frostproof_gateway::{REACHABILITY_INTERVAL, Reachability};
+use frostproof_protocol::wire::{CoordinatorToGateway, SignerToGateway};
 
 use crate::{
     coordinator_model::{CoordinatorModel, Reply},
@@ -64,4 +64,68 @@ fn unanswered_links_cause_no_handover_until_the_transport_would_have_closed_dead
 #[test]
 fn members_that_have_stopped_answering_cause_no_handover() {
     assert_eq!(measure_handover_time(0..3000), Duration::from_secs(120));
+}
+
+/// Returns a leader with a pending request and no coordinator.
+fn create_isolated_leader() -> Harness {
+    let mut leader = Harness::new();
+    leader.submit_request("group-1", "a", NO_DEADLINE);
+    for key in leader.coordinators {
+        leader.gateway.handle_disconnect(leader.get_now(), key);
+    }
+    leader
+}
+
+fn create_report(coordinator_count: usize, has_further_signers: bool) -> Reachability {
+    let mut follower = Harness::new();
+    follower.start_standby();
+    let now = follower.get_now();
+    for key in &follower.coordinators[coordinator_count..] {
+        follower.gateway.handle_disconnect(now, *key);
+    }
+    follower
+        .gateway
+        .select_ping_targets(now, |_| has_further_signers);
+    follower.gateway.update_reachability(now).clone()
+}
+
+fn compare_reports(leader: &mut Harness, reports: Vec<(usize, Reachability)>) -> Option<usize> {
+    leader.elapsed += REACHABILITY_INTERVAL;
+    leader
+        .gateway
+        .select_successor(leader.get_now(), 0, reports)
+}
+
+#[test]
+fn handover_needs_the_coordinator_in_most_reports_but_not_in_all() {
+    for (pattern, expected) in [([true, true, false], Some(1)), ([true, false, false], None)] {
+        let (mut leader, report) = (create_isolated_leader(), create_report(2, false));
+        let successor = pattern.into_iter().cycle().take(60).find_map(|is_heard| {
+            let report = if is_heard {
+                report.clone()
+            } else {
+                Reachability::default()
+            };
+            compare_reports(&mut leader, vec![(1, report)])
+        });
+        assert_eq!(successor, expected);
+    }
+}
+
+#[test]
+fn handover_for_a_coordinator_skips_no_follower_with_further_signers() {
+    let mut leader = create_isolated_leader();
+    let (now, shared) = (leader.get_now(), leader.coordinators[0]);
+    leader.gateway.handle_connect(now, shared);
+    leader.send_as_coordinator(
+        shared,
+        CoordinatorToGateway::Heartbeat {
+            ready_signer_count: 0,
+        },
+    );
+    let reports = vec![(1, create_report(1, true)), (2, create_report(2, false))];
+    assert_eq!(
+        (0..10).find_map(|_| compare_reports(&mut leader, reports.clone())),
+        Some(1)
+    );
 }
