@@ -318,8 +318,12 @@ impl Applier<'_> {
             self.transaction.put(ban_key, &(ordinal, &record));
             self.events.push(StoreEvent::Banned(record));
         }
+        // Any round of this coordinator may have a second header whose holder is slow or has crashed
+        // (P6). At version 1 the result must equal that of release 0.1.0.
+        let dismisses_all = self.command_version >= 2;
         let has_closed = self.close_cases(Table::Case.get_prefix(), |record| {
             record.case.header.body.round_id == round_id
+                || dismisses_all && record.key.coordinator_key == round_id.coordinator_key
         })?;
         Ok(is_new || has_closed)
     }

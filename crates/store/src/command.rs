@@ -36,7 +36,8 @@ pub enum Command {
         bundle: Box<ExclusionBundle>,
         unix_ms: u64,
     },
-    /// Keeps the first proof for each coordinator, and dismisses the cases of the proof's round.
+    /// Keeps the first proof for each coordinator, and dismisses its cases: at command version 1,
+    /// only those of the proof's round.
     Ban {
         coordinator: Name,
         proof: Box<EquivocationProof>,

@@ -245,20 +245,43 @@ fn restart_and_snapshot_restore_the_working_set() {
     );
 }
 
-#[test]
-fn ban_dismisses_only_the_equivocated_round_and_blocks_new_cases() {
-    use Response::*;
-    let (_directory, mut store) = open_store();
-    let (equivocated, unrelated) = (create_case(1, 1, 0), create_case(2, 1, 1));
-    let header = equivocated.case.header;
-    let ban = Command::Ban {
+fn create_ban(record: &CaseRecord) -> Command {
+    let header = record.case.header;
+    Command::Ban {
         coordinator: parse_name("c"),
         proof: Box::new(EquivocationProof {
             first: header,
             second: header,
         }),
         unix_ms: 1,
-    };
+    }
+}
+
+#[test]
+fn ban_dismisses_all_cases_of_its_coordinator_and_no_others() {
+    use Response::*;
+    let (_directory, mut store) = open_store();
+    let (other_round, other_coordinator) = (create_case(2, 1, 1), create_case(2, 2, 1));
+    let commands = [
+        Command::RaiseCommandVersion(2),
+        Command::OpenCase(other_round.clone()),
+        Command::OpenCase(other_coordinator.clone()),
+        create_ban(&create_case(1, 1, 0)),
+        create_exclude(&other_round),
+        create_exclude(&other_coordinator),
+    ];
+    assert_eq!(
+        apply(&mut store, &commands),
+        [Applied, Applied, Applied, Applied, Unchanged, Applied]
+    );
+}
+
+#[test]
+fn ban_at_version_1_dismisses_only_the_equivocated_round_and_blocks_new_cases() {
+    use Response::*;
+    let (_directory, mut store) = open_store();
+    let (equivocated, unrelated) = (create_case(1, 1, 0), create_case(2, 1, 1));
+    let ban = create_ban(&equivocated);
     let commands = [
         Command::OpenCase(equivocated.clone()),
         Command::OpenCase(unrelated.clone()),

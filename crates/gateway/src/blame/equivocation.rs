@@ -1,4 +1,4 @@
-//! Finds two headers for one round, bans their coordinator and dismisses that round's cases (P6).
+//! Finds two headers for one round, bans their coordinator and dismisses its cases (P6).
 
 use frostproof_evidence::verify_equivocation;
 use frostproof_protocol::{
@@ -20,7 +20,7 @@ impl Blame {
             return;
         }
         headers.truncate(MAX_HEADER_BATCH_SIZE);
-        // The log stops at a ban, but a case of the banned coordinator may still be open.
+        // The log stops at a ban, but at command version 1 a case of that coordinator may stay open.
         headers.retain(|&second| {
             let case_header = (self.list_undecided_cases(&second.body.round_id))
                 .map(|key| self.cases[key].record.case.header)

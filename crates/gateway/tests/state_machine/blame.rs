@@ -6,7 +6,7 @@ use frostproof_evidence::{
 };
 use frostproof_gateway::{Document, Output};
 use frostproof_protocol::{wire::*, *};
-use frostproof_store::{RefusalCode, RequestResult};
+use frostproof_store::{RefusalCode, RequestResult, Store};
 
 use crate::harness::{Harness, get_node_key};
 
@@ -162,8 +162,24 @@ fn equivocation_that_is_known_before_or_during_a_case_blames_no_member() {
 }
 
 #[test]
-fn equivocation_of_an_already_banned_coordinator_still_dismisses_its_case() {
+fn ban_for_one_round_dismisses_the_cases_of_the_coordinators_other_rounds() {
     let mut harness = Harness::new();
+    let round = create_round(&harness, b"m", 0);
+    let proof = round.create_invalid_proof(0);
+    submit_transcript(&mut harness, &round, &proof);
+    send_accusations(&mut harness, &round, &proof, 1..10);
+    for message in [b"a", b"b"] {
+        let header = create_round(&harness, message, 1).header;
+        report_header(&mut harness, "signer-3", header);
+    }
+    harness.advance_clock(200);
+    assert_eq!(get_exclusion_count(&harness), 0);
+    assert_eq!(harness.reader.get_open_case_count(), 0);
+}
+
+#[test]
+fn equivocation_of_an_already_banned_coordinator_still_dismisses_its_case() {
+    let mut harness = Harness::with_store(Store::create_in_memory_at_version(1));
     let round = create_round(&harness, b"m", 0);
     submit_transcript(&mut harness, &round, &round.create_invalid_proof(0));
     for (message, counter, open_case_count) in [(b"a", 1, 1), (b"b", 1, 1), (b"n", 0, 0)] {

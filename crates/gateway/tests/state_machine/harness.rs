@@ -36,13 +36,16 @@ pub fn get_node_key(name: &str) -> PublicKey {
 
 impl Harness {
     pub fn new() -> Self {
+        Self::with_store(Store::create_in_memory())
+    }
+
+    pub fn with_store(store: Store<MemoryBackend>) -> Self {
         let fixture = Fixture::new(3, 16, 10, 15);
         let mut document = fixture.manifest.get_document().clone();
         for group in &mut document.groups[1..] {
             group.group_key = get_node_key(&group.id);
         }
         let manifest = Arc::new(Manifest::new(document).unwrap());
-        let store = Store::create_in_memory();
         let (reader, metrics) = (store.get_reader(), Metrics::default());
         let now = Now {
             monotonic: Duration::ZERO,

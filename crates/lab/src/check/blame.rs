@@ -108,11 +108,7 @@ impl BlameCheck<'_> {
                 .round
                 .and_then(|round| self.equivocated_rounds.get(&round));
             if let Some(coordinator) = coordinator {
-                let ban_time = self
-                    .digest
-                    .bans
-                    .get(*coordinator)
-                    .filter(|_| !self.conditions.has_unreachable_members);
+                let ban_time = self.digest.bans.get(*coordinator);
                 if !is_offender || ban_time.is_some_and(|unix_ms| *unix_ms < exclusion.unix_ms) {
                     let description = format!(
                         "{member} is excluded from {group} for a round in which {coordinator} equivocated"

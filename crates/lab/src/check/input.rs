@@ -46,10 +46,6 @@ pub struct Conditions {
     /// The time within which a case reaches every coordinator, if links are reliable. Without it,
     /// P4 limits only the further attempts of the coordinator process that observed the share.
     pub case_delivery_ms: Option<u64>,
-    /// Whether running members may have had no link to the leader. A ban then does not show that the
-    /// leader knew of the coordinator's other equivocated rounds (B5).
-    #[serde(default)]
-    pub has_unreachable_members: bool,
 }
 
 impl Conditions {

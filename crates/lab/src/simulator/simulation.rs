@@ -96,7 +96,6 @@ impl Simulation {
         let mut simulation = Self {
             manifest,
             conditions: Conditions {
-                has_unreachable_members: plan.has_lasting_partition,
                 case_delivery_ms: plan.get_delivery_bound_ms(),
                 ..Conditions::from_behaviors(&behaviors)
             },
