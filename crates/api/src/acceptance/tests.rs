@@ -266,3 +266,21 @@ fn large_payload_that_another_gateway_committed_meanwhile_is_not_replicated_agai
     assert_eq!(harness.command_count, command_count + 1);
     assert_eq!(harness.summarize_answers(), [Ok(false), Ok(true)]);
 }
+
+#[test]
+fn later_commit_of_two_gateways_in_one_millisecond_is_replayed() {
+    let mut harness = Harness::new(AdmissionLimits::default());
+    harness.submit_request(CallSize::Small, 0, "key", 100);
+    let first_proposals = mem::take(&mut harness.proposals);
+    let second_acceptor = Acceptor::new(AdmissionLimits::default(), harness.store.get_reader());
+    let first_acceptor = mem::replace(&mut harness.acceptor, second_acceptor);
+    harness.submit_request(CallSize::Small, 0, "key", 100);
+    harness.run_until_idle();
+    (harness.acceptor, harness.proposals) = (first_acceptor, first_proposals);
+    harness.run_until_idle();
+    let is_replayed = |answer: Option<Answer>| answer.unwrap().unwrap().is_replayed;
+    assert_eq!(
+        Vec::from_iter(harness.answers.into_iter().map(is_replayed)),
+        [true, false]
+    );
+}

@@ -107,15 +107,23 @@ async fn signers_with_full_or_blocked_disks_are_routed_around() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn signer_whose_sync_hangs_sends_no_share_and_keeps_serving() {
+    assert_share_waits_for_sync(DiskState::Blocked).await;
+}
+
+/// Writes still succeed, so only the sync can hold the share back.
+#[tokio::test(flavor = "multi_thread")]
+async fn signer_whose_sync_fails_sends_no_share_and_keeps_serving() {
+    assert_share_waits_for_sync(DiskState::SyncFails).await;
+}
+
+async fn assert_share_waits_for_sync(disk_state: DiskState) {
     let cluster = FaultCluster::start().await;
     let names = cluster.list_node_names(NodeRole::Signer);
     for name in &names[10..] {
         cluster.kill_node(name).unwrap();
     }
     cluster.sign_release("group-0", 1).await.unwrap();
-    cluster
-        .set_disk_state(names[0], DiskState::Blocked)
-        .unwrap();
+    cluster.set_disk_state(names[0], disk_state).unwrap();
     let url = cluster
         .cluster
         .get_node(names[0])
