@@ -70,7 +70,10 @@ impl Candidates {
             let link = signer
                 .get_ready_link()
                 .filter(|_| !has_member(barred_mask, member))?;
-            let (health, has_capacity) = (signer.get_health(now), link.has_capacity(has_backlog));
+            let (health, has_capacity) = (
+                signer.get_health(now),
+                link.has_capacity(request.get_size_class(), has_backlog),
+            );
             // Waiting stops the group's queue. So nothing waits for a member that makes no progress,
             // and a retry does not wait for a member that the requests behind it may not need.
             let worst_awaited_health = if failed_mask == 0 {

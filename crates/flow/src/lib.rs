@@ -9,7 +9,7 @@ mod latency;
 mod timers;
 
 pub use circuit_breaker::CircuitBreaker;
-pub use cost::{Cost, ROUND_COST, compute_cost};
+pub use cost::{Cost, ROUND_COST, SizeClass, compute_cost};
 pub use fair_queue::FairQueue;
 pub use latency::{LatencyEstimator, compute_outlier_threshold};
 pub use timers::Timers;

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use frostproof_flow::{Cost, FairQueue, ROUND_COST, Timers};
+use frostproof_flow::{Cost, FairQueue, ROUND_COST, SizeClass, Timers};
 use frostproof_protocol::{
     Priority, RequestId,
     wire::{Credit, Dispatch},
@@ -24,6 +24,9 @@ const BACKLOG_COST: Cost = 32 * ROUND_COST;
 /// The longest that a member's recovery goes unnoticed by a blocked request.
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 
+/// A group index, with what separates the queues of that group.
+type Owner = (usize, Priority, SizeClass);
+
 /// Requests are identified by serial number, which is also their order within a group. A request
 /// that is cancelled and dispatched again gets a new one.
 pub struct Requests {
@@ -34,7 +37,7 @@ pub struct Requests {
     size_bytes: usize,
     /// By group index. No entry is zero.
     group_costs: HashMap<usize, Cost>,
-    queue: FairQueue<(usize, Priority), u64>,
+    queue: FairQueue<Owner, u64>,
     /// Large requests that wait for the uplink. They hold up no small request of their group.
     deferred_serials: BTreeSet<u64>,
     backoff_timers: Timers<u64>,
@@ -54,12 +57,18 @@ impl IndexMut<u64> for Requests {
     }
 }
 
-fn get_owner(request: &Request) -> (usize, Priority) {
-    (request.group_index, request.dispatch.priority)
+fn get_owner(request: &Request) -> Owner {
+    (
+        request.group_index,
+        request.dispatch.priority,
+        request.get_size_class(),
+    )
 }
 
-fn list_owners(group_index: usize) -> [(usize, Priority); 2] {
-    [Priority::Normal, Priority::Backfill].map(|priority| (group_index, priority))
+fn list_owners(group_index: usize) -> impl Iterator<Item = Owner> {
+    [Priority::Normal, Priority::Backfill]
+        .into_iter()
+        .flat_map(move |priority| SizeClass::ALL.map(|class| (group_index, priority, class)))
 }
 
 impl Requests {
@@ -71,7 +80,7 @@ impl Requests {
             next_serial: 0,
             size_bytes: 0,
             group_costs: HashMap::new(),
-            queue: FairQueue::new(|(_, priority)| match priority {
+            queue: FairQueue::new(|(_, priority, _)| match priority {
                 Priority::Normal => ROUND_COST,
                 Priority::Backfill => BACKFILL_QUANTUM,
             }),
@@ -101,8 +110,7 @@ impl Requests {
 
     pub fn count_queued(&self, group_index: usize) -> usize {
         list_owners(group_index)
-            .iter()
-            .map(|owner| self.queue.count_items(owner))
+            .map(|owner| self.queue.count_items(&owner))
             .sum()
     }
 
@@ -223,7 +231,7 @@ impl Requests {
         }
     }
 
-    /// Stops the queue of the request's group and priority until [`Self::resume_group`].
+    /// Stops the queue of the request's group, priority and size class until [`Self::resume_group`].
     pub fn pause_group(&mut self, serial: u64) {
         self.queue.pause_owner(&get_owner(&self.requests[&serial]));
     }

@@ -2,7 +2,7 @@
 
 use std::{cell::OnceCell, collections::BTreeMap, sync::Arc, time::Duration};
 
-use frostproof_flow::{Cost, compute_cost};
+use frostproof_flow::{Cost, SizeClass, compute_cost};
 use frostproof_protocol::{
     Canonical, Hash, MemberIndex, PolicyDecline, PublicKey, Signed,
     wire::{AttemptSummary, CoordinatorToGateway, Dispatch, MAX_ATTEMPT_SUMMARY_COUNT},
@@ -69,6 +69,10 @@ impl Request {
 
     pub fn get_size_bytes(&self) -> usize {
         self.dispatch.statement.get_size_bytes()
+    }
+
+    pub fn get_size_class(&self) -> SizeClass {
+        SizeClass::from_size_bytes(self.get_size_bytes())
     }
 
     pub fn get_cost(&self) -> Cost {

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use frostproof_flow::{Cost, ROUND_COST};
+use frostproof_flow::{Cost, ROUND_COST, SizeClass};
 
 use super::{latency::Latency, pool::Pool};
 
@@ -42,10 +42,12 @@ impl Link {
         self.silent_at = Some(deadline.min(self.silent_at.unwrap_or(deadline)));
     }
 
-    /// Groups with a backlog leave half of the window to the others.
-    pub fn has_capacity(&self, has_backlog: bool) -> bool {
+    /// Groups with a backlog leave half of the window to the others. Small packages overtake
+    /// large ones on the link, so only the pool limits them.
+    pub fn has_capacity(&self, size_class: SizeClass, has_backlog: bool) -> bool {
         self.pool.has_commitment(has_backlog)
-            && self.pending_cost < WINDOW >> u32::from(has_backlog)
+            && (size_class == SizeClass::Small
+                || self.pending_cost < WINDOW >> u32::from(has_backlog))
     }
 
     pub fn get_pending_rounds(&self) -> &BTreeSet<u64> {

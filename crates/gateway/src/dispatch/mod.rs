@@ -21,7 +21,7 @@ use std::{
     time::Duration,
 };
 
-use frostproof_flow::{Cost, FairQueue, ROUND_COST, Timers, compute_cost};
+use frostproof_flow::{Cost, FairQueue, ROUND_COST, SizeClass, Timers, compute_cost};
 use frostproof_protocol::{
     Priority, RequestId,
     wire::{Dispatch, GatewayToCoordinator},
@@ -55,7 +55,7 @@ const FULL_TIMEOUT: Duration = Duration::from_secs(5);
 /// A smaller delay is not worth a reaction.
 const MIN_MARGIN: Duration = Duration::from_millis(10);
 
-type Lane = (GroupIndex, Priority);
+type Lane = (GroupIndex, Priority, SizeClass);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Timer {
@@ -90,7 +90,7 @@ impl Dispatcher {
             requests: HashMap::new(),
             groups: Groups::default(),
             coordinators: Coordinators::default(),
-            queue: FairQueue::new(|(_, priority)| match priority {
+            queue: FairQueue::new(|(_, priority, _)| match priority {
                 Priority::Normal => TURN_SIZE as Cost * ROUND_COST,
                 Priority::Backfill => ROUND_COST,
             }),
@@ -255,13 +255,22 @@ impl Dispatcher {
         let now = context.now.monotonic;
         let pending = self.requests.get_mut(&id).expect("the request is pending");
         let timeout = (self.groups).get_timeout(pending.group_index, pending.get_size_bytes());
+        // A large request shares the coordinator's uplink with all that were dispatched before it.
+        let preceding_bytes = match pending.get_size_class() {
+            SizeClass::Small => 0,
+            SizeClass::Large => self.coordinators[index].window.used.size_bytes,
+        };
+        let lease = (self.groups).get_timeout(
+            pending.group_index,
+            preceding_bytes + pending.get_size_bytes(),
+        );
         let group = &mut self.groups[pending.group_index];
         let backoff_factor = match pending.was_suspended {
             true => 1,
             false => 2_u32.saturating_pow(pending.dispatch_count),
         };
         group.get_share_mut(index).last_sent_at = Some(now);
-        pending.record_dispatch(index, now, timeout.max(FULL_TIMEOUT), is_timed);
+        pending.record_dispatch(index, now, lease.max(FULL_TIMEOUT), is_timed);
         pending.set_dispatch_state(index, DispatchState::Active, &mut self.coordinators, group);
         self.coordinators.record_dispatch(index);
         let stage = Stage::Running {

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use frostproof_flow::{Cost, ROUND_COST};
+use frostproof_flow::SizeClass;
 use frostproof_protocol::{Group, MemberIndex, PolicyDecline, PolicyReason, RequestId, Signed};
 use frostproof_store::Request;
 
@@ -122,15 +122,25 @@ impl PendingRequest {
         self.request.statement.get_size_bytes()
     }
 
+    pub(super) fn get_size_class(&self) -> SizeClass {
+        SizeClass::from_size_bytes(self.get_size_bytes())
+    }
+
+    pub(super) fn has_active_dispatch(&self) -> bool {
+        (self.dispatches.iter()).any(|record| record.state == DispatchState::Active)
+    }
+
     /// A retry or a large request says more about its group than about a coordinator.
     pub(super) fn is_representative(&self) -> bool {
-        self.dispatch_count == 0
-            && !self.was_suspended
-            && self.get_size_bytes() as Cost <= ROUND_COST
+        self.dispatch_count == 0 && !self.was_suspended && self.get_size_class() == SizeClass::Small
     }
 
     pub(super) fn get_lane(&self) -> Lane {
-        (self.group_index, self.request.header.priority)
+        (
+            self.group_index,
+            self.request.header.priority,
+            self.get_size_class(),
+        )
     }
 
     pub(super) fn is_running_at(&self, index: CoordinatorIndex) -> bool {

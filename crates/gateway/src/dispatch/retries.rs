@@ -1,5 +1,6 @@
 //! Decides what follows a dispatch that is late or has failed.
 
+use frostproof_flow::SizeClass;
 use frostproof_protocol::{Priority, RequestId, wire::GatewayToCoordinator};
 
 use super::{
@@ -137,12 +138,8 @@ impl Dispatcher {
         }
         let has_queued_probe = [Priority::Normal, Priority::Backfill]
             .into_iter()
-            .filter_map(|priority| {
-                self.queue
-                    .iter_items(&(group_index, priority))
-                    .next()
-                    .copied()
-            })
+            .flat_map(|priority| SizeClass::ALL.map(|class| (group_index, priority, class)))
+            .filter_map(|lane| self.queue.iter_items(&lane).next().copied())
             .any(|key| self.requests[&key.id].stage == Stage::Queued { is_probe: true });
         let key = (!has_queued_probe).then(|| breaker.take_probe()).flatten();
         let next_probe_at = context.now.monotonic + breaker.get_backoff();

@@ -1,5 +1,7 @@
 //! Selects the coordinator for one dispatch.
 
+use frostproof_flow::SizeClass;
+
 use super::{
     TURN_SIZE,
     coordinators::{CoordinatorIndex, Coordinators},
@@ -25,8 +27,13 @@ pub(super) fn select_coordinator(
 ) -> Selection {
     let is_retry = !pending.dispatches.is_empty();
     let (size_bytes, priority) = (pending.get_size_bytes(), pending.request.header.priority);
+    // A full uplink makes results and heartbeats late, so copies would fill the other uplinks too.
+    let is_large_copy =
+        pending.get_size_class() == SizeClass::Large && pending.has_active_dispatch();
     let has_room = |index: &CoordinatorIndex| {
-        (coordinators[*index].window).has_room(group.get_share(*index).load, size_bytes, priority)
+        let window = &coordinators[*index].window;
+        window.has_room(group.get_share(*index).load, size_bytes, priority)
+            && !(is_large_copy && window.has_byte_backlog())
     };
     // A retry that waits blocks its group, so it does not wait for a demoted coordinator.
     let eligible = (coordinators.iter_responsive())

@@ -8,4 +8,5 @@ mod former_gateways;
 mod handover;
 mod harness;
 mod isolation;
+mod large_requests;
 mod returned_exclusions;

@@ -1,5 +1,6 @@
 //! The credit that one coordinator has granted, and each group's share of it.
 
+use frostproof_flow::SizeClass;
 use frostproof_protocol::{MAX_PAYLOAD_BYTES, Priority, wire::Credit};
 
 use crate::dispatch::TURN_SIZE;
@@ -14,6 +15,8 @@ const INITIAL_CREDIT: Load = Load {
 /// A group may hold half as many requests as remain free, so that no number of groups takes them all. It
 /// gets only this fraction of the free bytes, which delay the other groups on each link that they cross.
 const BYTE_SHARE_DIVISOR: usize = 32;
+/// Large requests leave this fraction of the bytes to small ones: by default 4 KiB for each of the credit.
+const SMALL_RESERVE_DIVISOR: usize = 8;
 /// Backfill leaves most of its group's share to the other requests.
 const BACKFILL_SHARE_DIVISOR: usize = 4;
 
@@ -74,6 +77,11 @@ impl CreditWindow {
             .saturating_sub(self.used.request_count)
     }
 
+    /// Returns whether the coordinator needs about a second or more to send what it holds.
+    pub fn has_byte_backlog(&self) -> bool {
+        self.used.size_bytes >= MAX_PAYLOAD_BYTES
+    }
+
     /// Returns whether a group that holds `share` here may add a request.
     pub fn has_room(&self, share: Load, size_bytes: usize, priority: Priority) -> bool {
         let free_bytes = self.granted.size_bytes.saturating_sub(self.used.size_bytes);
@@ -82,8 +90,13 @@ impl CreditWindow {
             Priority::Backfill => BACKFILL_SHARE_DIVISOR,
         };
         let max_count = self.get_free_count() / 2 / divisor;
-        share.request_count < max_count.max(TURN_SIZE)
-            && share.size_bytes < free_bytes / BYTE_SHARE_DIVISOR / divisor
-            && size_bytes <= free_bytes / 2
+        let usable_bytes = match SizeClass::from_size_bytes(size_bytes) {
+            SizeClass::Small => free_bytes,
+            SizeClass::Large if share.size_bytes >= free_bytes / BYTE_SHARE_DIVISOR / divisor => 0,
+            SizeClass::Large => {
+                free_bytes.saturating_sub(self.granted.size_bytes / SMALL_RESERVE_DIVISOR)
+            }
+        };
+        share.request_count < max_count.max(TURN_SIZE) && size_bytes <= usable_bytes / 2
     }
 }
