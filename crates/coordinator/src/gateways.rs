@@ -18,7 +18,7 @@ pub const STATUS_INTERVAL: Duration = Duration::from_millis(COORDINATOR_STATUS_I
 /// How long results and requests wait for a new leader. After a longer outage, one more signing
 /// round makes no difference to a client.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
-/// For what only people read.
+/// For what is not urgent.
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct Gateways {

@@ -133,14 +133,18 @@ impl Attempts {
         progress
     }
 
-    /// Returns the cost of all copies of large packages that may still be in transfer.
-    pub fn compute_transfer_cost(&self) -> Cost {
+    /// Returns the cost of all copies of large packages that may still be in transfer. A timeout
+    /// takes no copy out of its send queue, so each counts while its signer `is_reachable`.
+    pub fn compute_transfer_cost(&self, is_reachable: impl Fn(usize) -> bool) -> Cost {
         let attempts = self
             .attempts
             .values()
             .filter(|attempt| attempt.cost > LARGE_PACKAGE_COST);
         attempts
-            .map(|attempt| attempt.cost * Cost::from(attempt.get_awaited_mask().count_ones()))
+            .map(|attempt| {
+                let slots = attempt.iter_slots(attempt.pending_mask);
+                attempt.cost * slots.filter(|slot| is_reachable(slot.signer_index)).count() as Cost
+            })
             .sum()
     }
 

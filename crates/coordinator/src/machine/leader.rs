@@ -131,6 +131,8 @@ impl Coordinator {
             .timeout_margin_microseconds
             .set(signers.get_timeout_margin().as_micros() as i64);
         if gateways.is_report_due(now) {
+            // A signer that stays silent frees its part of the uplink without any event.
+            requests.enqueue_deferred();
             gateways.send_slow_signers(now, signers.list_slow_signers());
             metrics.demoted_signers.set(signers.count_demoted() as i64);
             metrics.live_attempts.set(

@@ -155,7 +155,10 @@ impl Coordinator {
             // The timeouts of its later packages allow for a queue that is not moving.
             if self.signers.has_stalled(now, signer_index) {
                 for other_counter in self.signers[signer_index].list_pending_rounds() {
-                    self.mark_late(now, other_counter, signer_index);
+                    // One lost packet causes such a stall, which is not worth a second large transfer.
+                    if self.attempts[other_counter].cost <= LARGE_PACKAGE_COST {
+                        self.mark_late(now, other_counter, signer_index);
+                    }
                 }
             }
         }

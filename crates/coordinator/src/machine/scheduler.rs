@@ -17,7 +17,7 @@ use crate::{
     job::Work,
     member_mask::{build_mask, has_member, iter_members},
     selection::{Candidates, Health, Rank},
-    signers::{SILENCE_TIMEOUT, estimate_service_time},
+    signers::{MAX_MEASURED_TIMEOUT, SILENCE_TIMEOUT, estimate_service_time},
 };
 
 /// Enough to keep all worker threads busy. Further requests wait in the fair queue, and not in the
@@ -27,6 +27,7 @@ const MAX_PREPARING_COUNT: usize = 64;
 /// slow core, share it with other processes, and serve many coordinators.
 const MAX_QUEUE_TIME_FACTOR: u32 = 32;
 /// About a second of a gigabit uplink. More large packages at once would only all finish later.
+/// An attempt of any size may start while three quarters of it are free.
 const MAX_TRANSFER_COST: Cost = 128 << 20;
 
 /// The capacity that a request lacks.
@@ -74,8 +75,11 @@ impl Coordinator {
         if progress.is_live || hold == Some(0) {
             return Ok(());
         }
-        if self.requests[serial].get_cost() > LARGE_PACKAGE_COST
-            && self.attempts.compute_transfer_cost() >= MAX_TRANSFER_COST
+        if self
+            .compute_transfer_costs(now, serial)
+            .is_some_and(|(preceding_cost, own_cost)| {
+                preceding_cost + own_cost.min(MAX_TRANSFER_COST * 3 / 4) > MAX_TRANSFER_COST
+            })
         {
             return Err(Wait::Uplink);
         }
@@ -113,7 +117,11 @@ impl Coordinator {
         if !request.since_dispatch.has_started {
             self.retry_budget.record_request(now);
             self.start_attempt(now, serial, &candidates, mask, AttemptKind::First);
-            if hold.is_none() && self.requests[serial].attempt_count == 1 {
+            let request = &self.requests[serial];
+            if hold.is_none()
+                && request.attempt_count == 1
+                && request.get_cost() <= LARGE_PACKAGE_COST
+            {
                 self.start_optional_attempts(now, serial, &candidates, mask);
             }
         } else if is_backoff_over
@@ -131,6 +139,24 @@ impl Coordinator {
         Ok(())
     }
 
+    /// For a large request, returns the cost that is in transfer and the cost that an attempt adds.
+    fn compute_transfer_costs(&self, now: Duration, serial: u64) -> Option<(Cost, Cost)> {
+        let request = &self.requests[serial];
+        let copy_count = self.groups[request.group_index].get_threshold() as Cost;
+        // Packet loss on a full uplink causes shorter silences.
+        let is_reachable = |index| {
+            !self
+                .signers
+                .has_stalled(now.saturating_sub(MAX_MEASURED_TIMEOUT), index)
+        };
+        (request.get_cost() > LARGE_PACKAGE_COST).then(|| {
+            (
+                self.attempts.compute_transfer_cost(is_reachable),
+                request.get_cost() * copy_count,
+            )
+        })
+    }
+
     /// Starts a probe and covering sets beside a request's first set.
     fn start_optional_attempts(
         &mut self,
@@ -145,7 +171,6 @@ impl Coordinator {
         );
         let request = &self.requests[serial];
         if request.dispatch.priority == Priority::Backfill
-            || request.get_cost() > LARGE_PACKAGE_COST
             || self.requests.has_backlog(request.group_index)
         {
             return;
@@ -242,18 +267,13 @@ impl Coordinator {
                 .requests
                 .has_backlog(self.requests[serial].group_index)
                 .into();
+        // All copies share the uplink with the earlier large packages, and with as many later ones.
+        let (preceding_cost, own_cost) =
+            self.compute_transfer_costs(now, serial).unwrap_or_default();
+        let transfer_allowance = 2 * estimate_service_time(preceding_cost + own_cost);
         let request = &mut self.requests[serial];
         let (group, cost) = (&self.groups[request.group_index], request.get_cost());
         assert_eq!(mask & group.excluded_mask, 0);
-        // All copies share the uplink with the earlier large packages, and with as many later ones.
-        let transfer_allowance = match cost > LARGE_PACKAGE_COST {
-            true => {
-                2 * estimate_service_time(
-                    self.attempts.compute_transfer_cost() + cost * Cost::from(mask.count_ones()),
-                )
-            }
-            false => Duration::ZERO,
-        };
         let mut slots = Vec::from_iter(candidates.iter_masked(mask).map(|candidate| {
             let signer_index = group.get_signer_index(candidate.member);
             let link = self.signers[signer_index].get_link_mut();

@@ -78,20 +78,53 @@ fn release_through_four_coordinators_is_balanced_over_near_and_distant_members()
     assert!(duration < ms(2000), "{duration:?}");
 }
 
-#[test]
-fn large_payloads_share_the_uplink_without_retries_and_delay_no_small_one() {
-    let mut network = start_model(8, 150);
-    network.sign_request();
+fn submit_large_requests(network: &mut Network, group_count: usize) {
     let statement = Statement::Raw {
         payload: vec![0; 8 << 20].into(),
     };
-    for group_index in 0..7 {
+    for group_index in 0..group_count {
         let index = network.create_request(group_index, Priority::Normal);
         network.requests[index].dispatch.statement = statement.clone();
         network.dispatch_request(0, index);
     }
+}
+
+#[test]
+fn overdue_large_packages_are_not_repeated_on_a_slow_uplink() {
+    let mut network = start_model(4, 150);
+    network.uplink_time_per_mib = ms(100);
+    network.sign_request();
+    submit_large_requests(&mut network, 4);
+    network.wait_until_signed();
+    // A retry for the last members may start once most shares have arrived.
+    let attempts = network.list_attempts();
+    assert!(attempts.len() <= network.requests.len() + 1, "{attempts:?}");
+}
+
+#[test]
+fn large_packages_for_silent_members_do_not_hold_the_uplink() {
+    let mut network = start_model(2, 1000);
+    network.sign_request();
+    for member in &network.get_group(0).clone().descriptor.members {
+        let signer_index = network
+            .manifest
+            .get_peer(&member.operator_key)
+            .unwrap()
+            .index;
+        network.signers[signer_index].behavior = Behavior::Silent;
+    }
+    submit_large_requests(&mut network, 2);
+    network.run_for(ms(12_000));
+    assert!(network.requests[2].latency.is_some());
+}
+
+#[test]
+fn large_payloads_share_the_uplink_without_retries_and_delay_no_small_one() {
+    let mut network = start_model(8, 150);
+    network.sign_request();
+    submit_large_requests(&mut network, 7);
     network.run_for(ms(100));
-    assert_eq!(network.list_attempts().len(), 3);
+    assert_eq!(network.list_attempts().len(), 2);
     let small_request = network.submit_requests(6, 1);
     network.wait_until_signed();
     assert!(network.get_max_latency(small_request) < ms(85));

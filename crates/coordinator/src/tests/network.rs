@@ -88,7 +88,8 @@ pub struct Network {
     pub share_check_delays: Vec<Duration>,
     /// The mean of an exponentially distributed delay before an idle signer runs.
     pub mean_wakeup_delay: Duration,
-    /// Large payloads share an uplink of 40 MiB/s.
+    /// Large payloads share one uplink.
+    pub uplink_time_per_mib: Duration,
     uplink_busy_until: Duration,
     cryptography: Cryptography,
     signer_indices: HashMap<PublicKey, usize>,
@@ -162,6 +163,7 @@ impl Network {
             package_send_times: Vec::new(),
             share_check_delays: Vec::new(),
             mean_wakeup_delay: Duration::ZERO,
+            uplink_time_per_mib: ms(25),
             uplink_busy_until: Duration::ZERO,
             cryptography,
             signer_indices: (deployment.signer_keys.iter().map(get_public_key).zip(0..)).collect(),
@@ -443,7 +445,7 @@ impl Network {
                         && let size_mib @ 1.. = request.statement.get_size_bytes() >> 20
                     {
                         sent_at = self.uplink_busy_until.max(self.now)
-                            + ms(25 * (size_mib * keys.len()) as u64);
+                            + self.uplink_time_per_mib * (size_mib * keys.len()) as u32;
                         self.uplink_busy_until = sent_at;
                     }
                     let message = Rc::new(message);

@@ -126,8 +126,8 @@ impl PendingRequest {
         SizeClass::from_size_bytes(self.get_size_bytes())
     }
 
-    pub(super) fn has_active_dispatch(&self) -> bool {
-        (self.dispatches.iter()).any(|record| record.state == DispatchState::Active)
+    pub(super) fn holds_credit(&self) -> bool {
+        (self.dispatches.iter()).any(|record| record.state.holds_credit())
     }
 
     /// A retry or a large request says more about its group than about a coordinator.

@@ -28,8 +28,7 @@ pub(super) fn select_coordinator(
     let is_retry = !pending.dispatches.is_empty();
     let (size_bytes, priority) = (pending.get_size_bytes(), pending.request.header.priority);
     // A full uplink makes results and heartbeats late, so copies would fill the other uplinks too.
-    let is_large_copy =
-        pending.get_size_class() == SizeClass::Large && pending.has_active_dispatch();
+    let is_large_copy = pending.get_size_class() == SizeClass::Large && pending.holds_credit();
     let has_room = |index: &CoordinatorIndex| {
         let window = &coordinators[*index].window;
         window.has_room(group.get_share(*index).load, size_bytes, priority)
