@@ -33,8 +33,9 @@ Development builds of 0.2.0, on one busy machine.
 | 3 | 16 | 8 | 513, 109, 16 | 0 |
 | 5 | 24 | 10 | 355, 88, 24 | 0 |
 | 3, with the step back | 17 | 8 | 307, 74, 18 | 0 |
+| 5, with the step back | 25 | 10 | 729, 182, 23 | 0 |
 
-Leadership passed in all four directions between the releases. The history checker ran only in the last run, on 3,918 requests:
+Leadership passed in all four directions between the releases. The history checker ran only in the last two runs, on 3,918 and 5,011 requests:
 the first lacked `behaviors.json`, and the second used the new lab, which cannot read the old lab's records.
 
 The setup guide of 0.1.0 also passed, once and by hand, with 0.2.0 for the registry's nodes and commands and 0.1.0 for the members'
