@@ -92,5 +92,9 @@ The leadership moved three times in 3.2 s, each successor discovering the resets
 
 A signer of 0.1.0 has no message that it answers to a follower. It gets the first option, since a leader that lacks a running signer's link only delays that signer's first signature and its answers to cases.
 
-In seeds 4,000 to 11,999 just before b783fd2, every request finished, and one seed failed P6. The only holder of a second header had a half-open link to the leader for a minute, while a replaying
-coordinator pushed that header out of its last 64. That is the limit that `docs/protocol.md` states, and the checker was left to report it.
+Searches of 100,000 seeds (`simulator.md`) found two ways in which a needed handover never came.
+
+- The cause had to last without interruption, for up to 10 s. Over a link with 100 ms of jitter, 4 to 9% of the gaps between heartbeats exceeded 60 ms, so the follower kept dropping the coordinator from its
+  report. Time without the cause is now subtracted. A longer timeout at the follower was rejected: it would report a dead coordinator for as long, and cause needless handovers.
+- Two gateways each reached one coordinator and no signer. "No coordinator with signers" was due after 75 ms and named only the other of the two, so they exchanged the leadership about 1,780 times and skipped the third.
+  The successor now comes from the candidates of all stalls, and from followers whose further links are not confirmed yet, since pongs take longer than those 75 ms. That can cost one further handover.

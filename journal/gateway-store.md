@@ -35,7 +35,7 @@ cache that is updated from those events after the commit. The leader's state mac
 
 ## No separate command to dismiss a case
 
-A first version had one. A repeated `Ban` for the same coordinator stores nothing and dismisses the cases of its
+A first version had one. A `Ban` now dismisses all of its coordinator's cases (`ban-dismissal.md`). At command version 1, a repeated `Ban` for the same coordinator stores nothing and dismisses the cases of its
 proof's round, which is the same effect with the proof in the log.
 
 ## Stalls at each memtable flush

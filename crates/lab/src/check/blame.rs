@@ -172,8 +172,7 @@ impl BlameCheck<'_> {
         report.add_note("cheaters neither observed nor excluded", unobserved.count());
     }
 
-    /// A ban dismisses the open cases of that coordinator's equivocated rounds. Which rounds the
-    /// gateway knew as such is not recorded, so any round of a banned coordinator may be one.
+    /// A ban dismisses the open cases of all of that coordinator's rounds.
     fn is_dismissed(&self, accusation: &RecordedAccusation) -> bool {
         let mut coordinators = self.manifest.get_document().coordinators.iter();
         coordinators.any(|entry| {
