@@ -111,6 +111,10 @@ def read_lines(path: Path) -> Iterator[Any]:
         yield from map(json.loads, file)
 
 
+def encode_message(payload: bytes) -> bytes:
+    return b"DSSEv1 28 application/vnd.in-toto+json %d %s" % (len(payload), payload)
+
+
 def compute_fingerprint(group: str, message_hash: str) -> bytes:
     return hashlib.sha256(f"{group} {message_hash}".encode()).digest()[:FINGERPRINT_BYTES]
 
@@ -189,7 +193,7 @@ def audit_requests(url: str, token: str, requests: list[tuple[Request, bytes]]) 
         payload = base64.b64decode(stored["envelope"]["payload"])
         is_same = len(payload) == payload_bytes and json.loads(payload)["subject"][0]["name"] == key
         findings.check("stored payload has the key and size that were sent", is_same, key)
-        message = b"DSSEv1 28 application/vnd.in-toto+json %d %s" % (len(payload), payload)
+        message = encode_message(payload)
         try:
             VerifyKey(public_key).verify(message, base64.b64decode(stored["signature"]))
             is_valid = True
@@ -220,6 +224,14 @@ def audit_bundle(url: str, token: str, evidence_id: str) -> Findings:
     return findings
 
 
+def read_call_fingerprints(path: Path) -> Iterator[bytes]:
+    """Yield the messages that `record-calls.py` submitted with a token that may sign them."""
+    for call in read_lines(path) if path.exists() else ():
+        if call.get("is_authorized"):
+            message_hash = hashlib.sha256(encode_message(call["payload"].encode())).hexdigest()
+            yield compute_fingerprint(call["group"], message_hash)
+
+
 def audit_clients(directory: Path) -> Findings:
     findings, cluster = Findings(), json.loads((directory / "cluster.json").read_text())
     urls, token = cluster["gateway_urls"], cluster["token"]
@@ -229,6 +241,7 @@ def audit_clients(directory: Path) -> Findings:
     bans = list(gateway.list_items("/v1/equivocations"))
     findings.facts["exclusions"] = {f"{item['group']} {item['member']}" for item in exclusions}
     findings.facts["bans"] = {item["coordinator"] for item in bans}
+    findings.fingerprints["submitted"].update(read_call_fingerprints(directory / "calls.jsonl"))
     with multiprocessing.Pool(LOOKUP_PROCESS_COUNT) as pool:
         state_hashes = pool.starmap_async(hash_state, [(url, token) for url in urls], 1)
         evidence = [(urls[0], token, item["evidence_id"]) for item in exclusions + bans]

@@ -1,0 +1,248 @@
+#!/usr/bin/env python3
+"""Decide the promises to clients from the files of `record-calls.py`. It needs PyNaCl.
+
+It also lists each gap in signing and each long wait, to be compared with the fault schedule.
+The exit status is 1 if a promise is broken, or if `--self-test` has a mutation that passes.
+"""
+
+import argparse
+import base64
+import collections
+import itertools
+import json
+import math
+import sys
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+from nacl.exceptions import BadSignatureError
+from nacl.signing import VerifyKey
+
+MAX_GAP_S = 1
+MAX_LISTED_VIOLATION_COUNT = 3
+# No response, or a response that leaves the outcome unknown.
+UNKNOWN_STATUSES = (0, 503)
+SUBMISSIONS = ("submit", "broadcast", "exceed_scope")
+Call = dict[str, Any]
+
+
+def get_outcome(reply: Call) -> str | None:
+    """Return the signature or the refusal's code, or None unless the request is finished."""
+    field = {"signed": "signature", "refused": "code"}.get(reply.get("state", ""))
+    return str(reply[field]) if field else None
+
+
+def verify_signature(public_key: str, payload: str, signature: str) -> bool:
+    message = f"DSSEv1 28 application/vnd.in-toto+json {len(payload)} {payload}".encode()
+    try:
+        VerifyKey(bytes.fromhex(public_key)).verify(message, base64.b64decode(signature))
+    except BadSignatureError:
+        return False
+    return True
+
+
+def find_first_end(calls: list[Call], condition: Callable[[Call], object]) -> float:
+    return min((float(call["end"]) for call in calls if condition(call["reply"])), default=math.inf)
+
+
+class Checker:
+    """`cutoff` is the Unix time until which the snapshot must hold everything acknowledged."""
+
+    def __init__(self, directory: Path, cutoff: float) -> None:
+        groups = json.loads((directory / "cluster.json").read_text())["groups"]
+        self.public_keys = {group["id"]: group["public_key"] for group in groups}
+        self.snapshot = json.loads((directory / "snapshot.json").read_text())
+        with (directory / "calls.jsonl").open() as file:
+            self.calls: list[Call] = sorted(map(json.loads, file), key=lambda call: call["start"])
+        self.calls_by_key: dict[str, list[Call]] = collections.defaultdict(list)
+        for call in self.calls:
+            if "key" in call:
+                self.calls_by_key[call["key"]].append(call)
+        self.cutoff = cutoff
+        self.check_counts: collections.Counter[str] = collections.Counter()
+        self.violations: dict[str, list[object]] = collections.defaultdict(list)
+
+    def check_rule(self, rule: str, is_satisfied: bool, subject: object) -> None:
+        self.check_counts[rule] += 1
+        if not is_satisfied:
+            self.violations[rule].append(subject)
+
+    def check_replies(self, calls: list[Call]) -> None:
+        """Check the calls of one key against each other, in real-time order."""
+        key, replies = calls[0]["key"], [call["reply"] for call in calls]
+        acknowledged_at = find_first_end(calls, lambda reply: "id" in reply)
+        finished_at = find_first_end(calls, get_outcome)
+        ids = {reply["id"] for reply in replies if "id" in reply}
+        self.check_rule("one id per key", len(ids) <= 1, key)
+        outcomes = set(map(get_outcome, replies)) - {None}
+        self.check_rule("one outcome per key", len(outcomes) <= 1, key)
+        for reply in {get_outcome(reply): reply for reply in replies}.values():
+            self.check_outcome(calls, reply)
+        if calls[0]["operation"] == "broadcast":
+            self.check_rule("retried request finishes", finished_at < math.inf, key)
+        for call in calls:
+            if call["status"] in UNKNOWN_STATUSES or call["start"] < acknowledged_at:
+                continue
+            if call["operation"] == "reuse_key":
+                self.check_rule("reused key gets 422", call["status"] == 422, call)
+                continue
+            self.check_rule("acknowledged request is found", "id" in call["reply"], call)
+            if call["start"] > finished_at or call["operation"] == "cancel":
+                self.check_rule("outcome is final", get_outcome(call["reply"]) is not None, call)
+
+    def check_outcome(self, calls: list[Call], reply: Call) -> None:
+        first = calls[0]
+        if reply.get("state") == "signed":
+            public_key = self.public_keys[first["group"]]
+            is_valid = verify_signature(public_key, first["payload"], reply["signature"])
+            self.check_rule("signature verifies", is_valid, reply)
+        elif reply.get("state") == "refused":
+            exclusions = next(iter(self.snapshot.values()))["exclusions"]
+            exclusion_count = sum(item["group"] == first["group"] for item in exclusions)
+            age_s = (reply["finished_at_unix_ms"] - reply["accepted_at_unix_ms"]) / 1000
+            causes = {
+                "cancelled": any(call["operation"] == "cancel" for call in calls),
+                "deadline_exceeded": age_s >= first.get("deadline_seconds", math.inf),
+                "group_below_threshold": exclusion_count >= 6,
+            }
+            self.check_rule("refusal has its cause", causes.get(reply["code"], False), reply)
+
+    def check_stored_request(self, calls: list[Call], stored: Call | None) -> None:
+        key = calls[0]["key"]
+        statuses = [call["status"] for call in calls if call["operation"] in SUBMISSIONS]
+        if all(status in (401, 403, 429) for status in statuses) or not calls[0]["is_authorized"]:
+            self.check_rule("rejected request is not stored", stored is None, key)
+        for call in calls:
+            reply = call["reply"]
+            if "id" in reply and call["end"] < self.cutoff:
+                is_stored = stored is not None and stored["id"] == reply["id"]
+                self.check_rule("acknowledged request is stored", is_stored, call)
+                is_same = get_outcome(reply) in (None, get_outcome(stored or {}))
+                self.check_rule("returned outcome is stored", is_same, call)
+        if stored:
+            self.check_outcome(calls, stored)
+
+    def check_tokens(self, stored_ids: set[str]) -> None:
+        revocations = {call["revoked_id"]: call for call in self.calls if "revoked_id" in call}
+        for token_id, call in revocations.items():
+            if call["status"] == 204:
+                self.check_rule("revoked token is not stored", token_id not in stored_ids, call)
+        for call in self.calls:
+            status, revocation = call["status"], revocations.get(call["token_id"])
+            if status in UNKNOWN_STATUSES:
+                continue
+            self.check_rule("no internal error", status < 500, call)
+            if revocation is None or call["end"] < revocation["start"]:
+                self.check_rule("valid token is accepted", status != 401, call)
+            elif revocation["status"] == 204 and call["start"] > revocation["end"]:
+                self.check_rule("revoked token gets 401", status == 401, call)
+            if call["operation"] == "exceed_scope":
+                self.check_rule("group out of scope gets 403", status == 403, call)
+
+    def check_promises(self) -> None:
+        self.check_counts.clear()
+        self.violations.clear()
+        state = next(iter(self.snapshot.values()))
+        for url, other_state in self.snapshot.items():
+            self.check_rule("gateways hold the same state", other_state == state, url)
+        stored = {request["idempotency_key"]: request for request in state["requests"]}
+        for request in state["requests"]:
+            is_unique = stored[request["idempotency_key"]] is request
+            self.check_rule("key is stored once", is_unique, request)
+            self.check_rule("stored request is finished", request["state"] != "pending", request)
+        for key, calls in self.calls_by_key.items():
+            self.check_replies(calls)
+            self.check_stored_request(calls, stored.get(key))
+        self.check_tokens({token["id"] for token in state["tokens"]})
+
+
+def run_self_test(checker: Checker) -> bool:
+    """Falsify one item of the real record at a time, and return whether every rule then fails."""
+
+    def find_call(operation: str, status: int) -> Call:
+        calls = reversed(checker.calls)
+        return next(c for c in calls if (c["operation"], c["status"]) == (operation, status))
+
+    state = next(iter(checker.snapshot.values()))
+    stored = {request["idempotency_key"]: request for request in state["requests"]}
+    signed, cancelled = find_call("broadcast", 200), find_call("cancel", 409)
+    rejected, stored_request = find_call("submit", 401), stored[signed["key"]]
+    mutations: list[tuple[list[Call], Call]] = [
+        ([signed["reply"]], {"signature": find_call("get", 200)["reply"]["signature"]}),
+        ([signed["reply"]], {"id": cancelled["reply"]["id"]}),
+        (checker.calls_by_key[signed["key"]], {"status": 503, "reply": {}}),
+        ([cancelled["reply"]], {"state": "pending"}),
+        ([cancelled["reply"]], {"code": "deadline_exceeded"}),
+        ([find_call("get", 200)], {"status": 404, "reply": {}}),
+        ([find_call("reuse_key", 422)], {"status": 500}),
+        ([find_call("exceed_scope", 403)], {"status": 401}),
+        ([rejected], {"status": 202}),
+        ([stored_request], {"idempotency_key": rejected["key"]}),
+        ([stored_request], {"idempotency_key": cancelled["key"]}),
+        ([stored_request], {"state": "pending"}),
+        ([state["tokens"][0]], {"id": rejected["token_id"]}),
+    ]
+    unbroken_rules, detected_count = set(checker.check_counts), 0
+    for items, change in mutations:
+        originals = [item.copy() for item in items]
+        for item in items:
+            item.update(change)
+        checker.check_promises()
+        detected_count += bool(checker.violations)
+        unbroken_rules -= set(checker.violations)
+        for item, original in zip(items, originals, strict=True):
+            item.update(original)
+    print(f"self-test: {detected_count} of {len(mutations)} mutations detected")
+    print(f"self-test: rules that no mutation broke: {sorted(unbroken_rules)}")
+    return detected_count == len(mutations) and not unbroken_rules
+
+
+def print_progress(checker: Checker) -> None:
+    origin = checker.calls[0]["start"]
+    spans = [
+        (calls[0]["start"] - origin, find_first_end(calls, get_outcome) - origin)
+        for calls in checker.calls_by_key.values()
+        if calls[0]["operation"] == "broadcast"
+    ]
+    for previous, end in itertools.pairwise(sorted([0, *(end for _, end in spans)])):
+        if end - previous > MAX_GAP_S:
+            print(f"gap: no signature for {end - previous:.1f} s from {previous:.1f} s")
+    intervals: list[list[tuple[float, float]]] = []
+    for start, end in spans:
+        if end - start > MAX_GAP_S:
+            if not intervals or start > max(other_end for _, other_end in intervals[-1]):
+                intervals.append([])
+            intervals[-1].append((start, end))
+    for interval in intervals:
+        print(
+            f"wait: {len(interval)} requests sent from {interval[0][0]:.1f} to "
+            f"{interval[-1][0]:.1f} s took up to {max(b - a for a, b in interval):.1f} s, "
+            f"until {max(end for _, end in interval):.1f} s"
+        )
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("directory", type=Path)
+    parser.add_argument("--self-test", action="store_true", help="show that each rule can fail")
+    parser.add_argument(
+        "--backup-unix-s", type=float, default=math.inf, help="when the restored backup started"
+    )
+    options = parser.parse_args()
+    checker = Checker(options.directory, options.backup_unix_s)
+    checker.check_promises()
+    counts = collections.Counter(
+        f"status {call['status']} {call['reply'].get('code', '')}" for call in checker.calls
+    )
+    for name, count in sorted(counts.items()) + sorted(checker.check_counts.items()):
+        print(f"{count:>10}  {name}")
+    print_progress(checker)
+    for rule, subjects in checker.violations.items():
+        print(f"BROKEN {len(subjects)} times: {rule}: {subjects[:MAX_LISTED_VIOLATION_COUNT]}")
+    print(f"{len(checker.calls)} calls, {sum(map(len, checker.violations.values()))} violations")
+    return int(bool(checker.violations) or (options.self_test and not run_self_test(checker)))
+
+
+if __name__ == "__main__":
+    sys.exit(main())
