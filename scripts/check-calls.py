@@ -20,11 +20,14 @@ from nacl.exceptions import BadSignatureError
 from nacl.signing import VerifyKey
 
 MAX_GAP_S = 1
+MAX_TIMED_BYTES = 64 * 1024
 MAX_LISTED_VIOLATION_COUNT = 3
 # No response, or a response that leaves the outcome unknown.
 UNKNOWN_STATUSES = (0, 503)
 SUBMISSIONS = ("submit", "broadcast", "exceed_scope")
 Call = dict[str, Any]
+# The Unix times of a request's first call and of its outcome.
+Span = tuple[float, float]
 
 
 def get_outcome(reply: Call) -> str | None:
@@ -198,17 +201,36 @@ def run_self_test(checker: Checker) -> bool:
     return detected_count == len(mutations) and not unbroken_rules
 
 
-def print_progress(checker: Checker) -> None:
-    origin = checker.calls[0]["start"]
-    spans = [
-        (calls[0]["start"] - origin, find_first_end(calls, get_outcome) - origin)
+def list_broadcast_spans(checker: Checker) -> list[Span]:
+    return [
+        (calls[0]["start"], find_first_end(calls, get_outcome))
         for calls in checker.calls_by_key.values()
         if calls[0]["operation"] == "broadcast"
     ]
+
+
+def read_load_spans(path: Path, stuck_group: str | None) -> list[Span]:
+    """Return the spans of the load generator's finished requests, except for large payloads."""
+    starts: dict[str, float] = {}
+    spans: dict[str, Span] = {}
+    with path.open() as file:
+        for event in map(json.loads, file):
+            key, unix_s = event.get("key"), event["unix_ms"] / 1000
+            if event["event"] == "sent":
+                if event["group"] != stuck_group and event["payload_bytes"] <= MAX_TIMED_BYTES:
+                    starts.setdefault(key, unix_s)
+            elif key in starts and get_outcome(event.get("reply", {})):
+                spans.setdefault(key, (starts[key], unix_s))
+    return sorted(spans.values())
+
+
+def print_progress(title: str, spans: list[Span], origin: float) -> None:
+    spans = [(start - origin, end - origin) for start, end in spans if start >= origin]
+    print(f"{title}: {len(spans)} requests")
     for previous, end in itertools.pairwise(sorted([0, *(end for _, end in spans)])):
         if end - previous > MAX_GAP_S:
             print(f"gap: no signature for {end - previous:.1f} s from {previous:.1f} s")
-    intervals: list[list[tuple[float, float]]] = []
+    intervals: list[list[Span]] = []
     for start, end in spans:
         if end - start > MAX_GAP_S:
             if not intervals or start > max(other_end for _, other_end in intervals[-1]):
@@ -229,6 +251,7 @@ def main() -> int:
     parser.add_argument(
         "--backup-unix-s", type=float, default=math.inf, help="when the restored backup started"
     )
+    parser.add_argument("--stuck-group", help="a group whose waits are not listed")
     options = parser.parse_args()
     checker = Checker(options.directory, options.backup_unix_s)
     checker.check_promises()
@@ -237,7 +260,10 @@ def main() -> int:
     )
     for name, count in sorted(counts.items()) + sorted(checker.check_counts.items()):
         print(f"{count:>10}  {name}")
-    print_progress(checker)
+    origin = checker.calls[0]["start"]
+    print_progress("sent to all gateways", list_broadcast_spans(checker), origin)
+    load_spans = read_load_spans(options.directory / "history.jsonl", options.stuck_group)
+    print_progress("sent by the load generator", load_spans, origin)
     for rule, subjects in checker.violations.items():
         print(f"BROKEN {len(subjects)} times: {rule}: {subjects[:MAX_LISTED_VIOLATION_COUNT]}")
     print(f"{len(checker.calls)} calls, {sum(map(len, checker.violations.values()))} violations")
