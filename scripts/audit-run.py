@@ -18,6 +18,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
+from lab_payload import build_payload
 from nacl.exceptions import BadSignatureError
 from nacl.signing import VerifyKey
 
@@ -119,6 +120,10 @@ def compute_fingerprint(group: str, message_hash: str) -> bytes:
     return hashlib.sha256(f"{group} {message_hash}".encode()).digest()[:FINGERPRINT_BYTES]
 
 
+def compute_payload_fingerprint(group: str, payload: bytes) -> bytes:
+    return compute_fingerprint(group, hashlib.sha256(encode_message(payload)).hexdigest())
+
+
 def audit_nodes(directory: Path) -> Findings:
     findings, records = Findings(), directory / "records"
     behaviors = json.loads((directory / "behaviors.json").read_text())
@@ -188,6 +193,9 @@ def audit_requests(url: str, token: str, requests: list[tuple[Request, bytes]]) 
         findings.check("stored result is the returned one", is_same, key)
         if state == "refused":
             findings.facts["refusals"].add(f"{group} {stored['code']}")
+            # Members may have signed it before the refusal, which has no copy of the payload.
+            payload = build_payload(key, payload_bytes).encode()
+            findings.fingerprints["submitted"].add(compute_payload_fingerprint(group, payload))
         if state != "signed":
             continue
         payload = base64.b64decode(stored["envelope"]["payload"])
@@ -200,8 +208,7 @@ def audit_requests(url: str, token: str, requests: list[tuple[Request, bytes]]) 
         except BadSignatureError:
             is_valid = False
         findings.check("signature verifies with libsodium", is_valid, key)
-        message_hash = hashlib.sha256(message).hexdigest()
-        findings.fingerprints["submitted"].add(compute_fingerprint(group, message_hash))
+        findings.fingerprints["submitted"].add(compute_payload_fingerprint(group, payload))
     return findings
 
 
@@ -228,8 +235,7 @@ def read_call_fingerprints(path: Path) -> Iterator[bytes]:
     """Yield the messages that `record-calls.py` submitted with a token that may sign them."""
     for call in read_lines(path) if path.exists() else ():
         if call.get("is_authorized"):
-            message_hash = hashlib.sha256(encode_message(call["payload"].encode())).hexdigest()
-            yield compute_fingerprint(call["group"], message_hash)
+            yield compute_payload_fingerprint(call["group"], call["payload"].encode())
 
 
 def audit_clients(directory: Path) -> Findings:
@@ -281,7 +287,7 @@ def decide_promises(paths: list[Path]) -> int:
     )
     for fingerprint in fingerprints["signed"]:
         is_submitted = fingerprint in fingerprints["submitted"]
-        findings.check("signed message is of a signed request", is_submitted, fingerprint.hex())
+        findings.check("signed message was submitted", is_submitted, fingerprint.hex())
     unpunished = sorted(facts["cheaters"] - facts["exclusions"])
     findings.counts["cheaters not excluded"] = len(unpunished)
     findings.counts.update({name: len(items) for name, items in facts.items()})

@@ -231,10 +231,12 @@ def print_progress(title: str, spans: list[Span], origin: float) -> None:
         if end - previous > MAX_GAP_S:
             print(f"gap: no signature for {end - previous:.1f} s from {previous:.1f} s")
     intervals: list[list[Span]] = []
+    latest_end = -math.inf
     for start, end in spans:
         if end - start > MAX_GAP_S:
-            if not intervals or start > max(other_end for _, other_end in intervals[-1]):
+            if start > latest_end:
                 intervals.append([])
+            latest_end = max(latest_end, end)
             intervals[-1].append((start, end))
     for interval in intervals:
         print(

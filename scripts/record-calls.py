@@ -7,11 +7,9 @@ gateway's state once the cluster is at rest. `check-calls.py` decides the promis
 
 import argparse
 import base64
-import hashlib
 import http.client
 import json
 import random
-import struct
 import threading
 import time
 import uuid
@@ -19,6 +17,8 @@ from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
+
+from lab_payload import build_payload
 
 KEY_PREFIX = "call-"
 PAYLOAD_TYPE = "application/vnd.in-toto+json"
@@ -28,35 +28,7 @@ RETRY_TIMEOUT_S = 90
 RETRY_INTERVAL_S = 0.5
 TICK_INTERVAL_S = 0.1
 MAX_THREAD_COUNT = 2000
-WORD_MASK = 0xFFFFFFFF
 Call = dict[str, Any]
-
-
-def generate_chacha12_block(seed: bytes, counter: int) -> list[int]:
-    initial = [*struct.unpack("<12I", b"expand 32-byte k" + seed), counter, 0, 0, 0]
-    state = initial.copy()
-    for round_index in range(12):
-        for column in range(4):
-            a, b, c, d = (4 * row + (column + row * (round_index % 2)) % 4 for row in range(4))
-            for x, y, z, shift in ((a, b, d, 16), (c, d, b, 12), (a, b, d, 8), (c, d, b, 7)):
-                state[x] = (state[x] + state[y]) & WORD_MASK
-                word = state[z] ^ state[x]
-                state[z] = (word << shift | word >> (32 - shift)) & WORD_MASK
-    return [(word + first) & WORD_MASK for word, first in zip(state, initial, strict=True)]
-
-
-def build_payload(key: str) -> str:
-    """Return the lab's shortest payload for `key`: its checker counts any other as a forgery."""
-    seed = hashlib.sha256(key.encode()).digest()
-    words = generate_chacha12_block(seed, 0) + generate_chacha12_block(seed, 1)
-    digest = bytes(word & 0xFF for word in words[:20]).hex()
-    statement = {
-        "_type": "https://in-toto.io/Statement/v1",
-        "subject": [{"name": key, "digest": {"sha1": digest}}],
-        "predicateType": "urn:lab:v1",
-        "predicate": {"x": ""},
-    }
-    return json.dumps(statement, separators=(",", ":"))
 
 
 def send_call(url: str, token: str, method: str, path: str, body: Any, key: str | None) -> Call:
@@ -221,13 +193,14 @@ def list_items(url: str, token: str, path: str) -> list[Any]:
 
 def save_snapshot(directory: Path, token: str | None) -> None:
     cluster = json.loads((directory / "cluster.json").read_text())
-    snapshot = {
-        url: {
-            name: list_items(url, token or cluster["token"], f"/v1/{name}")
-            for name in ("requests", "exclusions", "equivocations", "tokens")
-        }
-        for url in cluster["gateway_urls"]
-    }
+
+    def read_state(url: str) -> dict[str, list[Any]]:
+        names = ("requests", "exclusions", "equivocations", "tokens")
+        return {name: list_items(url, token or cluster["token"], f"/v1/{name}") for name in names}
+
+    urls = cluster["gateway_urls"]
+    with ThreadPoolExecutor() as pool:
+        snapshot = dict(zip(urls, pool.map(read_state, urls), strict=True))
     (directory / "snapshot.json").write_text(json.dumps(snapshot))
 
 
