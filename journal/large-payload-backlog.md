@@ -32,15 +32,18 @@ One 8-core machine: 3 gateways, 4 coordinators, 150 signers, 200 groups, 80 ms t
 each coordinator's traffic to its signers to 250 Mbit/s, with a 3 MB queue. The lab's `slow_links` limits each connection apart, so it cannot model this.
 The load is 30 s of 200 small requests/s, with 18 of 8 MiB and 34 of 0.06 to 2 MB: about half of the uplinks' capacity. All gateways are killed
 at 8 s for 3 s. A request is missing after 60 s. The first and the last row have four runs each, three of them alternating; the others have one.
+A build shared the machine for 20 s of the run whose p50 is 14.0 s.
 
 | version | small p50, s | small p99, s | small missing | 8 MiB signed | slowest 8 MiB, s | repeated dispatches |
 | --- | --- | --- | --- | --- | --- | --- |
 | before | 14.0 to 18.1 | over 60 | 28 to 32% | 0 or 1 | over 60 | 8,819 to 9,995 |
-| the bound, released by timeouts, and change 1 | 1.8 | 33 | 0 | 3 | over 60 | 3,691 |
+| the bound, released by timeouts | 1.2 | 6.9 | 0 | 18 | 57 | not recorded |
+| the bound and change 1 | 1.8 | 33 | 0 | 3 | over 60 | 3,691 |
 | the bound and change 2 | 0.50 | 6.2 | 0 | 18 | 31 | 800 |
 | the bound and both | 0.23 to 0.25 | 4.2 to 5.0 | 0 | 18 | 18 to 29 | 377 to 680 |
 
-The p99 includes the outage. Our first guess was that the gateway's copies were the main cause, and the second row refutes it. A bound that
+The p99 includes the outage. Our first guess was that the gateway's copies were the main cause, and the third row refutes it: without change 2,
+change 1 made this run worse, probably because the blocked groups had been shedding load. A bound that
 timeouts release holds only while the uplink is as fast as the timeouts assume.
 
 ## What remains
