@@ -36,7 +36,7 @@ of the protocol.
 | A coordinator reported one round twice, with further cheaters the second time. The acknowledgement of the first report discarded the second, and a leader change then lost the proof. | P4 | `resends_the_envelopes_that_an_acknowledgement_does_not_list` |
 | A new leader got only the last 10 s of headers. If the holder of the other header had been paused for longer, the equivocation was never found. | P6 | `resends_old_headers_to_a_new_leader` |
 
-## 100,000 seeds
+## 100,000 seeds on 696bbac
 
 `frostproof-lab simulate --count 100000`, on the code of 696bbac with `doubt_threshold_ms` still 2000: **no seed failed**. It took
 59 minutes of CPU time on Zen 5, 35 ms per seed.
@@ -57,3 +57,30 @@ The limits of this result:
 - In 659 requests, a coordinator that had not yet heard of the case started a third further attempt. The checker notes this and
   accepts it, because P4 bounds only informed coordinators.
 - A seed has at most 80 requests, so overload is not searched.
+
+## The searches for 0.2.0
+
+A quarter of the seeds now have a lasting partition. A search of 50,000 seeds takes 5 to 6 minutes on 8 cores.
+
+| code | seeds | failed |
+| --- | --- | --- |
+| 126228a | 0 to 99,999 | 6 |
+| 3c7319e, before its rebase | 0 to 99,999 | 4 |
+| 05e7b90, before its rebase | 0 to 99,999 | 0 |
+| 4c780d1 | 0 to 99,999, with the same traces as the row above | **0** |
+| 4c780d1 | 100,000 to 249,999, which guided no fix | **0** |
+| 126228a | `--isolation`, 0 to 399 | 0 |
+| 4c780d1 | `--isolation`, 0 to 999 | **1** |
+
+| seeds on 126228a; on 3c7319e | promise | cause | fix | entry |
+| --- | --- | --- | --- | --- |
+| 8546, 28573; none | P6 | A header left the signer's windows before the signer reached the leader. | 511a0fa | `header-resend.md` |
+| 76193; 85774 | P6 | A cheater was excluded for an equivocated round, after the coordinator's ban for another round. | 05e7b90 | `ban-dismissal.md` |
+| 35167, 91787; 9500, 67130, 71060 | P2 | Late heartbeats kept restarting the confirmation of a handover. For 71060 this is inferred from its jitter and partition. | the parent of 05e7b90 | `gateway-failover.md` |
+| 90981; none | P2 | Two gateways exchanged the leadership, and skipped the one that reached the signers. | the same | `gateway-failover.md` |
+
+No seed failed P3. Each cause has a directed test that failed before its fix.
+
+**Isolation seed 489 still fails,** as it does on 126228a. Beside a burst of 3,000 requests in a 3-of-5 group with two cheaters, the other groups' p99 rises from 86 to 133 ms, and the limit is 129. The burst leaves
+them three commitments of a link, and the signer defers the replacements of those with the burst's own. Five requests then waited up to 118 ms at one coordinator. With `experiments/per-group-deferral`, all 1,000
+isolation seeds and ordinary seeds 0 to 24,999 pass. That patch came too late for the independent check, and is not applied.
