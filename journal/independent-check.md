@@ -353,3 +353,115 @@ the gateways were also rejecting requests.
 
 The capacity was not measured on these machines, so the rate of 15,200/s is only nominally three times the capacity, and these runs do not decide T10. Run A was
 not repeated. The earlier lists of what a record does not decide still apply.
+
+## The check of 0.2
+
+A model that had written none of the system checked a release build of 276e37e. No safety promise was broken in any run. The check
+found four faults of progress or procedure: two are fixed, one is reduced, and one is open.
+
+### Method
+
+14 virtual machines: 5 gateways and the clients on 4 CPUs each, 4 coordinators on three machines of 2 CPUs, and 150 signers on five of 2 CPUs,
+40 ms away. The load generator sent 200 requests/s to 200 groups, and a release of 200 every 30 s. Beside it, `scripts/record-calls.py` made
+about 180 calls/s with no code of the shipped clients. It sends each of 10 keys a second to all five gateways, which times the service apart from any failover rule.
+
+Three checkers judged each run: the history checker, `scripts/audit-run.py`, and the new `scripts/check-calls.py`. With `--self-test`, the last
+falsifies the real record in 13 ways. Each was detected, and each of its 19 rules failed at least once.
+
+| promise | decided by |
+| --- | --- |
+| P1, P2, P7 | all three; `check-calls.py` compares each key's calls in real-time order, and with the listings of all five gateways |
+| P3 to P6, P8 | the history checker and the audit. A request with a revoked or out-of-scope token counts as never submitted. |
+| P10 | the history checker alone, on the audit logs that survived the power losses |
+| P9 | the waits of other groups beside a stuck group and beside large payloads |
+| D1, D2, and D3's retention | their effects: nothing acknowledged is missing, and no reply goes back in time |
+| `api.md`: 422 for a reused key, final cancellations, a cause for each refusal, token scope, 401 after a revocation's 204 | `check-calls.py` |
+| `gateways.md`: a backup holds all that was acknowledged before it | `check-calls.py --backup-unix-s` on the restored cluster |
+| `gateways.md`, `setup.md`: editions, membership changes, declaring a gateway lost | following each procedure under load |
+
+The audit used to accept a signer's message only if its request ended as signed, which is wrong once requests are cancelled or refused. It now
+rebuilds those payloads from their keys (`scripts/lab_payload.py`), and still matches every message by its hash.
+
+### Results
+
+Run A had eight kinds of malicious or slow signer, and a coordinator that forged, dropped and then equivocated. Run B had cheaters, six of them
+in one group, and an equivocator.
+
+| measure | run A, 330 s | run B, 370 s |
+| --- | --- | --- |
+| requests stored and finished, equal on five gateways | 77,201 | 98,933 |
+| calls of the recording client | 61,593 | 65,282 |
+| of these, 401 for a revoked token; 422 for a reused key | 5,242; 6,787 | 6,504; 8,293 |
+| envelopes; reused nonces | 1,761,325; 0 | 1,904,371; 0 |
+| honest envelopes; without an audit record | 1,614,153; 0 | 1,848,610; 0 |
+| pairs of a cheater and a group; excluded; honest members accused | 121; 121; 0 | 72; 72; 0 |
+| the equivocator was banned after | 7.0 s, during a partition of gateways from signers | 266 ms |
+| requests of 8 MiB; signed | none | 31; 31 |
+| violations | 0 | 0 |
+
+The tables list the schedule and every gap in signing of over 1 s. A gap is a span without any outcome, and a wait is that of a small
+request outside the stuck group. Each is the worse of the two clients' figures, and an empty cell is under 1 s.
+
+| run A, s | fault | lasts, s | gap, s | longest wait, s |
+| --- | --- | --- | --- | --- |
+| 6 | a gateway is cut off from everything | 6 | | |
+| 16, 23, 30, 46, 54 | power loss of three gateways in turn, two coordinators, and two gateways at once | 3 to 5 | | |
+| 37 | a signer machine loses power, with a fifth of the signers | 4 | | 5.5 |
+| 65, 77, 89 | all gateways, all signers, all coordinators lose power | 3 | 4.1, 4.2, 5.2 | 8.4, 7.5, 7.4 |
+| 101, 111 | one-way partitions of two gateways from three | 6 | | |
+| 121, 132 | partial partitions; in the second, four gateways reach only the fifth | 6, 8 | | |
+| 148 | gateways are cut off from all signers | 8 | | |
+| 162 | the leader and three followers are cut off from all coordinators | 6 | 1.2 | 1.7 |
+| 173 | what coordinators send to gateways is lost | 5 | 5.6 | 8.1 |
+| 185 | two gateways and two coordinators are cut off from the signers | 6 | | |
+| 196 | a gateway is dead, while three others lose power in turn and return with an old, an empty and an intact disk | 36 | | |
+| 242 | all gateways lose power; one returns with an old disk, one with an empty disk, and two late | 6 | 7.6 | 11.4 |
+| 264 | all nodes lose power | 5 | 7.1 | 9.3 |
+| 281 | each gateway is cut off from the others | 5 | 5.6 | 9.0 |
+| 294 | what two signer machines send is lost | 6 | | 8.3 |
+| 309 | two gateways and two coordinators are cut off together | 8 | | |
+
+| run B, s | fault or change | lasts, s | gap, s | longest wait, s |
+| --- | --- | --- | --- | --- |
+| 3 | 22 requests of 8 MiB and 42 of up to 2 MB | 40 | | |
+| 30 | all gateways lose power meanwhile | 2.5 | 3.7 | 6.9 |
+| 55 | six members of a group are paused; it gets nine requests of 8 MiB and 13,010 small ones; the leader loses its disk | 45 | | 1.2, for one release |
+| 86, 144, 232 | the leader and three followers are cut off from all coordinators, to choose the next leader | 3 | 1.1, 1.2, 1.4 | 2.0, 1.5, 1.9 |
+| 134, 153, 174 | the leader has 100 ms of delay, 20 disk operations/s, 10% packet loss | 7 to 8 | | |
+| 185 | two coordinators have 300 ms of delay | 7 | | |
+| 195 | a signer machine has 50 disk operations/s | 8 | | 1.6 |
+| 210, 228 | a backup; an edition replaces the banned coordinator | | | |
+| 238 | an edition removes the leader | | 3.4 | 5.1 |
+| 255, 285 | editions add a gateway while another is dead, and re-key one | | | |
+| 308 | all gateways lose power | 2 | 2.5 | 4.7 |
+| 318 | a signer machine loses power | 2 | | 3.9 |
+| 328 | all gateways lose power; one is declared lost, and rejoins later with an empty disk and the first edition | 6.5 | 7.7 | 12.9 |
+
+All 1,024 replies with 429 went to the stuck group. After run B, all gateway disks were emptied and the backup of 61,991 requests was restored. Five gateways
+were ready after about 13 s. They held every request that the recording client had seen acknowledged before the backup, all 72 exclusions, and the
+ban, which was later than the backup. The old admin token got 401.
+
+### Faults found
+
+| fault | evidence | state |
+| --- | --- | --- |
+| Needless handovers | On 211cb98 a signer machine lost power, and the leadership moved three times in 3.2 s. Followers reported the dead members as reachable. | Fixed in 3d12c20. No handover followed that fault again. One still often follows a restart of all gateways. |
+| A re-keyed gateway cannot start | On 2f363c9 it was removed before it had the edition with its new key. After the next power loss, all gateways waited for it for 70 s, until the edition was installed by hand. The test had shared one manifest file. | Fixed in 3e7391a, and confirmed twice. |
+| Large payloads stall small requests after an outage (P9) | On 2f363c9, after run B's first power loss, small requests took up to 18 s at the median and 57 s at most. | [Reduced](large-payload-backlog.md). On 276e37e the longest wait was 6.9 s above, but 19.6 s in a rehearsal with SIGKILL. |
+| The handover backoff delays a needed handover | The removed leader asked to hand over at 238.7 s, and did so at 241.6 s, 8 s after the previous handover. Each handover within 64 s of the last doubles that time, even if it helped. By the code, the gap can reach 32 s. | Open. |
+
+A third run of the large-payload outage on 276e37e sampled the machines. All five signer machines had no idle CPU for 3 to 7 s, and in the first 2 s the
+two sampled coordinators started 1.5 retries per first attempt. So retries still add load to saturated signers. A burst of eleven requests of 8 MiB without an outage
+did no harm even on 2f363c9: the p99 of small requests was 207 ms.
+
+The first run B also had two mistakes of the check itself. Its signers had not approved the new gateways, so they declined those requests, as documented,
+and 100 of the recording client's requests exceeded its 90 s. All finished after the approval. And its first snapshot was taken before the cluster was at rest.
+`check-calls.py` failed on both.
+
+### Not covered
+
+- The full topology, overload, and the archive's build profile.
+- N1, and D3's bounds on memory and restart time.
+- Torn blocks, full disks, clock jumps, and stale disks on a majority.
+- Stolen gateway keys, adding a group, client-signed authorizations, signer policies, expiring and read-only tokens, retention, and formats other than DSSE.
+- Nodes of release 0.1.
