@@ -45,7 +45,7 @@ def create_problem(status):
 
 class ScriptedHandler(BaseHTTPRequestHandler):
     def do_GET(self):
-        self.send_response(self.server.readiness_status)
+        self.send_response(next(self.server.first_probe_statuses, self.server.readiness_status))
         self.end_headers()
 
     def do_POST(self):
@@ -68,6 +68,7 @@ def start_server():
             server.responses, server.calls = list(responses), []
             # A server that is not ready gets no hedge, so timing does not change the calls.
             server.readiness_status = 503
+            server.first_probe_statuses = iter([])
             threading.Thread(target=server.serve_forever, args=[0.01]).start()
             exit_stack.callback(server.shutdown)
             return server
@@ -107,8 +108,10 @@ def test_server_error_fails_over_with_the_same_idempotency_key(start_server, sta
         assert request_body["requests"][0]["idempotency_key"] == REQUEST.idempotency_key
 
 
-def test_call_is_hedged_past_a_silent_gateway(start_server):
+@pytest.mark.parametrize("first_probe_statuses", [[], [503]], ids=["ready", "election"])
+def test_call_is_hedged_past_a_silent_gateway(start_server, first_probe_statuses):
     server = start_server(create_signed_response())
+    server.first_probe_statuses = iter(first_probe_statuses)
     server.readiness_status = 200
     # Without a hedge, the silent gateway would hold the call until its deadline.
     with socket.create_server(("127.0.0.1", 0)) as listener:

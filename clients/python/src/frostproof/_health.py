@@ -50,9 +50,9 @@ class Health:
         with self._lock:
             gateway = self._gateways[index]
             round_trip = min(gateway.round_trips)
-            if math.isinf(round_trip):
-                return gateway.silent_since + self._get_slow_round_trip()
-            return gateway.silent_since + round_trip + _SILENCE_TIMEOUT_SECONDS
+            timeouts = [round_trip + _SILENCE_TIMEOUT_SECONDS, self._get_slow_round_trip()]
+            timeout_seconds = next(filter(math.isfinite, timeouts), _SILENCE_TIMEOUT_SECONDS)
+            return gateway.silent_since + timeout_seconds
 
     def _is_down(self, index: int) -> bool:
         is_silent = self.get_silence_deadline(index) <= time.monotonic()

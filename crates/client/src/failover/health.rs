@@ -69,7 +69,7 @@ impl Health {
         let gateway = &self.gateways[index];
         let timeout = match gateway.get_round_trip() {
             Some(round_trip) => round_trip + SILENCE_TIMEOUT,
-            None => self.get_slow_round_trip()?,
+            None => self.get_slow_round_trip().unwrap_or(SILENCE_TIMEOUT),
         };
         Some(gateway.silent_since? + timeout)
     }

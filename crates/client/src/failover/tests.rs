@@ -103,6 +103,16 @@ async fn new_client_leaves_a_gateway_that_never_answers() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn new_client_that_starts_during_an_election_leaves_the_lost_leader() {
+    let cluster = Cluster::new();
+    cluster.set_states(0..1, State::Silent);
+    cluster.set_states(1..5, State::Leaderless);
+    let elect = sleep(Duration::from_millis(10)).map(|()| cluster.set_states(1..5, State::Working));
+    let (added_wait_ms, ()) = tokio::join!(cluster.measure_added_wait_ms(SUBMISSION), elect);
+    assert!(added_wait_ms < 90, "{added_wait_ms}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn long_wait_at_a_working_gateway_costs_few_probes_and_no_hedge() {
     let cluster = Cluster::new();
     cluster
