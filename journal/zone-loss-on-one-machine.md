@@ -32,7 +32,7 @@ The p99 of the worst second at each event of the zone-loss wave:
 | the zone returns | 485, 428, 353 |
 
 The wrong guess was that the loss would be the hard part. The return costs twice as much here, and little on separate machines. Held bytes and reconnections of
-10,000 links then meet one set of CPUs; that is the likely cause, and no CPU profile confirms it. It remains without covering sets (369 ms). Hedges were 53 to 64 of 54,000 calls.
+10,000 links then meet one set of CPUs; that is the likely cause, and no CPU profile confirms it. It remains without covering sets (369 ms). Hedges were 53 to 64 of about 54,000 calls.
 
 Covering sets are worse than 0.1.0's prediction in the wave, and better than none. An untried design is to cover only the members that the prediction doubts, until unpredicted stalls appear.
 
