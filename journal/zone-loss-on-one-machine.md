@@ -21,6 +21,7 @@ The baseline below is `61f9eda` plus these faults, with its own load generator. 
 | | new with `extra_sets = "never"`, one run | 182 | 281 | 179 | 1.04 | 13 |
 | `wave`, 30 s | new | 150, 126, 123 | 263, 264, 232 | | 2.4 | 14 to 16 |
 | | 0.1.0 | 108, 104, 105 | 202, 227, 210 | | 1.3 | 12 |
+| `wave`, 60 s, seed 24 | new | 104 | 219 | | 2.3 | 15 |
 
 The p99 of the worst second at each event of the zone-loss wave:
 
@@ -64,6 +65,14 @@ and both clients now fall back to 60 ms. `failover` was not run again after that
 | the Python client in those runs | 1243, 950, 625 | 786, 335, 285 | 1129, 772, 1188 | |
 
 Both misses of `80ba604` are at the return. The last series has no baseline, so it cannot separate the host from the code.
+
+On the quiet Zen 5 machine, with the nodes of `ef5a790`, the fixed clients (the command as a development build), seeds 21 to 23 and no baseline:
+
+| client | cut off | paused | killed |
+| --- | --- | --- | --- |
+| load generator | 160, 139, 177 | 164, 175, 193 | 187, 167, 305 |
+| `frostproof sign` | 77, 90, 88 | 113, 78, 155 | 133, 119, 334 |
+| Python | 101, 90, 160 | 76, 103, 165 | 88, 125, 310 |
 
 ## A slow machine
 
