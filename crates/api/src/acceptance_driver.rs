@@ -91,7 +91,7 @@ impl Api {
         if requests.is_empty() || deadline <= Instant::now() {
             return;
         }
-        let waits = requests.into_iter().map(|request| async {
+        let waits = requests.iter_mut().map(|request| async {
             request.outcome = self.wait_for_outcome(request.header.id).await;
         });
         let isolation = self.isolation.get_token();
@@ -100,6 +100,18 @@ impl Api {
             _ = timeout_at(deadline, join_all(waits)) => {}
             () = isolation.cancelled() => {}
             () = self.shutdown.cancelled() => {}
+        }
+        // The wait may have ended during the read of an outcome that this gateway had applied.
+        for request in requests {
+            let id = request.header.id;
+            if request.outcome.is_none() && !self.context.reader.is_pending(&id) {
+                let stored = self.run_blocking(move |api| api.context.reader.get_request(&id));
+                request.outcome = stored
+                    .await
+                    .ok()
+                    .flatten()
+                    .and_then(|stored| stored.outcome);
+            }
         }
     }
 
