@@ -85,9 +85,12 @@ def main() -> None:
             if not any(start <= offset < end for start, end in windows.values())
         )
         print(f"{name}.control.p50_ms {median_ms:.0f}")
+        added_waits_ms = []
         for fault_name, (start, end) in windows.items():
             longest_ms = max(latency_ms for offset, latency_ms in samples if start <= offset < end)
-            print(f"{name}.{fault_name}.added_wait_ms {longest_ms - median_ms:.0f}")
+            added_waits_ms.append(longest_ms - median_ms)
+            print(f"{name}.{fault_name}.added_wait_ms {added_waits_ms[-1]:.0f}")
+        print(f"{name}.max_added_wait_ms {max(added_waits_ms):.0f}")
 
 
 if __name__ == "__main__":

@@ -72,7 +72,7 @@ impl RunArguments {
     pub async fn run(self) -> Result<ExitCode> {
         let Some(source) = &self.scenario else {
             for (name, _) in NAMED_SCENARIOS {
-                println!("{name:<19} {}", load_scenario(name, &[])?.description);
+                println!("{name:<20} {}", load_scenario(name, &[])?.description);
             }
             return Ok(ExitCode::SUCCESS);
         };

@@ -40,6 +40,7 @@ pub const NAMED_SCENARIOS: &[(&str, &str)] = include_scenarios![
     "hub-cheater",
     "hub-forger",
     "many-cheaters",
+    "cheaters-in-failover",
     "mixed-cheaters",
     "false-accusers",
     "equivocation-flood",
