@@ -81,6 +81,6 @@ A quarter of the seeds now have a lasting partition. A search of 50,000 seeds ta
 
 No seed failed P3. Each cause has a directed test that failed before its fix.
 
-**Isolation seed 489 still fails,** as it does on 126228a. Beside a burst of 3,000 requests in a 3-of-5 group with two cheaters, the other groups' p99 rises from 86 to 133 ms, and the limit is 129. The burst leaves
-them three commitments of a link, and the signer defers the replacements of those with the burst's own. Five requests then waited up to 118 ms at one coordinator. With `experiments/per-group-deferral`, all 1,000
-isolation seeds and ordinary seeds 0 to 24,999 pass. That patch came too late for the independent check, and is not applied.
+**Isolation seed 489 failed,** as it did on 126228a. Beside a burst of 3,000 requests in a 3-of-5 group with two cheaters, the other groups' p99 rises from 86 to 133 ms, and the limit is 129. The burst leaves
+them three commitments of a link, and the signer defers the replacements of those with the burst's own. Five requests then waited up to 118 ms at one coordinator. A signer now defers only while all
+pending rounds of a link belong to one group (`burst_defers_no_replacement_of_another_group`). With that, all 1,000 isolation seeds and ordinary seeds 0 to 24,999 passed.

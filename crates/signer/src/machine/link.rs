@@ -65,6 +65,10 @@ impl CoordinatorLink {
         self.usage.round_count > 0
     }
 
+    pub fn has_only_rounds_of(&self, descriptor_hash: &Hash) -> bool {
+        self.group_usages.keys().eq([descriptor_hash])
+    }
+
     /// Call exactly once for each admitted request.
     pub fn release_request(&mut self, request: &SignRequest) {
         let group_usage = (self.group_usages.get_mut(&request.descriptor_hash))

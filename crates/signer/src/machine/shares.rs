@@ -141,8 +141,9 @@ impl Signer {
             .get_mut(&peer)
             .expect("rounds end with their link");
         link.release_request(&round.request);
+        // Beside a burst, the coordinator has only a few commitments for all other groups.
         let is_deferred = result.is_ok()
-            && link.has_pending_rounds()
+            && link.has_only_rounds_of(&round.request.descriptor_hash)
             && link.pool.defer_replacement(&self.nonce_source);
         let replacement = match is_deferred {
             true => None,

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use frostproof_protocol::wire::{CoordinatorToSigner, SignBatch, SignRequest, WireMessage};
+use frostproof_signer::fixture::create_statement;
 
 use super::*;
 
@@ -104,4 +105,23 @@ fn new_link_gets_a_small_offer_at_once_and_the_standing_pool_later() {
         harness.advance_time(std::time::Duration::from_millis(delay_ms));
         assert_eq!(harness.get_pool(0).len(), expected_size);
     }
+}
+
+#[test]
+fn burst_defers_no_replacement_of_another_group() {
+    let mut harness = start_with_policy("");
+    let mut round_counters = Vec::new();
+    for index in 0..128 {
+        let commitment = harness.get_pool(0).pop_front().unwrap();
+        let (group_index, statement) = (index / 116, create_statement(&index.to_string()));
+        let request = (harness.peers).create_request(0, group_index, commitment, statement);
+        round_counters.push(request.round_id.counter);
+        harness.queue_request(0, &request);
+    }
+    harness.run_until_idle();
+    let has_replacements = (harness.replies.iter())
+        .filter(|reply| round_counters[116..].contains(&reply.round_counter))
+        .inspect(|reply| assert!(matches!(reply.outcome, RoundOutcome::Share(_))))
+        .map(|reply| reply.replacement.is_some());
+    assert_eq!(Vec::from_iter(has_replacements), [true; 12]);
 }
