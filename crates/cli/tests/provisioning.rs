@@ -136,6 +136,17 @@ fn signer_enrolls_only_under_its_own_name_and_shares() {
 }
 
 #[test]
+fn unattended_enrollment_approves_nothing_for_a_signer_that_enrolled_without_approvals() {
+    let mut shell = import_group();
+    shell.run(&format!("{BUILD} --draft; enroll s0"));
+    shell.run("rm s0/node.approvals.json");
+    for _ in 0..2 {
+        assert!(shell.run("enroll s0").contains("g is NOT approved"));
+        shell.run("test ! -e s0/node.approvals.json");
+    }
+}
+
+#[test]
 fn failed_import_changes_no_secret_file() {
     let mut shell = Shell::start();
     shell.run("simulate_dkg g 2 a b c\nsimulate_dkg h 2 a/later x y");

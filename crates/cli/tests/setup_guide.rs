@@ -36,7 +36,10 @@ for id in late wrong is-odd; do
   printf '[[groups]]\nid = "%s"\nmembers = ["alpha", "beta", "gamma"]\n' $id >> registry/registry.toml
 done
 publish 4
-enroll() (cd $1 && frostproof manifest enroll --online --organization $1.example ${2:-})
+enroll() (cd $1 && frostproof manifest enroll --online --organization $1.example --yes ${2:-})
+cp alpha/node.approvals.json approvals-before.json
+if (cd alpha && frostproof manifest enroll --online --organization alpha.example < /dev/null 2> ../unconfirmed.txt); then false; fi
+grep 'nothing was approved' unconfirmed.txt; cmp alpha/node.approvals.json approvals-before.json
 enroll alpha; enroll beta; enroll gamma --skip-group=is-odd
 "#;
 
@@ -80,7 +83,7 @@ EOF
 publish 6
 until frostproof manifest status | grep "All 6 nodes have loaded serial 6"; do sleep 0.1; done
 grep '"id": "late"' registry/edition-6/manifest.json
-enroll beta > enroll.txt; grep 'The change to is-odd is NOT approved' enroll.txt
+(cd beta && frostproof manifest enroll ../registry/edition-6/signers/beta.json --organization beta.example) > enroll.txt; grep 'The change to is-odd is NOT approved' enroll.txt
 for signer in beta gamma; do
   frostproof manifest approve --config $signer/config.toml --yes > approve.txt; grep 'whatever pipeline' approve.txt
 done

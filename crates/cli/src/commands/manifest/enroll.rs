@@ -148,10 +148,13 @@ impl Arguments {
             review.withdrawn = Terms::default();
         }
         let changes = self.consent.show_changes(reviews);
-        if self.consent.is_unattended() {
-            // Running this command accepts the new groups, but not a change to any other.
+        // With --online, nobody has read the extract yet.
+        if self.consent.is_unattended() && !self.online {
+            // Naming a file accepts its new groups, but not a change to any other. A signer that
+            // enrolled with 0.1.0 has no approvals that would tell the two apart.
+            let has_unrecorded_groups = self.output.exists() && !path.exists();
             for review in changes {
-                if review.is_new_group {
+                if review.is_new_group && !has_unrecorded_groups {
                     approvals.apply_review(review);
                 } else {
                     let id = review.group.get_id();
@@ -159,6 +162,9 @@ impl Arguments {
                         "The change to {id} is NOT approved: pass --yes, or run `manifest approve`."
                     );
                 }
+            }
+            if has_unrecorded_groups {
+                return Ok(());
             }
         } else {
             self.consent.confirm_changes(changes, &mut approvals)?;
