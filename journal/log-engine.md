@@ -72,7 +72,7 @@ treats a failed installation as fatal and a link can break. That costs one tempo
 
 ## Timings on a busy machine
 
-`cargo run --release -p frostproof-replication --example benchmark` runs three replicas in one process, with loopback TLS, one
+`cargo run --release -p frostproof-replication --example commit_benchmark` runs three replicas in one process, with loopback TLS, one
 shared disk, 2 KiB commands and a state machine that stores nothing. The ranges cover three runs on a 32-core AMD EPYC virtual
 machine whose load average from other work was 40 to 100; there is no figure from an idle machine. CPU time is the sum over all
 three replicas.

@@ -9,7 +9,9 @@ use frostproof_node::lock_data_directory;
 use frostproof_protocol::{FormerGateway, Hash, Manifest, Role, SigningKey, get_public_key};
 use frostproof_provision::{load_node_manifest, load_signing_key};
 use frostproof_replication::{Peer, Replica, ReplicaConfig, ReplicaSettings};
-use frostproof_store::{COMMAND_VERSION, Command, Store};
+#[cfg(feature = "bulk-load")]
+use frostproof_store::Store;
+use frostproof_store::{COMMAND_VERSION, Command};
 use tokio::{
     sync::watch,
     time::{Instant, timeout_at},

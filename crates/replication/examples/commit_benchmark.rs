@@ -1,7 +1,7 @@
 //! Measures three replicas in one process, over loopback TLS, with a state machine that stores
 //! nothing: commit latency, throughput, CPU per command, failover and restart time.
 //!
-//! `cargo run --release -p frostproof-replication --example benchmark [DIRECTORY]`
+//! `cargo run --release -p frostproof-replication --example commit_benchmark [DIRECTORY]`
 
 use std::io::{self, Write};
 use std::net::TcpListener;
