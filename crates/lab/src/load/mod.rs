@@ -136,6 +136,7 @@ fn create_submitter(
         groups,
         history: history_path.map(HistoryWriter::open).transpose()?,
         key_prefix: hex::encode(rand::random::<[u8; 5]>()),
+        deadline_s: workload.deadline_s,
         timeout: Duration::from_secs_f64(workload.timeout_s),
     })
 }

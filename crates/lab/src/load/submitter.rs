@@ -28,12 +28,14 @@ pub struct Submitter {
     pub history: Option<HistoryWriter>,
     /// Random, so that keys and payloads are new even when a seed is repeated on one cluster.
     pub key_prefix: String,
+    pub deadline_s: Option<u64>,
     pub timeout: Duration,
 }
 
 struct Request {
     key: String,
     payload_bytes: usize,
+    deadline_s: Option<u64>,
     /// The newest reply, except that a reply without an `id` never replaces an acknowledgement.
     reply: Reply,
     outcome: Option<Outcome>,
@@ -94,6 +96,7 @@ impl Submitter {
             .map(|(sequence, payload_bytes)| Request {
                 key: format!("{}-{sequence}", self.key_prefix),
                 payload_bytes: *payload_bytes,
+                deadline_s: self.deadline_s,
                 reply: Reply::default(),
                 outcome: None,
             })
@@ -196,6 +199,9 @@ impl Request {
 
     /// Appends the last fields of the request's JSON object, and its closing brace.
     fn append_statement(&self, body: &mut String) {
+        if let Some(deadline_s) = self.deadline_s {
+            *body += &format!(r#""deadline_seconds":{deadline_s},"#);
+        }
         body.extend([
             r#""format":"dsse","payload_type":""#,
             PAYLOAD_TYPE,
@@ -343,6 +349,7 @@ mod tests {
         let mut request = Request {
             key: "key".to_owned(),
             payload_bytes: 200,
+            deadline_s: None,
             reply: Reply::default(),
             outcome: None,
         };

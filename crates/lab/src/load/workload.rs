@@ -47,6 +47,9 @@ pub struct Workload {
     /// Seconds beyond a long poll after which a call or a connection is abandoned
     #[arg(long, default_value_t = Self::default().gateway_timeout_s)]
     pub gateway_timeout_s: f64,
+    /// Seconds after which the cluster refuses a request that it has not signed
+    #[arg(long)]
+    pub deadline_s: Option<u64>,
     /// Use one HTTP/1.1 connection for each call in flight instead of HTTP/2
     #[arg(long)]
     pub http1: bool,
@@ -66,6 +69,7 @@ impl Default for Workload {
             resubmission_fraction: 0.005,
             timeout_s: 60.0,
             gateway_timeout_s: frostproof_client::failover::DEFAULT_RESPONSE_TIMEOUT.as_secs_f64(),
+            deadline_s: None,
             http1: false,
         }
     }

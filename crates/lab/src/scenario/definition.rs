@@ -3,7 +3,7 @@
 use std::num::NonZeroU64;
 
 use anyhow::{Context, Result, bail, ensure};
-use frostproof::cluster::merge_tables;
+use frostproof::cluster::{GroupInfo, merge_tables};
 use rand::{Rng, RngExt, seq::index};
 use serde::{Deserialize, Serialize};
 
@@ -40,6 +40,8 @@ pub struct Scenario {
     pub warm_up_s: f64,
     pub capacity: Option<CapacitySearch>,
     pub load: Workload,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub bursts: Vec<Burst>,
     pub behaviors: Vec<BehaviorRule>,
     pub faults: Vec<Fault>,
     pub random_faults: Vec<RandomFaults>,
@@ -65,11 +67,25 @@ pub struct CapacitySearch {
     pub load_factor: f64,
 }
 
-/// An entry of the behaviors file in which `signer_fraction` may replace `node`. The rules of a
-/// scenario draw disjoint sets of signers.
+/// Load that further clients send to `load.group`, beside the measured load, which omits that group.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Burst {
+    pub name: String,
+    pub at_s: f64,
+    /// Each client sends `load` over its own connections.
+    pub client_count: NonZeroU64,
+    pub load: Workload,
+}
+
+/// An entry of the behaviors file in which `signer_fraction` or `member_count` may replace `node`.
+/// The rules with `signer_fraction` draw disjoint sets of signers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BehaviorRule {
     pub signer_fraction: Option<f64>,
+    /// Selects the first members of the entry's `group`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub member_count: Option<usize>,
     /// Draws `start_ms` for each node uniformly from the duration of the load.
     #[serde(default)]
     pub random_start: bool,
@@ -129,6 +145,10 @@ impl Scenario {
             "version is {version}, but this release reads scenario version {SCENARIO_VERSION}"
         );
         self.load.validate()?;
+        for Burst { name, load, .. } in &self.bursts {
+            ensure!(load.group.is_some(), "burst {name}: load.group is missing");
+            load.validate().with_context(|| format!("burst {name}"))?;
+        }
         for (name, value) in [
             ("round_trip_ms", self.round_trip_ms),
             ("idle_s", self.idle_s),
@@ -155,6 +175,9 @@ impl Scenario {
         let factor = duration_s / self.load.duration_s;
         self.load.duration_s = duration_s;
         self.load.release_interval_s *= factor;
+        for burst in &mut self.bursts {
+            burst.at_s *= factor;
+        }
         for fault in &mut self.faults {
             fault.at_s *= factor;
         }
@@ -171,14 +194,30 @@ impl Scenario {
         self.load.validate()
     }
 
-    pub fn draw_behaviors(&self, rng: &mut impl Rng) -> Result<Vec<BehaviorEntry>> {
+    pub fn draw_behaviors(
+        &self,
+        groups: &[GroupInfo],
+        rng: &mut impl Rng,
+    ) -> Result<Vec<BehaviorEntry>> {
         let signer_count = self.topology.signers;
         let mut signer_indexes = index::sample(rng, signer_count, signer_count).into_iter();
         let mut entries = Vec::new();
         for (rule_index, rule) in self.behaviors.iter().enumerate() {
-            let nodes = match rule.signer_fraction {
-                None => vec![None],
-                Some(fraction) => signer_indexes
+            let nodes = match (rule.signer_fraction, rule.member_count) {
+                (None, None) => vec![None],
+                (None, Some(count)) => {
+                    let id = rule.entry.get("group").and_then(|id| id.as_str());
+                    let group = (groups.iter().find(|group| Some(&*group.id) == id))
+                        .with_context(|| format!("behaviors[{rule_index}]: member_count needs a known group, but group is {id:?}"))?;
+                    group
+                        .members
+                        .iter()
+                        .take(count)
+                        .cloned()
+                        .map(Some)
+                        .collect()
+                }
+                (Some(fraction), _) => signer_indexes
                     .by_ref()
                     .take((fraction * signer_count as f64).ceil() as usize)
                     .map(|index| Some(format!("signer-{index}")))

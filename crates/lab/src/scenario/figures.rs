@@ -51,7 +51,7 @@ impl Figures {
         self.insert_percentiles("release_latency", load.release_latency);
         self.insert("send_delay.p99_ms", load.send_delay.p99_ms);
         self.insert("signed_per_s", load.signed_per_s);
-        let window_rates = (load.signed_count_by_second.chunks_exact(RATE_WINDOW_S))
+        let window_rates = (load.signed_count_by_second.windows(RATE_WINDOW_S))
             .map(|counts| counts.iter().sum::<usize>() as f64 / RATE_WINDOW_S as f64);
         self.insert(
             "signed_per_s.min_5s_mean",

@@ -1,6 +1,7 @@
 //! Whole benchmark runs, declared in TOML. The named ones are the files in `scenarios/`.
 
 mod blame_delays;
+mod bursts;
 mod capacity;
 mod conduct;
 mod definition;
@@ -47,6 +48,8 @@ pub const NAMED_SCENARIOS: &[(&str, &str)] = include_scenarios![
     "paused-members",
     "large-release",
     "overload",
+    "isolation",
+    "large-payload-outage",
     "long-history",
     "footprint",
     "many-groups",
@@ -73,10 +76,15 @@ mod tests {
     #[test]
     fn named_scenarios_cover_every_target() {
         let mut target_ids = Vec::new();
+        let groups = Vec::from_iter((0..200).map(|index| frostproof::cluster::GroupInfo {
+            id: format!("group-{index}"),
+            public_key: frostproof_protocol::PublicKey([0; 32]),
+            members: vec!["signer-0".to_owned()],
+        }));
         for (name, _) in NAMED_SCENARIOS {
             let scenario = load_scenario(name, &[]).unwrap();
             scenario
-                .draw_behaviors(&mut StdRng::seed_from_u64(1))
+                .draw_behaviors(&groups, &mut StdRng::seed_from_u64(1))
                 .unwrap();
             target_ids.extend(scenario.targets.into_iter().map(|target| target.id));
         }

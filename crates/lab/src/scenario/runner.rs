@@ -11,11 +11,12 @@ use frostproof_client::{Client, Exclusion};
 use frostproof_evidence::parse_bundle_json;
 use frostproof_protocol::Evidence;
 use frostproof_provision::files::{Access, write_json};
+use futures::future::try_join_all;
 use rand::{SeedableRng, rngs::StdRng};
 use tokio::{task::block_in_place, time::sleep};
 
 use super::{
-    Figures, REPORT_VERSION, Report, Scenario, capacity::search_capacity,
+    Figures, REPORT_VERSION, Report, Scenario, capacity::search_capacity, definition::Burst,
     peers::insert_peer_figures, prefill::History,
 };
 use crate::{
@@ -107,7 +108,7 @@ impl Plan {
 
     pub fn draw(scenario: Scenario, cluster: Cluster) -> Result<Self> {
         let mut rng = StdRng::seed_from_u64(scenario.seed);
-        let behaviors = scenario.draw_behaviors(&mut rng)?;
+        let behaviors = scenario.draw_behaviors(&cluster.groups, &mut rng)?;
         validate_behaviors(&behaviors, &cluster)?;
         let mut faults = scenario.faults.clone();
         for rule in &scenario.random_faults {
@@ -252,7 +253,21 @@ impl Run<'_> {
             start_unix_ms,
             history_path: Some(&history_path),
         };
-        run_load(&self.target, workload, options).await
+        let mut target = self.target.clone();
+        if workload.group.is_none() {
+            for burst in &self.plan.scenario.bursts {
+                (target.groups).retain(|group| Some(&group.id) != burst.load.group.as_ref());
+            }
+        }
+        run_load(&target, workload, options).await
+    }
+
+    /// Returns one report for each client.
+    async fn offer_burst(&self, burst: &Burst, zero_unix_ms: u64) -> Result<Vec<LoadReport>> {
+        let start_unix_ms = zero_unix_ms + (burst.at_s * 1000.0) as u64;
+        let seeds = 0..burst.client_count.get();
+        try_join_all(seeds.map(|seed| self.offer_load(&burst.load, seed, Some(start_unix_ms))))
+            .await
     }
 
     fn record_violations(&mut self, load: &LoadReport) {
@@ -293,13 +308,21 @@ impl Run<'_> {
                 }))),
             }
         };
-        let ((load, figures), fault_records, verification_totals) = tokio::try_join!(
+        let ((load, figures), burst_loads, fault_records, verification_totals) = tokio::try_join!(
             self.offer_metered_load(workload, zero_unix_ms),
+            try_join_all(
+                (scenario.bursts.iter()).map(|burst| self.offer_burst(burst, zero_unix_ms))
+            ),
             inject,
             self.sample_each_second(&scraper, zero_unix_ms, end_unix_ms),
         )?;
         self.record_violations(&load);
+        for burst_load in burst_loads.iter().flatten() {
+            self.record_violations(burst_load);
+        }
         self.figures.0.extend(figures.0);
+        self.figures
+            .add_bursts(&load, &scenario.bursts, &burst_loads);
         self.figures.add_faults(&load, faults, &fault_records);
         self.figures.add_share_verifications(&verification_totals);
         self.figures.insert("round_trip_ms", scenario.round_trip_ms);
