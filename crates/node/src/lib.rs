@@ -3,6 +3,7 @@
 //!
 //! It knows nothing about signing, and depends on no frostproof crate except the protocol and the transport.
 
+mod background;
 mod bounded_listener;
 mod clock;
 mod config;
@@ -16,6 +17,7 @@ mod process;
 mod token_bucket;
 mod vm_generation;
 
+pub use background::spawn_background_job;
 pub use bounded_listener::{BoundedListener, ConnectionPermit};
 pub use clock::get_unix_ms;
 pub use config::{ConfigError, deserialize_path, load_config, resolve_path};

@@ -21,7 +21,7 @@ impl TokenBucket {
         }
     }
 
-    fn get_token_count(&self, now: Duration) -> f64 {
+    pub fn get_token_count(&self, now: Duration) -> f64 {
         let elapsed = now.saturating_sub(self.updated_at);
         (self.token_count + elapsed.as_secs_f64() * self.tokens_per_second).min(self.capacity)
     }

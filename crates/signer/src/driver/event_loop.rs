@@ -240,8 +240,9 @@ impl State {
                 Output::Verify(job) => {
                     let event_loop = self.get_event_loop();
                     tokio::spawn(async move {
-                        // The job is cancelled only when the runtime shuts down.
-                        if let Ok(result) = tokio::task::spawn_blocking(|| job.run()).await {
+                        if let Ok(result) =
+                            frostproof_node::spawn_background_job(|| job.run()).await
+                        {
                             event_loop.update_signer(|signer, now| {
                                 signer.handle_verification(now, result)
                             });

@@ -14,10 +14,12 @@ mod link;
 mod nonce_pool;
 mod observer;
 mod owner_queue;
+mod proof_checks;
 mod rate_limiter;
 mod recent_map;
 mod rounds;
 mod scheduler;
+mod shared_bucket;
 mod shares;
 mod stored_bundles;
 mod verification;
@@ -28,7 +30,6 @@ use std::{
     time::Duration,
 };
 
-use frostproof_evidence::ProvenInvalid;
 use frostproof_protocol::{
     Accusation, EquivocationProof, Hash, MemberIndex, PublicKey, Role, Signed, get_public_key,
     wire::{SignerToCoordinator, SignerToGateway},
@@ -37,9 +38,17 @@ use rand::CryptoRng;
 use rayon::ThreadPool;
 
 use self::{
-    audit_buffer::AuditBuffer, evidence_sync::EvidenceSync, headers::HeaderHistory,
-    hook_queue::HookQueue, link::CoordinatorLink, nonce_pool::NonceSource,
-    rate_limiter::RateLimiter, recent_map::RecentMap, scheduler::RequestQueue, shares::ShareQueue,
+    audit_buffer::AuditBuffer,
+    evidence_sync::EvidenceSync,
+    headers::HeaderHistory,
+    hook_queue::HookQueue,
+    link::CoordinatorLink,
+    nonce_pool::NonceSource,
+    proof_checks::{Convictions, ProofQueue},
+    rate_limiter::RateLimiter,
+    recent_map::RecentMap,
+    scheduler::RequestQueue,
+    shares::ShareQueue,
     stored_bundles::StoredBundles,
 };
 pub use self::{
@@ -72,6 +81,7 @@ impl Time {
 }
 
 #[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "nearly every output is `Send`")]
 pub enum Output {
     Send {
         peer: PublicKey,
@@ -139,14 +149,15 @@ pub struct Signer {
     gateway_terms: BTreeMap<PublicKey, u64>,
     evidence_sync: EvidenceSync,
     stored_bundles: StoredBundles,
+    proof_queue: ProofQueue,
     headers: HeaderHistory,
     bans: BTreeMap<PublicKey, Ban>,
     /// Descriptor hash and member index.
     exclusions: BTreeSet<(Hash, MemberIndex)>,
-    /// By case id: this signer's accusation, or `None` if it abstained.
+    /// By case id: this signer's accusation, or `None` if it is the accused.
     case_verdicts: RecentMap<Hash, Option<Box<Signed<Accusation>>>>,
-    /// By case id. The bundle of a case that this signer judged needs no second share verification.
-    convictions: RecentMap<Hash, ProvenInvalid>,
+    /// The bundle of a case that this signer judged needs no second share verification.
+    convictions: Convictions,
     accused_groups: BTreeSet<Hash>,
 }
 
@@ -179,6 +190,7 @@ impl Signer {
             audit_buffer: AuditBuffer::new(),
             is_audit_log_available: true,
             gateway_terms: BTreeMap::new(),
+            proof_queue: ProofQueue::default(),
             headers: HeaderHistory::default(),
             bans: BTreeMap::new(),
             exclusions: BTreeSet::new(),
@@ -261,6 +273,7 @@ impl Signer {
         self.keyring = Arc::new(keyring);
         self.set_policy(policy);
         self.case_verdicts.clear();
+        self.convictions.clear();
         self.fetch_evidence();
         self.update_gauges();
     }
@@ -286,7 +299,7 @@ impl Signer {
             self.flush_deadline,
             self.rate_limiter
                 .as_ref()
-                .and_then(RateLimiter::get_deadline),
+                .and_then(|limiter| limiter.get_deadline(self.now.monotonic)),
             self.audit_buffer.get_repeat_deadline(),
             self.evidence_sync.get_retry_deadline(),
             self.stored_bundles.get_deadline(),
@@ -321,6 +334,12 @@ impl Signer {
         }
         if policy.rate_limit != self.policy.rate_limit {
             self.rate_limiter = policy.rate_limit.map(RateLimiter::new);
+        }
+        if let Some(limiter) = &mut self.rate_limiter {
+            limiter.set_coordinators(
+                self.now.monotonic,
+                self.keyring.coordinators.keys().copied().collect(),
+            );
         }
         self.policy = policy;
     }

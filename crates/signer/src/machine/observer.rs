@@ -3,16 +3,19 @@
 //! The gateway is trusted for none of these. Each is verified against the signer's own manifest.
 
 use frostproof_evidence::{
-    ProvenInvalid, Verdict, create_accusation, encode_bundle_json, judge_share,
-    verify_equivocation, verify_exclusion_of_known_proof, verify_header,
+    ExclusionError, ProvenExclusion, ProvenInvalid, create_accusation, encode_bundle_json,
+    verify_equivocation,
 };
 use frostproof_protocol::{
-    Accusation, Canonical, Case, EquivocationProof, Evidence, ExclusionBundle, Group, Hash,
-    PublicKey, RoundHeader, Signed,
+    Accusation, Case, EquivocationProof, Evidence, ExclusionBundle, Group, Hash, PublicKey,
+    RoundHeader, Signed,
     wire::{CaseAnswer, GatewayToSigner, MAX_HEADER_BATCH_SIZE, SignerToGateway},
 };
 
-use super::{Ban, FLUSH_DELAY, Output, Signer};
+use super::{
+    Ban, FLUSH_DELAY, Output, Signer,
+    proof_checks::{BundleCheck, CaseCheck, Proof},
+};
 use crate::{Cause, Outgoing, audit::Event};
 
 impl Signer {
@@ -26,19 +29,19 @@ impl Signer {
                     self.resend_to_leader();
                 }
             }
-            GatewayToSigner::Evidence(evidence) => self.handle_evidence(&evidence),
+            GatewayToSigner::Evidence(evidence) => self.handle_proof(Proof::Bundle(evidence)),
             GatewayToSigner::Ping => {
                 self.send_message(peer, Outgoing::Gateway(SignerToGateway::Pong), None)
             }
-            GatewayToSigner::Case(case) => {
-                let case_id = case.proof.compute_hash();
-                let answer = self.answer_case(case_id, &case);
-                if let Some(leader) = self.get_leader() {
-                    let message =
-                        Outgoing::Gateway(SignerToGateway::CaseAnswer { case_id, answer });
-                    self.send_message(leader, message, Some(Cause::Case(&case)));
-                }
-            }
+            GatewayToSigner::Case(case) => self.handle_proof(Proof::Case(case)),
+        }
+    }
+
+    pub(super) fn handle_case(&mut self, case: &Case, check: CaseCheck) {
+        let (case_id, answer) = (check.case_id, self.answer_case(case, check));
+        if let Some(leader) = self.get_leader() {
+            let message = Outgoing::Gateway(SignerToGateway::CaseAnswer { case_id, answer });
+            self.send_message(leader, message, Some(Cause::Case(case)));
         }
     }
 
@@ -98,10 +101,12 @@ impl Signer {
         self.fetch_evidence();
     }
 
-    fn answer_case(&mut self, case_id: Hash, case: &Case) -> CaseAnswer {
-        if verify_header(&self.keyring.manifest, &case.header, &case.proof.package).is_err() {
+    fn answer_case(&mut self, case: &Case, check: CaseCheck) -> CaseAnswer {
+        if !check.is_header_valid {
             return CaseAnswer::Abstain;
         }
+        let case_id = check.case_id;
+        self.convictions.insert(case_id, check.conviction.clone());
         // P6: a conflict in this round blames the coordinator and no member.
         let round_id = case.header.body.round_id;
         let conflict = self.record_header(&case.header).or_else(|| {
@@ -111,24 +116,23 @@ impl Signer {
         if let Some(proof) = conflict {
             return CaseAnswer::Equivocation(Box::new(proof));
         }
-        if self.case_verdicts.get(&case_id).is_none() {
-            let accusation = self.judge_case(case);
+        if self.case_verdicts.get(&case_id).is_none()
+            && let Some(conviction) = check.conviction
+        {
+            let accusation = self.accuse_member(case, conviction);
             self.case_verdicts.insert(case_id, accusation);
         }
         let accusation = self.case_verdicts.get(&case_id).cloned().flatten();
         accusation.map_or(CaseAnswer::Abstain, CaseAnswer::Accuse)
     }
 
-    fn judge_case(&mut self, case: &Case) -> Option<Box<Signed<Accusation>>> {
+    fn accuse_member(
+        &mut self,
+        case: &Case,
+        conviction: ProvenInvalid,
+    ) -> Option<Box<Signed<Accusation>>> {
         let keyring = self.keyring.clone();
         let membership = (keyring.memberships).get(&case.proof.package.descriptor_hash)?;
-        self.metrics.share_verifications.inc();
-        let conviction = match judge_share(&membership.group, &case.proof) {
-            Verdict::Invalid(conviction) => conviction,
-            Verdict::Valid | Verdict::Indeterminate(_) => return None,
-        };
-        self.convictions
-            .insert(conviction.get_proof_hash(), conviction.clone());
         if conviction.get_accused() == membership.identifier {
             self.record_own_case(&membership.group, &conviction, case);
             return None;
@@ -167,14 +171,16 @@ impl Signer {
         self.record_event(Event::Accused { group, case_id });
     }
 
-    fn handle_evidence(&mut self, evidence: &Evidence) {
-        let evidence_id = evidence.compute_hash();
+    pub(super) fn handle_evidence(&mut self, evidence: &Evidence, check: BundleCheck) {
+        let evidence_id = check.evidence_id;
         self.stored_bundles.mark_listed(&evidence_id);
         if self.evidence_sync.is_applied(&evidence_id) {
             return;
         }
         let is_applied = match evidence {
-            Evidence::Exclusion(bundle) => self.apply_exclusion(evidence_id, evidence, bundle),
+            Evidence::Exclusion(bundle) => check
+                .exclusion
+                .is_some_and(|result| self.apply_exclusion(evidence_id, evidence, bundle, result)),
             Evidence::Equivocation(proof) => self.apply_ban(proof, true),
         };
         if is_applied {
@@ -189,6 +195,7 @@ impl Signer {
         evidence_id: Hash,
         evidence: &Evidence,
         bundle: &ExclusionBundle,
+        exclusion: Result<ProvenExclusion, ExclusionError>,
     ) -> bool {
         let keyring = self.keyring.clone();
         let descriptor_hash = bundle.proof.package.descriptor_hash;
@@ -196,24 +203,16 @@ impl Signer {
             tracing::warn!(%evidence_id, %descriptor_hash, "ignoring an exclusion in an unknown group; the manifest may be stale");
             return false;
         };
-        let find_conviction = |case_id: &Hash| {
-            let conviction = self.convictions.get(case_id).cloned();
-            self.metrics
-                .share_verifications
-                .inc_by(conviction.is_none().into());
-            conviction
-        };
-        let exclusion = match verify_exclusion_of_known_proof(
-            &keyring.manifest,
-            bundle,
-            find_conviction,
-        ) {
+        let exclusion = match exclusion {
             Ok(exclusion) => exclusion,
             Err(error) => {
                 tracing::warn!(%evidence_id, %error, "ignoring an exclusion that does not verify");
                 return false;
             }
         };
+        let conviction = exclusion.get_conviction();
+        self.convictions
+            .insert(conviction.get_proof_hash(), Some(conviction.clone()));
         let accused_index = exclusion.get_accused_index();
         if !self.exclusions.insert((descriptor_hash, accused_index)) {
             return true;

@@ -32,6 +32,12 @@ impl<T> OwnerQueue<T> {
         self.coordinators.is_empty()
     }
 
+    /// Yields the coordinators that have items.
+    pub fn iter_coordinators(&self) -> impl Iterator<Item = &PublicKey> {
+        (self.groups.iter())
+            .filter_map(|(coordinator, groups)| (!groups.is_empty()).then_some(coordinator))
+    }
+
     pub fn has_items(&self, owner: Owner) -> bool {
         (self.groups.get(&owner.coordinator))
             .is_some_and(|groups| groups.count_items(&owner.group) > 0)

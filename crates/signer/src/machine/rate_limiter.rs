@@ -10,12 +10,11 @@ use std::{
 };
 
 use frostproof_flow::ROUND_COST;
-use frostproof_node::TokenBucket;
 use frostproof_protocol::{Hash, PublicKey};
 
 use super::{
     RECENT_STATEMENT_COUNT, owner_queue::OwnerQueue, recent_map::RecentMap,
-    verification::RoundBatch,
+    shared_bucket::SharedBucket, verification::RoundBatch,
 };
 use crate::RateLimit;
 
@@ -39,7 +38,7 @@ pub(super) enum Admission {
 }
 
 pub(super) struct RateLimiter {
-    bucket: TokenBucket,
+    bucket: SharedBucket,
     token_interval: Duration,
     /// The authorization hashes that have had their token.
     admitted: RecentMap<Hash, ()>,
@@ -56,7 +55,7 @@ impl RateLimiter {
         let per_minute = limit.statements_per_minute;
         let burst = limit.burst.unwrap_or(per_minute);
         Self {
-            bucket: TokenBucket::new(f64::from(per_minute.get()) / 60.0, burst.get().into()),
+            bucket: SharedBucket::new(f64::from(per_minute.get()) / 60.0, burst.get().into()),
             token_interval: Duration::from_secs(60) / per_minute.get(),
             admitted: RecentMap::new(RECENT_STATEMENT_COUNT),
             arrival_numbers: RecentMap::new(RECENT_STATEMENT_COUNT),
@@ -66,12 +65,23 @@ impl RateLimiter {
         }
     }
 
+    pub fn set_coordinators(&mut self, now: Duration, coordinators: Vec<PublicKey>) {
+        self.bucket.set_coordinators(now, coordinators);
+    }
+
     pub fn admit_batch(&mut self, now: Duration, batch: RoundBatch) -> Admission {
         let (owner, hash) = (batch.owner, batch.statement.authorization_hash);
         if self.admitted.get(&hash).is_some()
-            || self.queue.is_empty() && self.bucket.try_take(now, 1.0)
+            || self.queue.is_empty() && self.bucket.has_token(now, &owner.coordinator)
+            || self.bucket.has_reserved_token(now, &owner.coordinator)
+                && self
+                    .queue
+                    .iter_coordinators()
+                    .all(|other| *other != owner.coordinator)
         {
-            self.admitted.insert(hash, ());
+            if self.admitted.insert(hash, ()) {
+                self.bucket.take_token(now, &owner.coordinator);
+            }
             return Admission::Admitted(batch);
         }
         self.arrival_count += 1;
@@ -101,20 +111,24 @@ impl RateLimiter {
         Admission::Queued
     }
 
-    pub fn get_deadline(&self) -> Option<Duration> {
-        (!self.queue.is_empty()).then(|| self.bucket.get_refill_time(1.0))
+    pub fn get_deadline(&self, now: Duration) -> Option<Duration> {
+        (self.queue.iter_coordinators())
+            .map(|coordinator| self.bucket.estimate_refill_time(now, coordinator))
+            .min()
     }
 
     /// Spends the available tokens, and returns the batches that waited for them.
     pub fn take_admitted_batches(&mut self, now: Duration) -> Vec<RoundBatch> {
         let mut batches = Vec::new();
-        while self.bucket.has_tokens(now, 1.0)
-            && let Some((hash, mut reservation)) = self.pop_reservation()
+        while let Some((owner, (_, hash))) = self
+            .queue
+            .pop_item(|owner, _| self.bucket.has_token(now, &owner.coordinator))
         {
+            let mut reservation = self.remove_reservation(owner.coordinator, hash);
             let is_needed = !reservation.batches.is_empty()
                 || now < reservation.requested_at + RESERVATION_TIMEOUT;
             if is_needed && self.admitted.insert(hash, ()) {
-                self.bucket.add_tokens(now, -1.0);
+                self.bucket.take_token(now, &owner.coordinator);
             }
             batches.append(&mut reservation.batches);
         }
@@ -129,17 +143,16 @@ impl RateLimiter {
 
     /// Forgets all reservations, and returns the batches that were waiting.
     pub fn take_batches(&mut self) -> Vec<RoundBatch> {
-        iter::from_fn(|| self.pop_reservation())
-            .flat_map(|(_, reservation)| reservation.batches)
-            .collect()
+        iter::from_fn(|| {
+            let (owner, (_, hash)) = self.queue.pop_item(|_, _| true)?;
+            Some(self.remove_reservation(owner.coordinator, hash).batches)
+        })
+        .flatten()
+        .collect()
     }
 
-    fn pop_reservation(&mut self) -> Option<(Hash, Reservation)> {
-        let (owner, (_, hash)) = self.queue.pop_item(|_, _| true)?;
-        let reservation = self.reservations.remove(&(owner.coordinator, hash));
-        Some((
-            hash,
-            reservation.expect("each queued hash has a reservation"),
-        ))
+    fn remove_reservation(&mut self, coordinator: PublicKey, hash: Hash) -> Reservation {
+        (self.reservations.remove(&(coordinator, hash)))
+            .expect("each queued hash has a reservation")
     }
 }

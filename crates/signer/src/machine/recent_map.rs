@@ -6,6 +6,7 @@ use std::{
 };
 
 /// Values are stored in the queue, because a hash table under churn is mostly empty buckets.
+#[derive(Clone)]
 pub(super) struct RecentMap<K, V> {
     max_entry_count: usize,
     entries: VecDeque<(K, V)>,

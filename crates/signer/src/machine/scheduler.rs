@@ -15,32 +15,33 @@ use super::{
 use crate::Keyring;
 
 /// For each thread. The replies of one slice share a write, and wait for each other.
-const SLICE_COST: Cost = 8 * ROUND_COST;
+pub(super) const SLICE_COST: Cost = 8 * ROUND_COST;
 
-/// The verification of a statement whose hashing would take longer than a slice.
-pub struct VerificationJob {
-    keyring: Arc<Keyring>,
-    owner: Owner,
-    requests: Vec<SignRequest>,
-}
+/// The checks of a statement, a case or a bundle whose hashing would take longer than a slice.
+pub struct VerificationJob(Box<dyn FnOnce() -> VerificationResult + Send>);
 
-pub struct VerificationResult {
-    job: VerificationJob,
-    verification: Verification,
-}
+pub struct VerificationResult(Box<dyn FnOnce(&mut Signer) + Send>);
 
 impl VerificationJob {
+    /// `compute` runs on any thread, and `apply` in [`Signer::handle_verification`].
+    pub(super) fn new<T: Send + 'static>(
+        compute: impl FnOnce() -> T + Send + 'static,
+        apply: impl FnOnce(&mut Signer, T) + Send + 'static,
+    ) -> Self {
+        Self(Box::new(|| {
+            let value = compute();
+            VerificationResult(Box::new(|signer| apply(signer, value)))
+        }))
+    }
+
     pub fn run(self) -> VerificationResult {
-        VerificationResult {
-            verification: verify_requests(&self.keyring, self.owner, self.requests.clone()),
-            job: self,
-        }
+        self.0()
     }
 }
 
 impl fmt::Debug for VerificationJob {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "VerificationJob({:?})", self.owner)
+        formatter.write_str("VerificationJob")
     }
 }
 
@@ -105,19 +106,29 @@ impl RequestQueue {
 }
 
 impl Signer {
-    /// Continues the rounds of an [`Output::Verify`].
+    /// Applies the result of an [`Output::Verify`].
     pub fn handle_verification(&mut self, now: Time, result: VerificationResult) {
         self.advance_time(now);
+        result.0(self);
+    }
+
+    fn finish_statement_job(
+        &mut self,
+        keyring: &Arc<Keyring>,
+        owner: Owner,
+        requests: Vec<SignRequest>,
+        verification: Verification,
+    ) {
         let queue = &mut self.request_queue;
         (queue.is_job_running, queue.is_blocked) = (false, false);
         if queue.job_coordinator.take().is_none() {
             return;
         }
-        if Arc::ptr_eq(&result.job.keyring, &self.keyring) {
-            self.apply_verification(result.verification);
+        if Arc::ptr_eq(keyring, &self.keyring) {
+            self.apply_verification(verification);
             self.start_audit_sync();
         } else {
-            queue.push_requests(result.job.owner, result.job.requests);
+            queue.push_requests(owner, requests);
         }
     }
 
@@ -195,11 +206,13 @@ impl Signer {
             } else {
                 self.request_queue.is_job_running = true;
                 self.request_queue.job_coordinator = Some(owner.coordinator);
-                let job = VerificationJob {
-                    keyring: self.keyring.clone(),
-                    owner,
-                    requests,
-                };
+                let (keyring, copies) = (self.keyring.clone(), requests.clone());
+                let job = VerificationJob::new(
+                    move || (verify_requests(&keyring, owner, copies), keyring),
+                    move |signer, (verification, keyring)| {
+                        signer.finish_statement_job(&keyring, owner, requests, verification)
+                    },
+                );
                 self.actions.outputs.push_back(Output::Verify(job));
             }
         }

@@ -53,7 +53,7 @@ fn queue_large_statement(harness: &mut Harness) -> SignRequest {
     request
 }
 
-fn finish_only_job(harness: &mut Harness) {
+pub fn finish_only_job(harness: &mut Harness) {
     let [job] = mem::take(harness.held_jobs.as_mut().unwrap())
         .try_into()
         .unwrap();
@@ -115,7 +115,8 @@ fn replaying_coordinator_leaves_another_its_part_of_the_rate_limit() {
 /// Members whose retries arrive in different orders still agree, so the group signs at the limit.
 #[test]
 fn tokens_go_to_the_oldest_statements_in_any_order_of_retries() {
-    let mut harness = start_with_policy("rate_limit = { statements_per_minute = 600, burst = 10 }");
+    // Three tokens of the burst are the other coordinator's reserve.
+    let mut harness = start_with_policy("rate_limit = { statements_per_minute = 600, burst = 13 }");
     let mut pending_numbers = Vec::from_iter(0..100);
     let mut rng = StdRng::seed_from_u64(1);
     let mut numbers_by_counter = BTreeMap::new();
@@ -198,4 +199,33 @@ fn full_group_leaves_room_for_another_on_the_same_link() {
     let counters = queue_files(&mut harness, (0, 1), 0..1);
     harness.run_until_idle();
     assert!(find_share_index(&harness, counters[0]).is_some());
+}
+
+#[test]
+fn replaying_coordinator_leaves_another_its_part_of_the_burst() {
+    let mut harness = start_with_policy("rate_limit = { statements_per_minute = 600, burst = 40 }");
+    let reserved_count = 20 / harness.peers.manifest.get_document().coordinators.len();
+    // The second pass shows that the reserve refills during the replays.
+    for first_number in [0, 10_000] {
+        for step in 1..=50 {
+            let number = first_number + 100 * step;
+            queue_files(&mut harness, (0, 0), number..number + 3);
+            harness.run_until_idle();
+            harness.advance_time(Duration::from_millis(100));
+        }
+        let counters = queue_files(
+            &mut harness,
+            (1, 0),
+            first_number..first_number + reserved_count,
+        );
+        harness.run_until_idle();
+        for counter in counters {
+            assert!(
+                find_share_index(&harness, counter).is_some(),
+                "{first_number}: {counter}"
+            );
+        }
+    }
+    // The burst, and 10 s at 10 statements a second.
+    assert!((135..=140).contains(&harness.metrics.shares.get()));
 }

@@ -323,3 +323,38 @@ fn reports_own_accusation_and_exclusion_and_keeps_the_bundle() {
     );
     assert_declined(&request_share(&mut harness, 0, "a"), ExcludedMember);
 }
+
+#[test]
+fn round_does_not_wait_for_a_large_case_or_bundle() {
+    let mut harness = start_signer();
+    harness.held_jobs = Some(Vec::new());
+    let peers = harness.peers.clone();
+    let statement = frostproof_protocol::Statement::Dsse {
+        payload_type: "text/plain".to_owned(),
+        payload: vec![1; 1 << 20].into(),
+    };
+    let request = peers.create_request(0, 1, peers.member_commitments[14], statement);
+    let case = peers.create_case(&request, 3).unwrap();
+    let evidence = peers.create_exclusion(case.proof.clone());
+    harness.send_from_gateway(0, GatewayToSigner::Case(Box::new(case)));
+    harness.send_from_gateway(0, GatewayToSigner::Evidence(evidence));
+    expect_share(&request_share(&mut harness, 0, "a"));
+    assert_eq!(harness.metrics.share_verifications.get(), 0);
+
+    // A reload repeats the job that is running.
+    (harness.signer).handle_reload(harness.now, peers.create_keyring(0), Policy::default());
+    isolation::finish_only_job(&mut harness);
+    assert_eq!(take_messages(&mut harness), []);
+    isolation::finish_only_job(&mut harness);
+    assert!(matches!(
+        take_messages(&mut harness)[..],
+        [SignerToGateway::CaseAnswer {
+            answer: CaseAnswer::Accuse(_),
+            ..
+        }]
+    ));
+    assert_eq!(harness.bundles.len(), 0);
+    isolation::finish_only_job(&mut harness);
+    assert_eq!(harness.bundles.len(), 1);
+    assert_eq!(harness.metrics.share_verifications.get(), 2);
+}
