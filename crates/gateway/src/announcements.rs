@@ -1,7 +1,7 @@
 //! Tells signers and coordinators about a new term, and about committed exclusions and bans.
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeSet, HashMap, VecDeque},
     time::Duration,
 };
 
@@ -19,14 +19,16 @@ use crate::{
 /// How often a signer may fetch each announced bundle on one link.
 const FETCHES_PER_BUNDLE: usize = 4;
 
-/// Each announcement of a term wakes a signer, which then resends its headers. Spread out, thousands
-/// of them leave the machine's cores to the new leader's first commits.
-const ANNOUNCEMENTS_PER_MILLISECOND: usize = 16;
+/// A term or a ban goes to every signer, and no request waits for it. At this rate, the messages and
+/// their answers take less than half of the thread that serves the signers' links.
+const ANNOUNCEMENTS_PER_MILLISECOND: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct Announcements {
     /// Connected signers that have not been told of this term.
     unannounced_signers: BTreeSet<PublicKey>,
+    /// Each signer that was connected at a ban and has not been sent its bundle.
+    unsent_bans: VecDeque<(PublicKey, Document)>,
     next_announcement_at: Duration,
     bans: Vec<BanRecord>,
     exclusions: Vec<ExclusionRecord>,
@@ -41,7 +43,8 @@ impl Announcements {
     }
 
     pub(crate) fn get_next_timeout(&self) -> Option<Duration> {
-        (!self.unannounced_signers.is_empty()).then_some(self.next_announcement_at)
+        (!self.unannounced_signers.is_empty() || !self.unsent_bans.is_empty())
+            .then_some(self.next_announcement_at)
     }
 
     pub(crate) fn handle_timeout(&mut self, context: &mut Context, term: u64) {
@@ -54,6 +57,10 @@ impl Announcements {
                 context
                     .outputs
                     .push_back(self.announce_to_signer(key, term));
+            } else if let Some((key, document)) = self.unsent_bans.pop_front()
+                && context.connected_signers.contains(&key)
+            {
+                context.send_document(vec![key], document);
             }
         }
     }
@@ -93,10 +100,8 @@ impl Announcements {
         context.send_to_all_coordinators(&GatewayToCoordinator::Banned {
             coordinator_key: record.coordinator_key,
         });
-        context.send_document(
-            context.connected_signers.iter().copied().collect(),
-            name_ban(&record),
-        );
+        let keys = context.connected_signers.iter();
+        (self.unsent_bans).extend(keys.map(|key| (*key, name_ban(&record))));
         self.bans.push(record);
     }
 

@@ -272,6 +272,8 @@ fn sixth_exclusion_refuses_pending_requests_and_bundles_reach_members_only() {
     ));
 
     harness.change_leader();
+    // A fetch is answered only after the term's announcement, and those are paced.
+    harness.advance_clock(10);
     let evidence_ids = harness
         .reader
         .read_exclusions(|records| vec![records[0].evidence_id]);
