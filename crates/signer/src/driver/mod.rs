@@ -113,6 +113,8 @@ async fn serve(
     let mut event_task = tokio::spawn(event_loop.clone().run());
     let options = LinkOptions {
         max_frame_bytes: MAX_FRAME_BYTES,
+        // All signers lose a node at once. Their dials are spread over half of this.
+        min_reconnect_backoff: std::time::Duration::from_millis(500),
         ..LinkOptions::default()
     };
     let mut dialers = Dialers::new(identity, options, connector, event_loop.create_event_sink());
