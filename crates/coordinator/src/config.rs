@@ -88,9 +88,9 @@ pub enum ExtraSets {
     /// but each distant straggler costs a second round trip (journal/covering-sets.md). Use it where
     /// the signers' CPU time matters more than the tail.
     Never,
-    /// While capacity is spare, each distant member of the first set is omitted from an extra set.
+    /// An extra set starts if the expected delay that it avoids exceeds the queueing that it adds.
     Adaptive,
-    /// Extra sets omit near members too, whatever the queueing. This saves their timeout margin, but
+    /// Extra sets omit every member, whatever the risk and the queueing. This hides rare stalls too, but
     /// takes three sets for 10 of 15 (journal/covering-sets.md). Use it with dedicated signer machines.
     Always,
 }

@@ -1,32 +1,26 @@
-//! Spends spare capacity on further signing sets, so that one straggler costs no second round trip.
+//! Starts further signing sets where a stall is likely enough, so that it costs no second round trip.
 //!
-//! `journal/covering-sets.md` compares this with predicting the stragglers.
+//! `journal/covering-by-risk.md` compares this with covering every distant member.
 
 use std::time::Duration;
 
 use frostproof_node::TokenBucket;
-use rand::{Rng, RngExt};
 
 use crate::{
     ExtraSets, SchedulingConfig,
     selection::{Candidates, Rank},
+    signers::SERVICE_TIME,
 };
 
 /// P4: the most sets that start together, and the most attempts of a request with one cheater.
 pub const MAX_SET_COUNT: usize = 3;
-/// A stall counts for about this many requests.
-const STALL_WINDOW: f32 = 512.0;
-/// From this many stalls in the window, they cost more on average than extra sets can.
-const MAX_STALL_COUNT: f32 = STALL_WINDOW / 32.0;
 
 pub struct Covering {
     mode: ExtraSets,
-    /// The least timeout margin. A machine that delays replies by as much has no spare capacity.
-    margin: Duration,
     /// Every attempt takes a token if there is one, and extra sets get the rest.
     spare_attempts: TokenBucket,
-    /// Decays exponentially.
-    stall_count: f32,
+    /// A machine that delays replies by as much has no spare capacity.
+    max_queueing_delay: Duration,
 }
 
 impl Covering {
@@ -34,9 +28,8 @@ impl Covering {
         let rate = f64::from(config.extra_set_rate);
         Self {
             mode: config.extra_sets,
-            margin: config.get_min_timeout_margin(),
             spare_attempts: TokenBucket::new(rate, (rate / 10.0).max(MAX_SET_COUNT as f64)),
-            stall_count: 0.0,
+            max_queueing_delay: config.get_min_timeout_margin(),
         }
     }
 
@@ -44,61 +37,38 @@ impl Covering {
         self.spare_attempts.try_take(now, 1.0);
     }
 
-    /// Records the timeout of a healthy member that had no other package.
-    pub fn record_stall(&mut self) {
-        self.stall_count += 1.0;
-    }
-
-    /// Takes back a stall that was over too soon for an extra set to help.
-    pub fn retract_stall(&mut self) {
-        self.stall_count = (self.stall_count - 1.0).max(0.0);
-    }
-
-    /// Returns the members of a request's first set that a further set should omit.
-    pub fn select_covered_members(
-        &mut self,
-        queueing_delay: Duration,
-        candidates: &Candidates,
-        first_mask: u64,
-        rng: &mut impl Rng,
-    ) -> u64 {
-        self.stall_count -= self.stall_count / STALL_WINDOW;
-        // Without stalls, extra sets are not worth any queueing. The share of covered requests falls
-        // from all at half of the limit to none at the limit.
-        let limit = self
-            .margin
-            .mul_f32(((1.0 + self.stall_count) / MAX_STALL_COUNT).min(1.0));
+    /// Returns the expected delay that an extra set must avoid, or `None` if none may start.
+    ///
+    /// That is the delay that it causes. As in an M/M/1 queue, this is the service time over the
+    /// square of the idle fraction, so the sets that avoid the least are shed first.
+    pub fn compute_min_gain(&self, now: Duration, queueing_delay: Duration) -> Option<Duration> {
         match self.mode {
-            ExtraSets::Always => first_mask,
-            ExtraSets::Adaptive if queueing_delay < limit.mul_f32(rng.random_range(0.5..1.0)) => {
-                // A near member's timeout is mostly margin, so its retry is quick.
-                first_mask & candidates.build_mask(|candidate| candidate.round_trip > self.margin)
+            ExtraSets::Never => None,
+            ExtraSets::Adaptive => {
+                let idle_fraction = 1.0 - queueing_delay.div_duration_f32(self.max_queueing_delay);
+                (idle_fraction > 0.0).then(|| SERVICE_TIME.div_f32(idle_fraction.powi(2)))
             }
-            ExtraSets::Adaptive | ExtraSets::Never => 0,
+            ExtraSets::Always => Some(Duration::ZERO),
         }
+        .filter(|_| self.spare_attempts.has_tokens(now, 1.0))
     }
+}
 
-    /// Returns a set of idle, healthy members that omits as many of `covered_mask` as it can, and
-    /// then others of `common_mask`. That has the members of every set so far.
-    pub fn select_set(
-        &self,
-        now: Duration,
-        candidates: &Candidates,
-        common_mask: u64,
-        covered_mask: u64,
-    ) -> Option<u64> {
-        let idle_mask = candidates.build_mask(|candidate| {
-            candidate.rank == Rank::default()
-                && candidate.has_capacity
-                && candidate.queue_time < self.margin
-        });
-        let masks = [
-            !common_mask,
-            common_mask & !covered_mask,
-            common_mask & covered_mask,
-        ];
-        (candidates.fill_set(masks.map(|mask| mask & idle_mask))).filter(|mask| {
-            common_mask & covered_mask & !mask != 0 && self.spare_attempts.has_tokens(now, 1.0)
-        })
-    }
+/// Returns the set of idle, healthy members that avoids the most expected delay, if that is at
+/// least `min_gain`. `common_mask` has the members of every set so far.
+pub fn select_extra_set(
+    candidates: &mut Candidates,
+    common_mask: u64,
+    min_gain: Duration,
+) -> Option<u64> {
+    let idle_mask = candidates.build_mask(|candidate| {
+        candidate.rank == Rank::default()
+            && candidate.has_capacity
+            && candidate.round_trip + candidate.queue_time < candidate.timeout
+    });
+    (candidates.members).sort_by_key(|candidate| candidate.expected_stall_delay);
+    let mask = candidates.fill_set([idle_mask & !common_mask, idle_mask & common_mask])?;
+    let omitted_mask = common_mask & !mask;
+    (omitted_mask != 0 && candidates.sum_expected_stall_delays(omitted_mask) >= min_gain)
+        .then_some(mask)
 }

@@ -10,7 +10,7 @@ use crate::{
     groups::GroupState,
     member_mask::{build_mask, has_member},
     requests::Request,
-    signers::{MAX_MEASURED_TIMEOUT, Signers},
+    signers::{MAX_MEASURED_TIMEOUT, Signers, SilenceClass},
 };
 
 /// Lower is better. A request waits for capacity within a rank, and never moves to a worse rank
@@ -41,6 +41,9 @@ pub struct Candidate {
     pub timeout: Duration,
     /// The expected time for the packages that the member has not answered yet.
     pub queue_time: Duration,
+    pub silence_class: SilenceClass,
+    /// A stall delays the request by the timeout. This is that times its probability.
+    pub expected_stall_delay: Duration,
     /// Orders the members of one rank.
     pub cost: Duration,
     pub has_capacity: bool,
@@ -96,6 +99,9 @@ impl Candidates {
                 rng.random_range(0.0..0.5)
             };
             let queue_time = link.get_queue_time(0);
+            let silence_class = SilenceClass::from_silence(now - link.last_message_at);
+            let expected_stall_delay = (timeout.min(MAX_MEASURED_TIMEOUT))
+                .mul_f32(signers.stall_risk.get_probability(silence_class));
             Some(Candidate {
                 member,
                 rank: Rank {
@@ -110,6 +116,8 @@ impl Candidates {
                 round_trip: link.latency.get_round_trip(),
                 timeout,
                 queue_time,
+                silence_class,
+                expected_stall_delay,
                 cost: latency
                     + link.get_queue_allowance(0) / 2
                     + (timeout - latency).mul_f32(fraction),
@@ -138,6 +146,12 @@ impl Candidates {
         self.members
             .iter()
             .filter(move |candidate| has_member(mask, candidate.member))
+    }
+
+    pub fn sum_expected_stall_delays(&self, mask: u64) -> Duration {
+        (self.iter_masked(mask))
+            .map(|candidate| candidate.expected_stall_delay)
+            .sum()
     }
 
     pub fn build_mask(&self, is_included: impl Fn(&Candidate) -> bool) -> u64 {

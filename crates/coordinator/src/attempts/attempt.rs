@@ -12,6 +12,7 @@ use crate::{
     PreparedRound,
     job::MemberEnvelope,
     member_mask::{build_mask, has_member},
+    signers::{SILENCE_TIMEOUT, SilenceClass},
 };
 
 /// How long an attempt waits for late shares and for its checks, after its last timeout. Nonces
@@ -30,6 +31,8 @@ pub struct Slot {
     pub queue_time: Duration,
     /// The member was healthy and had no other package, so its reply says something about all signers.
     pub is_sample: bool,
+    /// Set if the package is a sample of the stall risk.
+    pub silence_class: Option<SilenceClass>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,6 +62,7 @@ pub struct Attempt {
     pub unchecked_mask: u64,
     /// A share has been found invalid, or was skipped as a known cheater's.
     pub has_culprit: bool,
+    pub has_recorded_stalls: bool,
     pub envelopes: Vec<MemberEnvelope>,
 }
 
@@ -116,14 +120,17 @@ impl Attempt {
         is_matching
     }
 
-    /// Returns the next member's timeout, or else the end of the retention.
+    /// Returns the next member's timeout, then the time at which the pending members count as
+    /// stalled, and then the end of the retention.
     pub(super) fn get_deadline(&self) -> Option<Duration> {
         self.prepared.as_ref()?;
         let iter_timeouts = |mask| self.iter_slots(mask).map(|slot| slot.timeout);
+        let extension = if self.has_recorded_stalls {
+            RETENTION_TIME
+        } else {
+            SILENCE_TIMEOUT
+        };
         let timeout = iter_timeouts(self.get_awaited_mask()).min();
-        Some(
-            self.sent_at
-                + timeout.or_else(|| Some(iter_timeouts(u64::MAX).max()? + RETENTION_TIME))?,
-        )
+        Some(self.sent_at + timeout.or_else(|| Some(iter_timeouts(u64::MAX).max()? + extension))?)
     }
 }

@@ -100,14 +100,8 @@ impl Coordinator {
         let failure = match outcome {
             RoundOutcome::Share(envelope) if attempt.try_add_envelope(member, envelope) => {
                 signer.get_link_mut().last_share_at = now;
-                if has_member(attempt.late_mask, member) {
-                    if signer.is_demoted_for_timeout() {
-                        signer.demotion.record_late_share(now);
-                    }
-                    let slot = attempt.get_slot(member);
-                    if slot.is_sample && now < attempt.sent_at + slot.timeout + SILENCE_TIMEOUT {
-                        self.covering.retract_stall();
-                    }
+                if has_member(attempt.late_mask, member) && signer.is_demoted_for_timeout() {
+                    signer.demotion.record_late_share(now);
                 }
                 self.signers
                     .record_share_latency(now, attempt.sent_at, attempt.get_slot(member));
@@ -135,7 +129,11 @@ impl Coordinator {
     pub(super) fn handle_attempt_timeout(&mut self, now: Duration, round_counter: u64) {
         let timed_out_mask = self.attempts[round_counter].compute_timed_out_mask(now);
         if timed_out_mask == 0 {
-            return self.expire_attempt(round_counter);
+            if self.attempts[round_counter].has_recorded_stalls {
+                return self.expire_attempt(round_counter);
+            }
+            self.record_stalls(round_counter);
+            return self.attempts.update_timer(round_counter);
         }
         for member in iter_members(timed_out_mask) {
             let attempt = &mut self.attempts[round_counter];
@@ -171,9 +169,6 @@ impl Coordinator {
             && !has_member(attempt.late_mask, member)
         {
             attempt.late_mask |= 1 << member;
-            if attempt.get_slot(member).is_sample {
-                self.covering.record_stall();
-            }
             self.fail_member(now, round_counter, member, Failure::Timeout);
             self.advance_attempt(round_counter);
         }
@@ -288,6 +283,20 @@ impl Coordinator {
         self.remove_attempt(round_counter);
     }
 
+    /// A member that was only a little late is no stall, since no other set would have been faster.
+    fn record_stalls(&mut self, round_counter: u64) {
+        let attempt = &mut self.attempts[round_counter];
+        if std::mem::replace(&mut attempt.has_recorded_stalls, true) {
+            return;
+        }
+        for slot in &attempt.slots {
+            if let Some(class) = slot.silence_class {
+                let has_stalled = has_member(attempt.pending_mask & attempt.late_mask, slot.member);
+                self.signers.stall_risk.record_package(class, has_stalled);
+            }
+        }
+    }
+
     pub(super) fn expire_attempt(&mut self, round_counter: u64) {
         self.metrics
             .dropped_share_checks
@@ -296,6 +305,7 @@ impl Coordinator {
     }
 
     pub(super) fn remove_attempt(&mut self, round_counter: u64) {
+        self.record_stalls(round_counter);
         let attempt = self.attempts.remove(round_counter);
         for slot in attempt.iter_slots(attempt.pending_mask) {
             self.signers

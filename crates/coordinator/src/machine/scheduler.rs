@@ -12,7 +12,7 @@ use super::Coordinator;
 use crate::{
     AttemptKind, Event, Job, Output, PreparedRound, RoundInput,
     attempts::{Aggregation, Attempt, LARGE_PACKAGE_COST, Progress, Slot},
-    covering::MAX_SET_COUNT,
+    covering::{MAX_SET_COUNT, select_extra_set},
     failure::Failure,
     job::Work,
     member_mask::{build_mask, has_member, iter_members},
@@ -96,7 +96,11 @@ impl Coordinator {
             if is_backoff_over || !progress.is_awaiting_reply && !may_recover {
                 self.report_blocked_request(serial, usable_mask);
             }
-            if is_backoff_over && candidates.members.len() >= candidates.threshold {
+            // Packages that wait out a partition all arrive at its end, when they are obsolete.
+            if is_backoff_over
+                && candidates.members.len() >= candidates.threshold
+                && !self.signers.is_isolated(now)
+            {
                 let mask = candidates
                     .select_set(capacity_mask)
                     .map_err(Wait::Members)?;
@@ -175,22 +179,15 @@ impl Coordinator {
         {
             return;
         }
-        let covered_mask = (self.covering).select_covered_members(
-            self.signers.get_queueing_delay(),
-            candidates,
-            first_mask,
-            &mut self.rng,
-        );
-        let mut common_mask = first_mask;
+        let (mut common_mask, queueing_delay) = (first_mask, self.signers.get_queueing_delay());
         for _ in set_count..MAX_SET_COUNT {
-            if common_mask & covered_mask == 0 {
-                return;
-            }
-            let candidates = self.collect_candidates(now, serial, &Progress::default());
-            let Some(mask) = self
-                .covering
-                .select_set(now, &candidates, common_mask, covered_mask)
+            let Some(min_gain) = (self.covering.compute_min_gain(now, queueing_delay))
+                .filter(|gain| candidates.sum_expected_stall_delays(common_mask) >= *gain)
             else {
+                return;
+            };
+            let mut candidates = self.collect_candidates(now, serial, &Progress::default());
+            let Some(mask) = select_extra_set(&mut candidates, common_mask, min_gain) else {
                 return;
             };
             common_mask &= mask;
@@ -261,12 +258,9 @@ impl Coordinator {
         mask: u64,
         kind: AttemptKind,
     ) {
+        let has_backlog = self.requests.has_backlog(self.requests[serial].group_index);
         // The other coordinators send their parts of a burst at the same time.
-        let burst_allowance = SILENCE_TIMEOUT
-            * self
-                .requests
-                .has_backlog(self.requests[serial].group_index)
-                .into();
+        let burst_allowance = SILENCE_TIMEOUT * has_backlog.into();
         // All copies share the uplink with the earlier large packages, and with as many later ones.
         let (preceding_cost, own_cost) =
             self.compute_transfer_costs(now, serial).unwrap_or_default();
@@ -291,6 +285,10 @@ impl Coordinator {
                 queue_time,
                 is_sample: link.get_pending_rounds().is_empty()
                     && candidate.rank == Rank::default(),
+                silence_class: (candidate.rank == Rank::default()
+                    && kind == AttemptKind::First
+                    && !has_backlog)
+                    .then_some(candidate.silence_class),
             }
         }));
         assert_eq!(slots.len(), group.get_threshold());
@@ -310,6 +308,7 @@ impl Coordinator {
             late_mask: 0,
             unchecked_mask: 0,
             has_culprit: false,
+            has_recorded_stalls: false,
         });
         let commitments = iter_members(mask).map(|member| {
             let link = self.signers[group.get_signer_index(member)].get_link_mut();

@@ -44,6 +44,10 @@ impl Latency {
         Some(self.record_sample(now - sent_at, queue_time))
     }
 
+    pub fn get_ping_interval(&self) -> Duration {
+        self.ping_interval
+    }
+
     pub fn reset_ping_interval(&mut self) {
         self.ping_interval = Duration::ZERO;
     }

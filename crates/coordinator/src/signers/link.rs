@@ -7,7 +7,7 @@ use frostproof_flow::{Cost, ROUND_COST, SizeClass};
 use super::{latency::Latency, pool::Pool};
 
 /// The expected time of one round at a signer, on one core.
-const SERVICE_TIME: Duration = Duration::from_micros(300);
+pub const SERVICE_TIME: Duration = Duration::from_micros(300);
 /// A timeout allows this multiple of the queue time, since the signer also serves the other
 /// coordinators. Selection expects half of it.
 const QUEUE_TIME_FACTOR: u32 = 6;
@@ -27,6 +27,7 @@ pub struct Link {
     pub latency: Latency,
     /// The earliest deadline since the last message.
     pub silent_at: Option<Duration>,
+    pub last_message_at: Duration,
     pub last_share_at: Duration,
     /// The round counters of the attempts that await this signer's reply.
     pending_rounds: BTreeSet<u64>,

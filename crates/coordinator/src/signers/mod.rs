@@ -5,6 +5,7 @@ mod latency;
 mod link;
 mod pool;
 mod reachability;
+mod stall_risk;
 mod state;
 
 use std::{
@@ -20,8 +21,13 @@ use frostproof_protocol::{
 };
 use rand::{RngExt, rngs::StdRng};
 
-use self::{link::Link, pool::Pool, reachability::Reachability};
-pub use self::{link::estimate_service_time, reachability::SILENCE_TIMEOUT, state::Signer};
+use self::{link::Link, pool::Pool, reachability::Reachability, stall_risk::StallRisk};
+pub use self::{
+    link::{SERVICE_TIME, estimate_service_time},
+    reachability::SILENCE_TIMEOUT,
+    stall_risk::SilenceClass,
+    state::Signer,
+};
 use crate::{Output, SchedulingConfig, attempts::Slot, failure::Failure};
 
 /// Measurements may lengthen a timeout up to this. Beyond it, only the members that a group needs can.
@@ -38,6 +44,7 @@ enum Timer {
 }
 
 pub struct Signers {
+    pub stall_risk: StallRisk,
     signers: Vec<Signer>,
     indices: HashMap<PublicKey, usize>,
     ready_count: u32,
@@ -70,6 +77,7 @@ impl IndexMut<usize> for Signers {
 impl Signers {
     pub fn new(config: SchedulingConfig, rng: StdRng) -> Self {
         Self {
+            stall_risk: StallRisk::default(),
             signers: Vec::new(),
             indices: HashMap::new(),
             ready_count: 0,
@@ -145,7 +153,7 @@ impl Signers {
         let Some(link) = &mut self[index].link else {
             return false;
         };
-        link.silent_at = None;
+        (link.silent_at, link.last_message_at) = (None, now);
         self.reachability.record_message(now);
         true
     }
@@ -267,6 +275,11 @@ impl Signers {
     pub fn handle_timeout(&mut self, now: Duration) -> Vec<usize> {
         while let Some(timer) = self.timers.pop_expired(now) {
             match timer {
+                // The pings of `check_reachability` suffice to notice the end of a partition.
+                Timer::Ping(index) if self.is_isolated(now) => {
+                    let interval = self[index].get_link_mut().latency.get_ping_interval();
+                    self.schedule_ping(now, index, interval);
+                }
                 Timer::Ping(index) => self.send_ping(now, index),
                 Timer::Refill(index) => {
                     self[index].get_link_mut().pool.expire_refill();
@@ -292,7 +305,11 @@ impl Signers {
         if let Some(index) = (self.reachability).select_signer(now, signers.len(), get_timeout) {
             self.send_ping(now, index);
         }
-        !self.reachability.is_isolated(now)
+        !self.is_isolated(now)
+    }
+
+    pub fn is_isolated(&self, now: Duration) -> bool {
+        self.reachability.is_isolated(now)
     }
 
     /// Returns the signers that miss their timeouts, or whose latency is an outlier.
@@ -335,10 +352,14 @@ impl Signers {
         link.expect_message(
             now + link.latency.reply.get_timeout(margin) + link.get_queue_allowance(0),
         );
+        self.schedule_ping(now, index, interval);
+        self.send_message(index, CoordinatorToSigner::Ping { token });
+    }
+
+    fn schedule_ping(&mut self, now: Duration, index: usize, interval: Duration) {
         // The jitter spreads the pings of signers that connected together.
         let interval = interval.mul_f64(self.rng.random_range(0.75..1.25));
         self.timers.set(Timer::Ping(index), now + interval);
-        self.send_message(index, CoordinatorToSigner::Ping { token });
     }
 
     fn send_message(&mut self, index: usize, message: CoordinatorToSigner) {

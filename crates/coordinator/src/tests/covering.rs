@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use rand::RngExt;
-
 use super::{
     network::{Cryptography, Network, ms},
     scripted_signer::Behavior,
@@ -11,15 +9,11 @@ use super::{
 use crate::{AttemptKind, SchedulingConfig, member_mask::has_member};
 
 /// Returns the extra sets per request. All members are distant, so a covered request has two.
-fn measure_extra_sets(network: &mut Network, requests_per_second: u32, has_stalls: bool) -> f64 {
+fn measure_extra_sets(network: &mut Network, requests_per_second: u32) -> f64 {
     const REQUEST_COUNT: usize = 1500;
     let mut extra_counts = [0; 2];
     for extra_count in &mut extra_counts {
         for index in 0..REQUEST_COUNT {
-            if has_stalls && index % 30 == 0 {
-                let signer_index = network.rng.random_range(0..network.signers.len());
-                network.signers[signer_index].busy_until = network.now + ms(400);
-            }
             network.submit_requests(index % 200, 1);
             network.run_for(Duration::from_secs(1) / requests_per_second);
         }
@@ -40,32 +34,57 @@ fn start_model() -> Network {
 }
 
 #[test]
-fn extra_sets_are_shed_gradually_as_queueing_grows_and_return_afterwards() {
+fn extra_sets_start_only_while_members_stall() {
     let mut network = start_model();
-    let [idle, busy, saturated, recovered] = [0, 300, 5000, 0].map(|delay_us| {
-        network.mean_wakeup_delay = Duration::from_micros(delay_us);
-        measure_extra_sets(&mut network, 200, false)
+    let [before, during, _, after] = [0.0, 0.005, 0.0, 0.0].map(|probability| {
+        network.stall_probability = probability;
+        measure_extra_sets(&mut network, 200)
     });
-    assert!(idle > 1.9 && recovered > 1.8, "{idle}, {recovered}");
-    assert!((0.2..1.8).contains(&busy), "{busy}");
-    assert!(saturated < 0.05, "{saturated}");
+    assert!(
+        before < 0.05 && during > 1.8 && after < 0.05,
+        "{before}, {during}, {after}"
+    );
 }
 
 #[test]
-fn frequent_stalls_justify_some_queueing_but_no_overload() {
+fn queueing_sheds_the_cover_of_rare_stalls_first() {
     let mut network = start_model();
-    let [busy, saturated] = [5, 40].map(|delay_ms| {
-        network.mean_wakeup_delay = ms(delay_ms);
-        measure_extra_sets(&mut network, 200, true)
+    let conditions = [(0.002, 0), (0.002, 9), (0.02, 5), (0.02, 40), (0.002, 0)];
+    let counts = conditions.map(|(probability, delay_ms)| {
+        (network.stall_probability, network.mean_wakeup_delay) = (probability, ms(delay_ms));
+        measure_extra_sets(&mut network, 200)
     });
-    assert!(busy > 1.6 && saturated < 0.05, "{busy}, {saturated}");
+    let [idle, busy, busy_with_frequent_stalls, saturated, recovered] = counts;
+    assert!(idle > 1.8 && recovered > 1.8, "{counts:?}");
+    assert!(busy < 1.2 && busy_with_frequent_stalls > 1.6, "{counts:?}");
+    assert!(saturated < 0.05, "{counts:?}");
+}
+
+#[test]
+fn outages_give_extra_sets_only_to_groups_with_silent_members() {
+    let mut network = start_model();
+    for index in 0..3000 {
+        if index % 30 == 0 {
+            network.signers[index / 30].busy_until = network.now + ms(2000);
+        }
+        network.submit_requests(index % 200, 1);
+        network.submit_requests(199, 1);
+        network.run_for(ms(10));
+    }
+    network.run_for(ms(2500));
+    let attempt_counts = [(); 3].map(|()| network.sign_request().attempt_count);
+    assert!(
+        attempt_counts[0] > 1 && attempt_counts[2] == 1,
+        "{attempt_counts:?}"
+    );
 }
 
 #[test]
 fn extra_sets_get_only_the_rate_that_requests_leave() {
     let mut network = start_model();
+    network.stall_probability = 0.002;
     for (rate, expected) in [(500, 2.0), (1250, 1.0), (3000, 0.0)] {
-        let actual = measure_extra_sets(&mut network, rate, false);
+        let actual = measure_extra_sets(&mut network, rate);
         assert!((actual - expected).abs() < 0.1, "{actual} at {rate}/s");
     }
 }

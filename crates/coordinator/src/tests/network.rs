@@ -28,6 +28,7 @@ use crate::{
 };
 
 const PREPARE_TIME: Duration = Duration::from_micros(150);
+const STALL_TIME: Duration = Duration::from_millis(250);
 const OTHER_JOB_TIME: Duration = Duration::from_micros(50);
 
 pub fn ms(milliseconds: u64) -> Duration {
@@ -88,6 +89,8 @@ pub struct Network {
     pub share_check_delays: Vec<Duration>,
     /// The mean of an exponentially distributed delay before an idle signer runs.
     pub mean_wakeup_delay: Duration,
+    /// The probability that a share is delayed by `STALL_TIME`, whatever came before it.
+    pub stall_probability: f64,
     /// Large payloads share one uplink.
     pub uplink_time_per_mib: Duration,
     uplink_busy_until: Duration,
@@ -163,6 +166,7 @@ impl Network {
             package_send_times: Vec::new(),
             share_check_delays: Vec::new(),
             mean_wakeup_delay: Duration::ZERO,
+            stall_probability: 0.0,
             uplink_time_per_mib: ms(25),
             uplink_busy_until: Duration::ZERO,
             cryptography,
@@ -399,7 +403,11 @@ impl Network {
                 if let Some(reply) =
                     signer.handle_message(&message, package, &self.manifest, &mut self.rng)
                 {
-                    let time = signer.busy_until + signer.round_trip / 2;
+                    let is_stalled = self.stall_probability > 0.0
+                        && matches!(reply, SignerToCoordinator::Reply { .. })
+                        && self.rng.random_bool(self.stall_probability);
+                    let time =
+                        signer.busy_until + signer.round_trip / 2 + STALL_TIME * is_stalled.into();
                     let input = Input::Signer(get_public_key(&signer.key), reply);
                     self.schedule_delivery(time, coordinator_index, Delivery::ToCoordinator(input));
                 }

@@ -169,6 +169,20 @@ fn retries_with_backoff_until_a_tenth_member_recovers() {
 }
 
 #[test]
+fn isolated_coordinator_starts_no_attempts_until_a_signer_answers() {
+    let mut network = start_network(create_single_set_config());
+    network.set_behavior(0..15, Behavior::Silent);
+    network.submit_requests(0, 1);
+    network.run_for(ms(400));
+    let attempt_count = network.list_attempts().len();
+    network.run_for(ms(30_000));
+    assert_eq!(network.list_attempts().len(), attempt_count);
+    network.set_behavior(0..15, Behavior::Honest);
+    network.run_for(ms(1200));
+    assert_eq!(network.signed_count, 1);
+}
+
+#[test]
 fn retries_at_once_when_a_member_disconnects() {
     let mut network = Network::new(create_single_set_config());
     network.set_round_trip(10..15, ms(200));

@@ -36,6 +36,7 @@ struct Conditions {
     has_jitter: bool,
     /// 3% of the signers fall silent at 25 s, and 1.5% at 40 s.
     has_machine_faults: bool,
+    stall_probability: f64,
 }
 
 #[derive(Clone, Copy)]
@@ -145,6 +146,7 @@ fn run_wave(
             signer.round_trip += ms(3);
         }
     }
+    network.stall_probability = conditions.stall_probability;
     network.start();
     network.run_for(ms(30_000));
     network.control_message_count = 0;
@@ -309,7 +311,10 @@ fn every_design_signs_the_whole_reference_wave() {
 fn default_settings_sign_the_wave_under_every_condition() {
     let deployment = generate_deployment();
     type Change = fn(&mut Conditions);
-    let changes: [(&str, Change); 6] = [
+    let changes: [(&str, Change); 7] = [
+        ("intermittent members", |conditions| {
+            (conditions.is_fault_free, conditions.stall_probability) = (true, 0.005);
+        }),
         ("no faults", |conditions| conditions.is_fault_free = true),
         ("wave", |_| {}),
         ("affinity", |conditions| conditions.has_affinity = true),
