@@ -35,7 +35,8 @@ impl Rating {
         let threshold = other_rate.map_or(f32::INFINITY, |rate| {
             DEMOTION_FACTOR * (rate + SAMPLE_WEIGHT) - SAMPLE_WEIGHT / 2.0
         });
-        self.is_demoted &= self.late_rate >= threshold / DEMOTION_FACTOR;
+        // A general slowdown raises the threshold, which alone must not end a demotion.
+        self.is_demoted &= is_late || self.late_rate >= threshold / DEMOTION_FACTOR;
         self.is_demoted |= is_late && self.late_rate > threshold;
     }
 }
