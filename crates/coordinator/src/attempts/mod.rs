@@ -14,8 +14,8 @@ pub use self::attempt::{Aggregation, Attempt, Slot};
 use crate::covering::MAX_SET_COUNT;
 
 /// A package's cost is about its size in memory. Above this, attempts that are not live are
-/// forgotten early.
-const MAX_RETAINED_COST: Cost = 256 << 20;
+/// forgotten early. It bounds the queued transcripts too.
+pub const MAX_RETAINED_COST: Cost = 256 << 20;
 
 /// Above this, sending and hashing the statement costs more than all the rest of a round.
 pub const LARGE_PACKAGE_COST: Cost = compute_cost(64 << 10);

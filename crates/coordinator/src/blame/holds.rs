@@ -7,8 +7,9 @@ use frostproof_protocol::{Hash, RequestId};
 
 /// P4: the attempts that a request may start after its invalid share was observed.
 const FURTHER_ATTEMPT_COUNT: u32 = 2;
-/// P4: how long a request waits for the outcome of a case.
-const HOLD_TIME: Duration = Duration::from_secs(1);
+/// P4: how long a request waits for the outcome of a case. Until then, another report of the member
+/// would add nothing.
+pub(super) const HOLD_TIME: Duration = Duration::from_secs(1);
 
 /// A hold's id is the package hash of an unacknowledged transcript, or the id of an open case.
 #[derive(Default)]

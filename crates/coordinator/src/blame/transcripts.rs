@@ -5,15 +5,10 @@ use std::{collections::HashMap, time::Duration};
 use frostproof_flow::{Cost, FairQueue, Timers, compute_cost};
 use frostproof_protocol::{Hash, Identifier, MemberIndex, ShareEnvelope, Signed, Transcript};
 
-use crate::PreparedRound;
+use crate::{PreparedRound, attempts::MAX_RETAINED_COST, blame::holds::HOLD_TIME};
 
-/// Several times what a leader needs to judge and commit a report. For this long, further shares
-/// of the reported member in that group would add nothing.
-const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 /// With one more transcript of the largest size, this fits the send queue of a link.
 const WINDOW: Cost = 16 << 20;
-/// Beyond this, a report is dropped. Its member stays the last choice of this coordinator.
-const MAX_QUEUED_COST: Cost = 16 * WINDOW;
 
 #[derive(Default)]
 pub struct Transcripts {
@@ -43,11 +38,10 @@ impl Transcripts {
         member: MemberIndex,
         envelope: Signed<ShareEnvelope>,
     ) {
-        self.recent_reports.set(
-            (prepared.package.descriptor_hash, member),
-            now + REPORT_TIMEOUT,
-        );
-        if self.queue.get_total_cost() < MAX_QUEUED_COST {
+        self.recent_reports
+            .set((prepared.package.descriptor_hash, member), now + HOLD_TIME);
+        // The member of a dropped report stays the last choice of this coordinator.
+        if self.queue.get_total_cost() < MAX_RETAINED_COST {
             let earlier = self.remove_transcript(prepared.header.body.package_hash);
             let envelopes = earlier
                 .into_iter()
@@ -87,7 +81,7 @@ impl Transcripts {
         let transcript = self.transcripts[&package_hash].clone();
         self.in_flight_cost += get_cost(&transcript);
         // A full window takes about as long again to transfer.
-        let timeout = REPORT_TIMEOUT.mul_f64(1.0 + self.in_flight_cost as f64 / WINDOW as f64);
+        let timeout = HOLD_TIME.mul_f64(1.0 + self.in_flight_cost as f64 / WINDOW as f64);
         self.in_flight.set(package_hash, now + timeout);
         Some(transcript)
     }

@@ -15,14 +15,12 @@ use frostproof_protocol::{
 };
 
 pub use self::request::Request;
-use crate::covering::MAX_SET_COUNT;
+use crate::{covering::MAX_SET_COUNT, signers::MAX_MEASURED_TIMEOUT};
 
 /// Backfill gets this fraction of a turn.
 const BACKFILL_QUANTUM: Cost = ROUND_COST / 16;
 /// A group with more pending work has a backlog: its members need a timeout margin or more for it.
 const BACKLOG_COST: Cost = 32 * ROUND_COST;
-/// The longest that a member's recovery goes unnoticed by a blocked request.
-const MAX_BACKOFF: Duration = Duration::from_secs(1);
 
 /// A group index, with what separates the queues of that group.
 type Owner = (usize, Priority, SizeClass);
@@ -246,7 +244,8 @@ impl Requests {
     pub fn start_backoff(&mut self, now: Duration, serial: u64) {
         let request = &mut self[serial];
         if request.backoff_ends_at.is_none_or(|time| time <= now) {
-            request.backoff = (2 * request.backoff).clamp(MAX_BACKOFF / 2, MAX_BACKOFF);
+            request.backoff =
+                (2 * request.backoff).clamp(MAX_MEASURED_TIMEOUT / 2, MAX_MEASURED_TIMEOUT);
             let deadline = *request.backoff_ends_at.insert(now + request.backoff);
             self.backoff_timers.set(serial, deadline);
         }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-/// Longer than a wide-area round trip, so that one probe ends before the next starts.
-const MIN_BACKOFF: Duration = Duration::from_millis(200);
+use crate::signers::WIDE_AREA_ROUND_TRIP;
+
 /// The backoff doubles with each level, so a recovery is noticed within half a minute.
 const MAX_LEVEL: u32 = 8;
 /// The level drops by one for each such interval without a failure. So a signer that keeps its rank
@@ -29,8 +29,9 @@ impl Demotion {
         self.next_probe_at.is_some_and(|time| time <= now)
     }
 
+    /// One probe ends before the next starts.
     pub fn restart_backoff(&mut self, now: Duration) {
-        self.next_probe_at = Some(now + MIN_BACKOFF * (1 << self.level) / 2);
+        self.next_probe_at = Some(now + WIDE_AREA_ROUND_TRIP * (1 << self.level) / 2);
     }
 
     /// Records the failure of something sent at `sent_at`. Everything that was in flight at the

@@ -4,8 +4,8 @@ use std::{ops::RangeInclusive, time::Duration};
 
 use frostproof_flow::LatencyEstimator;
 
-/// The interval doubles from here, so that a new or failing link is measured soon.
-const MIN_PING_INTERVAL: Duration = Duration::from_secs(1);
+use crate::signers::MAX_MEASURED_TIMEOUT;
+
 /// Keeps one busy signer from supplying most samples of the common queueing delay.
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -52,12 +52,13 @@ impl Latency {
         self.ping_interval = Duration::ZERO;
     }
 
-    /// Returns the token of a new ping, and the interval until the next.
+    /// Returns the token of a new ping, and the interval until the next. That doubles from the time
+    /// that a pong may take, so that a new or failing link is measured soon.
     pub fn start_ping(&mut self, now: Duration, max_interval: Duration) -> (u64, Duration) {
         let oldest_at = (self.pending_pings.as_ref()).map_or(now, |times| *times.start());
         self.pending_pings = Some(oldest_at..=now);
         self.ping_interval = (self.ping_interval * 2)
-            .max(MIN_PING_INTERVAL)
+            .max(MAX_MEASURED_TIMEOUT)
             .min(max_interval);
         (now.as_nanos() as u64, self.ping_interval)
     }

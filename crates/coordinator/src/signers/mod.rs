@@ -34,8 +34,8 @@ use crate::{Output, SchedulingConfig, attempts::Slot, failure::Failure};
 pub const MAX_MEASURED_TIMEOUT: Duration = Duration::from_secs(1);
 /// The other half is for a signer's own offers, and for nonces whose commitments were lost.
 pub const MAX_REQUESTED_POOL_SIZE: usize = MAX_POOL_SIZE / 2;
-/// Distance alone rarely makes a signer this much slower than the median one.
-const MIN_SLOW_SIGNER_MARGIN: Duration = Duration::from_millis(200);
+/// Distance alone rarely makes a round trip longer.
+const WIDE_AREA_ROUND_TRIP: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Timer {
@@ -319,10 +319,8 @@ impl Signers {
             (estimator.has_samples() && !signer.is_cheater)
                 .then(|| (signer, estimator.get_latency()))
         });
-        let threshold = compute_outlier_threshold(
-            latencies.clone().map(|entry| entry.1),
-            MIN_SLOW_SIGNER_MARGIN,
-        );
+        let threshold =
+            compute_outlier_threshold(latencies.clone().map(|entry| entry.1), WIDE_AREA_ROUND_TRIP);
         latencies
             .filter(|(signer, latency)| {
                 signer.is_demoted_for_timeout() || Some(*latency) > threshold
