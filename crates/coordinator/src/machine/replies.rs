@@ -12,6 +12,7 @@ use crate::{
     Job, Output,
     attempts::{Aggregation, LARGE_PACKAGE_COST},
     blame::Urgency,
+    covering::MAX_SET_COUNT,
     failure::Failure,
     job::Work,
     member_mask::{has_member, iter_members},
@@ -286,12 +287,16 @@ impl Coordinator {
     /// A member that was only a little late is no stall, since no other set would have been faster.
     fn record_stalls(&mut self, round_counter: u64) {
         let attempt = &mut self.attempts[round_counter];
-        if std::mem::replace(&mut attempt.has_recorded_stalls, true) {
+        let stalled_mask = attempt.pending_mask & attempt.late_mask;
+        // So many stalls have a common cause, which covering sets would not hide.
+        if std::mem::replace(&mut attempt.has_recorded_stalls, true)
+            || stalled_mask.count_ones() as usize >= MAX_SET_COUNT
+        {
             return;
         }
         for slot in &attempt.slots {
             if let Some(class) = slot.silence_class {
-                let has_stalled = has_member(attempt.pending_mask & attempt.late_mask, slot.member);
+                let has_stalled = has_member(stalled_mask, slot.member);
                 self.signers.stall_risk.record_package(class, has_stalled);
             }
         }

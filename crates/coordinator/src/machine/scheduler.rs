@@ -75,6 +75,10 @@ impl Coordinator {
         if progress.is_live || hold == Some(0) {
             return Ok(());
         }
+        if self.is_behind_partition(now, serial, &progress) {
+            self.requests.start_backoff(now, serial);
+            return Ok(());
+        }
         if self
             .compute_transfer_costs(now, serial)
             .is_some_and(|(preceding_cost, own_cost)| {
@@ -96,7 +100,6 @@ impl Coordinator {
             if is_backoff_over || !progress.is_awaiting_reply && !may_recover {
                 self.report_blocked_request(serial, usable_mask);
             }
-            // Packages that wait out a partition all arrive at its end, when they are obsolete.
             if is_backoff_over
                 && candidates.members.len() >= candidates.threshold
                 && !self.signers.is_isolated(now)
@@ -141,6 +144,14 @@ impl Coordinator {
             self.requests.start_backoff(now, serial);
         }
         Ok(())
+    }
+
+    /// Packages that are sent into a partition all arrive at its end, when they are obsolete. So
+    /// while no signer answers, only the oldest request continues.
+    fn is_behind_partition(&self, now: Duration, serial: u64, progress: &Progress) -> bool {
+        let is_unanswered = progress.overdue_mask != 0 && self.requests[serial].answered_mask == 0;
+        (self.signers.is_isolated(now) || is_unanswered && self.signers.are_all_quiet(now))
+            && !self.requests.is_oldest(serial)
     }
 
     /// For a large request, returns the cost that is in transfer and the cost that an attempt adds.

@@ -95,6 +95,10 @@ impl Requests {
         Some(self.requests.get_mut(&serial)?)
     }
 
+    pub fn is_oldest(&self, serial: u64) -> bool {
+        self.requests.keys().next() == Some(&serial)
+    }
+
     pub fn find_serial(&self, request_id: &RequestId) -> Option<u64> {
         self.serials.get(request_id).copied()
     }

@@ -308,6 +308,10 @@ impl Signers {
         !self.is_isolated(now)
     }
 
+    pub fn are_all_quiet(&self, now: Duration) -> bool {
+        self.reachability.are_all_quiet(now)
+    }
+
     pub fn is_isolated(&self, now: Duration) -> bool {
         self.reachability.is_isolated(now)
     }

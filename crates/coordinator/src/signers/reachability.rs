@@ -24,6 +24,10 @@ impl Reachability {
         self.ping_deadline = None;
     }
 
+    pub fn are_all_quiet(&self, now: Duration) -> bool {
+        now >= self.last_message_at + SILENCE_TIMEOUT
+    }
+
     pub fn is_isolated(&self, now: Duration) -> bool {
         self.ping_deadline.is_some_and(|deadline| deadline <= now)
     }
@@ -36,7 +40,7 @@ impl Reachability {
         signer_count: usize,
         get_timeout: impl Fn(usize) -> Option<Duration>,
     ) -> Option<usize> {
-        if now < self.last_message_at + SILENCE_TIMEOUT {
+        if !self.are_all_quiet(now) {
             return None;
         }
         let (index, timeout) = (1..=signer_count)

@@ -175,11 +175,12 @@ fn isolated_coordinator_starts_no_attempts_until_a_signer_answers() {
     network.submit_requests(0, 1);
     network.run_for(ms(400));
     let attempt_count = network.list_attempts().len();
+    network.submit_requests(0, 2);
     network.run_for(ms(30_000));
     assert_eq!(network.list_attempts().len(), attempt_count);
     network.set_behavior(0..15, Behavior::Honest);
     network.run_for(ms(1200));
-    assert_eq!(network.signed_count, 1);
+    assert_eq!(network.signed_count, 3);
 }
 
 #[test]

@@ -40,3 +40,16 @@ impl Rating {
         self.is_demoted |= is_late && self.late_rate > threshold;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn late_result_ends_no_demotion_while_the_others_are_late_too() {
+        let mut rating = super::Rating::default();
+        rating.demote();
+        rating.record_result(true, Some(0.5));
+        assert!(rating.is_demoted());
+        rating.record_result(false, Some(0.5));
+        assert!(!rating.is_demoted());
+    }
+}
