@@ -113,9 +113,12 @@ def adjust_limit(target: Table, round_trip_ms: float) -> Table:
 def run_scenario(
     build: Build, scenario_path: Path, settings: Table, report_path: Path, times_clients: bool
 ) -> None:
+    # Only the registry's data is on the disk. The signers' data and the lab's records would delay
+    # the gateways' fsyncs, which they cannot do in production.
     with (
-        tempfile.TemporaryDirectory() as directory,
+        tempfile.TemporaryDirectory(dir="/dev/shm") as directory,
         tempfile.TemporaryDirectory(dir="/dev/shm") as signer_data_root,
+        tempfile.TemporaryDirectory(dir="/var/tmp") as data_root,
         report_path.with_suffix(".log").open("w") as log_file,
         contextlib.ExitStack() as stack,
     ):
@@ -132,7 +135,8 @@ def run_scenario(
             )
             stack.callback(stack.enter_context(timer).terminate)
         command: list[str | Path] = [build.directory / "frostproof-lab", "run", scenario_path]
-        command += ["--dir", directory, "--signer-data-root", signer_data_root]
+        command += ["--dir", directory, "--data-root", data_root]
+        command += ["--signer-data-root", signer_data_root]
         command += ["--signer-program", build.directory / "frostproof-signer"]
         command += ["--json", report_path]
         command += [f"--set={key}={format_toml(value)}" for key, value in settings.items()]

@@ -40,7 +40,7 @@ const START_DELAY_MS: u64 = 1000;
 /// The same with a fixed time zero, where it also has to cover the warm-up's last requests.
 const ATTACHED_START_DELAY_MS: u64 = 2 * START_DELAY_MS;
 /// The longest wait for the last requests and their cases.
-const SETTLING_TIMEOUT: Duration = Duration::from_secs(120);
+const MAX_SETTLING_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long a case may take to reach a coordinator if neither it nor a gateway has a fault.
 const CASE_DELIVERY_MS: u64 = 500;
 
@@ -330,7 +330,9 @@ impl Run<'_> {
         self.figures.insert("offered_per_s", workload.rate);
 
         let client = create_client(cluster)?;
-        settle_cluster(&client, SETTLING_TIMEOUT).await?;
+        // Requests of a group without enough honest members stay pending for the whole timeout.
+        let timeout = Duration::from_secs_f64(2.0 * workload.timeout_s).min(MAX_SETTLING_TIMEOUT);
+        settle_cluster(&client, timeout).await?;
         write_final_state(&client, &cluster.directory).await?;
         if let Some(prefill) = &scenario.prefill {
             let history = History::new(prefill, cluster)?;
