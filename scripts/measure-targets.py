@@ -34,6 +34,7 @@ DEFAULT_SCENARIOS = [
     "large-release",
     "steady",
     "steady-local",
+    "isolation",
     "overload",
     "slow-machine",
     "hub-cheater",
