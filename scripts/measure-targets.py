@@ -221,6 +221,9 @@ def main() -> None:
                     adjust_limit(target, round_trip_ms) for target in scenario["targets"]
                 ]
             times_clients = arguments.time_clients and scenario["targets"][0]["id"] == "T6"
+            if times_clients:
+                # The history checker would find shares for requests that the lab did not send.
+                settings["record"] = False
             for build in arguments.build:
                 report_path = arguments.output_directory / f"{name}.{round_index}.{build.name}.json"
                 if not report_path.exists():

@@ -61,11 +61,12 @@ pub(super) fn add_blame_delays(report: &mut Report, directory: &Path) -> Result<
     let exclusion_ends =
         (exclusions.iter()).map(|item| ((&*item.member, &*item.group), item.excluded_at_unix_ms));
     let ban_ends = (equivocations.iter()).map(|item| (&*item.coordinator, item.banned_at_unix_ms));
-    figures.insert_percentiles(
-        "exclusion_delay",
-        compute_delays(exclusion_starts, exclusion_ends),
-    );
-    figures.insert_percentiles("ban_delay", compute_delays(ban_starts, ban_ends));
+    let delays_ms = compute_delays(exclusion_starts, exclusion_ends).into_iter();
+    let finite_delays_ms = delays_ms.clone().filter(|delay_ms| delay_ms.is_finite());
+    figures.insert_percentiles("exclusion_delay", delays_ms.collect());
+    figures.insert_percentiles("committed_exclusion_delay", finite_delays_ms.collect());
+    let ban_delays_ms = compute_delays(ban_starts, ban_ends);
+    figures.insert_percentiles("ban_delay", Percentiles::from_iter(ban_delays_ms));
     if skipped_count > 0 {
         figures.insert(
             "exclusion_delay.skipped_share_count",
@@ -95,7 +96,7 @@ fn list_coordinator_removals(report: &Report, directory: &Path) -> Result<Vec<(S
 fn compute_delays<K: Ord>(
     starts_ms: BTreeMap<K, u64>,
     ends_ms: impl Iterator<Item = (K, u64)>,
-) -> Percentiles {
+) -> Vec<f64> {
     let ends_ms: BTreeMap<_, _> = ends_ms.collect();
     let compute_delay = |(key, start_ms)| match ends_ms.get(&key) {
         Some(end_ms) => end_ms.saturating_sub(start_ms) as f64,
