@@ -41,6 +41,16 @@ fn backup_is_restored_and_each_command_says_what_it_did() {
         "frostproof gateway restore --config $config --from package",
         "cannot read it as a complete backup",
     );
+    shell.run(
+        r#"(cd "$(dirname $config)"
+sed -E 's/("serial": *)1,/\12,/' "$(sed -n 's/^manifest = "\(.*\)"/\1/p' $config)" > later.json
+sed -e 's/^manifest = .*/manifest = "later.json"/' -e "s|^data_dir = .*|data_dir = '$OLDPWD/later'|" $config > later.toml
+frostproof gateway restore --config later.toml --from $OLDPWD/backup)"#,
+    );
+    shell.assert_failure(
+        "frostproof gateway restore --config $config --from later",
+        "serial 1, but the cluster had reached serial 2",
+    );
     let output =
         shell.run("frostproof gateway restore --config $config --from backup 2>&1 > token");
     assert!(

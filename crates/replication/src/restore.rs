@@ -40,6 +40,17 @@ pub async fn restore(
         apply_remaining_entries(&log, &applier, old_identity).await?;
     }
 
+    // An earlier manifest could make a stolen key a voter again.
+    let membership = (applier.get_applied_state()).and_then(|state| state.get_membership());
+    if let Some((_, membership)) = membership
+        && config.peers_serial < membership.serial
+    {
+        return Err(Error::InvalidConfig(format!(
+            "the manifest has serial {}, but the cluster had reached serial {}: install the latest manifest on every gateway",
+            config.peers_serial, membership.serial
+        )));
+    }
+
     let mut log_id = applier.get_applied_log_id().ok_or_else(no_cluster)?;
     let identity = ClusterIdentity {
         cluster_id: config.cluster_id,
