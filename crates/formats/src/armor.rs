@@ -46,15 +46,23 @@ pub(crate) fn validate_cleartext(payload: &[u8]) -> Result<(), StatementError> {
         Ok(text) if text.lines().any(|line| line.len() > MAX_TEXT_LINE_BYTES) => {
             format!("a line has more than {MAX_TEXT_LINE_BYTES} bytes")
         }
+        // Verifiers disagree on whether it ends a line.
+        Ok(text) if text.lines().any(|line| trim_line(line).contains('\r')) => {
+            "it contains a carriage return inside a line".to_owned()
+        }
         Ok(_) => return Ok(()),
     };
     Err(StatementError::NotText(cause))
 }
 
+fn trim_line(line: &str) -> &str {
+    line.trim_end_matches([' ', '\t', '\r'])
+}
+
 /// Returns the text as it is hashed, without trailing white space or a final line ending.
 pub(crate) fn canonicalize_cleartext(payload: &[u8]) -> String {
     (String::from_utf8_lossy(payload).lines())
-        .map(|line| line.trim_end_matches([' ', '\t', '\r']))
+        .map(trim_line)
         .join("\r\n")
 }
 

@@ -16,7 +16,7 @@ const TEXTS: [&str; 8] = [
     "\u{feff}saved on Windows\r\n\r\n",
     "trailing \t\n\n\n",
     "-dash\n- escaped\n-----BEGIN PGP SIGNATURE-----\n",
-    "carriage\rreturn\r \r\nlast\r",
+    "carriage return\r \r\nlast\r",
     "From \u{e9}\n",
 ];
 
@@ -130,6 +130,7 @@ fn statement_that_verifiers_would_misread_is_invalid() {
     for (statement, expected) in [
         (create_document(true, b"\xff"), "invalid utf-8"),
         (create_document(true, "a\0"), "NUL"),
+        (create_document(true, "a\rb\n"), "carriage return"),
         (
             create_document(true, "a".repeat(20_000)),
             "a line has more than",
