@@ -28,8 +28,8 @@ impl Subject {
     }
 
     fn matches_file_name(&self, file_name: &str) -> bool {
-        let last_component = self.name.rsplit(['/', '\\']).next();
-        self.name == file_name || self.has_file_name() && last_component == Some(file_name)
+        self.name == file_name
+            || self.has_file_name() && get_last_component(&self.name) == file_name
     }
 
     /// Returns the digests of supported algorithms, of which there must be one.
@@ -105,4 +105,9 @@ pub(crate) fn match_subjects(
     };
     (subjects.iter().map(compare_digests).reduce(Result::or))
         .unwrap_or_else(|| Err(SignatureFileError::SubjectName(file_name.to_owned())))
+}
+
+/// Returns the part of a subject's `name` that is compared with a file's name.
+pub fn get_last_component(name: &str) -> &str {
+    name.rsplit(['/', '\\']).next().unwrap_or(name)
 }

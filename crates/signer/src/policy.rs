@@ -7,6 +7,7 @@ use std::{
 };
 
 use anyhow::ensure;
+use frostproof_formats::get_last_component;
 use frostproof_node::deserialize_path;
 use frostproof_protocol::{
     Format, Hash, Manifest, Name, PolicyReason, PublicKey, RequestId, Statement,
@@ -133,8 +134,15 @@ impl Policy {
             return Err(PolicyReason::FormatNotAllowed);
         }
         if let Some(patterns) = self.find_rule(group, |rules| &rules.name_patterns) {
-            let patterns: Vec<_> = patterns.iter().map(|text| WildMatch::new(text)).collect();
-            let is_allowed = |name: &String| patterns.iter().any(|pattern| pattern.matches(name));
+            let patterns: Vec<_> = (patterns.iter())
+                .map(|text| [text.as_str(), get_last_component(text)].map(WildMatch::new))
+                .collect();
+            // A verifier accepts `allowed-1/other.tgz` for the file `other.tgz`.
+            let is_allowed = |name: &String| {
+                (patterns.iter()).any(|[whole, last]| {
+                    whole.matches(name) && last.matches(get_last_component(name))
+                })
+            };
             // A statement without names would otherwise pass every pattern.
             if names.is_empty() || !names.iter().all(is_allowed) {
                 return Err(PolicyReason::NameNotAllowed);
