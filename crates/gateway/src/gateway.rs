@@ -35,6 +35,7 @@ use crate::{
 /// when its store event arrives, so no message precedes the commit that it depends on.
 pub struct Gateway {
     term: Option<u64>,
+    is_isolated: bool,
     handover: Handover,
     context: Context,
     dispatcher: Dispatcher,
@@ -68,6 +69,7 @@ impl Gateway {
         };
         let mut gateway = Self {
             term: None,
+            is_isolated: false,
             handover: Handover::default(),
             context,
             dispatcher: Dispatcher::new(),
@@ -367,10 +369,18 @@ impl Gateway {
 
     /// A follower's driver reports this to the leader.
     pub fn update_reachability(&mut self, now: Now) -> &Reachability {
+        self.update_reachability_with_timeout(now, Duration::ZERO)
+    }
+
+    fn update_reachability_with_timeout(
+        &mut self,
+        now: Now,
+        min_timeout: Duration,
+    ) -> &Reachability {
         self.context.now = now;
         let coordinators = self
             .dispatcher
-            .list_reachable_coordinators(now.monotonic, self.term.is_some());
+            .list_reachable_coordinators(now.monotonic, min_timeout);
         self.handover
             .update_reachability(&self.context, coordinators)
     }
@@ -383,10 +393,11 @@ impl Gateway {
         own_index: usize,
         reports: Vec<(usize, Reachability)>,
     ) -> Option<usize> {
-        self.context.now = now;
-        self.update_reachability(now);
+        let min_timeout = self.dispatcher.take_leader_timeout();
+        self.update_reachability_with_timeout(now, min_timeout);
+        self.is_isolated = self.dispatcher.is_isolated(now.monotonic, min_timeout);
         let (dispatcher, manifest) = (&self.dispatcher, &self.context.manifest);
-        let isolation = dispatcher.is_isolated(now.monotonic).then_some(Stall {
+        let isolation = self.is_isolated.then_some(Stall {
             needs_coordinator: true,
             group: None,
             age: Duration::ZERO,
@@ -407,6 +418,11 @@ impl Gateway {
         let stalls = isolation.into_iter().chain(groups).chain(cases);
         self.handover
             .select_successor(&self.context, own_index, reports, stalls)
+    }
+
+    /// Returns whether a handover would interrupt any signing, as of the last `select_successor`.
+    pub fn is_signing(&self) -> bool {
+        !self.is_isolated && (self.dispatcher).has_recent_progress(self.context.now.monotonic)
     }
 
     pub fn get_link_count(&self) -> usize {

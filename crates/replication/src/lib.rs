@@ -45,6 +45,7 @@ mod types;
 
 pub use config::{Peer, ReplicaConfig, ReplicaSettings};
 pub use error::{Error, ProposeError, ReadBarrierError};
+pub use failover::HandoverPriority;
 #[cfg(feature = "bulk-load")]
 pub use import::import_commands;
 pub use operator::{OperatorClient, OperatorError};

@@ -11,7 +11,7 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::{ChangeMembers, EntryPayload, LogIdOptionExt, Precondition};
 
 use crate::applier::Raft;
-use crate::failover::{FailoverHandle, HandoverCause};
+use crate::failover::{FailoverHandle, HandoverCause, HandoverPriority};
 use crate::membership::{Membership, NODE_ID_LIMIT, RaftMembership};
 use crate::peer_table::{PeerList, PeerTable};
 use crate::status::StatusPublisher;
@@ -81,7 +81,10 @@ pub(crate) async fn change_membership(
                     .map(drop),
             )),
             Some(Step::HandOver(successor)) => {
-                failover.request_handover(HandoverCause::Requested(Some(*successor as usize)));
+                failover.request_handover(HandoverCause::Requested(
+                    *successor as usize,
+                    HandoverPriority::Urgent,
+                ));
                 None
             }
             None => None,

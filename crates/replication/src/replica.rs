@@ -10,7 +10,7 @@ use frostproof_transport::{
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::error::{CallError, STOPPED_CAUSE, describe_send_error};
-use crate::failover::{FailoverHandle, HandoverCause};
+use crate::failover::{FailoverHandle, HandoverCause, HandoverPriority};
 use crate::node::Node;
 use crate::peer_table::PeerList;
 use crate::proposal_queue::{MAX_QUEUED_PROPOSALS, Proposal, submit_proposal};
@@ -214,12 +214,12 @@ impl Replica {
             .send_replace(PeerList { serial, peers });
     }
 
-    /// If this replica leads, hands over to the peer at `successor_index`, or to a fast peer.
+    /// If this replica leads, hands over to the peer at `successor_index`.
     ///
-    /// Ignored if that peer cannot lead, and for 1 to 32 s after a handover.
-    pub fn request_leadership_transfer(&self, successor_index: Option<usize>) {
+    /// Ignored if that peer cannot lead, or if the last handover is too recent for `priority`.
+    pub fn request_leadership_transfer(&self, successor_index: usize, priority: HandoverPriority) {
         self.failover
-            .request_handover(HandoverCause::Requested(successor_index));
+            .request_handover(HandoverCause::Requested(successor_index, priority));
     }
 
     /// Sends `report` to the leader with every heartbeat from now on, so keep it under 1 KiB.

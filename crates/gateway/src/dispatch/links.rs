@@ -18,6 +18,7 @@ const REQUESTS_PER_ADOPTION_INTERVAL: usize = 256;
 
 impl Dispatcher {
     pub(crate) fn start_term(&mut self, context: &Context) {
+        self.coordinators.last_progress_at = context.now.monotonic;
         let interval_count = self.requests.len().div_ceil(REQUESTS_PER_ADOPTION_INTERVAL) as u32;
         if interval_count > 0 {
             self.timers.set(
@@ -145,13 +146,19 @@ impl Dispatcher {
             && self.timers.contains(&Timer::Adoption)
     }
 
-    /// A busy leader reads later than its idle followers, and so would its successor.
+    /// Returns the least silence after which the leader lacks a coordinator. Call it once per comparison.
+    ///
+    /// A busy leader reads later than its idle followers, and so would its successor. But one that
+    /// has read nothing since the last comparison has no backlog, and uses the followers' timeout.
+    pub(crate) fn take_leader_timeout(&mut self) -> Duration {
+        MAX_SILENCE_TIMEOUT * u32::from(std::mem::take(&mut self.coordinators.has_new_message))
+    }
+
     pub(crate) fn list_reachable_coordinators(
         &self,
         now: Duration,
-        is_leader: bool,
+        min_timeout: Duration,
     ) -> Vec<PublicKey> {
-        let min_timeout = MAX_SILENCE_TIMEOUT * u32::from(is_leader);
         self.coordinators
             .iter_reachable(now, min_timeout)
             .map(|state| state.key)
@@ -159,12 +166,16 @@ impl Dispatcher {
     }
 
     /// Returns whether requests are pending while no reachable coordinator has signers.
-    pub(crate) fn is_isolated(&self, now: Duration) -> bool {
+    pub(crate) fn is_isolated(&self, now: Duration, min_timeout: Duration) -> bool {
         !self.requests.is_empty()
             && !self
                 .coordinators
-                .iter_reachable(now, MAX_SILENCE_TIMEOUT)
+                .iter_reachable(now, min_timeout)
                 .any(|state| state.has_ready_signers)
+    }
+
+    pub(crate) fn has_recent_progress(&self, now: Duration) -> bool {
+        now < self.coordinators.last_progress_at + MAX_SILENCE_TIMEOUT
     }
 
     /// Returns the outstanding request count and the median latency of a coordinator.

@@ -8,7 +8,7 @@ use frostproof_protocol::{
     Manifest, PublicKey, SigningKey,
     wire::{GatewayToSigner, decode_message, encode_message},
 };
-use frostproof_replication::{Replica, Status};
+use frostproof_replication::{HandoverPriority, Replica, Status};
 use frostproof_store::{ClusterView, Command, StoreEvent, StoreReader};
 use frostproof_transport::LinkEvent;
 use tokio::{
@@ -217,7 +217,11 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
                     "another gateway reaches a coordinator or member that this one lacks; transferring leadership"
                 );
             }
-            replica.request_leadership_transfer(Some(index));
+            let priority = match self.gateway.is_signing() {
+                true => HandoverPriority::Normal,
+                false => HandoverPriority::Urgent,
+            };
+            replica.request_leadership_transfer(index, priority);
         }
     }
 

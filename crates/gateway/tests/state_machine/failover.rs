@@ -187,28 +187,6 @@ fn no_request_waits_for_a_returning_coordinator_until_it_has_proven_fast() {
 }
 
 #[test]
-fn leader_hands_over_after_a_second_of_silence_but_not_for_reading_late() {
-    let mut harness = Harness::new();
-    harness.submit_request("group-1", "a", NO_DEADLINE);
-    let report = harness
-        .gateway
-        .update_reachability(harness.get_now())
-        .clone();
-    let mut compare_for = |duration_ms| {
-        (0..duration_ms / REACHABILITY_INTERVAL.as_millis()).find_map(|_| {
-            harness.elapsed += REACHABILITY_INTERVAL;
-            harness.gateway.select_successor(
-                harness.get_now(),
-                1,
-                vec![(0, report.clone()), (2, report.clone())],
-            )
-        })
-    };
-    assert_eq!(compare_for(1000), None);
-    assert_eq!(compare_for(100), Some(2));
-}
-
-#[test]
 fn total_window_grows_with_the_rate_of_results_and_not_with_the_credit() {
     for (latency_ms, expected_counts) in [(1000, 682..683), (20, 900..usize::MAX)] {
         let (mut harness, mut model) = (Harness::new(), CoordinatorModel::default());

@@ -129,3 +129,41 @@ fn handover_for_a_coordinator_skips_no_follower_with_further_signers() {
         Some(1)
     );
 }
+
+#[test]
+fn leader_that_hears_no_coordinator_hands_over_urgently() {
+    let (mut leader, report) = (Harness::new(), create_report(2, false));
+    leader.submit_request("group-1", "a", NO_DEADLINE);
+    let successors = [(); 6].map(|()| compare_reports(&mut leader, vec![(1, report.clone())]));
+    assert_eq!(successors, [None, None, None, None, None, Some(1)]);
+    assert!(!leader.gateway.is_signing());
+}
+
+#[test]
+fn leader_that_reads_late_does_not_hand_over() {
+    let (mut leader, report) = (Harness::new(), create_report(2, false));
+    leader.submit_request("group-1", "a", NO_DEADLINE);
+    for key in leader.coordinators.repeat(5) {
+        let ready_signer_count = 15;
+        leader.send_as_coordinator(key, CoordinatorToGateway::Heartbeat { ready_signer_count });
+        leader.elapsed += Duration::from_millis(400);
+        assert_eq!(
+            compare_reports(&mut leader, vec![(1, report.clone())]),
+            None
+        );
+    }
+}
+
+#[test]
+fn handover_is_urgent_after_a_second_without_a_signature() {
+    let (mut leader, mut model) = (Harness::new(), CoordinatorModel::default());
+    for (key, reply, expected) in [
+        ("a", Reply::Sign { latency_ms: 500 }, true),
+        ("b", Reply::SixMembersDecline, false),
+    ] {
+        leader.submit_request("group-1", key, NO_DEADLINE);
+        model.run(&mut leader, 1200, |_, _| reply);
+        compare_reports(&mut leader, Vec::new());
+        assert_eq!(leader.gateway.is_signing(), expected);
+    }
+}

@@ -8,18 +8,30 @@ use crate::types::Ballot;
 const MIN_TERM_DURATION: Duration = Duration::from_secs(1);
 /// That time doubles up to this one while handovers keep following each other, and so do not help.
 const MAX_TERM_BACKOFF: Duration = Duration::from_secs(32);
+/// An urgent request waits for this fraction of that time, so at most `MIN_TERM_DURATION`.
+const URGENT_BACKOFF_DIVISOR: u32 =
+    (MAX_TERM_BACKOFF.as_secs() / MIN_TERM_DURATION.as_secs()) as u32;
 /// If the successor is slow as well, the load on a leader is the cause and handovers only add to it.
 /// So it hands over for slowness only after it has been fast for this long.
 const REQUIRED_FAST_DURATION: Duration = Duration::from_secs(5);
 /// A successor that is never fast may have a fault of its own, and hands over after this long.
 const MAX_HOLD_DURATION: Duration = Duration::from_mins(5);
 
+/// Decides how long after the last handover a requested one may start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HandoverPriority {
+    /// The handover would interrupt useful work. It waits for 1 s, and up to 32 s in a series.
+    Normal,
+    /// The leader does no useful work. The handover waits for 31 ms, and up to 1 s in a series.
+    Urgent,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum HandoverCause {
     Shutdown,
     DiskBlocked,
-    /// By the application, which may name the successor.
-    Requested(Option<usize>),
+    /// By the application or a membership change, with the successor's node index.
+    Requested(usize, HandoverPriority),
     Slow,
 }
 
@@ -62,8 +74,12 @@ impl Handover {
     pub fn is_allowed(&self, now: Duration, cause: HandoverCause) -> bool {
         match cause {
             HandoverCause::Shutdown | HandoverCause::DiskBlocked => true,
-            HandoverCause::Requested(_) => {
-                (self.backoff).is_none_or(|(at, duration)| now >= at + duration)
+            HandoverCause::Requested(_, priority) => {
+                let divisor = match priority {
+                    HandoverPriority::Normal => 1,
+                    HandoverPriority::Urgent => URGENT_BACKOFF_DIVISOR,
+                };
+                (self.backoff).is_none_or(|(at, duration)| now >= at + duration / divisor)
             }
             HandoverCause::Slow => self.hold.is_none(),
         }

@@ -17,3 +17,4 @@ mod tests;
 pub(crate) use driver::FailoverDriver;
 pub(crate) use handle::FailoverHandle;
 pub(crate) use handover::HandoverCause;
+pub use handover::HandoverPriority;

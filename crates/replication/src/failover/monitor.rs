@@ -311,19 +311,14 @@ impl ClusterMonitor {
 
     fn select_successor(&self, cause: HandoverCause) -> Option<usize> {
         let is_suitable = |(index, heartbeat): &(usize, &Heartbeat)| match cause {
-            HandoverCause::Requested(Some(target)) => *index == target,
+            HandoverCause::Requested(target, _) => *index == target,
             HandoverCause::Slow => is_outlier(self.delay, heartbeat.state.get_delay().as_slice()),
-            HandoverCause::Requested(None)
-            | HandoverCause::Shutdown
-            | HandoverCause::DiskBlocked => true,
+            HandoverCause::Shutdown | HandoverCause::DiskBlocked => true,
         };
         if let Some((index, _)) = self.list_successors().into_iter().find(is_suitable) {
             return Some(index);
         }
-        let accepts_any = !matches!(
-            cause,
-            HandoverCause::Slow | HandoverCause::Requested(Some(_))
-        );
+        let accepts_any = !matches!(cause, HandoverCause::Slow | HandoverCause::Requested(..));
         let is_unmonitored =
             |index: &usize| self.is_reachable(*index) && self.get_peer_state(*index).is_none();
         self.peers

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::handover::HandoverCause;
+use super::handover::HandoverPriority::{Normal, Urgent};
 use super::monitor::{Action, ClusterMonitor, LocalState};
 use super::peer_monitor::LinkState;
 use super::storage_monitor::StorageSample;
@@ -165,11 +166,14 @@ fn successor_that_is_slow_from_the_start_keeps_the_leadership() {
 
 #[test]
 fn requests_are_ignored_for_longer_after_each_handover_of_a_series() {
-    for (handover_count, interval, expected_s) in [
-        (1, SECOND, 1),
-        (3, SECOND, 4),
-        (9, SECOND, 32),
-        (3, SECOND * 70, 1),
+    for (handover_count, interval, priority, expected_ms) in [
+        (1, SECOND, Normal, 1000),
+        (3, SECOND, Normal, 4000),
+        (9, SECOND, Normal, 32_000),
+        (3, SECOND * 70, Normal, 1000),
+        (1, SECOND, Urgent, 40),
+        (4, SECOND, Urgent, 250),
+        (9, SECOND, Urgent, 1000),
     ] {
         let mut leader = Leader::start();
         for _ in 0..handover_count {
@@ -180,9 +184,9 @@ fn requests_are_ignored_for_longer_after_each_handover_of_a_series() {
         while leader.run_tick(1).is_none() {
             leader
                 .monitor
-                .request_handover(HandoverCause::Requested(None));
+                .request_handover(HandoverCause::Requested(1, priority));
         }
-        assert_eq!(leader.now - started_at, SECOND * expected_s);
+        assert_eq!((leader.now - started_at).as_millis(), expected_ms);
     }
 }
 

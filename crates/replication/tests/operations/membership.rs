@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use frostproof_replication::{GateState, Peer};
+use frostproof_replication::{GateState, HandoverPriority, Peer};
 
 use crate::cluster::{Cluster, wait_until};
 use crate::support::get_node_name;
@@ -129,7 +129,7 @@ async fn transfer_leadership(
         for index in 0..cluster.configs.len() {
             cluster
                 .get_replica(index)
-                .request_leadership_transfer(Some(successor));
+                .request_leadership_transfer(successor, HandoverPriority::Normal);
         }
         is_done(cluster)
     })

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use frostproof_replication::HandoverPriority::{Normal, Urgent};
 
 use crate::cluster::Cluster;
 
@@ -183,16 +184,18 @@ fn leader_reads_follower_reports_and_hands_over_on_request() {
         [(successor, report)]
     );
 
-    // The first target is unreachable, and the third request is over the rate limit.
-    for (source, target, expected) in [
-        (leader, followers[1], leader),
-        (leader, successor, successor),
-        (successor, leader, successor),
-        (successor, leader, leader),
+    // The first target is unreachable, and the third and fifth requests are over the rate limit.
+    for (source, target, priority, expected) in [
+        (leader, followers[1], Normal, leader),
+        (leader, successor, Normal, successor),
+        (successor, leader, Normal, successor),
+        (successor, leader, Normal, leader),
+        (leader, successor, Normal, leader),
+        (leader, successor, Urgent, successor),
     ] {
         cluster
             .get_replica(source)
-            .request_leadership_transfer(Some(target));
+            .request_leadership_transfer(target, priority);
         cluster.run_for(Duration::from_millis(600));
         assert_eq!(cluster.wait_for_leader().0, expected);
     }

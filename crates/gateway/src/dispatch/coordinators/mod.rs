@@ -36,6 +36,10 @@ pub(super) struct Coordinators {
     clock: SilenceClock,
     total_window: TotalWindow,
     dispatch_count: u64,
+    /// The time of the last valid signature, or else of the term's start.
+    pub last_progress_at: Duration,
+    /// Whether any coordinator was heard since the leader last compared the gateways' reachability.
+    pub has_new_message: bool,
 }
 
 pub(super) struct CoordinatorState {
@@ -115,6 +119,7 @@ impl Coordinators {
     /// Returns whether the coordinator had counted as silent.
     pub(super) fn record_message(&mut self, index: CoordinatorIndex, now: Duration) -> bool {
         self.clock.record_message(now);
+        self.has_new_message = true;
         if self.states[index].liveness.record_message(&self.clock) {
             self.demote_returning(index);
         }
@@ -149,6 +154,7 @@ impl Coordinators {
 
     pub(super) fn record_signature(&mut self, now: Duration) {
         self.total_window.record_result(now);
+        self.last_progress_at = now;
     }
 
     pub(super) fn divide_total_window(&mut self) {

@@ -116,6 +116,28 @@ async fn leader_and_one_coordinator_are_cut_off_from_the_signers() {
     cluster.run_and_check(partition_pair).await;
 }
 
+/// The leader reaches every coordinator, but a restarted signer signs only once it has heard a leader.
+#[tokio::test(flavor = "multi_thread")]
+async fn signers_restart_while_the_leader_is_cut_off_from_them() {
+    let cluster = FaultCluster::start().await;
+    let partition_leader = async {
+        let leader = cluster.wait_for_leader().await?;
+        let is_cut =
+            move |dialer: &str, listener: &str| dialer.starts_with("signer-") && listener == leader;
+        cluster.network.block_traffic(is_cut.clone());
+        // The proxy acknowledges the leader's packets, so TCP's timeout would not close its links.
+        cluster.network.lose_connections(End::Dialer, is_cut);
+        for name in &cluster.list_node_names(NodeRole::Signer)[..6] {
+            cluster.restart_node(name)?;
+        }
+        cluster.expect_progress().await?;
+        cluster.wait_until_ready().await?;
+        cluster.network.heal_partition();
+        Ok(())
+    };
+    cluster.run_and_check(partition_leader).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn coordinator_is_cut_off_from_gateways_or_signers() {
     let cluster = FaultCluster::start().await;
