@@ -4,16 +4,20 @@
 
 use std::time::Duration;
 
+use frostproof_flow::Timers;
 use frostproof_node::TokenBucket;
 
 use crate::{
     ExtraSets, SchedulingConfig,
-    selection::{Candidates, Rank},
+    selection::{Candidate, Candidates},
     signers::SERVICE_TIME,
 };
 
 /// P4: the most sets that start together, and the most attempts of a request with one cheater.
 pub const MAX_SET_COUNT: usize = 3;
+/// About one healthy reply in this many is still missing at its recheck, which makes a stall this
+/// many times as likely.
+const LATE_REPLY_ODDS: u32 = 64;
 
 pub struct Covering {
     mode: ExtraSets,
@@ -21,6 +25,8 @@ pub struct Covering {
     spare_attempts: TokenBucket,
     /// A machine that delays replies by as much has no spare capacity.
     max_queueing_delay: Duration,
+    /// Each has a request's serial number, and the members that should have answered by then.
+    pub rechecks: Timers<(u64, u64)>,
 }
 
 impl Covering {
@@ -30,11 +36,33 @@ impl Covering {
             mode: config.extra_sets,
             spare_attempts: TokenBucket::new(rate, (rate / 10.0).max(MAX_SET_COUNT as f64)),
             max_queueing_delay: config.get_min_timeout_margin(),
+            rechecks: Timers::default(),
         }
     }
 
     pub fn record_attempt(&mut self, now: Duration) {
         self.spare_attempts.try_take(now, 1.0);
+    }
+
+    /// Near members answer long before their timeouts, so an extra set can wait for one to be late.
+    pub fn schedule_recheck(
+        &mut self,
+        now: Duration,
+        serial: u64,
+        candidates: &Candidates,
+        common_mask: u64,
+        min_gain: Duration,
+    ) {
+        let timeouts = candidates.iter_masked(common_mask).map(|item| item.timeout);
+        let delay = timeouts.min().unwrap_or_default() / 3;
+        let mask = common_mask
+            & candidates.build_mask(|candidate| {
+                2 * candidate.round_trip < delay
+                    && candidate.expected_stall_delay * LATE_REPLY_ODDS >= min_gain
+            });
+        if mask != 0 {
+            self.rechecks.set((serial, mask), now + delay);
+        }
     }
 
     /// Returns the expected delay that an extra set must avoid, or `None` if none may start.
@@ -61,11 +89,7 @@ pub fn select_extra_set(
     common_mask: u64,
     min_gain: Duration,
 ) -> Option<u64> {
-    let idle_mask = candidates.build_mask(|candidate| {
-        candidate.rank == Rank::default()
-            && candidate.has_capacity
-            && candidate.round_trip + candidate.queue_time < candidate.timeout
-    });
+    let idle_mask = candidates.build_mask(Candidate::is_idle);
     (candidates.members).sort_by_key(|candidate| candidate.expected_stall_delay);
     let mask = candidates.fill_set([idle_mask & !common_mask, idle_mask & common_mask])?;
     let omitted_mask = common_mask & !mask;

@@ -49,6 +49,15 @@ pub struct Candidate {
     pub has_capacity: bool,
 }
 
+impl Candidate {
+    /// Returns whether the member may join an extra set.
+    pub fn is_idle(&self) -> bool {
+        self.rank == Rank::default()
+            && self.has_capacity
+            && self.round_trip + self.queue_time < self.timeout
+    }
+}
+
 /// The members that could sign a request now, or soon, best first.
 pub struct Candidates {
     pub members: Vec<Candidate>,

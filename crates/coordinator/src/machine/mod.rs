@@ -164,6 +164,9 @@ impl Coordinator {
         while let Some(id) = self.holds.pop_expired(now) {
             self.release_hold(id);
         }
+        while let Some((serial, due_mask)) = self.covering.rechecks.pop_expired(now) {
+            self.cover_late_member(now, serial, due_mask);
+        }
         let mut group_indices = self.signers.handle_timeout(now);
         // The first group gets the capacity that was freed, so no group may always be first.
         group_indices.shuffle(&mut self.rng);
@@ -188,6 +191,7 @@ impl Coordinator {
             self.signers.get_next_timeout(),
             self.requests.get_next_timeout(),
             self.attempts.get_next_timeout(),
+            self.covering.rechecks.get_next_deadline(),
             self.checks.get_next_timeout(),
             self.transcripts.get_next_timeout(),
             self.holds.get_next_timeout(),

@@ -16,7 +16,7 @@ use crate::{
     failure::Failure,
     job::Work,
     member_mask::{build_mask, has_member, iter_members},
-    selection::{Candidates, Health, Rank},
+    selection::{Candidate, Candidates, Health, Rank},
     signers::{MAX_MEASURED_TIMEOUT, SILENCE_TIMEOUT, estimate_service_time},
 };
 
@@ -192,16 +192,48 @@ impl Coordinator {
         }
         let (mut common_mask, queueing_delay) = (first_mask, self.signers.get_queueing_delay());
         for _ in set_count..MAX_SET_COUNT {
-            let Some(min_gain) = (self.covering.compute_min_gain(now, queueing_delay))
-                .filter(|gain| candidates.sum_expected_stall_delays(common_mask) >= *gain)
-            else {
+            let Some(min_gain) = self.covering.compute_min_gain(now, queueing_delay) else {
                 return;
             };
-            let mut candidates = self.collect_candidates(now, serial, &Progress::default());
-            let Some(mask) = select_extra_set(&mut candidates, common_mask, min_gain) else {
-                return;
-            };
-            common_mask &= mask;
+            if candidates.sum_expected_stall_delays(common_mask) >= min_gain {
+                let mut candidates = self.collect_candidates(now, serial, &Progress::default());
+                if let Some(mask) = select_extra_set(&mut candidates, common_mask, min_gain) {
+                    common_mask &= mask;
+                    self.start_attempt(now, serial, &candidates, mask, AttemptKind::Extra);
+                    continue;
+                }
+            }
+            return (self.covering).schedule_recheck(
+                now,
+                serial,
+                candidates,
+                common_mask,
+                min_gain,
+            );
+        }
+    }
+
+    /// Starts an extra set if every live attempt awaits the same one member of `due_mask`. Several
+    /// late members show queueing, to which the set would add.
+    pub(super) fn cover_late_member(&mut self, now: Duration, serial: u64, due_mask: u64) {
+        let Some(request) = self.requests.get(serial) else {
+            return;
+        };
+        let late_mask = due_mask & self.attempts.compute_common_pending_mask(serial);
+        if late_mask.count_ones() != 1
+            || request.summaries.len() >= MAX_SET_COUNT
+            || request.since_dispatch.failed_mask != 0
+            || self.requests.has_backlog(request.group_index)
+            || (self
+                .holds
+                .get_remaining_attempt_count(request.dispatch.request_id))
+            .is_some()
+        {
+            return;
+        }
+        let candidates = self.collect_candidates(now, serial, &Progress::default());
+        let idle_mask = candidates.build_mask(Candidate::is_idle);
+        if let Some(mask) = candidates.fill_set([idle_mask & !late_mask]) {
             self.start_attempt(now, serial, &candidates, mask, AttemptKind::Extra);
         }
     }

@@ -91,6 +91,10 @@ impl Requests {
         self.requests.len()
     }
 
+    pub fn get(&self, serial: u64) -> Option<&Request> {
+        Some(self.requests.get(&serial)?)
+    }
+
     pub fn get_mut(&mut self, serial: u64) -> Option<&mut Request> {
         Some(self.requests.get_mut(&serial)?)
     }

@@ -90,6 +90,27 @@ fn extra_sets_get_only_the_rate_that_requests_leave() {
 }
 
 #[test]
+fn late_near_member_gets_an_extra_set_before_its_timeout() {
+    for (silent_count, latency_range) in [
+        (0, ms(80)..ms(82)),
+        (1, ms(83)..ms(87)),
+        (2, ms(90)..ms(95)),
+    ] {
+        let mut network = Network::new(SchedulingConfig::default());
+        network.set_round_trip(0..5, ms(1));
+        network.start();
+        network.set_behavior(0..silent_count, Behavior::Silent);
+        let request = network.sign_request();
+        let latency = request.latency.unwrap();
+        assert!(
+            latency_range.contains(&latency),
+            "{silent_count}: {latency:?}"
+        );
+        assert_eq!(request.attempt_count, 2 + u32::from(silent_count > 0));
+    }
+}
+
+#[test]
 fn release_gets_few_extra_sets() {
     let mut network = start_model();
     network.submit_requests(0, 500);
