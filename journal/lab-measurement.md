@@ -76,3 +76,32 @@ own, and `--signer-program` lets the lab use it. After 20 s at 900 requests/s:
 
 Dropping the pages with `madvise` after start-up was rejected, because it would only change the number. The smaller program also keeps the storage
 engine, Raft and the HTTP client out of a process that holds key shares.
+
+## What a run costs
+
+On 24 CPUs a run of the full topology takes 28 s beside its load: 3 s to provision, 10 s to start, 6 s to warm up, 3 s to settle, 3 s to read and check the history,
+and 3 s to delete the files. With the lab's directory on a RAM disk, only the registry writes to the disk. We expected the records of 2,500 signers to have delayed its
+fsyncs, but the p99 without delay did not move (9.5 and 9.6 ms, one run each). A run with groups that cannot sign waited 120 s more for their requests. It now waits
+twice the load's timeout.
+
+## The tail without delay
+
+`steady-local` at `890f769` on 24 CPUs of an Emerald Rapids machine, while builds used the other 8. Two alternating pairs of 8 to 10 s, the second under `perf`:
+
+| | p50, ms | p99, ms | cores | the first 5 s after start-up: p50, p99 |
+| --- | --- | --- | --- | --- |
+| 0.1.0 | 3.7, 4.6 | 6.5, 9.5 | 7.2 | 5, 65; 5, 11 |
+| `890f769` | 4.5, 4.4 | 9.6, 10.3 | 8.3 | 332, 1,694; 1,472, 3,289 |
+
+Half a second of scheduler events puts the tail in the run queues, and not on the disk:
+
+| ms | p50 | p99 | 0.1.0: p50 | p99 |
+| --- | --- | --- | --- | --- |
+| a signer waits for a CPU | 0.02 | 1.41 | 0.02 | 1.05 |
+| a signer runs | 0.40 | 1.07 | 0.38 | 0.99 |
+| a Raft thread waits for a CPU | 0.01 | 0.35 | 0.01 | 0.37 |
+| a log thread waits for the disk | 0.05 | 0.17 | 0.06 | 1.00 |
+
+A request wakes ten signers at once and waits for the last, so three close arrivals fill 24 CPUs. Most waits over 0.3 ms began with at most four CPUs idle.
+Signers on their own machines have no such queue. No second design was built for this. After start-up, signers used 2.5 times their steady CPU time, on filling their
+nonce pools and on repeated attempts.

@@ -114,8 +114,8 @@ def adjust_limit(target: Table, round_trip_ms: float) -> Table:
 def run_scenario(
     build: Build, scenario_path: Path, settings: Table, report_path: Path, times_clients: bool
 ) -> None:
-    # Only the registry's data is on the disk. The signers' data and the lab's records would delay
-    # the gateways' fsyncs, which they cannot do in production.
+    # Only the registry's data is on the disk. In production it shares that neither with the
+    # signers nor with the lab's records.
     with (
         tempfile.TemporaryDirectory(dir="/dev/shm") as directory,
         tempfile.TemporaryDirectory(dir="/dev/shm") as signer_data_root,
