@@ -162,16 +162,22 @@ impl Round {
         let wrapped = wrap(share.to_bytes())?;
         // `black_box` makes the check load its inputs again and reuse no result from above.
         let (identifier, share) = black_box(&wrapped).get_identifier_and_share();
-        black_box(self).check_own_share(&identifier, &key_share.verifying_share, &share)?;
+        black_box(self).check_own_share(
+            &identifier,
+            &key_share.verifying_share,
+            black_box(&coefficient),
+            &share,
+        )?;
         Ok(wrapped)
     }
 
-    /// Derives again each public scalar that the share was computed from, so that a corrupt one
+    /// Checks each public scalar of the share against its own inputs, so that a corrupt one
     /// cannot satisfy both sides of the share equation (journal/self-check.md).
     fn check_own_share(
         &self,
         identifier: &[u8; 32],
         verifying_share: &Key,
+        coefficient: &Scalar,
         share: &[u8; 32],
     ) -> Result<()> {
         let require = |holds: bool, subject| {
@@ -180,8 +186,7 @@ impl Round {
                 .ok_or(Error::SelfCheckFailed { subject })
         };
         let index = self.find_participant(identifier)?;
-        let coefficient = lagrange::compute_coefficient(&self.identifiers, index);
-        let is_valid = lagrange::verify_coefficient(&self.identifiers, index, &coefficient);
+        let is_valid = lagrange::verify_coefficient(&self.identifiers, index, coefficient);
         require(is_valid, "Lagrange coefficient")?;
 
         // The binding factor hashes all identifiers, so this also checks the coefficient's inputs.
