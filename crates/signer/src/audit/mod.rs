@@ -3,6 +3,7 @@
 mod reader;
 mod record;
 mod segment;
+mod segment_file;
 #[cfg(test)]
 mod tests;
 mod writer;

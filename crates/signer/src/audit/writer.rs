@@ -6,7 +6,6 @@
 use std::{
     fs::File,
     io::{self, BufReader},
-    os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
 
@@ -19,6 +18,7 @@ use super::{
     segment::{
         INITIAL_HASH, PADDING, SegmentScanner, Tail, encode_line, get_segment_path, list_segments,
     },
+    segment_file::{Cursor, SegmentFile},
 };
 
 /// Bounds the time of a restart, which scans only the last segment.
@@ -32,9 +32,10 @@ pub(crate) struct LogWriter {
     directory: PathBuf,
     operator_key: PublicKey,
     segment_index: u64,
-    file: File,
+    file: SegmentFile,
     head_hash: Hash,
-    written_bytes: u64,
+    /// The end of the last synced record.
+    cursor: Cursor,
     allocated_bytes: u64,
 }
 
@@ -64,14 +65,16 @@ impl LogWriter {
         }
         match tail {
             Tail::Padding => {
+                let allocated_bytes = file.metadata()?.len();
+                let (file, cursor) = SegmentFile::new(file, written_bytes)?;
                 return Ok(Self {
                     directory: directory.to_owned(),
                     operator_key,
                     segment_index,
-                    allocated_bytes: file.metadata()?.len(),
+                    allocated_bytes,
                     file,
                     head_hash,
-                    written_bytes,
+                    cursor,
                 });
             }
             Tail::Torn { byte_count } => {
@@ -96,27 +99,26 @@ impl LogWriter {
         if records.is_empty() {
             return Ok(());
         }
-        let (mut head_hash, mut offset) = (self.head_hash, self.written_bytes);
+        let (mut head_hash, mut cursor) = (self.head_hash, self.cursor.clone());
         for chunk in records.chunks(RECORDS_PER_WRITE) {
             let mut bytes = Vec::new();
             for record in chunk {
                 head_hash = encode_line(&head_hash, record, &mut bytes);
             }
-            self.file.write_all_at(&bytes, offset)?;
-            offset += bytes.len() as u64;
+            cursor = self.file.write_bytes(&cursor, &bytes)?;
         }
         self.file.sync_data()?;
-        (self.head_hash, self.written_bytes) = (head_hash, offset);
-        self.allocated_bytes = self.allocated_bytes.max(self.written_bytes);
+        (self.head_hash, self.cursor) = (head_hash, cursor);
+        self.allocated_bytes = self.allocated_bytes.max(self.cursor.offset);
         Ok(())
     }
 
     pub fn needs_space(&self) -> bool {
-        self.allocated_bytes - self.written_bytes < self.get_extension_bytes() / 4
+        self.allocated_bytes - self.cursor.offset < self.get_extension_bytes() / 4
     }
 
     fn get_extension_bytes(&self) -> u64 {
-        (self.written_bytes).clamp(MIN_PREALLOCATED_BYTES, MAX_PREALLOCATED_BYTES)
+        (self.cursor.offset).clamp(MIN_PREALLOCATED_BYTES, MAX_PREALLOCATED_BYTES)
     }
 
     /// Keeps padding ahead of the records, so that a full disk shows here before an append fails.
@@ -124,17 +126,21 @@ impl LogWriter {
         if !self.needs_space() {
             return Ok(());
         }
-        if self.written_bytes >= MAX_SEGMENT_BYTES {
+        if self.cursor.offset >= MAX_SEGMENT_BYTES {
             let (directory, index) = (&self.directory, self.segment_index + 1);
             *self =
                 Self::create_segment(directory, self.operator_key, index, self.head_hash, unix_ms)?;
             return Ok(());
         }
-        let extension_bytes = self.get_extension_bytes();
-        let padding = vec![PADDING; extension_bytes as usize];
-        self.file.write_all_at(&padding, self.allocated_bytes)?;
+        let end_offset = self.allocated_bytes + self.get_extension_bytes();
+        let padding = vec![PADDING; MIN_PREALLOCATED_BYTES as usize];
+        let mut cursor = self.cursor.clone();
+        while cursor.offset < end_offset {
+            let length = padding.len().min((end_offset - cursor.offset) as usize);
+            cursor = self.file.write_bytes(&cursor, &padding[..length])?;
+        }
         self.file.sync_data()?;
-        self.allocated_bytes += extension_bytes;
+        self.allocated_bytes = end_offset;
         Ok(())
     }
 
@@ -156,13 +162,15 @@ impl LogWriter {
         bytes.resize(MIN_PREALLOCATED_BYTES as usize, PADDING);
         let path = get_segment_path(directory, segment_index);
         replace_file(&path, Access::Secret, &bytes).map_err(io::Error::other)?;
+        let file = File::options().read(true).write(true).open(path)?;
+        let (file, cursor) = SegmentFile::new(file, written_bytes)?;
         Ok(Self {
             directory: directory.to_owned(),
             operator_key,
             segment_index,
-            file: File::options().write(true).open(path)?,
+            file,
             head_hash,
-            written_bytes,
+            cursor,
             allocated_bytes: MIN_PREALLOCATED_BYTES,
         })
     }
