@@ -19,9 +19,9 @@ const RESERVE_SIZE: usize = 8;
 /// Bounds the time for which one request for commitments delays queued rounds.
 const MAX_OFFER_SIZE: usize = 64;
 /// A new link gets this many commitments at once, which is enough for all but a burst.
-const FIRST_OFFER_SIZE: usize = 16;
-/// The rest of its pool follows after a random part of this time. All signers connect to a restarted
-/// coordinator together, and their offers would delay its handshakes and its first rounds.
+const FILL_STEP_SIZE: usize = 16;
+/// Each further step of its pool follows after a random part of this time. All signers connect to a
+/// restarted coordinator together, and whole pools would delay the rounds of those first seconds.
 const MAX_FILL_DELAY: Duration = Duration::from_secs(5);
 /// Rounds that are in flight when a pool is replaced can use the old nonces for this long.
 const GRACE_PERIOD: Duration = Duration::from_secs(10);
@@ -82,8 +82,10 @@ pub(super) struct NoncePool {
     pending_count: usize,
     /// Replacements that wait for the end of a burst.
     deferred_count: usize,
-    /// When a new link gets the rest of its pool.
+    /// When a new link gets the next step of its pool.
     fill_at: Option<Duration>,
+    /// The next offer is a step that leaves the pool incomplete.
+    needs_fill_step: bool,
     offer_count: u64,
     must_replace_pool: bool,
     has_offered: bool,
@@ -93,7 +95,8 @@ pub(super) struct NoncePool {
 impl NoncePool {
     pub fn new(limits: &Limits) -> Self {
         Self {
-            pending_count: FIRST_OFFER_SIZE.min(limits.initial_pool_size.get().into()),
+            pending_count: FILL_STEP_SIZE.min(limits.initial_pool_size.get().into()),
+            needs_fill_step: usize::from(limits.initial_pool_size.get()) > FILL_STEP_SIZE,
             ..Self::default()
         }
     }
@@ -142,8 +145,8 @@ impl NoncePool {
         self.pending_count += mem::take(&mut self.deferred_count);
         let count = self.pending_count.min(MAX_OFFER_SIZE);
         self.pending_count -= count;
-        if !mem::replace(&mut self.has_offered, true) && source.initial_pool_size > FIRST_OFFER_SIZE
-        {
+        self.has_offered = true;
+        if mem::take(&mut self.needs_fill_step) {
             self.fill_at = Some(now + MAX_FILL_DELAY.mul_f64(source.rng.random_range(0.2..1.0)));
         }
         let nonces = self.generate_nonces(now, count, source);
@@ -203,7 +206,9 @@ impl NoncePool {
     pub fn handle_deadlines(&mut self, now: Duration, source: &NonceSource) {
         if self.fill_at.take_if(|at| *at <= now).is_some() {
             let pool_size = self.offered.len() + self.pending_count + self.deferred_count;
-            self.pending_count += source.initial_pool_size.saturating_sub(pool_size);
+            let missing_count = source.initial_pool_size.saturating_sub(pool_size);
+            self.pending_count += missing_count.min(FILL_STEP_SIZE);
+            self.needs_fill_step = missing_count > FILL_STEP_SIZE;
         }
         if self.expiry_check_at.is_some_and(|at| at <= now) {
             let nonces = self.offered.values().chain(&self.reserve);

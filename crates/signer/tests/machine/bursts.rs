@@ -98,13 +98,18 @@ fn burst_uses_the_standing_pool_and_its_replacements_follow_the_replies() {
 }
 
 #[test]
-fn new_link_gets_a_small_offer_at_once_and_the_standing_pool_later() {
+fn new_link_gets_a_small_offer_at_once_and_the_standing_pool_in_steps() {
     let mut harness = start_with_policy("");
     harness.reconnect_coordinator(0);
-    for (delay_ms, expected_size) in [(999, 16), (4001, 128)] {
-        harness.advance_time(std::time::Duration::from_millis(delay_ms));
-        assert_eq!(harness.get_pool(0).len(), expected_size);
+    harness.advance_time(std::time::Duration::from_millis(999));
+    assert_eq!(harness.get_pool(0).len(), 16);
+    let mut pool_sizes = vec![16];
+    for _ in 0..70 {
+        harness.advance_time(std::time::Duration::from_millis(500));
+        pool_sizes.push(harness.get_pool(0).len());
     }
+    pool_sizes.dedup();
+    assert_eq!(pool_sizes, [16, 32, 48, 64, 80, 96, 112, 128]);
 }
 
 #[test]

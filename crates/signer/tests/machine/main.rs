@@ -45,7 +45,9 @@ fn start_with_policy(policy: &str) -> Harness {
         ..SignerOptions::default()
     };
     let mut harness = Harness::start(create_peers(2), options);
-    harness.advance_time(std::time::Duration::from_secs(5));
+    for _ in 0..7 {
+        harness.advance_time(std::time::Duration::from_secs(5));
+    }
     harness
 }
 
