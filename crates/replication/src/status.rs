@@ -82,7 +82,8 @@ pub struct Status {
     /// A write to the log or to the state machine has been outstanding for seconds, or the disk is
     /// down to its reserve.
     pub is_disk_blocked: bool,
-    /// This follower's links, disk or CPU have become much slower than those of the other replicas.
+    /// This follower's links, disk or CPU have become much slower than those of the other replicas,
+    /// or it has not yet applied the entries that it missed during an outage.
     pub is_slow: bool,
     /// The leader changes that this replica has seen since its start, handovers included.
     pub election_count: u64,

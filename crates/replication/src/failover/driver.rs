@@ -210,7 +210,8 @@ impl FailoverDriver<'_> {
             (is_leader && has_leader && has_applied_own_entry && status.gate.is_open())
                 .then_some(status.term);
         // Every call passes through the leader, so avoiding it would gain nothing.
-        status.is_slow = monitor.has_turned_slow() && !is_leader;
+        status.is_slow = !is_leader
+            && (monitor.has_turned_slow() || monitor.is_catching_up(self.handle.get_now()));
         status.common_feature_version = (self.peers.list_members().iter())
             .map(|(_, peer)| peer.get_feature_version())
             .fold(FEATURE_VERSION, u32::min);

@@ -63,6 +63,9 @@ pub(super) struct ClusterMonitor {
     lowest_delay: Option<Duration>,
     outlier_since: Option<Duration>,
     slow_until: Duration,
+    last_led_at: Option<Duration>,
+    /// After an outage, the commits that are known by this time must be applied before it serves.
+    catch_up_horizon: Duration,
     /// As of the last `poll_action`.
     state: Option<ReplicaState>,
     pub follower_report: Bytes,
@@ -82,6 +85,8 @@ impl ClusterMonitor {
             lowest_delay: None,
             outlier_since: None,
             slow_until: Duration::ZERO,
+            last_led_at: None,
+            catch_up_horizon: Duration::ZERO,
             state: None,
             follower_report: Bytes::new(),
         }
@@ -202,6 +207,13 @@ impl ClusterMonitor {
         local.voter_sets.first()?;
         let state = self.compute_state(now, local);
         self.state = Some(state);
+        if state.has_leader
+            && (self.last_led_at.replace(now))
+                .is_some_and(|at| now > at + *self.timeout_range.end())
+        {
+            // The first heartbeats may be as old as the outage.
+            self.catch_up_horizon = now + *self.timeout_range.start();
+        }
         let highest_ballot = (self.iter_peer_states())
             .map(|(_, peer)| peer.vote.ballot)
             .fold(state.vote.ballot, Ord::max);
@@ -352,6 +364,10 @@ impl ClusterMonitor {
 
     pub fn has_leader(&self) -> bool {
         self.state.is_some_and(|state| state.has_leader)
+    }
+
+    pub fn is_catching_up(&self, now: Duration) -> bool {
+        now < self.catch_up_horizon + self.storage.get_apply_lag(now)
     }
 
     /// A replica that was always far from the others has not turned slow.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::sample_window::{SampleWindow, WINDOW_SIZE};
 use crate::heartbeat::{HEARTBEAT_INTERVAL, Heartbeat};
 
-/// The failure timeout is this multiple of the longest recent gap between two heartbeats.
+/// The failure timeout is this multiple of the longest recent silence between two heartbeats.
 const GAP_MULTIPLIER: u32 = 2;
 /// How long a gap is remembered. A longer memory avoids elections, and delays the necessary ones.
 const TIMEOUT_HALF_LIFE: Duration = Duration::from_secs(15);
@@ -68,6 +68,7 @@ impl PeerMonitor {
         if let Some(echo_us) = heartbeat.echo_us {
             (self.round_trips).push(now.saturating_sub(Duration::from_micros(echo_us)));
         }
+        let silence = self.compute_silence(now);
         self.silence = Duration::ZERO;
         let Some((previous_at, _)) = self.last_heartbeat.replace((now, heartbeat)) else {
             return;
@@ -75,7 +76,8 @@ impl PeerMonitor {
         let gap = now - previous_at;
         // A longer gap was an outage. One gap at most doubles the timeout: it may not recur.
         if gap <= *self.timeout_range.end() {
-            self.gap_timeout = (gap * GAP_MULTIPLIER).clamp(self.gap_timeout, self.gap_timeout * 2);
+            self.gap_timeout =
+                (silence * GAP_MULTIPLIER).clamp(self.gap_timeout, self.gap_timeout * 2);
         }
         // The sender leaves an interval between any two heartbeats. They arrive together if the
         // first was retransmitted, or if this process did not run.
@@ -87,8 +89,7 @@ impl PeerMonitor {
 
     pub fn handle_tick(&mut self, now: Duration, link_state: LinkState) {
         let elapsed = now - self.last_tick_at;
-        let heard_at = self.last_heartbeat.as_ref().map_or(now, |(at, _)| *at);
-        self.silence += elapsed.min(now - heard_at).min(HEARTBEAT_INTERVAL * 2);
+        self.silence = self.compute_silence(now);
         self.was_tick_late = self.is_tick_late(now);
         (self.last_tick_at, self.link_state) = (now, link_state);
 
@@ -103,6 +104,11 @@ impl PeerMonitor {
         // The retransmission of one packet interrupts the heartbeats for a round trip.
         let round_trip = self.round_trips.iter().min().unwrap_or_default();
         self.timeout = (self.gap_timeout.max(warm_up_timeout) + round_trip).min(max_timeout);
+    }
+
+    fn compute_silence(&self, now: Duration) -> Duration {
+        let heard_at = self.last_heartbeat.as_ref().map_or(now, |(at, _)| *at);
+        self.silence + (now - heard_at.max(self.last_tick_at)).min(HEARTBEAT_INTERVAL * 2)
     }
 
     fn is_tick_late(&self, now: Duration) -> bool {

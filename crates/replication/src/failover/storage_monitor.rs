@@ -18,6 +18,9 @@ pub(super) struct StorageSample {
 pub(super) struct StorageMonitor {
     /// Commit indexes that are not applied yet, each with the time at which it became known.
     unapplied_commits: VecDeque<(u64, Duration)>,
+    last_write_age: Duration,
+    /// Of the write that directly preceded the running one, or zero.
+    previous_write_duration: Duration,
     delays: SampleWindow<Duration>,
 }
 
@@ -34,8 +37,20 @@ impl StorageMonitor {
             self.unapplied_commits.push_back((committed_end_index, now));
         }
         (self.unapplied_commits).retain(|(end_index, _)| *end_index > sample.applied_end_index);
-        let oldest_at = self.unapplied_commits.front().map_or(now, |(_, at)| *at);
-        self.delays.push((now - oldest_at).max(sample.write_age));
+        // Each write of a slow disk starts with an age of zero, which must not count as fast.
+        if sample.write_age.is_zero() {
+            self.previous_write_duration = Duration::ZERO;
+        } else if sample.write_age < self.last_write_age {
+            self.previous_write_duration = self.last_write_age;
+        }
+        self.last_write_age = sample.write_age;
+        let write_delay = sample.write_age.max(self.previous_write_duration);
+        (self.delays).push(self.get_apply_lag(now).max(write_delay));
+    }
+
+    /// Returns for how long the oldest unapplied commit has been known.
+    pub fn get_apply_lag(&self, now: Duration) -> Duration {
+        (self.unapplied_commits.front()).map_or(Duration::ZERO, |(_, at)| now - *at)
     }
 
     pub fn get_delay(&self) -> Option<Duration> {

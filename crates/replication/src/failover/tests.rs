@@ -31,6 +31,8 @@ struct Leader {
     monitor: ClusterMonitor,
     now: Duration,
     storage: StorageSample,
+    /// As the peers report it.
+    committed_end_index: u64,
     link_state: LinkState,
 }
 
@@ -40,6 +42,7 @@ impl Leader {
             monitor: ClusterMonitor::new(0, SECOND / 20..=SECOND / 2),
             now: Duration::ZERO,
             storage: StorageSample::default(),
+            committed_end_index: 0,
             link_state: LinkState::Monitored,
         };
         assert_eq!(leader.run_for(SECOND * 12), None);
@@ -68,7 +71,7 @@ impl Leader {
                 state: ReplicaState {
                     vote: VOTE,
                     last_log_id: None,
-                    committed_end_index: 0,
+                    committed_end_index: self.committed_end_index,
                     has_leader: true,
                     can_lead: true,
                     delay_us: Some(0),
@@ -125,6 +128,43 @@ fn own_stall_is_not_charged_to_peers() {
         assert_eq!(leader.run_tick(2), None);
         assert!(leader.monitor.has_leader());
     }
+}
+
+#[test]
+fn own_stalls_do_not_lengthen_the_timeout() {
+    let mut leader = Leader::start();
+    for _ in 0..20 {
+        leader.now += SECOND / 5;
+        assert_eq!(leader.run_for(SECOND / 10), None);
+    }
+    assert_eq!(leader.measure_timeout_ms(), 50);
+}
+
+#[test]
+fn replica_catches_up_after_an_outage_but_not_after_a_short_stall() {
+    for (stall, expected) in [(SECOND / 10, false), (SECOND, true)] {
+        let mut replica = Leader::start();
+        replica.now += stall;
+        replica.committed_end_index = 1000;
+        replica.run_for(SECOND / 5);
+        assert_eq!(replica.monitor.is_catching_up(replica.now), expected);
+        (
+            replica.storage.applied_end_index,
+            replica.committed_end_index,
+        ) = (1000, 1001);
+        replica.run_for(SECOND / 20);
+        assert!(!replica.monitor.is_catching_up(replica.now));
+    }
+}
+
+#[test]
+fn leader_hands_over_within_eight_writes_of_100_ms() {
+    let mut leader = Leader::start();
+    let action = (0..80).find_map(|tick| {
+        leader.storage.write_age = Duration::from_millis(1) + HEARTBEAT_INTERVAL * (tick % 10);
+        leader.run_tick(1)
+    });
+    assert_eq!(action, SLOW_HANDOVER);
 }
 
 #[test]
