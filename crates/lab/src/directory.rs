@@ -35,6 +35,11 @@ pub struct Topology {
     pub coordinators: usize,
     #[arg(long, default_value_t = Self::default().gateways)]
     pub gateways: usize,
+    /// Of each group. With 2 of 3, signers cost little, and one machine can saturate the gateways
+    #[arg(long, default_value_t = Self::default().threshold)]
+    pub threshold: u8,
+    #[arg(long, default_value_t = Self::default().members)]
+    pub members: usize,
     /// Put signer-0 in this many groups
     #[arg(long, default_value_t = Self::default().hub_groups)]
     pub hub_groups: usize,
@@ -50,6 +55,8 @@ impl Default for Topology {
             signers: 15,
             coordinators: 2,
             gateways: 3,
+            threshold: 10,
+            members: 15,
             hub_groups: 0,
             payload_limit: PayloadLimit::MAX.0,
         }
@@ -99,6 +106,8 @@ pub fn create_cluster(
             signer_count: topology.signers,
             coordinator_count: topology.coordinators,
             gateway_count: topology.gateways,
+            threshold: topology.threshold,
+            member_count: topology.members,
             hub_group_count: topology.hub_groups,
             max_payload_bytes: PayloadLimit(topology.payload_limit),
             seed,
