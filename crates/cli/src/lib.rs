@@ -2,12 +2,14 @@
 //!
 //! This crate owns argument parsing and terminal output. It may depend on every crate but the lab.
 
+mod allocator;
 mod client_commands;
 pub mod cluster;
 mod commands;
 
 use std::{ffi::OsString, process::ExitCode};
 
+pub use allocator::RoleAllocator;
 use clap::{Parser, Subcommand};
 
 /// Threshold signing for package registries, with provable exclusion of cheating members.

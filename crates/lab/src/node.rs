@@ -96,6 +96,9 @@ impl<M: frostproof_node::StateMachine> frostproof_node::Hooks<M> for ConnectorHo
 
 impl NodeArguments {
     pub fn run(self) -> Result<ExitCode> {
+        if self.role != "signer" {
+            frostproof::RoleAllocator::enable_mimalloc();
+        }
         let crash_points = self
             .crash_points
             .clone()

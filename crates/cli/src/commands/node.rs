@@ -34,6 +34,9 @@ pub struct NodeArguments {
 
 impl Command {
     pub fn run(self) -> Result<ExitCode> {
+        if !matches!(self, Self::Signer(_)) {
+            crate::RoleAllocator::enable_mimalloc();
+        }
         match self {
             Self::Gateway { arguments, command } => match (arguments, command) {
                 (_, Some(command)) => command.run()?,
