@@ -3,6 +3,7 @@
 use std::any::Any;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -132,6 +133,7 @@ struct SharedApplier {
     /// The newest state that is known to be durable.
     persisted: Mutex<Option<AppliedState>>,
     apply_timer: StallTimer,
+    command_count: AtomicU64,
 }
 
 #[derive(Clone)]
@@ -145,6 +147,7 @@ impl Applier {
             machine: Mutex::new(Box::new(machine)),
             persisted: Mutex::default(),
             apply_timer: StallTimer::default(),
+            command_count: AtomicU64::default(),
         })))
     }
 
@@ -155,6 +158,11 @@ impl Applier {
     /// Returns the age of the running call of [`StateMachine::apply`], or zero.
     pub fn get_stall_time(&self) -> Duration {
         self.0.apply_timer.get_elapsed()
+    }
+
+    /// Returns the number of commands that were applied since the start.
+    pub fn get_command_count(&self) -> u64 {
+        self.0.command_count.load(Ordering::Relaxed)
     }
 
     pub fn get_applied_log_id(&self) -> Option<LogId> {
@@ -301,6 +309,7 @@ impl Applier {
             );
             return Err(io::Error::other(message));
         }
+        (self.0.command_count).fetch_add(commands.len() as u64, Ordering::Relaxed);
         self.0.applied.send_replace(Some(state));
         let mut responses = responses.into_iter();
         Ok(command_counts

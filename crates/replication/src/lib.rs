@@ -9,6 +9,7 @@ mod blocking;
 mod byte_window;
 mod catch_up;
 mod commit;
+mod commit_interval;
 mod compaction;
 mod config;
 mod error;

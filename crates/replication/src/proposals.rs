@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use crate::applier::Raft;
 use crate::byte_window::ByteWindow;
 use crate::commit::{commit_commands, commit_locally};
+use crate::commit_interval::CommitInterval;
 use crate::error::CallError;
 use crate::node::Node;
 use crate::proposal_queue::{MAX_QUEUED_PROPOSALS, Proposal, submit_proposal};
@@ -51,6 +52,8 @@ pub(crate) async fn commit_proposals(node: &Node, mut queue: mpsc::Receiver<Prop
     let mut commit_duration = Duration::ZERO;
     let mut timer = pin!(sleep_until(Instant::now()));
     let mut is_paused = false;
+    let mut commit_interval = CommitInterval::new(Instant::now());
+    let mut min_pause = Duration::ZERO;
     loop {
         let has_capacity =
             batches.len() < MAX_BATCHES_IN_FLIGHT && large_proposals.len() < MAX_QUEUED_PROPOSALS;
@@ -58,7 +61,7 @@ pub(crate) async fn commit_proposals(node: &Node, mut queue: mpsc::Receiver<Prop
             biased;
             Some(duration) = batches.next() => {
                 commit_duration = duration;
-                is_paused &= !batches.is_empty();
+                is_paused &= !batches.is_empty() || !min_pause.is_zero();
             }
             Some(()) = large_proposals.next() => {}
             () = &mut timer, if is_paused => is_paused = false,
@@ -67,10 +70,16 @@ pub(crate) async fn commit_proposals(node: &Node, mut queue: mpsc::Receiver<Prop
                     large_proposals.push(commit_large_proposal(node, &large_window, proposal));
                 });
                 if let Some(deadline) = batch.last().map(|proposal| proposal.deadline) {
+                    let now = Instant::now();
+                    min_pause = commit_interval.update_interval(now, node.storage.applier.get_command_count());
+                    if node.status.borrow().leading_term.is_none() {
+                        // A forwarded batch costs less than a commit, and waits again at the leader.
+                        min_pause /= BATCHES_PER_COMMIT;
+                    }
                     // While proposals arrive singly, a pause would merge too few to save anything.
-                    is_paused = !is_full && batch.len() > 1;
+                    is_paused = !is_full && (batch.len() > 1 || !min_pause.is_zero());
                     if is_paused {
-                        timer.as_mut().reset(Instant::now() + commit_duration / BATCHES_PER_COMMIT);
+                        timer.as_mut().reset(now + min_pause.max(commit_duration / BATCHES_PER_COMMIT));
                     }
                     batches.push(commit_batch(node, batch, deadline));
                 }
