@@ -128,7 +128,8 @@ impl Attempts {
             .iter_round_counters(request_serial)
             .map(|counter| &self[counter])
         {
-            progress.is_live |= attempt.is_live;
+            // An attempt that a late share has completed will most likely finish the request.
+            progress.is_live |= attempt.is_live || attempt.aggregation == Aggregation::Running;
             progress.is_awaiting_reply |= attempt.get_awaited_mask() != 0;
             progress.can_complete |= attempt.pending_mask != 0
                 && !attempt.has_culprit

@@ -188,6 +188,19 @@ fn saturated_signers_cause_no_retry_storm() {
 }
 
 #[test]
+fn late_shares_cause_no_retries_beyond_the_budget() {
+    let mut network = start_model(200, 500);
+    network.stall_probability = 0.05;
+    for index in 0..10_000 {
+        network.submit_requests(index % 200, 1);
+        network.run_for(ms(1));
+    }
+    network.wait_until_signed();
+    let retry_count = network.get_metrics().attempts[crate::AttemptKind::Retry as usize].get();
+    assert!((1000..1600).contains(&retry_count), "{retry_count} retries");
+}
+
+#[test]
 fn stuck_group_holds_bounded_memory_and_leaves_retries_to_others() {
     let mut network = start_model(2, 1000);
     let descriptor = network.get_group(0).descriptor.clone();
