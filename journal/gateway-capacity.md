@@ -1,0 +1,91 @@
+# What limits the rate
+
+Problem: on separate machines at 9,000 requests/s, `80ba604` had a p99 of 386 ms against 172 ms for release 0.1.0, and its gateways took 0.82 of the release's
+CPU time where T4 asks for 0.5. Nobody had profiled the ceiling. We expected the single log, and that was wrong.
+
+## Roofline and counts
+
+Five gateways, two coordinators and 30 signers on 24 CPUs of one Xeon with IFMA, at 9,000/s. The groups are 2-of-3 (`init --threshold 2 --members 3`), so signers
+cost little. For a gateway that changes only the number of header reports. The mean payload is 2.1 KB. Counts are per signature, from `schedstat`, `/proc/PID/io` and
+`perf stat`; the virtual machine has no cycle counter. The floors are estimates for one commit every 3 ms.
+
+| | floor | before | after |
+| --- | --- | --- | --- |
+| a follower: CPU, µs | 45 | 117 to 127 | 97 |
+| system calls | 0.7 | 1.8 to 2.0 | 1.4 |
+| wake-ups | 0.3 | 0.6 to 0.9 | 0.45 |
+| KB written, as the kernel accounts them | 5 | 20 to 29 | 15 |
+| the leader: CPU, µs | 70 | 196 to 214 | 174 |
+| system calls | 1.2 | 3.5 to 3.7 | 2.9 |
+| wake-ups | 0.5 | 0.8 to 1.3 | 0.7 |
+| the coordinators, for two members: CPU, µs | 90 | 236 to 249 | 240 |
+| system calls | 1 | 2.9 to 3.3 | 3.4 |
+
+On separate machines with 10-of-15, the leader sends 15 KB per signature where five copies of the payload are 10.5 KB. A follower sends 1.5 KB, and the coordinators
+about 35 KB for ten copies. Copied bytes were not counted; `memmove` has 4% of the gateways' profile. The allocator has 13%, the kernel 12%, and no function of ours has 1%.
+
+## Each change by itself
+
+The same cluster, one run of 7 s for each row. Compare within a series. The gateways' CPU time is the sum over all five.
+
+| series | change | gateways, µs | p50, ms | verdict |
+| --- | --- | --- | --- | --- |
+| 1 | none | 711 | 17 | |
+| 1 | **mimalloc** | 665 | 15 | Kept. |
+| 1 | and a pause of up to 2 ms, or 4 ms, that the running commit's end cuts short | 617, 598 | 13, 13 | Rejected: a fast disk ends the pause early, and it judges load by the commands in flight, which distant gateways have at any rate. |
+| 1 | and HTTP threads that sleep 1 ms before they park | 576 | 15 | Rejected: 4% for a blocked thread. |
+| 2 | mimalloc | 715 | 13 | |
+| 2 | **and at least 3 ms between commits** | 566 | 19 | Kept. |
+| 2 | and 6 ms | 526 | 24 | Rejected: 7% for another 5 ms. |
+| 3 | none, two runs on a busier host | 720, 664 | 47, 82 | |
+| 3 | both kept changes, alternating with those | 562, 563 | 31, 30 | |
+
+`experiments/gateway-batching` has the two rejected patches of series 1.
+
+**mimalloc** had been rejected three times, last because it adds 9 MB to a signer. The program now selects it by role. It doubles a gateway's heap, from 90 to 170 MB on a follower
+and from 125 to 240 MB on the leader, and raises a coordinator's from 33 to 85 MB. The coordinators' gain, 3% in series 1, is within the noise.
+
+**The interval** returns to a rule by rate, which `commit-batching.md` had removed. Completions alone start a commit as often as the disks allow. The new rule has three constants and reads
+no scheduler statistics. It is zero below 5,000 commands/s, or 2,500 requests/s, so the reference load never waits for it. Above that it costs up to 6 ms at the median while CPUs are idle.
+
+## The ceiling on separate machines
+
+31 virtual machines, all AMD EPYC without AVX-512: 5 gateways of 8 cores, 6 coordinators of 4, 18 signer machines of 8 and two load machines. The full topology, with two thirds of the signers
+80 ms away and no records. Steps of 6 to 10 s, one run each, from main with the two changes above. The hosts stole up to 3.9 cores from a gateway and 5.1 from a signer machine.
+A request without a result after 4 s counts as infinite. CPU times are per offered request, and given only where nearly all were signed.
+
+| build | offered | signed/s | p50; p99, ms | attempts | gateways; coordinators; signers, ms | busy cores of a signer machine |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.1.0 | 9,000 | 8,861 | 148; 230 | 1.06 | 0.73; 0.80; 7.8 | 4.7 |
+| 0.1.0 | 12,000 | 11,477 | 185; 1,181 | 1.06 | 0.73; 0.75; 7.3 | 5.8 |
+| 0.1.0 | 15,000 | 12,507 | 244; infinite | 1.09 | | 6.4 |
+| no interval | 9,000 | 8,414 | 207; 3,291 | 1.22 | 0.83; 1.03; 10.1 | 6.3 |
+| 3 ms | 9,000 | 7,985 | 316; infinite | 1.28 | 0.85; 1.12; 10.8 | 6.5 |
+| 6 ms | 9,000 | 8,338 | 227; 3,253 | 1.23 | 0.72; 0.96; 9.9 | 6.2 |
+| all three | 14,000 to 22,500 | 7,945 to 8,861 | infinite p99 | 1.38 to 1.44 | | 6.8 to 7.2 |
+| 3 ms, 2-of-3 | 15,000 | 14,660 | 172; 495 | 1.05 | 0.60; 0.36; 1.5 | 1.8 |
+| 3 ms, 2-of-3 | 22,500 | 20,156 | 318; 3,760 | 1.01 | 0.50; 0.30; 1.3 | 2.3 |
+| 3 ms, 2-of-3 | 30,000 | 16,759 | 1,213; infinite | 1.01 | | 2.1 |
+
+The 3 ms run was the first on these machines and had the most steal on a gateway, so the interval's gain is not confirmed here.
+
+**The regression is a feedback of retries.** Busy signer machines answer late, the coordinators retry, and the retries make the signers busier. One coordinator started 23,882 retries for 69,313 first attempts,
+although its budget allows a tenth: a request whose backoff has ended needed no budget.
+
+**The single log is not the limit.** With cheap signers it carried 20,000 requests/s, and no thread of the leader was saturated:
+
+| the leader at 22,500/s offered | µs per request | its busiest thread |
+| --- | --- | --- |
+| dispatch and signature checks | 85 | 58% |
+| HTTP | 39 | 19% |
+| Raft and its links | 21 | 48% |
+| log writes and apply | 21 | 47% over all of them |
+| the store's writer and compaction | 15 | 21% |
+
+So payloads outside the log and a Raft group per shard were not built. Either would divide the third row, which is a ninth of the leader. The limits, in order:
+
+1. The signer machines' CPU time, and then the coordinators'.
+2. The leader's machine: 5.7 of its 8 cores were busy, 1.5 of them outside the gateway, mostly in the network tunnel. Without IFMA the signature checks are half of the first row.
+3. The Raft thread, at about 45,000/s by extrapolation.
+
+At 30,000/s the leader changed and the load generators ran 50 ms late, so that row does not separate the two. The tail at 15,000/s with 2-of-3 was not traced; a group then has one spare member, and one signer machine lost 4.7 cores to steal.
