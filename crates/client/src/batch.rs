@@ -8,6 +8,7 @@ use std::{
 use frostproof_formats::validate_statement;
 use frostproof_protocol::{PublicKey, RequestId};
 use futures::{StreamExt, stream::FuturesUnordered};
+use rayon::prelude::*;
 use reqwest::Method;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -26,6 +27,8 @@ use crate::{
 const MAX_CHUNK_ITEM_COUNT: usize = 250;
 const MAX_CHUNK_BYTES: usize = 2 << 20;
 const MAX_CONCURRENT_CHUNK_COUNT: usize = 8;
+/// The caller waits for the verification of the last chunks. Fewer signatures are not worth a thread.
+const MIN_ITEMS_PER_THREAD: usize = 32;
 
 /// A request without a result.
 struct Item<'a> {
@@ -122,7 +125,11 @@ impl Client {
         }
     }
 
-    async fn submit_chunk<'a>(&self, items: Vec<Item<'a>>, deadline: Instant) -> ChunkOutcome<'a> {
+    async fn submit_chunk<'a>(
+        &self,
+        mut items: Vec<Item<'a>>,
+        deadline: Instant,
+    ) -> ChunkOutcome<'a> {
         let next_poll_at = Instant::now() + MIN_POLL_INTERVAL;
         let mut outcome = ChunkOutcome::default();
         let (bodies, retry_after) = match self.post_chunk(&items, deadline).await {
@@ -134,8 +141,12 @@ impl Client {
                 return outcome;
             }
         };
-        for (mut item, body) in items.into_iter().zip(bodies) {
-            match item.handle_response(body) {
+        let results: Vec<_> = (items.par_iter_mut().zip(bodies))
+            .with_min_len(MIN_ITEMS_PER_THREAD)
+            .map(|(item, body)| item.handle_response(body))
+            .collect();
+        for (item, result) in items.into_iter().zip(results) {
+            match result {
                 Some(result) => outcome.results.push((item.index, result)),
                 None => {
                     let retry_at = match item.last_problem {

@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
 use base64::{Engine, engine::general_purpose::STANDARD};
+use rayon::prelude::*;
 use reqwest::Method;
 use serde::Deserialize;
 use serde_json::json;
@@ -21,6 +22,8 @@ use crate::{
 
 const RETRY_BACKOFF_STEP: Duration = Duration::from_millis(10);
 const MAX_RETRY_BACKOFF: Duration = Duration::from_millis(100);
+/// As in the Rust client, a release is verified on several threads.
+const MIN_REPLIES_PER_THREAD: usize = 32;
 
 pub struct Submitter {
     pub gateways: GatewayPool,
@@ -150,11 +153,12 @@ impl Submitter {
             run_computation(is_batch, || {
                 let (gateway_index, replies) = (response.gateway_index, parse(response));
                 self.record_replies(&unfinished, gateway_index, &replies);
-                for (request, reply) in unfinished.iter_mut().zip(replies.iter().flatten()) {
-                    request.apply_reply(group, reply);
-                    if reply.status >= 500 {
-                        self.gateways.failover.report_failure(gateway_index);
-                    }
+                let replies = replies.unwrap_or_default();
+                (unfinished.par_iter_mut().zip(&replies))
+                    .with_min_len(MIN_REPLIES_PER_THREAD)
+                    .for_each(|(request, reply)| request.apply_reply(group, reply));
+                for _ in replies.iter().filter(|reply| reply.status >= 500) {
+                    self.gateways.failover.report_failure(gateway_index);
                 }
             });
         }
