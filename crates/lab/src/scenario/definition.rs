@@ -17,8 +17,8 @@ use crate::{
 
 const SCENARIO_VERSION: u32 = 1;
 
-/// The stages run in the order of the fields from `prefill` to `load`. Time zero, for behaviors and
-/// faults, is the start of `load`.
+/// The stages run in the order of the fields from `prefill` to `idle_s`. Time zero, for behaviors
+/// and faults, is the start of `load`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Scenario {
@@ -34,14 +34,15 @@ pub struct Scenario {
     pub sample_metrics: bool,
     /// Finished requests that the gateways hold before their first start.
     pub prefill: Option<Prefill>,
-    /// Seconds for which the cluster is measured without load.
-    pub idle_s: f64,
     /// Seconds of unmeasured load without releases.
     pub warm_up_s: f64,
     pub capacity: Option<CapacitySearch>,
     pub load: Workload,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub bursts: Vec<Burst>,
+    /// Seconds for which the cluster is measured without load. They come last, because signers
+    /// fill their nonce pools for a while after their start.
+    pub idle_s: f64,
     pub behaviors: Vec<BehaviorRule>,
     pub faults: Vec<Fault>,
     pub random_faults: Vec<RandomFaults>,

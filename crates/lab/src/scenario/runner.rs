@@ -194,13 +194,6 @@ impl Run<'_> {
     /// Returns the workload to measure.
     async fn run_preliminary_stages(&mut self, start_unix_ms: Option<u64>) -> Result<Workload> {
         let scenario = &self.plan.scenario;
-        if let Some(harness) = self.harness.filter(|_| scenario.idle_s > 0.0) {
-            eprintln!("idling for {} s", scenario.idle_s);
-            harness.reset_usage();
-            sleep(Duration::from_secs_f64(scenario.idle_s)).await;
-            let cpu_s: f64 = harness.measure_usage().values().map(Usage::get_cpu_s).sum();
-            self.figures.insert("idle_cores", cpu_s / scenario.idle_s);
-        }
         let mut workload = scenario.load.clone();
         let create_step = |rate, duration_s| Workload {
             rate,
@@ -334,6 +327,13 @@ impl Run<'_> {
         let timeout = Duration::from_secs_f64(2.0 * workload.timeout_s).min(MAX_SETTLING_TIMEOUT);
         settle_cluster(&client, timeout).await?;
         write_final_state(&client, &cluster.directory).await?;
+        if let Some(harness) = self.harness.filter(|_| scenario.idle_s > 0.0) {
+            eprintln!("idling for {} s", scenario.idle_s);
+            harness.reset_usage();
+            sleep(Duration::from_secs_f64(scenario.idle_s)).await;
+            let cpu_s: f64 = harness.measure_usage().values().map(Usage::get_cpu_s).sum();
+            self.figures.insert("idle_cores", cpu_s / scenario.idle_s);
+        }
         if let Some(prefill) = &scenario.prefill {
             let history = History::new(prefill, cluster)?;
             if let Err(error) = history.time_reads(&mut self.figures).await {
