@@ -1,8 +1,10 @@
 //! Applies an open-loop stream of requests to stores that share a disk, each beside an imitation
-//! of its log. Reports the time in `fdatasync`, `apply` and look-ups, CPU time and written bytes.
-//! Linux only.
+//! of its log. Reports the time to open a store, the time in `fdatasync`, `apply` and look-ups, and
+//! each thread's CPU time, reads and written bytes. Linux only.
 //!
 //! Arguments: DIRECTORY REPLICA_COUNT STORED_REQUEST_COUNT REQUESTS_PER_S DURATION_S
+//!
+//! The stores stay in DIRECTORY. A later run continues them, and ignores STORED_REQUEST_COUNT.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -10,21 +12,22 @@ use std::{
     error::Error,
     fs::{self, File},
     io,
+    ops::Range,
     os::unix::fs::FileExt,
     path::Path,
-    sync::{Arc, Barrier},
+    sync::{Arc, Barrier, mpsc},
     thread,
     time::{Duration, Instant},
 };
 
 use bytes::Bytes;
 use frostproof_protocol::{
-    Hash, Name, Priority, PublicKey, RequesterSignature, Signature, Statement,
+    Hash, Name, Priority, PublicKey, RequestId, RequesterSignature, Signature, Statement,
 };
 use frostproof_replication::{AppliedPosition, SnapshotSource, StateMachine};
 use frostproof_store::{
     Command, Outcome, Request, RequestHeader, RequestOrigin, RequestResult, Response, Store,
-    derive_request_id,
+    StoreReader, TokenRecord, TokenScope, derive_request_id,
 };
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 
@@ -36,6 +39,10 @@ const BATCH_INTERVAL: Duration = Duration::from_millis(2);
 /// A request finishes this many batches after its submission.
 const SIGNING_BATCH_COUNT: usize = 10;
 const LOOK_UP_COUNT: usize = 20_000;
+/// For the background work that follows a start.
+const SETTLING_TIME: Duration = Duration::from_secs(5);
+const TOKEN_HASH: Hash = Hash([1; 32]);
+const TOKEN_ID: &str = "0000000000000000";
 const LOG_FILE_BYTES: u64 = 8 << 20;
 /// The default `retained_log_bytes`.
 const PERSIST_INTERVAL_BYTES: u64 = 128 << 20;
@@ -50,6 +57,13 @@ struct Samples {
     look_up_ms: [Vec<f64>; 2],
 }
 
+/// Commands that the log holds, with the indexes of the new requests among them.
+struct Batch {
+    commands: Vec<Bytes>,
+    indexes: Range<u64>,
+    log_ms: f64,
+}
+
 fn main() -> Result<(), Box<dyn Error>> {
     let arguments: Vec<String> = env::args().skip(1).collect();
     let [directory, numbers @ ..] = &arguments[..] else {
@@ -59,23 +73,25 @@ fn main() -> Result<(), Box<dyn Error>> {
     let [replica_count, stored_count, rate, duration_s] = numbers[..] else {
         return Err("expected REPLICA_COUNT STORED_REQUEST_COUNT REQUESTS_PER_S DURATION_S".into());
     };
-    let directory = tempfile::tempdir_in(directory)?;
     let barrier = Arc::new(Barrier::new(replica_count as usize + 1));
     let replicas: Vec<_> = (0..replica_count)
         .map(|index| {
-            let (path, barrier) = (directory.path().join(index.to_string()), barrier.clone());
-            let builder = thread::Builder::new().name("apply-and-load".to_owned());
+            let (path, barrier) = (
+                Path::new(directory).join(index.to_string()),
+                barrier.clone(),
+            );
+            let builder = thread::Builder::new().name("apply".to_owned());
             builder.spawn(move || {
-                let mut store = fill_store(&path, stored_count).expect("cannot fill the store");
+                let mut store = open_store(&path, stored_count).expect("cannot open the store");
+                thread::sleep(SETTLING_TIME);
                 barrier.wait();
-                let mut samples = apply_load(&mut store, &path, stored_count, rate, duration_s)
-                    .expect("cannot apply the load");
+                let mut samples =
+                    apply_load(&mut store, &path, rate, duration_s).expect("cannot apply the load");
                 // The main thread reads this thread's CPU time between the two waits.
                 barrier.wait();
                 barrier.wait();
-                let request_count = stored_count + rate * duration_s;
                 samples.look_up_ms = [false, true].map(|is_stored| {
-                    time_look_ups(&store, request_count, is_stored).expect("cannot read the store")
+                    time_look_ups(&store.get_reader(), is_stored).expect("cannot read the store")
                 });
                 samples
             })
@@ -90,8 +106,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     for (name, amount) in after {
         let amount = amount - before.get(&name).unwrap_or(&0.0);
         let per_request = amount / (replica_count * rate * duration_s) as f64;
-        if per_request >= 0.05 {
-            println!("{name} per request: {per_request:.1}");
+        if per_request >= 0.005 {
+            println!("{name} per request: {per_request:.2}");
         }
     }
     let mut all = Samples::default();
@@ -113,79 +129,145 @@ fn main() -> Result<(), Box<dyn Error>> {
     Ok(())
 }
 
-fn fill_store(directory: &Path, stored_count: u64) -> io::Result<Store> {
+fn open_store(directory: &Path, stored_count: u64) -> io::Result<Store> {
+    if !fs::exists(directory)? {
+        fill_store(directory, stored_count)?;
+    }
+    let started_at = Instant::now();
+    let mut store = Store::open(directory)?;
+    let request_count = store.get_reader().get_totals().accepted_count;
+    println!(
+        "opened {request_count} requests in {:.0?}",
+        started_at.elapsed()
+    );
+    add_token(&mut store)?;
+    Ok(store)
+}
+
+fn add_token(store: &mut Store) -> io::Result<()> {
+    if store.get_reader().get_token(&TOKEN_HASH).is_some() {
+        return Ok(());
+    }
+    let record = TokenRecord {
+        token_hash: TOKEN_HASH,
+        id: TOKEN_ID.to_owned(),
+        name: "benchmark".to_owned(),
+        scope: TokenScope::AllGroups,
+        created_at_unix_ms: 0,
+        limits: Default::default(),
+    };
+    apply_batch(store, &[Command::AddToken(record).encode()])
+}
+
+fn fill_store(directory: &Path, stored_count: u64) -> io::Result<()> {
     let mut store = Store::open(directory)?;
     let create_stored = |sequence| create_request(sequence, Some(STORED_PAYLOAD_BYTES));
     let bulk_count = stored_count - stored_count / WRITE_PATH_DIVISOR;
     store.load_finished_requests(bulk_count, create_stored)?;
+    add_token(&mut store)?;
     for start in (bulk_count..stored_count).step_by(200) {
         let commands: Vec<_> = (start..stored_count.min(start + 200))
             .flat_map(|sequence| encode_commands(create_stored(sequence)))
             .collect();
         apply_batch(&mut store, &commands)?;
     }
-    store.create_snapshot()?.persist()?;
-    Ok(store)
+    store.create_snapshot()?.persist()
 }
 
 fn apply_load(
     store: &mut Store,
     directory: &Path,
-    first_sequence: u64,
     rate: u64,
     duration_s: u64,
 ) -> io::Result<Samples> {
     let log = File::create(directory.join("log"))?;
     log.write_all_at(&vec![0; LOG_FILE_BYTES as usize], 0)?;
     log.sync_all()?;
-    let mut samples = Samples::default();
-    let mut finishes = VecDeque::from(vec![Vec::new(); SIGNING_BATCH_COUNT]);
-    let (mut sent_count, mut log_bytes, mut persisted_bytes) = (0, 0, 0);
+    let first_sequence = store.get_reader().get_totals().accepted_count;
     let started_at = Instant::now();
-    let get_elapsed_ms = || started_at.elapsed().as_secs_f64() * 1000.0;
+    let (sender, batches) = mpsc::channel();
+    let builder = thread::Builder::new().name("load".to_owned());
+    let generator = builder.spawn(move || {
+        generate_load(&log, &sender, first_sequence, started_at, rate, duration_s)
+    })?;
+    let mut samples = Samples::default();
+    let mut unpersisted_bytes = 0;
+    for batch in batches {
+        let start_ms = get_elapsed_ms(started_at);
+        apply_batch(store, &batch.commands)?;
+        unpersisted_bytes += batch.commands.iter().map(Bytes::len).sum::<usize>() as u64;
+        if unpersisted_bytes > PERSIST_INTERVAL_BYTES {
+            unpersisted_bytes = 0;
+            let snapshot = store.create_snapshot()?;
+            thread::spawn(move || snapshot.persist().expect("cannot persist the store"));
+        }
+        let applied_ms = get_elapsed_ms(started_at);
+        for index in batch.indexes {
+            samples.log_ms.push(batch.log_ms);
+            samples.apply_ms.push(applied_ms - start_ms);
+            (samples.total_ms).push(applied_ms - index as f64 * 1000.0 / rate as f64);
+        }
+    }
+    generator.join().expect("the generator does not panic")?;
+    Ok(samples)
+}
+
+fn generate_load(
+    log: &File,
+    sender: &mpsc::Sender<Batch>,
+    first_sequence: u64,
+    started_at: Instant,
+    rate: u64,
+    duration_s: u64,
+) -> io::Result<()> {
+    let mut finishes = VecDeque::from(vec![Vec::new(); SIGNING_BATCH_COUNT]);
+    let (mut sent_count, mut log_bytes) = (0, 0);
     while sent_count < rate * duration_s {
         thread::sleep(BATCH_INTERVAL);
-        let due_count = (get_elapsed_ms() / 1000.0 * rate as f64) as u64;
-        let batch = sent_count..due_count.min(rate * duration_s);
-        let (mut commands, later): (Vec<_>, Vec<_>) = (batch.clone())
+        let due_count = (started_at.elapsed().as_secs_f64() * rate as f64) as u64;
+        let indexes = sent_count..due_count.min(rate * duration_s);
+        sent_count = indexes.end;
+        let (mut commands, later): (Vec<_>, Vec<_>) = (indexes.clone())
             .map(|index| encode_commands(create_request(first_sequence + index, None)).into())
             .unzip();
         finishes.push_back(later);
         commands.extend(finishes.pop_front().into_iter().flatten());
 
         let entry = commands.concat();
-        let start_ms = get_elapsed_ms();
+        let written_at = Instant::now();
         log.write_all_at(&entry, log_bytes % LOG_FILE_BYTES)?;
         log.sync_data()?;
         log_bytes += entry.len() as u64;
-        let logged_ms = get_elapsed_ms();
-        apply_batch(store, &commands)?;
-        if log_bytes - persisted_bytes > PERSIST_INTERVAL_BYTES {
-            persisted_bytes = log_bytes;
-            let snapshot = store.create_snapshot()?;
-            thread::spawn(move || snapshot.persist().expect("cannot persist the store"));
-        }
-        let applied_ms = get_elapsed_ms();
-        sent_count = batch.end;
-        for index in batch {
-            samples.log_ms.push(logged_ms - start_ms);
-            samples.apply_ms.push(applied_ms - logged_ms);
-            (samples.total_ms).push(applied_ms - index as f64 * 1000.0 / rate as f64);
-        }
+        let batch = Batch {
+            commands,
+            indexes,
+            log_ms: get_elapsed_ms(written_at),
+        };
+        sender.send(batch).map_err(io::Error::other)?;
     }
-    Ok(samples)
+    Ok(())
 }
 
-fn time_look_ups(store: &Store, request_count: u64, is_stored: bool) -> io::Result<Vec<f64>> {
-    let reader = store.get_reader();
-    let time_look_up = |_| {
-        let offset = if is_stored { 0 } else { request_count };
-        let (request, ..) = create_request(offset + rand::random_range(0..request_count), Some(0));
-        let started_at = Instant::now();
-        assert_eq!(reader.get_request(&request.header.id)?.is_some(), is_stored);
-        Ok(started_at.elapsed().as_secs_f64() * 1000.0)
+fn time_look_ups(reader: &StoreReader, is_stored: bool) -> io::Result<Vec<f64>> {
+    let request_count = reader.get_totals().accepted_count;
+    let draw_id = |_| {
+        if !is_stored {
+            return Ok(RequestId(rand::random()));
+        }
+        let status = reader.get_request_by_sequence(rand::random_range(0..request_count))?;
+        Ok(status.expect("no request is pruned").header.id)
     };
-    (0..LOOK_UP_COUNT).map(time_look_up).collect()
+    let ids: Vec<_> = (0..LOOK_UP_COUNT).map(draw_id).collect::<io::Result<_>>()?;
+    let time_look_up = |id| {
+        let started_at = Instant::now();
+        assert_eq!(reader.get_request(id)?.is_some(), is_stored);
+        Ok(get_elapsed_ms(started_at))
+    };
+    ids.iter().map(time_look_up).collect()
+}
+
+fn get_elapsed_ms(started_at: Instant) -> f64 {
+    started_at.elapsed().as_secs_f64() * 1000.0
 }
 
 fn apply_batch(store: &mut Store, commands: &[Bytes]) -> io::Result<()> {
@@ -206,14 +288,14 @@ fn create_request(
 ) -> (Request, RequestOrigin, Outcome) {
     let mut rng = SmallRng::seed_from_u64(sequence);
     let parse_name = |text: &str| text.parse::<Name>().expect("the name is valid");
-    let group = parse_name(&format!("group-{}", GROUP_COUNT.powf(rng.random()) as u32));
+    let group = parse_name(&format!("bench-{}", GROUP_COUNT.powf(rng.random()) as u32));
     let mut payload = vec![0; payload_bytes.unwrap_or_else(|| rng.random_range(200..=4096))];
     rng.fill(&mut payload[..]);
     let key = format!("key-{sequence}");
     let origin = RequestOrigin {
         descriptor_hash: Hash::digest(group.as_bytes()),
         call_id: rng.random(),
-        token_id: "0".repeat(16),
+        token_id: TOKEN_ID.to_owned(),
     };
     let header = RequestHeader {
         id: derive_request_id(&group, &key),
@@ -250,13 +332,11 @@ fn encode_commands((request, origin, outcome): (Request, RequestOrigin, Outcome)
         outcome,
     };
     let request = request.into();
-    [
-        Command::Accept { request, origin }.encode(),
-        finish.encode(),
-    ]
+    let accept = Command::Accept { request, origin }.require_token(TOKEN_HASH);
+    [accept.encode(), finish.encode()]
 }
 
-/// Returns the CPU time and the written bytes of the live threads, summed by thread name.
+/// Returns the CPU time, the reads and the written bytes of the live threads, summed by thread name.
 fn read_usage() -> Result<BTreeMap<String, f64>, Box<dyn Error>> {
     let mut usage = BTreeMap::new();
     for task in fs::read_dir("/proc/self/task")? {
@@ -267,8 +347,12 @@ fn read_usage() -> Result<BTreeMap<String, f64>, Box<dyn Error>> {
             continue;
         };
         let cpu_ns = schedstat.split(' ').next();
-        let bytes = (counters.lines()).find_map(|line| line.strip_prefix("wchar: "));
-        for (unit, text, divisor) in [("CPU µs", cpu_ns, 1000.0), ("bytes", bytes, 1.0)] {
+        let find_counter = |label| (counters.lines()).find_map(|line| line.strip_prefix(label));
+        for (unit, text, divisor) in [
+            ("CPU µs", cpu_ns, 1000.0),
+            ("reads", find_counter("syscr: "), 1.0),
+            ("written bytes", find_counter("wchar: "), 1.0),
+        ] {
             *usage.entry(format!("{unit} {}", name.trim())).or_default() +=
                 text.ok_or("unknown /proc format")?.parse::<f64>()? / divisor;
         }
