@@ -10,7 +10,7 @@ use std::{
     io, mem,
     ops::{Bound, Range},
     path::Path,
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{Arc, Mutex, MutexGuard, RwLock, RwLockReadGuard},
 };
 
 use bytes::Bytes;
@@ -23,6 +23,7 @@ use itertools::{Either, Itertools};
 
 use super::{
     Entries, Order, WriteBatch, create_corruption_error,
+    id_filter::{IdFilter, is_id_key},
     locator_page::{LocatorPage, get_page_key, is_paged},
     value_log::{ValueDirectory, ValueWriter},
 };
@@ -37,8 +38,12 @@ const MEMTABLE_BYTES: Range<u64> = 3 << 20..5 << 20;
 const LEVEL_0_TABLE_COUNT: u8 = 8;
 /// A compaction syncs each table, so this bounds its bursts of writes.
 const TABLE_BYTES: u64 = 4 << 20;
+/// Its id, its group and its token.
+const INDEX_ENTRIES_PER_REQUEST: usize = 3;
 
 pub(super) struct Engine {
+    // Declared first, so that its scan ends before the database closes.
+    id_filter: RwLock<IdFilter>,
     keyspace: Keyspace,
     database: Database,
     values: ValueDirectory,
@@ -89,6 +94,7 @@ impl Engine {
         let value_writer = ValueWriter::open(values.clone(), segments)?;
         File::open(directory)?.sync_all()?;
         Ok(Self {
+            id_filter: RwLock::new(start_id_filter(&keyspace)?),
             keyspace,
             database,
             values,
@@ -107,6 +113,9 @@ impl Engine {
     }
 
     pub(super) fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
+        if is_id_key(key) && !self.read_id_filter().may_contain(key) {
+            return Ok(None);
+        }
         if !is_paged(key) {
             let value = self.keyspace.get(key).map_err(convert_read_error)?;
             return Ok(value.map(Bytes::from_owner));
@@ -129,14 +138,14 @@ impl Engine {
     }
 
     /// Atomic, and durable after [`Self::persist`]. Must not be called again after an error.
-    pub(super) fn commit(&self, writes: &WriteBatch) -> io::Result<()> {
+    pub(super) fn commit(&self, changes: &WriteBatch) -> io::Result<()> {
         let mut writer = self.lock_writer();
         let mut batch = self.database.batch();
         let mut write_entry = |key: &[u8], value: Option<&[u8]>| match value {
             Some(value) => batch.insert(&self.keyspace, key, value),
             None => batch.remove(&self.keyspace, key),
         };
-        let writes = writes.iter().sorted_unstable_by_key(|(key, _)| *key);
+        let writes = changes.iter().sorted_unstable_by_key(|(key, _)| *key);
         for (page_key, writes) in &writes.chunk_by(|(key, _)| find_page_key(key)) {
             let Some(page_key) = page_key else {
                 writes.for_each(|(key, value)| write_entry(key, value.as_deref()));
@@ -159,6 +168,7 @@ impl Engine {
             dead_segments.extend(usage.is_none().then_some(segment));
         }
         batch.commit().map_err(io::Error::other)?;
+        self.update_id_filter(changes)?;
 
         if !dead_segments.is_empty() {
             let epoch = mem::take(&mut *self.lock_epoch());
@@ -207,11 +217,40 @@ impl Engine {
             assert!(!is_paged(&key), "paged tables precede the segment table");
             write_entry(&key, &value)?;
         }
-        ingestion.finish().map_err(io::Error::other)
+        ingestion.finish().map_err(io::Error::other)?;
+        self.replace_id_filter()
     }
 
     pub(super) fn persist(&self) -> io::Result<()> {
         (self.database.persist(PersistMode::SyncAll)).map_err(io::Error::other)
+    }
+
+    /// The write buffer answers for `changes` until the commit returns.
+    fn update_id_filter(&self, changes: &WriteBatch) -> io::Result<()> {
+        let filter = self.read_id_filter();
+        (changes.iter())
+            .filter(|(key, value)| is_id_key(key) && value.is_some())
+            .for_each(|(key, _)| filter.insert_key(key));
+        if filter.is_full() {
+            drop(filter);
+            self.replace_id_filter()?;
+        }
+        Ok(())
+    }
+
+    /// The caller holds the writer's lock, so each id is either scanned or inserted later.
+    fn replace_id_filter(&self) -> io::Result<()> {
+        let mut filter = start_id_filter(&self.keyspace)?;
+        // The previous filter is freed outside the lock.
+        mem::swap(
+            &mut *self.id_filter.write().expect("lock is not poisoned"),
+            &mut filter,
+        );
+        Ok(())
+    }
+
+    pub(super) fn read_id_filter(&self) -> RwLockReadGuard<'_, IdFilter> {
+        self.id_filter.read().expect("lock is not poisoned")
     }
 
     fn remove_dead_segments(&self, writer: &mut Writer) -> io::Result<()> {
@@ -280,6 +319,12 @@ fn create_keyspace_options() -> KeyspaceCreateOptions {
         .data_block_compression_policy(CompressionPolicy::disabled())
         .max_memtable_size(rand::random_range(MEMTABLE_BYTES))
         .compaction_strategy(Arc::new(compaction))
+}
+
+fn start_id_filter(keyspace: &Keyspace) -> io::Result<IdFilter> {
+    let guards = keyspace.range(get_prefix_range(Table::RequestId.get_prefix()));
+    let keys = guards.map(|guard| guard.key().map_err(convert_read_error));
+    IdFilter::start(keyspace.approximate_len() / INDEX_ENTRIES_PER_REQUEST, keys)
 }
 
 fn find_page_key(key: &[u8]) -> Option<Key> {

@@ -5,6 +5,7 @@ mod crash_tests;
 mod disk;
 mod engine;
 mod generation;
+mod id_filter;
 mod locator_page;
 mod memory;
 #[cfg(test)]

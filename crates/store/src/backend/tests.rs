@@ -357,3 +357,39 @@ fn tables_on_both_sides_of_the_segment_table_are_ingested_and_scanned() {
     let entries = read_all(&DiskBackend::open(directory.path()).unwrap());
     assert_eq!(entries, keys.map(|key| (key, Bytes::from_static(&[9]))));
 }
+
+#[test]
+fn id_filter_keeps_ingested_written_and_recovered_ids() {
+    const BATCH_ID_COUNT: usize = 130_000;
+    let directory = tempfile::tempdir().unwrap();
+    let mut rng = StdRng::seed_from_u64(1);
+    let mut draw_keys = |count| -> Vec<Key> {
+        let keys = (0..count).map(|_| Table::RequestId.build_key(&rng.random::<[u8; 16]>()));
+        keys.collect()
+    };
+    let assert_keys_exist = |engine: &engine::Engine, keys: &[Key]| {
+        engine.read_id_filter().wait_for_scan();
+        assert!(keys.iter().all(|key| engine.get(key).unwrap().is_some()));
+    };
+
+    let engine = engine::Engine::open(directory.path()).unwrap();
+    let mut sampled_keys = draw_keys(1000);
+    sampled_keys.sort();
+    (engine.ingest(sampled_keys.iter().map(|key| Ok((key.clone(), Vec::new()))))).unwrap();
+    assert_keys_exist(&engine, &sampled_keys);
+    // The third batch fills the filter, which is then replaced.
+    for id_count in [BATCH_ID_COUNT, BATCH_ID_COUNT, BATCH_ID_COUNT, 1000] {
+        let keys = draw_keys(id_count);
+        sampled_keys.extend_from_slice(&keys[..1000]);
+        let writes = keys.into_iter().map(|key| (key, Some(Bytes::new())));
+        engine.commit(&writes.collect()).unwrap();
+        assert!(!engine.read_id_filter().is_full());
+        assert_keys_exist(&engine, &sampled_keys);
+    }
+    engine.persist().unwrap();
+    drop(engine);
+    assert_keys_exist(
+        &engine::Engine::open(directory.path()).unwrap(),
+        &sampled_keys,
+    );
+}
