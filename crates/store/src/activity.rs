@@ -1,8 +1,9 @@
 //! Request counts and recent waits for each group, for display only. They are in memory, and cover
 //! what this replica has applied since it loaded its state.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 
+use foldhash::HashMap;
 use frostproof_protocol::Name;
 
 use crate::{Outcome, PendingLoad, RequestHeader, RequestResult, StoreReader, TokenScope};

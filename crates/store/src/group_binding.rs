@@ -1,7 +1,8 @@
 //! What ties a group id to one descriptor, and so to one key, whatever a gateway's manifest says.
 
-use std::{collections::HashMap, io};
+use std::io;
 
+use foldhash::HashMap;
 use frostproof_protocol::{
     Authorization, Canonical, Hash, Name, RequesterSignature, verify_signature,
 };

@@ -1,7 +1,8 @@
 //! Counts of unfinished requests, for admission control.
 
-use std::{collections::HashMap, ops::Add};
+use std::ops::Add;
 
+use foldhash::HashMap;
 use frostproof_protocol::{Name, Priority};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -25,7 +25,7 @@ impl<'a> Transaction<'a> {
     pub(crate) fn new(backend: &'a dyn Backend) -> Self {
         Self {
             backend,
-            writes: WriteBatch::new(),
+            writes: WriteBatch::default(),
             value_arena: BytesMut::new(),
         }
     }

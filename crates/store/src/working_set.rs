@@ -1,12 +1,9 @@
 //! The part of the stored state that is kept in memory. Its size does not depend on the number of
 //! finished requests (D3).
 
-use std::{
-    collections::{BTreeMap, HashMap},
-    io,
-    sync::Arc,
-};
+use std::{collections::BTreeMap, io, sync::Arc};
 
+use foldhash::HashMap;
 use frostproof_protocol::{Hash, Name, RequestId};
 use tokio::sync::{mpsc, watch};
 

@@ -93,7 +93,7 @@ fn crash_during_retention_leaves_a_prefix_that_accepts_writes() {
 fn store_with_two_checkpoints_is_refused() {
     let directory = tempfile::tempdir().unwrap();
     let keys = [3, 900].map(|index| Table::Checkpoint.build_sequence_key(index));
-    let batch = keys.map(|key| (key, Some(Bytes::new()))).into();
+    let batch = WriteBatch::from_iter(keys.map(|key| (key, Some(Bytes::new()))));
     (DiskBackend::open(directory.path()).unwrap().write(batch)).unwrap();
     let error = crate::Store::open(directory.path()).err().unwrap();
     let expected = "writes between log indexes 3 and 900 are missing";

@@ -14,10 +14,11 @@ mod value_log;
 mod version_1;
 mod write_buffer;
 
-use std::{collections::HashMap, io, iter::Rev, ops::Range};
+use std::{io, iter::Rev, ops::Range};
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
+use foldhash::HashMap;
 use itertools::Either;
 
 pub use disk::DiskBackend;

@@ -15,6 +15,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use foldhash::HashMapExt;
 use itertools::{EitherOrBoth, Itertools};
 
 use super::{Entries, Order, WriteBatch};
@@ -214,7 +215,7 @@ mod tests {
     use crate::keys::Table;
 
     fn create_batch(key: &Key, value: Option<&'static [u8]>) -> WriteBatch {
-        [(key.clone(), value.map(Bytes::from_static))].into()
+        WriteBatch::from_iter([(key.clone(), value.map(Bytes::from_static))])
     }
 
     #[test]
@@ -245,7 +246,7 @@ mod tests {
         // The engine may hold an older `token`, but it has never seen `second`.
         assert_eq!(
             batches.recv().unwrap(),
-            [(first, None), (token, None)].into()
+            WriteBatch::from_iter([(first, None), (token, None)])
         );
     }
 
