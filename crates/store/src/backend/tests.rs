@@ -196,7 +196,10 @@ fn corrupted_index_table_fails_its_read() {
             .path()
             .join("generation-1/index/keyspaces/1/tables"),
     );
+    // The id filter's scan has put the intact block into the cache.
+    drop(backend);
     modify_file(&tables[0], |bytes| bytes[100] ^= 1);
+    let backend = DiskBackend::open(directory.path()).unwrap();
     assert_damage_is_reported(&backend, &build_key(0));
 }
 
