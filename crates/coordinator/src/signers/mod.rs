@@ -4,6 +4,7 @@ mod demotion;
 mod latency;
 mod link;
 mod pool;
+mod queueing_delay;
 mod reachability;
 mod stall_risk;
 mod state;
@@ -14,14 +15,17 @@ use std::{
     time::Duration,
 };
 
-use frostproof_flow::{Cost, LatencyEstimator, Timers, compute_outlier_threshold};
+use frostproof_flow::{Cost, Timers, compute_outlier_threshold};
 use frostproof_protocol::{
     Manifest, PublicKey,
     wire::{CoordinatorToSigner, MAX_POOL_SIZE, MAX_SLOW_SIGNER_COUNT, SlowSigner, WireCommitment},
 };
 use rand::{RngExt, rngs::StdRng};
 
-use self::{link::Link, pool::Pool, reachability::Reachability, stall_risk::StallRisk};
+use self::{
+    link::Link, pool::Pool, queueing_delay::QueueingDelay, reachability::Reachability,
+    stall_risk::StallRisk,
+};
 pub use self::{
     link::{SERVICE_TIME, estimate_service_time},
     reachability::SILENCE_TIMEOUT,
@@ -48,9 +52,7 @@ pub struct Signers {
     signers: Vec<Signer>,
     indices: HashMap<PublicKey, usize>,
     ready_count: u32,
-    /// The delay of replies beyond their round trips. It is measured over all signers, because
-    /// saturated machines delay them together, and an idle signer has too few samples of its own.
-    queueing_delay: LatencyEstimator<64>,
+    queueing_delay: QueueingDelay,
     reachability: Reachability,
     /// The groups that waited for a signer whose capacity or rank has changed since.
     woken_groups: Vec<usize>,
@@ -81,7 +83,7 @@ impl Signers {
             signers: Vec::new(),
             indices: HashMap::new(),
             ready_count: 0,
-            queueing_delay: LatencyEstimator::with_latency(Duration::ZERO),
+            queueing_delay: QueueingDelay::default(),
             reachability: Reachability::default(),
             woken_groups: Vec::new(),
             timers: Timers::default(),
@@ -121,13 +123,13 @@ impl Signers {
     }
 
     pub fn get_queueing_delay(&self) -> Duration {
-        self.queueing_delay.get_latency()
+        self.queueing_delay.get_median()
     }
 
     /// Returns the least time that a timeout adds to a member's latency.
     pub fn get_timeout_margin(&self) -> Duration {
-        // A retry adds to the queueing, so it waits longer than an outlier takes to show.
-        (self.queueing_delay.get_timeout(Duration::ZERO) * 3 / 2)
+        self.queueing_delay
+            .get_margin()
             .min(MAX_MEASURED_TIMEOUT)
             .max(self.config.get_min_timeout_margin())
     }
