@@ -3,13 +3,17 @@
 use std::{collections::HashMap, mem, sync::Arc};
 
 use frostproof_protocol::PublicKey;
-use frostproof_transport::{Connector, EventSink, Identity, LinkOptions, TaskGuard, spawn_dialer};
+use frostproof_transport::{
+    Connector, DialerGroup, EventSink, Identity, LinkOptions, TaskGuard, spawn_dialer_in_group,
+};
 
+/// The targets have one role, so they form one [`DialerGroup`].
 pub struct Dialers {
     identity: Identity,
     options: LinkOptions,
     connector: Arc<dyn Connector>,
     events: EventSink,
+    group: DialerGroup,
     tasks: HashMap<(PublicKey, String), TaskGuard>,
 }
 
@@ -25,6 +29,7 @@ impl Dialers {
             options,
             connector,
             events: events.into(),
+            group: DialerGroup::default(),
             tasks: HashMap::new(),
         }
     }
@@ -35,13 +40,14 @@ impl Dialers {
         for (key, address) in targets {
             let target = (key, address.clone());
             let task = obsolete_tasks.remove(&target).unwrap_or_else(|| {
-                spawn_dialer(
+                spawn_dialer_in_group(
                     self.identity.clone(),
                     address.clone(),
                     key.0,
                     self.options.clone(),
                     self.connector.clone(),
                     self.events.clone(),
+                    self.group.clone(),
                 )
             });
             self.tasks.insert(target, task);

@@ -1,13 +1,45 @@
 //! Keeps one outgoing link established.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
-use tokio::time::Instant;
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep_until, timeout},
+};
 
 use crate::{
     Connector, EventSink, Identity, LinkOptions, PeerKey, TaskGuard, connection::Connection,
     handshake,
 };
+
+/// With this many links of a group up, a further one is not urgent: the node can still lose two.
+const SUFFICIENT_LINK_COUNT: usize = 3;
+/// Such a link waits for up to this many further backoffs. The handshakes and nonce pools of a restarted
+/// listener then take a part of its peers' CPUs, and not all (`journal/zone-return.md`).
+const MAX_EXTRA_BACKOFF_FACTOR: f64 = 3.0;
+
+/// Counts the established links of dialers whose peers can replace each other.
+#[derive(Clone, Debug, Default)]
+pub struct DialerGroup(watch::Sender<usize>);
+
+impl DialerGroup {
+    /// The link counts until the guard is dropped.
+    fn count_link(&self) -> impl Drop {
+        self.0.send_modify(|link_count| *link_count += 1);
+        scopeguard::guard((), |()| self.0.send_modify(|link_count| *link_count -= 1))
+    }
+
+    /// Extends a `backoff` that has passed, for as long as enough other links are up.
+    async fn extend_backoff(&self, backoff: Duration) {
+        let mut link_counts = self.0.subscribe();
+        let shortage = link_counts.wait_for(|link_count| *link_count < SUFFICIENT_LINK_COUNT);
+        let _ = timeout(
+            backoff.mul_f64(rand::random_range(0.0..MAX_EXTRA_BACKOFF_FACTOR)),
+            shortage,
+        )
+        .await;
+    }
+}
 
 /// Dials `address` (`host:port`, resolved at each dial), expects `peer_key` there, and redials with
 /// jittered backoff until the guard or the receiver of `events` is dropped.
@@ -19,11 +51,28 @@ pub fn spawn_dialer(
     connector: Arc<dyn Connector>,
     events: impl Into<EventSink>,
 ) -> TaskGuard {
+    let group = DialerGroup::default();
+    spawn_dialer_in_group(
+        identity, address, peer_key, options, connector, events, group,
+    )
+}
+
+/// Like [`spawn_dialer`], but a link that was lost is redialed less often while `group` has enough others.
+pub fn spawn_dialer_in_group(
+    identity: Identity,
+    address: String,
+    peer_key: PeerKey,
+    options: LinkOptions,
+    connector: Arc<dyn Connector>,
+    events: impl Into<EventSink>,
+    group: DialerGroup,
+) -> TaskGuard {
     let events = events.into();
     let config = identity.build_client_config(peer_key);
     TaskGuard::spawn(|cancellation| async move {
         let mut backoff = options.min_reconnect_backoff;
         let mut last_dial_error = None;
+        let mut was_connected = false;
         while !events.is_closed() {
             let dialed_at = Instant::now();
             let handshake = handshake::limit_duration(&options, async {
@@ -35,6 +84,8 @@ pub fn spawn_dialer(
                 Some(Ok(session)) => {
                     tracing::debug!(address, "link established");
                     last_dial_error = None;
+                    was_connected = true;
+                    let _link_guard = group.count_link();
                     let connected_at = Instant::now();
                     let connection = Connection::new(session, &options);
                     let reason = connection.run(&events, &cancellation).await;
@@ -56,13 +107,36 @@ pub fn spawn_dialer(
                     dialed_at
                 }
             };
-            let delay = tokio::time::sleep_until(
-                backoff_start + backoff.mul_f64(rand::random_range(0.5..1.0)),
-            );
-            if cancellation.run_until_cancelled(delay).await.is_none() {
+            let wait = async {
+                sleep_until(backoff_start + backoff.mul_f64(rand::random_range(0.5..1.0))).await;
+                if was_connected {
+                    group.extend_backoff(backoff).await;
+                }
+            };
+            if cancellation.run_until_cancelled(wait).await.is_none() {
                 return;
             }
             backoff = backoff.saturating_mul(2).min(options.max_reconnect_backoff);
         }
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn backoff_is_extended_only_while_enough_links_are_up() {
+        let (group, second) = (DialerGroup::default(), Duration::from_secs(1));
+        let mut links = Vec::from_iter((0..SUFFICIENT_LINK_COUNT).map(|_| group.count_link()));
+        assert!(
+            timeout(second * 4, group.extend_backoff(second))
+                .await
+                .is_ok()
+        );
+        let mut wait = std::pin::pin!(group.extend_backoff(second * 10_000_000));
+        assert!(timeout(Duration::ZERO, &mut wait).await.is_err());
+        links.pop();
+        assert!(timeout(Duration::ZERO, wait).await.is_ok());
+    }
 }

@@ -25,7 +25,7 @@ mod tcp;
 mod tests;
 mod tls;
 
-pub use dialer::spawn_dialer;
+pub use dialer::{DialerGroup, spawn_dialer, spawn_dialer_in_group};
 pub use event_sink::{EventHandler, EventSink};
 #[cfg(feature = "fuzzing")]
 pub use frame::split_frames;

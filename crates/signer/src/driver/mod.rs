@@ -117,7 +117,15 @@ async fn serve(
         min_reconnect_backoff: std::time::Duration::from_millis(500),
         ..LinkOptions::default()
     };
-    let mut dialers = Dialers::new(identity, options, connector, event_loop.create_event_sink());
+    let events = event_loop.create_event_sink();
+    let mut dialers = [(); 2].map(|()| {
+        Dialers::new(
+            identity.clone(),
+            options.clone(),
+            connector.clone(),
+            events.clone(),
+        )
+    });
     update_dialers(&mut dialers, &manifest);
 
     let apply_reloads = async {
@@ -202,7 +210,7 @@ fn load_update(
     Ok((keyring, policy))
 }
 
-fn update_dialers(dialers: &mut Dialers, manifest: &Manifest) {
+fn update_dialers([gateway_dialers, coordinator_dialers]: &mut [Dialers; 2], manifest: &Manifest) {
     let document = manifest.get_document();
     let gateways = document
         .gateways
@@ -211,5 +219,6 @@ fn update_dialers(dialers: &mut Dialers, manifest: &Manifest) {
     let coordinators = (document.coordinators.iter())
         .filter(|node| !node.retired)
         .map(|node| (node.key, &node.address));
-    dialers.set_targets(gateways.chain(coordinators));
+    gateway_dialers.set_targets(gateways);
+    coordinator_dialers.set_targets(coordinators);
 }
