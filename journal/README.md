@@ -87,3 +87,4 @@ One entry for each key decision, with its options, figures and failures.
 | [value-log](value-log.md) | Requests leave the LSM tree |
 | [zone-loss-on-one-machine](zone-loss-on-one-machine.md) | Zone loss on one machine |
 | [zone-loss-on-separate-machines](zone-loss-on-separate-machines.md) | Zone loss on separate machines |
+| [zone-return](zone-return.md) | The return of a zone |

@@ -68,3 +68,18 @@ all of them tolerate elections; the logs of a benchmark showed it. `restart_of_a
 
 A peer that announces no version counts as reachable while its link is up. We upgraded three gateways one at a time under load, with payloads of up to 200 kB, and paused the leader twice
 at each stage. All 1,765 requests were signed. Until the leader and a majority of the others are upgraded, a silent leader takes as long to replace as before.
+
+## A replica's own stalls
+
+Silence left out the receiver's own stalls, but the gaps that set the timeout included them. With three of five replicas left, the longest timeout decides the election, so one
+replica's past stalls delayed it. Both now use the same measure: 20 own stalls of 200 ms leave the timeout at 50 ms. The gain on a saturated host was not measured.
+
+Two clusters of three gateways, one with each rule, shared two cores with two busy loops and compilers for 10 minutes at 10 requests/s. Neither had a needless election. Each had one handover for slowness, in the same second.
+
+## The two misses of `slow-machine`
+
+With 600 signers at 600/s, a leader whose fsync took 100 ms handed over after about 0.94 s, four times of four. The target counts from 1 s, so any further delay misses it.
+The age of the running write starts at zero with each write, so a part of the samples counted as fast. A write now counts with at least the duration of the one directly before it.
+The handover came after about 0.77 s in one run on the full topology. A higher percentile was rejected, since a single write of 400 ms would then cause a handover.
+
+The miss under a follower's packet loss did not recur. In three faults the follower failed its readiness after 0.5 to 0.65 s and stayed unready, and the p99 was 88 to 91 ms. Its cause is unknown.

@@ -98,3 +98,20 @@ Searches of 100,000 seeds (`simulator.md`) found two ways in which a needed hand
   report. Time without the cause is now subtracted. A longer timeout at the follower was rejected: it would report a dead coordinator for as long, and cause needless handovers.
 - Two gateways each reached one coordinator and no signer. "No coordinator with signers" was due after 75 ms and named only the other of the two, so they exchanged the leadership about 1,780 times and skipped the third.
   The successor now comes from the candidates of all stalls, and from followers whose further links are not confirmed yet, since pongs take longer than those 75 ms. That can cost one further handover.
+
+## Handovers that signing needs
+
+The backoff between handovers, 1 to 32 s, stopped all signing for 3.4 s in the [independent check](independent-check.md).
+
+| option | verdict |
+| --- | --- |
+| No backoff for a leader that signs nothing | If no gateway can sign, they would exchange the leadership ten times a second. |
+| Reset the backoff when a handover has helped | A member could stall its group and release it in turn. |
+| A 32nd of the backoff for a leader that was removed, has no coordinator, or has had no signature for a second | Chosen. The wait is at most 1 s. One stalled group beside working ones can still wait 32 s, after six handovers in a series. |
+
+The second of silence before a leader lacks its coordinators was meant for a leader with a backlog. One that has read no coordinator's message since its last comparison has none,
+and now uses the followers' timeout. In one run on the full topology at 900/s, it handed over 147 ms after the cut, and the longest added wait was 346 ms. The independent check had gaps of 1.1 to 1.4 s.
+Overload was not run again with this rule.
+
+A leader that reaches coordinators but no signer needed no change. Once six restarted members stall a group, it hands over (`signers_restart_while_the_leader_is_cut_off_from_them`).
+By the code, it first needs up to 35 s to notice that its idle links are dead.

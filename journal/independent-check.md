@@ -448,7 +448,7 @@ ban, which was later than the backup. The old admin token got 401.
 | Needless handovers | On 211cb98 a signer machine lost power, and the leadership moved three times in 3.2 s. Followers reported the dead members as reachable. | Fixed in 3d12c20. No handover followed that fault again. One still often follows a restart of all gateways. |
 | A re-keyed gateway cannot start | On 2f363c9 it was removed before it had the edition with its new key. After the next power loss, all gateways waited for it for 70 s, until the edition was installed by hand. The test had shared one manifest file. | Fixed in 3e7391a, and confirmed twice. |
 | Large payloads stall small requests after an outage (P9) | On 2f363c9, after run B's first power loss, small requests took up to 18 s at the median and 57 s at most. | [Reduced](large-payload-backlog.md). On 276e37e the longest wait was 6.9 s above, but 19.6 s in a rehearsal with SIGKILL. |
-| The handover backoff delays a needed handover | The removed leader asked to hand over at 238.7 s, and did so at 241.6 s, 8 s after the previous handover. Each handover within 64 s of the last doubles that time, even if it helped. By the code, the gap can reach 32 s. | Open. |
+| The handover backoff delays a needed handover | The removed leader asked to hand over at 238.7 s, and did so at 241.6 s, 8 s after the previous handover. Each handover within 64 s of the last doubles that time, even if it helped. By the code, the gap can reach 32 s. | [Fixed](gateway-failover.md#handovers-that-signing-needs). |
 
 A third run of the large-payload outage on 276e37e sampled the machines. All five signer machines had no idle CPU for 3 to 7 s, and in the first 2 s the
 two sampled coordinators started 1.5 retries per first attempt. So retries still add load to saturated signers. A burst of eleven requests of 8 MiB without an outage

@@ -33,7 +33,7 @@ The p99 of the worst second at each event of the zone-loss wave:
 | the zone returns | 485, 428, 353 |
 
 The wrong guess was that the loss would be the hard part. The return costs twice as much here, and little on separate machines. Held bytes and reconnections of
-10,000 links then meet one set of CPUs; that is the likely cause, and no CPU profile confirms it. It remains without covering sets (369 ms). Hedges were 53 to 64 of about 54,000 calls.
+10,000 links then meet one set of CPUs; [zone-return.md](zone-return.md) has the profile. It remains without covering sets (369 ms). Hedges were 53 to 64 of about 54,000 calls.
 
 Covering sets are worse than 0.1.0's prediction in the wave, and better than none. An untried design is to cover only the members that the prediction doubts, until unpredicted stalls appear.
 
@@ -77,4 +77,4 @@ On the quiet Zen 5 machine, with the nodes of `ef5a790`, the fixed clients (the 
 ## A slow machine
 
 `slow-machine` at `ef5a790` on Zen 3, seeds 11 to 13, with a control p99 of 97, 102 and 96 ms. 31 of 33 faults had a p99 of 95 to 106 ms. The leader's slow disk had 344 ms once,
-and a follower's packet loss 211 ms once. Neither was traced. 0.1.0 missed six of eleven faults in each run, with up to 591 ms.
+and a follower's packet loss 211 ms once. See [failure-detection.md](failure-detection.md). 0.1.0 missed six of eleven faults in each run, with up to 591 ms.

@@ -1,0 +1,47 @@
+# The return of a zone
+
+## Problem
+
+On one machine a zone's return cost twice as much as its loss ([zone-loss-on-one-machine.md](zone-loss-on-one-machine.md)). The guess was reconnections.
+
+All runs below have the full topology at 900/s on 24 CPUs of an Intel Xeon, with compilers on its other 8, and the signers' data on a RAM disk. The host was noisy.
+
+## Profile
+
+`perf` on all 24 CPUs at `dd5ecc6`, in one run with a cut of 15 s and a kill:
+
+| interval | signers, cores | idle cores | longest latency, ms | the signers' additional work |
+| --- | --- | --- | --- | --- |
+| no fault | 7.3 | 10.7 | 126 | |
+| 0.3 s after the cut | 11.0 | 7.7 | 266 | signing the backlog |
+| 0.45 s after it heals | 18.0 | 2.2 | 559 | signing: the vector kernel rises from 1.5 to 5.1 cores |
+| 1 s of the restart | 15.3 | 2.4 | 251 | serial base-point multiplications for the new nonce pools; TLS is minor |
+
+So the guess was wrong for a cut. The isolated coordinators had kept starting attempts, and all their packages arrived together. The 1,500 runnable
+threads then starved the leader, which caused an election. Coordinators now send fewer packages into a partition.
+
+## A gateway that is ready too early
+
+A returning gateway reported readiness with its first heartbeat, while it lacked 15 s of entries. Its calls took up to 455 ms in an interval in which the others' took 135 ms.
+The rule for slow replicas needs 0.7 s to notice that. A follower now stays unready after an outage until it has applied the commits that it learned of on its return.
+A limit on the lag at all times was rejected, since under overload all followers would exceed it.
+
+In one run with this and the coordinators' change, the returning gateways got no call while they caught up, and the longest latency of the return was 227 ms. The two gains were not separated.
+
+## Reconnections after a restart
+
+| option | verdict |
+| --- | --- |
+| The listener limits its rate of handshakes | Not built. It also slows a cold start, where no request competes. |
+| A longer backoff for all links | Not built. It also delays a signer that has lost every coordinator. |
+| **A longer backoff while three other links to that role are up** | Chosen. It ends as soon as fewer are up. A restarted node can lack signers for 8 s, up from 2 s. |
+
+One program with a temporary switch, alternating, with the zone killed for 4 s:
+
+| backoff | longest latency of the return, ms | its requests over 120 ms | added wait of the whole fault, ms |
+| --- | --- | --- | --- |
+| up to 2 s | 438, 1,138 | 1,222, 1,994 | 352, 1,051 |
+| up to 8 s | 195 | 375 | 183 |
+
+The second run with 8 s reached the time limit of the series before the return; its loss had a longest latency of 382 ms. An earlier run with 8 s, at a load average over 100 and without a baseline,
+had an added wait of 422 ms, and latencies of up to 739 ms five seconds after the restart, which that figure omits. So the gain is likely, and not established.
