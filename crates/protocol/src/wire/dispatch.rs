@@ -10,9 +10,6 @@ use crate::{
     RequesterSignature, Signature, Signed, Statement, Transcript,
 };
 
-/// How often a coordinator sends [`CoordinatorToGateway::Heartbeat`] to the leader.
-pub const COORDINATOR_HEARTBEAT_INTERVAL_MS: u64 = 100;
-
 /// How often a coordinator sends [`CoordinatorToGateway::Status`] to each gateway.
 pub const COORDINATOR_STATUS_INTERVAL_MS: u64 = 20;
 
