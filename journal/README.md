@@ -23,10 +23,12 @@ One entry for each key decision, with its options, figures and failures.
 | [coordinator-rebuild](coordinator-rebuild.md) | Rebuilding the coordinator |
 | [coordinator-rounds](coordinator-rounds.md) | One round trip or two |
 | [coordinator-stragglers](coordinator-stragglers.md) | Stragglers: a timeout, or several signing sets |
+| [covering-by-risk](covering-by-risk.md) | Covering by measured risk, and where the slowest requests wait |
 | [covering-sets](covering-sets.md) | Covering sets in place of predicting stragglers |
 | [cpu-per-signature](cpu-per-signature.md) | CPU per signature |
 | [design-review](design-review.md) | Design review before release 0.1 |
 | [development-clusters](development-clusters.md) | Ports and process lifetime of development clusters |
+| [exclusion-delay](exclusion-delay.md) | The time from an invalid share to its exclusion |
 | [failed-fsync](failed-fsync.md) | Recovery after a failed fsync |
 | [failure-detection](failure-detection.md) | Noticing a failed or slow leader |
 | [fault-testing](fault-testing.md) | Testing faults on real processes |

@@ -34,3 +34,17 @@ the start, which now also fills larger pools, and the runs were 20 minutes apart
 dispatches now arrive in smaller batches. That was not profiled. Half of the old CPU time was not reached.
 
 What remains is one write and one read per member, which only batched system calls such as io_uring would remove. That was not built.
+
+## Near capacity
+
+`steady` at 3,500/s with 400 groups, 300 signers and two coordinators, on 24 Intel CPUs with IFMA and glibc's allocator. One run each. Attempts per signature were at most 1.01, so covering sets cost nothing here.
+
+| | CPU per signature, ms | p50, ms |
+| --- | --- | --- |
+| 0.1.0 | 0.55 | 121 |
+| eight threads | 0.51 | 170 |
+| three | 0.49 | 165 |
+| two | 0.45 | 231 |
+
+The profile is flat: curve arithmetic 23%, the kernel 18%, allocation and copies 14%, hashes 7% and the header's signature 4%. No function of the state machine has 1%.
+Cryptography and the kernel alone take about half of the old time, so no change to the threads or the scheduler reaches that target.

@@ -6,7 +6,7 @@
 members that stall at random, the p99 was two round trips. The prediction is in `experiments/predicting-coordinator`.
 
 The new rule is to omit every distant member from one of at most three sets, while capacity is spare. Choosing the sets was easy.
-Deciding what is spare took four attempts.
+Deciding what is spare took four attempts. [covering-by-risk.md](covering-by-risk.md) replaced this rule, which is in `experiments/uniform-covering`.
 
 ## The model
 
