@@ -64,3 +64,14 @@ On separate machines near the signers' capacity, a coordinator started 0.34 retr
 had no pending member and so seemed unable to complete. The request retried outside the budget while that attempt was being aggregated. Such an attempt now counts as live.
 
 It also had ten times as many timeouts as 0.1.0, whose margin followed the ninth decile. The margin now does too, up to four times what the median and its deviation give.
+
+Both changes together, at 1,400/s for the first 8 s of a cluster whose 300 signers share five pairs of CPUs. The later build also has cheaper signers. Two runs each:
+
+| build | retries per request | extra sets | p50 | p99 |
+| --- | --- | --- | --- | --- |
+| before | 0.14, 0.22 | 0.06, 0.14 | 106, 124 | 1,793, 2,250 |
+| after | 0.08, 0.13 | 0.12, 0.18 | 91, 98 | 1,001, 1,983 |
+| 0.1.0 | 0.01, 0.04 | 0.01 | 85, 89 | 104, 140 |
+
+Retries are near their budget again, but 0.1.0 remains far better here, and that was not profiled. Extra sets still start, probably because the median hides a minority of saturated
+machines whose late shares count as stalls. Shedding them by the ninth decile too is untried.
