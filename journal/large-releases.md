@@ -72,3 +72,26 @@ one run each, p99 during releases fell from 152 to 125 ms, and the requests that
 `batch_call_yields_while_it_looks_up_finished_items` guards the yield without a clock. The loop counts rejected items as it passes them, so the test puts
 500 finished items between two rejected ones, and a second task on the connection's thread reads the counter. It sees 1 with the yield, in 100 of 100 runs,
 and the test fails without it.
+
+## The timeline of a release
+
+T9 allows 200 ms for 500 packages and 2.5 s for 10,000. **Both were missed here**, with a median of 246 ms and with 4.3 s. `perf` sampled every thread of 600 signers
+on 24 virtual CPUs of an Intel Xeon, beside 500 requests/s, with a round trip of 80 ms and the signers' data on tmpfs. Each column is read from one release.
+
+| phase | 500 packages, ms | 10,000, ms |
+| --- | --- | --- |
+| from building the call to the first package at a signer | about 30 | about 150 |
+| the members sign, one thread each | distant: 90 to 110, then the delay of 80; near: up to 180 | 3,300, about 75% busy |
+| the client verifies, on one thread | about 45, scaled from the next column | about 950 |
+
+A round takes about 330 µs in a burst on this host, of which 265 µs are cryptography ([signer-cpu.md](signer-cpu.md)). So 15 fully busy members need 2.2 s for
+10,000 packages. For 1.7 s of that release, two of four coordinators got almost no work, probably demoted for late results.
+
+| design | 500: median, slowest of 10 | 10,000: two releases | verdict |
+| --- | --- | --- | --- |
+| one signing thread | 263, 285 ms | 4.4, 4.6 s | Stays the default. |
+| `worker_threads = 3` | 320, 425 ms | 4.5, 4.7 s | No gain with 15 members on 24 CPUs. The first figure is from a disturbed run. Separate machines were not tried. |
+| The Rust client and the load generator verify on several threads | not timed apart | not timed apart | Kept. |
+
+The last change gains the load generator more than a user at 10,000 packages: the client sends chunks of 250, so most of its verification already overlapped the
+signing. The load generator of 0.1.0 verifies on one thread.

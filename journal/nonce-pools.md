@@ -72,3 +72,8 @@ anonymous memory at 180 requests/s, against 2.2 MB in 0.1.0. The deferral of rep
 
 The first version offered all 128 on connecting. When a coordinator restarts, that is 320,000 nonces and 20 MB at once, about 11 s of CPU time
 by estimate. A new link now gets 16, and the rest at a random time within 5 s.
+
+That was still too fast. With four coordinators, 2,500 signers make 1.1 million nonces, about 60 core-seconds on an Intel Xeon. At 900 requests/s, the first 5 s
+after a start had a p99 of 1.7 to 3.3 s in three runs. A pool now grows by 16 every 1 to 5 s, and is complete after about 21 s. A later build had a p99 of 17 ms in
+those seconds, but still 846 ms with six coordinators and a round trip of 80 ms; it had other changes too. The price: a release in a link's first 20 s may wait a round
+trip for commitments, and a new cluster uses about 3 cores more for that long.

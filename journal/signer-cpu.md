@@ -68,6 +68,56 @@ signer as 900 do in the full topology, and 700 use about three quarters of the m
 So in a cluster the direct sync gains 3 to 8%, less than the benchmark above says. In an earlier series, covering sets at 2.31 attempts per signature raised
 the second row from 6.4 to 7.2 ms to 11.0 to 12.3 ms.
 
+## A second profile, on an Intel Xeon
+
+The host has 32 virtual CPUs with IFMA at a nominal 2.1 GHz, shared with compilers. Builds use the release profile. `perf` sampled 150 signers at
+150 requests/s, with `extra_sets = "never"`; a round took 534 µs. The warm times are from the `step_times` example on the same host.
+
+| part of a round | share | µs |
+| --- | --- | --- |
+| vector arithmetic | 24% | 131 |
+| nonce commitments, in dalek | 10% | 54 |
+| SHA-512 and SHA-256 | 8% | 42 |
+| inversions and scalar arithmetic | 6% | 33 |
+| the envelope's signature | 3% | 15 |
+| libc: allocator, copies, system call wrappers | 12% | 66 |
+| kernel | 9% | 47 |
+| about 500 other functions, none above 0.7% | 28% | 146 |
+| *the cryptography alone, warm* | | *265* |
+
+So the roofline of 0.9 ms per signature belongs to an idle Zen 5 core. Here the warm cryptography takes 2.65 ms, and T4 allows 3.5 ms. That leaves
+85 µs per round for all else, which takes 260 µs. The guess that cold caches also slow the arithmetic was wrong: it costs the same in a burst.
+
+| change | effect by itself | verdict |
+| --- | --- | --- |
+| `O_DIRECT` for the audit log | A C loop of 600 writes and syncs: 125 to 82 µs of CPU, 373 to 326 µs elapsed, three sleeps either way | Kept, but a cluster shows less than half of that. |
+| `O_DSYNC` in place of `fdatasync` | 125 to 121 µs, and 82 to 81 µs | Rejected. |
+| The self-check verifies the Lagrange coefficient without computing it again | 17 products and an inversion fewer; not timed apart | Kept. |
+| Without IFMA, a key stores 2^128 times itself | Half the doublings per verification, and 128 more at a key's first use; not timed against the old code | Kept. |
+| SHA-512 from `graviola` (`experiments/graviola-sha512/`) | 6.7% of the profile before, 6.9% after | Rejected. |
+| Rotations in place of `vpmullq` (`experiments/rotation-fold/`) | Building a round: 111, 113, 112 µs before; 111, 111, 109 µs after | Rejected. |
+
+Three such clusters ran at the same time, so that the host affected them alike. Each row is one run, in ms of the signers' CPU per signature:
+
+| audit logs on | requests/s | 0.1.0 | before | with the kept changes | ratio to 0.1.0 |
+| --- | --- | --- | --- | --- | --- |
+| tmpfs | 300 | 5.00 | 5.91 | 5.81 | 1.16 |
+| a virtual disk | 100 | 5.38 | 7.18 | 6.98 | 1.30 |
+| a virtual disk; this build also had the rejected SHA-512 | 100 | 5.43 | 7.11 | 7.21 | 1.33 |
+
+**T4 stays missed.** These clusters were far below capacity. The next candidates are a link order that puts a round's 560 functions on few pages, and
+syncs without the inode write.
+
+## Memory and start-up
+
+**T12's 10 MB is missed** in the release profile. After releases of 500, the largest `frostproof-signer` had 11.4 MB resident, of which 2.9 MB were anonymous. The rest is
+shared: 6.7 MB of the executable, nearly all of which the kernel maps around page faults, and 1.9 MB of libraries. `malloc_trim` after a burst
+(`experiments/burst-heap-trim/`) gave 11.0 and 2.5 MB in one run, and was rejected. Unmapping start-up code would lower the figure and free nothing, so it was
+not built. The audit log's padding is now written 64 KiB at a time, in place of up to 1 MiB: anonymous memory after 30 bursts of 128 fell from 4.3 to 3.5 MB, in one run.
+
+About 40% of a first start is the subgroup check of each verifying share in the manifest, one scalar multiplication each. A restart skips it. No faster
+design was built.
+
 ## Not built
 
 | lever | why not |
