@@ -81,12 +81,14 @@ One entry for each key decision, with its options, figures and failures.
 | [simulator](simulator.md) | The deterministic simulator |
 | [specification-review](specification-review.md) | The code against its sources |
 | [stall-diagnosis](stall-diagnosis.md) | Showing a stall |
+| [store-cpu](store-cpu.md) | The store's CPU time, and a filter of request ids |
 | [strict-signature-rule](strict-signature-rule.md) | One strict Ed25519 rule |
 | [test-strictness](test-strictness.md) | Do the tests fail without their fixes? |
 | [token-authority](token-authority.md) | Where a token's authority is decided |
 | [transport](transport.md) | Links between nodes |
 | [upgrade](upgrade.md) | Upgrading a running 0.1.0 |
 | [value-log](value-log.md) | Requests leave the LSM tree |
+| [zone-loss-on-many-machines](zone-loss-on-many-machines.md) | The zone-loss wave on 500 machines |
 | [zone-loss-on-one-machine](zone-loss-on-one-machine.md) | Zone loss on one machine |
 | [zone-loss-on-separate-machines](zone-loss-on-separate-machines.md) | Zone loss on separate machines |
 | [zone-return](zone-return.md) | The return of a zone |

@@ -77,3 +77,4 @@ The store's `benchmark` example, with one replica on a machine of 8 cores and no
 
 At 900/s a request's two commits grow by about 0.7 ms at p99, so the store does not explain a p99 that doubles. What grows in the profile is the check that an id is new: filters, their index and the block cache.
 The receiving gateway made that check a second time, on its HTTP thread, and no longer does. Pinning all filters would save the cache look-ups, but memory would then grow with the history, so it was not built.
+[store-cpu.md](store-cpu.md) has the bounded filter that followed.
