@@ -3,7 +3,7 @@
 ## Problem
 
 The simulator models the replicated log, so it runs neither Raft, the disks nor the sockets. Those need real processes, in tests that
-run without privileges on two cores. `docs/faults.md` lists the tests.
+run without privileges on two cores. `docs/internals/faults.md` lists the tests.
 
 ## Injection
 

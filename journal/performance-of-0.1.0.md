@@ -2,7 +2,7 @@
 
 ## Method
 
-Each figure comes from `frostproof-lab run SCENARIO` ([lab.md](../docs/lab.md#scenarios)) on the full topology: 4,000 groups of 10-of-15,
+Each figure comes from `frostproof-lab run SCENARIO` ([lab.md](../docs/internals/lab.md#scenarios)) on the full topology: 4,000 groups of 10-of-15,
 2,500 signer processes, 4 coordinators and 3 gateways, with TLS, fsync and default settings. Load is open loop at 900 requests/s
 unless stated, Zipf-distributed over the groups, with new payloads of 200 bytes to 4 KiB. Latency ends at the verified
 signature. Tables list every run, and times are in milliseconds. The history checker passed in each run unless stated.

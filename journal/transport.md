@@ -30,7 +30,7 @@ a frame would be exact, but deadlocks a consumer that retains frames. Instead a 
 events are queued.
 
 **A full handshake table waits.** Evicting the oldest handshake resists idle connections better, but when 2,500 signers dial a restarted
-gateway it would evict honest handshakes before they finish. The cost is stated in `docs/transport.md`.
+gateway it would evict honest handshakes before they finish. The cost is stated in `docs/internals/transport.md`.
 
 ## Measurements
 

@@ -1,6 +1,6 @@
 """One machine's part of the zone-loss wave on many machines, some of which fail too (T13).
 
-Run it as root with the same arguments on every machine; see docs/lab.md. It sets the clock and
+Run it as root with the same arguments on every machine; see docs/internals/lab.md. It sets the clock and
 changes the routing rules, so use disposable machines on a private network.
 """
 

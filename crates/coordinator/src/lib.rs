@@ -2,7 +2,7 @@
 //!
 //! [`Coordinator`] is a synchronous state machine, and [`run`] drives it over real links. All state
 //! is in memory, and no other role trusts it. This crate depends on the library crates and on no
-//! other role. `docs/scheduling.md` describes the scheduling rules.
+//! other role. `docs/internals/scheduling.md` describes the scheduling rules.
 
 mod attempts;
 mod blame;

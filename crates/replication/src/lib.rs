@@ -2,7 +2,7 @@
 //! RPC, and the boot gate that keeps a replica with an old or empty disk from losing commands.
 //!
 //! Commands and responses are opaque bytes. The crate knows nothing about signing, and depends on
-//! no frostproof crate but `transport` and `flow`. `docs/replication.md` describes the design.
+//! no frostproof crate but `transport` and `flow`. `docs/internals/replication.md` describes the design.
 
 mod applier;
 mod blocking;

@@ -1,4 +1,4 @@
-//! Faults under load, each judged by the history checker. docs/faults.md lists them.
+//! Faults under load, each judged by the history checker. docs/internals/faults.md lists them.
 
 mod checker;
 mod clocks;
