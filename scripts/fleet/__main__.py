@@ -1,7 +1,7 @@
 """One machine's part of the zone-loss wave on many machines, some of which fail too (T13).
 
-Run it as root with the same arguments on every machine; see docs/internals/lab.md. It sets the clock and
-changes the routing rules, so use disposable machines on a private network.
+Run it as root with the same arguments on every machine; see docs/internals/lab.md.
+It sets the clock and changes the routing rules, so use disposable machines on a private network.
 """
 
 import argparse
@@ -16,6 +16,7 @@ import threading
 import time
 import urllib.request
 from pathlib import Path
+from typing import Any
 
 from clock import measure_clock_offset, sleep_until
 from exchange import ExchangeServer, call_exchange, send_request
@@ -41,7 +42,11 @@ TARGETS = 'targets=[{id="T13",figure="latency.p99_ms",at_most={times=2,of="round
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="fleet", description=__doc__)
-    host_list = {"type": lambda text: text.split(","), "default": [], "metavar": "A,B"}
+    host_list: dict[str, Any] = {
+        "type": lambda text: text.split(","),
+        "default": [],
+        "metavar": "A,B",
+    }
     parser.add_argument("--dir", type=Path, required=True, help="must survive a power loss")
     parser.add_argument("--data-root", type=Path, required=True, help="on the disk under test")
     parser.add_argument("--output", type=Path, required=True, help="for the load machine's results")
@@ -84,8 +89,8 @@ class Run:
         placement = [self.directory, self.arguments.hosts, self.arguments.host]
         run_command(LAB_MACHINE, "start", *placement, "unarmed", *self.scenario)
 
-    def load_cluster(self) -> dict:
-        return json.loads((self.directory / "cluster.json").read_bytes())
+    def load_cluster(self) -> dict[str, Any]:
+        return dict(json.loads((self.directory / "cluster.json").read_bytes()))
 
     def record_event(self, event: str, **fields: object) -> None:
         line = json.dumps(
@@ -168,7 +173,7 @@ class NodeRun(Run):
         idle, steal = (ticks[3] + ticks[4]) / sum(ticks), ticks[7] / sum(ticks)
         self.record_event("cpu", role=node["role"], busy=1 - idle - steal, steal=steal)
 
-    def is_in_leader_zone(self, cluster: dict, node: dict) -> bool:
+    def is_in_leader_zone(self, cluster: dict[str, Any], node: dict[str, Any]) -> bool:
         """Selects the same nodes as the lab's `leader-zone`."""
         index, urls = int(node["name"].split("-")[1]), cluster["gateway_urls"]
         if node["role"] == "gateway":
@@ -246,7 +251,7 @@ class LoadRun(Run):
         shutil.copy(self.directory / "final-report.json", output_directory / "report.json")
 
 
-def count_missing_links(nodes: list[dict]) -> int:
+def count_missing_links(nodes: list[dict[str, Any]]) -> int:
     """Returns how many pairs of a coordinator and a signer in `nodes` cannot start a round."""
     signer_count = sum(node["role"] == "signer" for node in nodes)
     missing_count = 0

@@ -37,7 +37,7 @@ def receive_timestamp(icmp: socket.socket, sequence: int) -> int:
     while True:
         kind, _, _, _, reply_sequence, _, _, ms = MESSAGE.unpack(icmp.recv(1500)[-MESSAGE.size :])
         if (kind, reply_sequence) == (TIMESTAMP_REPLY, sequence):
-            return ms
+            return int(ms)
 
 
 def sleep_until(unix_s: float) -> None:

@@ -35,6 +35,8 @@ class ExchangeServer(http.server.ThreadingHTTPServer):
 
 
 class RequestHandler(http.server.BaseHTTPRequestHandler):
+    server: "ExchangeServer"
+
     def do_GET(self) -> None:
         value = self.server.wait_for_values("", [self.path], READ_TIMEOUT_S).get(self.path)
         self.send_body(404 if value is None else 200, value or b"")
@@ -67,4 +69,4 @@ def call_exchange(host: str, name: str, value: bytes | None = None) -> bytes:
 
 def send_request(request: urllib.request.Request | str, timeout_s: float) -> bytes:
     with urllib.request.urlopen(request, timeout=timeout_s) as response:
-        return response.read()
+        return bytes(response.read())
