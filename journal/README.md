@@ -75,6 +75,7 @@ One entry for each key decision, with its options, figures and failures.
 | [share-judge](share-judge.md) | The share judge |
 | [share-verifications](share-verifications.md) | Share verifications per exclusion |
 | [signer-cpu](signer-cpu.md) | The signer's CPU time |
+| [isolation](isolation.md) | Withheld large packages, the stall after an outage, T17 and T10 |
 | [signer-fairness](signer-fairness.md) | Sharing a signer among coordinators and groups |
 | [signer-policy](signer-policy.md) | Which declines are signed |
 | [signer-scheduling](signer-scheduling.md) | Threads and wake-ups in the signer |
