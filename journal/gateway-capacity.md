@@ -69,8 +69,8 @@ A request without a result after 4 s counts as infinite. CPU times are per offer
 
 The 3 ms run was the first on these machines and had the most steal on a gateway, so the interval's gain is not confirmed here.
 
-**The regression is a feedback of retries.** Busy signer machines answer late, the coordinators retry, and the retries make the signers busier. One coordinator started 23,882 retries for 69,313 first attempts,
-although its budget allows a tenth: a request whose backoff has ended needed no budget.
+**The collapse is a feedback of retries.** Busy signer machines answer late, the coordinators retry, and the retries make the signers busier. One coordinator started 23,882 retries for 69,313 first attempts,
+although its budget allows a tenth. We blamed the backoff, but a request was retrying, outside the budget, while its late attempt was being aggregated (`covering-by-risk.md`).
 
 **The single log is not the limit.** With cheap signers it carried 20,000 requests/s, and no thread of the leader was saturated:
 
@@ -89,3 +89,28 @@ So payloads outside the log and a Raft group per shard were not built. Either wo
 3. The Raft thread, at about 45,000/s by extrapolation.
 
 At 30,000/s the leader changed and the load generators ran 50 ms late, so that row does not separate the two. The tail at 15,000/s with 2-of-3 was not traced; a group then has one spare member, and one signer machine lost 4.7 cores to steal.
+
+## After the fix of the retries
+
+`23c1093` against 0.1.0 in the same layout, on other machines, all with IFMA. Three alternating runs, each a new cluster with steps of 7 to 9 s. The hosts stole up to 4.3 cores from a gateway
+and 5.2 from a signer machine. p99 is the worse of the two load machines. The generators verified every signature; the history checker did not run. Times are in ms, and CPU is per signature.
+
+| offered | build | p99 | gateways | coordinators | signers |
+| --- | --- | --- | --- | --- | --- |
+| 6,000 | now | 216, 242, 241 | 0.82, 0.73, 0.69 | 0.59, 0.56, 0.56 | 5.7, 5.6, 5.4 |
+| 6,000 | 0.1.0 | 149, 157, 179 | 0.88, 0.76, 0.82 | 0.55, 0.52, 0.52 | 3.3, 3.3, 3.3 |
+| 9,000 | now | 265, 256, 227 | 0.61, 0.58, 0.56 | 0.47, 0.46, 0.46 | 4.7, 4.7, 4.6 |
+| 9,000 | 0.1.0 | 140, 189, 180 | 0.72, 0.66, 0.69 | 0.47, 0.42, 0.48 | 3.0, 3.0, 3.0 |
+| 12,000 | now | 232, 298, 209 | 0.55, 0.51, 0.51 | 0.44, 0.41, 0.42 | 4.1, 4.1, 4.1 |
+| 12,000 | 0.1.0 | 216, 310, 259 | 0.63, 0.59, 0.63 | 0.44, 0.41, 0.44 | 3.0, 2.9, 2.9 |
+| 16,000 | now | 360, 1,813, 279 | 0.49, 0.53, 0.46 | 0.40, 0.41, 0.36 | 3.8, 3.8, 3.9 |
+| 16,000 | 0.1.0 | 276, 323, 280 | 0.57, 0.58, 0.60 | 0.39, 0.39, 0.40 | 2.7, 2.8, 2.8 |
+
+**T4 and T5 are missed.** From 9,000/s on there are 1.01 to 1.04 attempts per signature and no collapse, but these faster signer machines were not saturated. Up to 9,000/s the tail is still longer
+than the release's, and its cause was not isolated. Over 60 s at 9,000/s, p99 was 206 ms. The gateways take 0.8 to 0.9 of the release's CPU time there, and the signers 1.5 to 1.6 times it.
+
+| one run each | now | 0.1.0 |
+| --- | --- | --- |
+| 4,100/s into one group, for 10 s | p99 142 | 2,875/s signed |
+| the slowest of three releases of 500, beside 900/s | 321 | 556 |
+| a release of 10,000 | 2,838 | 5,813 |

@@ -112,3 +112,17 @@ Steady load for 15 s, one run each. CPU is user and system time of the nodes' pr
 The latencies are noisy: a gateway lost up to 2.6 cores to steal, and the release was slower at 6,000/s than at 9,000/s. But the run with a p99 of 386 ms had the least steal of the six.
 The signers' CPU time is 33 to 44% above the release's at every rate, which the attempts do not explain. It was not profiled, so the share of the lab's records in it is unknown.
 These runs show no progress toward T4 or T5.
+
+## T14 again, at `23c1093`
+
+The same layout, on EPYC machines with IFMA. A gateway lost up to 0.7 cores to steal, and a signer machine 1.8. The partition lasted from 30 to 45 s. Every request was signed, and every promise held.
+
+| build, in the order of the runs | seed | p50 | p99 | p99 limit | p99.9 | maximum | control p99 | slowest release | attempts per signature |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `23c1093` | 1 | 100.4 | **163.3** | 139.4 | 248 | 421 | 143 | 634 | 1.77 |
+| `61f9eda` | 1 | 96.5 | 652 | 135.5 | 1,273 | 1,388 | 131 | 536 | 1.44 |
+| `23c1093`, with the leader outside the zone | 2 | 97.6 | **138.9** | 138.1 | 222 | 327 | 133 | 561 | 1.77 |
+| `23c1093` | 3 | 100.8 | **164.6** | 137.6 | 229 | 335 | 129 | 514 | 1.77 |
+
+With seed 2, pausing leaders never made a gateway of that zone lead, so that run is easier than T14. The two valid runs miss p99, and are about 20 ms worse than `80ba604`, which made 2.2 attempts per signature.
+Those builds ran on different machines, so the cause is not established. T6, T15 and T16 were not run on separate machines at this commit. `gateway-capacity.md` has its capacity.
