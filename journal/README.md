@@ -62,6 +62,7 @@ One entry for each key decision, with its options, figures and failures.
 | [operations](operations.md) | The console, metrics and backups |
 | [overload](overload.md) | Overload |
 | [performance-of-0.1.0](performance-of-0.1.0.md) | Performance of release 0.1.0 |
+| [performance-of-0.2.0](performance-of-0.2.0.md) | Performance of release 0.2.0 on one machine |
 | [provisioning](provisioning.md) | From key packages to a manifest |
 | [proxy](proxy.md) | Failover for callers that do not hedge |
 | [recovery-times](recovery-times.md) | Recovery after partitions and restarts |

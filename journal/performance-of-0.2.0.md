@@ -1,0 +1,80 @@
+# Performance of release 0.2.0 on one machine
+
+These are all final runs of `23c1093`, from `scripts/measure-targets.py --seed 31`. The baseline is `61f9eda` plus the lab's link faults, with its own load generator.
+Both have the `release` profile. The history checker passed in each run; `steady-local` and the runs with timed clients or high rates had no node records. Times are in ms, and misses are bold.
+
+Time allowed three runs for only some scenarios, and mostly one of the baseline. These were shortened with `--set`:
+
+| scenario | seconds of load |
+| --- | --- |
+| `steady`, `steady-local`, `many-groups` | 12, after a warm-up of 20 |
+| `intermittent-members` | 35 |
+| `large-release` | 20, with two releases |
+| `capacity`; `single-group` | 10, after steps of 3; 12 |
+| `many-cheaters`, `mixed-cheaters`, `false-accusers`; `hub-cheater` | 11; 16 |
+
+## Emerald Rapids
+
+In the order of the runs. The test suite overlapped five of them. The manual leaves out each run in which other work took more than one core, and those of 0.2.0 were repeated.
+
+| scenario | build | rate; Zipf; RTT; release | cores: nodes; other work | figures |
+| --- | --- | --- | --- | --- |
+| `zone-loss-wave` | 0.2.0 | 900; 1; 80; 500 | 15.5; 1.6 | p99 **182**; p999 303; exclusion_delay.p99 **infinite** |
+| `zone-loss-wave` | 0.1.0 | 900; 1; 80; 500 | 12.7; 0.0 | p99 **617**; p999 **1,252**; exclusion_delay.p99 337 |
+| `wave` | 0.2.0 | 900; 1; 80; 500 | 13.1; 0.0 | p50 84.6; p99 **95.4**; p999 **179**; exclusion_delay.p99 **272**; ban_delay.max 38; release_latency.max **377** |
+| `wave` | 0.1.0 | 900; 1; 80; 500 | 10.3; 0.0 | p50 83.9; p99 **100**; p999 **181**; exclusion_delay.p99 **274**; ban_delay.max 40; release_latency.max **390** |
+| `zone-failover` | 0.2.0 | 900; 1; 80; 0 | 13.5; 0.4 | zone_cut 166; zone_paused 172; zone_killed 129; command 138; python 120 |
+| `zone-failover` | 0.1.0 | 900; 1; 80; 0 | 10.4; 0.4 | zone_cut **1,331**; zone_paused **1,305**; zone_killed 250; command 4286; python 4608 |
+| `failover` | 0.2.0 | 900; 1; 80; 0 | 12.7; 0.0 | leader_killed 60.8; leader_paused 179; leader_cut 87.3; follower_killed 17.3; follower_paused 29.4; follower_cut 10.9; coordinator_killed 111; coordinator_paused 25.6; coordinator_cut 150; command 154; python 138 |
+| `failover` | 0.1.0 | 900; 1; 80; 0 | 10.8; 0.0 | leader_killed **225**; leader_paused **1,257**; leader_cut **1,258**; follower_killed 59; follower_paused **1,264**; follower_cut **1,267**; coordinator_killed 157; coordinator_paused **332**; coordinator_cut **263**; command 3285; python 3164 |
+| `intermittent-members` | 0.2.0 | 900; 1; 80; 0 | 14.2; 0.0 | intermittent.settled_p99 **117**; intermittent.settled_p999 **219** |
+| `intermittent-members` | 0.1.0 | 900; 1; 80; 0 | 10.8; 0.0 | intermittent.settled_p99 **181**; intermittent.settled_p999 **191** |
+| `large-release` | 0.2.0 | 900; 1; 80; 10000 | 17.4; 0.0 | release_latency.max **5,323**; latency_during_releases.p99 **173** |
+| `large-release` | 0.1.0 | 900; 1; 80; 10000 | 12.3; 0.0 | release_latency.max **6,740**; latency_during_releases.p99 122 |
+| `steady` | 0.2.0 | 900; 1; 80; 0 | 10.2; 0.0 | p99 **94.4** |
+| `steady` | 0.1.0 | 900; 1; 80; 0 | 8.3; 0.0 | p99 88.7 |
+| `steady-local` | 0.2.0 | 900; 1; 0; 0 | 8.9; 0.2 | p99 6.91 |
+| `steady-local` | 0.1.0 | 900; 1; 0; 0 | 7.9; 0.1 | p99 **10.5** |
+| `isolation` | 0.2.0 | 900; 1; 80; 0 | 13.0; 0.0 | large_batches.p99 103; largest_payloads.p99 140; declining_group.p99 126; withheld_payloads.p99 **152**; replaying_coordinator.p99 **161** |
+| `overload` | 0.2.0 | 6,421; 1; 0; 0 | 16.9; 9.6 | signed_per_s 2,139; signed_per_s.min_5s_mean **1,131**; gateway.max_resident_mb **5,008**; capacity 2,140 |
+| `overload` | 0.1.0 | 5,526; 1; 0; 0 | 17.4; 10.7 | signed_per_s 2,449; signed_per_s.min_5s_mean 1,906; gateway.max_resident_mb 703; capacity 1,842 |
+| `capacity` | 0.2.0 | 2,033; 1; 0; 0 | 12.0; 8.4 | cpu_ms_per_signature **6.49**; capacity 2,140 |
+| `capacity` | 0.1.0 | 2,745; 1; 0; 0 | 14.0; 4.8 | cpu_ms_per_signature **5.62**; capacity 2,890 |
+| `single-group` | 0.2.0 | 4,100; 1; 80; 0 | 20.5; 0.0 | signed_per_s 4,082; p99 113 |
+| `many-groups` | 0.2.0 | 900; 1; 80; 0 | 9.0; 0.3 | p99 86.2 |
+| `zone-loss-wave` | 0.2.0 | 115; 1.07; 155; 158 | 5.6; 0.0 | p99 175; p999 342; exclusion_delay.p99 421 |
+| `zone-loss-wave` | 0.1.0 | 115; 1.07; 155; 158 | 3.3; 0.2 | p99 **718**; p999 **1,253**; exclusion_delay.p99 422 |
+| `wave` | 0.2.0 | 607; 0.88; 76; 370 | 10.7; 0.0 | p50 81.7; p99 **98.4**; p999 **177**; exclusion_delay.p99 **264**; ban_delay.max 182; release_latency.max **276** |
+| `wave` | 0.1.0 | 607; 0.88; 76; 370 | 7.8; 0.8 | p50 79.8; p99 **96.7**; p999 **177**; exclusion_delay.p99 **329**; ban_delay.max 195; release_latency.max **311** |
+| `zone-loss-wave` | 0.2.0 | 412; 0.69; 158; 278 | 10.8; 0.0 | p99 175; p999 346; exclusion_delay.p99 **infinite** |
+| `zone-failover` | 0.2.0 | 754; 0.7; 119; 0 | 12.5; 0.4 | zone_cut 225; zone_paused 187; zone_killed 175; command 125; python 217 |
+| `overload` | 0.2.0 | 11,703; 1; 0; 0 | 26.5; 0.1 | signed_per_s 4,486; signed_per_s.min_5s_mean 3,961; gateway.max_resident_mb **2,603**; capacity 3,901 |
+| `capacity` | 0.2.0 | 3,189; 1; 0; 0 | 18.9; 0.1 | cpu_ms_per_signature **6.57**; capacity 3,357 |
+| `zone-failover` | 0.2.0 | 349; 1.21; 52; 0 | 8.9; 0.2 | zone_cut 117; zone_paused 106; zone_killed 86.6; command 100; python 83 |
+| `wave` | 0.2.0 | 658; 0.7; 50; 318 | 12.1; 0.0 | p50 57.6; p99 **70**; p999 126; exclusion_delay.p99 **221**; ban_delay.max 90; release_latency.max **308** |
+| `zone-loss-wave` | 0.2.0 | 900; 1; 80; 500 | 16.5; 0.0 | p99 **145**; p999 213; exclusion_delay.p99 **infinite** |
+
+## Zen 3
+
+A drawn load is given as rate; Zipf; RTT, and the release size where there is one.
+
+| scenario | figures | 0.1.0 | reference | first draw | second draw |
+| --- | --- | --- | --- | --- | --- |
+| `slow-machine` | worst p99 of its limit | **593** of 117 | 117 of 136 | 210 of 262 (819; 1.17; 194) | 64 of 87 (157; 0.74; 52) |
+| `many-cheaters` | exclusion p99, verifications/s | 303, 4,185 | 262, 2,289 | 502, 2,683 (634; 0.67; 181) | 299, 1,523 (248; 0.78; 133) |
+| `cheaters-in-failover` | exclusion p99 | **1,153** | 288 | 129 (539; 0.64; 26) | 148 (638; 0.86; 24) |
+| `hub-cheater` | verifications/s | | 73 | 63 (547; 1.09; 168) | 7 (102; 0.87; 104) |
+| `mixed-cheaters` | verifications/s | | 4,787 | 3,348 (271; 0.66; 188) | 1,851 (141; 0.65; 137) |
+| `false-accusers` | verifications/s | | 627 | 621 (322; 1.24; 82) | 625 (344; 0.7; 102) |
+| `intermittent-members` | p99, p99.9 | | | 156, **309** (402; 0.9; 140) | 77, **142** (564; 1.18; 57) |
+| `large-release` | release, others' p99 | | | **2,789**, 176 (372; 1.08; 149; 5,834) | **3,826**, 205 (122; 0.75; 178; 8,310) |
+| `footprint` | MB, idle cores, start in s | 9.85, 0.41, 6.6 | **11.7**, 0.37, 7.5 | **11.0**, 0.42, 7.3 (677; 0.72; 0; 258) | **11.5**, 0.38, 8.0 (561; 0.81; 0; 466) |
+
+## Open findings
+
+None of these was profiled.
+
+- In three of the four zone-loss waves, which are two of three seeds, one cheater was never observed or excluded. 0.1.0 excluded all in its two runs. The share may have gone to a cut-off coordinator.
+- Under overload a gateway reached 2.6 GB, and 5.0 GB beside the test suite, where 0.1.0 reached 0.7 GB. Runs of 18 s do not show whether that is bounded.
+- Signers cost more than in 0.1.0 at 900/s: 7.9 against 6.2 ms per signature in `steady`, and 10.0 against 7.2 ms in the wave.
+- The slowest second of the undisturbed zone-loss wave is the sixth, with a p99 of 279 ms, while the nonce pools are still filling. The zone's loss has 210 ms and its return 147 ms.
