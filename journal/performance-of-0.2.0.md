@@ -74,7 +74,7 @@ A drawn load is given as rate; Zipf; RTT, and the release size where there is on
 
 None of these was profiled.
 
-- In three of the four zone-loss waves, which are two of three seeds, one cheater was never observed or excluded. 0.1.0 excluded all in its two runs. The share may have gone to a cut-off coordinator.
+- In three of the four zone-loss waves, which are two of three seeds, one cheater was never observed or excluded. 0.1.0 had no infinite delay in its two runs. The share may have gone to a cut-off coordinator. In one run the checker noted a second such cheater, which the figure leaves out.
 - Under overload a gateway reached 2.6 GB, and 5.0 GB beside the test suite, where 0.1.0 reached 0.7 GB. Runs of 18 s do not show whether that is bounded.
 - Signers cost more than in 0.1.0 at 900/s: 7.9 against 6.2 ms per signature in `steady`, and 10.0 against 7.2 ms in the wave.
 - The slowest second of the undisturbed zone-loss wave is the sixth, with a p99 of 279 ms, while the nonce pools are still filling. The zone's loss has 210 ms and its return 147 ms.
