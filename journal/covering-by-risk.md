@@ -32,6 +32,9 @@ With real processes, 16 times and a narrower timeout margin gave a p99 of 101 ag
 | They also started other attempts for every request that they held. | Only the oldest request continues. | The count at the return: 223, then 152. This run also kept a returning coordinator demoted after a late trial. |
 | A near member's stall costs a timeout margin. | An extra set once it alone is late. | Such requests that were 12 ms late: 0.57%, then 0.19%, at the same attempts. The p99 did not show it. |
 
+Continuing only the oldest request of all left other groups without a first attempt while all signers were paused, and two equivocation tests timed out on a loaded
+machine. Each group's oldest request now continues. That probably gives up much of this change's gain; all runs here and those of 0.2.0 precede it.
+
 ## Runs
 
 | scenario | CPUs | build | p50 | p99 | p99.9 | attempts |

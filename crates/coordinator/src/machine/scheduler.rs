@@ -147,11 +147,11 @@ impl Coordinator {
     }
 
     /// Packages that are sent into a partition all arrive at its end, when they are obsolete. So
-    /// while no signer answers, only the oldest request continues.
+    /// while no signer answers, only each group's oldest request continues.
     fn is_behind_partition(&self, now: Duration, serial: u64, progress: &Progress) -> bool {
         let is_unanswered = progress.overdue_mask != 0 && self.requests[serial].answered_mask == 0;
         (self.signers.is_isolated(now) || is_unanswered && self.signers.are_all_quiet(now))
-            && !self.requests.is_oldest(serial)
+            && !self.requests.is_oldest_in_group(serial)
     }
 
     /// For a large request, returns the cost that is in transfer and the cost that an attempt adds.

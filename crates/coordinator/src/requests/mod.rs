@@ -99,8 +99,9 @@ impl Requests {
         Some(self.requests.get_mut(&serial)?)
     }
 
-    pub fn is_oldest(&self, serial: u64) -> bool {
-        self.requests.keys().next() == Some(&serial)
+    pub fn is_oldest_in_group(&self, serial: u64) -> bool {
+        let group_index = self[serial].group_index;
+        (self.requests.range(..serial)).all(|(_, older)| older.group_index != group_index)
     }
 
     pub fn find_serial(&self, request_id: &RequestId) -> Option<u64> {
