@@ -5,10 +5,8 @@ use std::{
     sync::{Arc, Mutex, MutexGuard},
 };
 
+use frostproof_flow::subtract_reserve;
 use frostproof_protocol::Hash;
-
-/// A token leaves this fraction of what the others do not use, so the next token still finds room.
-const RESERVE_DIVISOR: usize = 8;
 
 pub(crate) struct MemoryBudget {
     capacity_bytes: usize,
@@ -48,8 +46,7 @@ impl MemoryBudget {
 
     /// Returns the most that a token may hold while the others hold `other_bytes`.
     pub fn compute_token_limit(&self, other_bytes: usize) -> usize {
-        let available_bytes = self.capacity_bytes - other_bytes;
-        available_bytes - available_bytes / RESERVE_DIVISOR
+        subtract_reserve(self.capacity_bytes - other_bytes)
     }
 
     fn lock_usage(&self) -> MutexGuard<'_, Usage> {

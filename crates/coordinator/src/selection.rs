@@ -6,7 +6,7 @@ use frostproof_protocol::MemberIndex;
 use rand::{Rng, RngExt};
 
 use crate::{
-    attempts::Progress,
+    attempts::{LARGE_PACKAGE_COST, Progress},
     groups::GroupState,
     member_mask::{build_mask, has_member},
     requests::Request,
@@ -21,6 +21,8 @@ pub struct Rank {
     pub failure_count: u16,
     pub is_cheater: bool,
     pub health: Health,
+    /// Only for a large request, whose retry sends the payload to t members again.
+    pub has_failed_large_package: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -121,6 +123,8 @@ impl Candidates {
                     },
                     is_cheater: signer.is_cheater(),
                     health,
+                    has_failed_large_package: signer.has_failed_large_package
+                        && request.get_cost() > LARGE_PACKAGE_COST,
                 },
                 round_trip: link.latency.get_round_trip(),
                 timeout,

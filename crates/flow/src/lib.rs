@@ -6,10 +6,12 @@ mod circuit_breaker;
 mod cost;
 mod fair_queue;
 mod latency;
+mod reserve;
 mod timers;
 
 pub use circuit_breaker::CircuitBreaker;
 pub use cost::{Cost, ROUND_COST, SizeClass, compute_cost};
 pub use fair_queue::FairQueue;
 pub use latency::{LatencyEstimator, compute_outlier_threshold};
+pub use reserve::subtract_reserve;
 pub use timers::Timers;

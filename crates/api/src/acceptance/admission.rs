@@ -4,6 +4,7 @@
 //! that are busy, or that cannot sign, do not block the others. The same rule applies again to the
 //! backfill requests alone, with lower limits.
 
+use frostproof_flow::subtract_reserve;
 use frostproof_protocol::Priority;
 use frostproof_store::{PendingLoad, PriorityLoads};
 
@@ -15,8 +16,6 @@ use crate::{
 /// A group below this fraction of its limits may use the reserved half. The smaller it is, the more
 /// groups must be stuck to fill that half.
 const LIGHT_GROUP_DIVISOR: usize = 64;
-/// Backfill leaves this fraction of each limit to normal requests. The largest batch still fits.
-const NORMAL_RESERVE_DIVISOR: usize = 8;
 
 impl AdmissionLimits {
     /// `total` and `group` are the loads without the new request.
@@ -27,9 +26,7 @@ impl AdmissionLimits {
         (total, group): (PriorityLoads, PriorityLoads),
     ) -> Result<(), Problem> {
         if priority == Priority::Backfill {
-            self.check_loads(size_bytes, total.backfill, group.backfill, |limit| {
-                limit - limit / NORMAL_RESERVE_DIVISOR
-            })?;
+            self.check_loads(size_bytes, total.backfill, group.backfill, subtract_reserve)?;
         }
         self.check_loads(size_bytes, total.all, group.all, |limit| limit)
     }

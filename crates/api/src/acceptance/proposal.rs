@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use frostproof_flow::{FairQueue, ROUND_COST, compute_cost};
+use frostproof_flow::{FairQueue, SizeClass, compute_cost};
 use frostproof_protocol::{Group, Hash, Name, Priority};
 use frostproof_store::{Command, Request, RequestHeader, RequestOrigin, StoreReader};
 
@@ -25,7 +25,7 @@ pub enum CallSize {
 }
 
 impl CallSize {
-    pub(crate) fn from_body_bytes(body_bytes: usize) -> Self {
+    pub fn from_body_bytes(body_bytes: usize) -> Self {
         if body_bytes <= SMALL_BODY_BYTES {
             Self::Small
         } else {
@@ -49,7 +49,9 @@ impl TrafficClass {
     pub fn from_request(request: &ValidRequest, call_size: CallSize) -> Self {
         match call_size {
             CallSize::Small => Self::SmallCall,
-            _ if compute_cost(request.fields.statement.get_size_bytes()) > 2 * ROUND_COST => {
+            _ if SizeClass::from_size_bytes(request.fields.statement.get_size_bytes())
+                == SizeClass::Large =>
+            {
                 Self::LargePayload
             }
             _ => Self::LargeCall,

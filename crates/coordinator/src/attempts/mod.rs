@@ -11,7 +11,7 @@ use std::{
 use frostproof_flow::{Cost, Timers, compute_cost};
 
 pub use self::attempt::{Aggregation, Attempt, Slot};
-use crate::covering::MAX_SET_COUNT;
+use crate::{covering::MAX_SET_COUNT, member_mask::has_member};
 
 /// A package's cost is about its size in memory. Above this, attempts that are not live are
 /// forgotten early. It bounds the queued transcripts too.
@@ -147,17 +147,29 @@ impl Attempts {
 
     /// Returns the cost of all copies of large packages that may still be in transfer. A timeout
     /// takes no copy out of its send queue, so each counts while its signer `is_reachable`.
-    pub fn compute_transfer_cost(&self, is_reachable: impl Fn(usize) -> bool) -> Cost {
-        let attempts = self
-            .attempts
-            .values()
-            .filter(|attempt| attempt.cost > LARGE_PACKAGE_COST);
-        attempts
-            .map(|attempt| {
-                let slots = attempt.iter_slots(attempt.pending_mask);
-                attempt.cost * slots.filter(|slot| is_reachable(slot.signer_index)).count() as Cost
-            })
-            .sum()
+    /// Withheld shares look the same, so the overdue copies of one group other than `group_index`,
+    /// that which has the most, count only up to `max_overdue_cost`.
+    pub fn compute_transfer_cost(
+        &self,
+        group_index: usize,
+        max_overdue_cost: Cost,
+        is_reachable: impl Fn(usize) -> bool,
+    ) -> Cost {
+        let (mut cost, mut overdue_costs) = (0, BTreeMap::<usize, Cost>::new());
+        for attempt in (self.attempts.values()).filter(|attempt| attempt.cost > LARGE_PACKAGE_COST)
+        {
+            let slots = attempt.iter_slots(attempt.pending_mask);
+            for slot in slots.filter(|slot| is_reachable(slot.signer_index)) {
+                if attempt.group_index != group_index && has_member(attempt.late_mask, slot.member)
+                {
+                    *overdue_costs.entry(attempt.group_index).or_default() += attempt.cost;
+                } else {
+                    cost += attempt.cost;
+                }
+            }
+        }
+        let highest_cost = overdue_costs.values().copied().max().unwrap_or(0);
+        cost + overdue_costs.values().sum::<Cost>() - highest_cost.saturating_sub(max_overdue_cost)
     }
 
     /// Returns the oldest attempt that is not live, if the attempts take too much memory.

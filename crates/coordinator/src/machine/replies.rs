@@ -101,8 +101,12 @@ impl Coordinator {
         let failure = match outcome {
             RoundOutcome::Share(envelope) if attempt.try_add_envelope(member, envelope) => {
                 signer.get_link_mut().last_share_at = now;
-                if has_member(attempt.late_mask, member) && signer.is_demoted_for_timeout() {
-                    signer.demotion.record_late_share(now);
+                let is_late = has_member(attempt.late_mask, member);
+                if is_late {
+                    self.signers.record_late_share(now, signer_index);
+                }
+                if attempt.cost > LARGE_PACKAGE_COST {
+                    self.signers.record_large_share(now, signer_index, is_late);
                 }
                 self.signers
                     .record_share_latency(now, attempt.sent_at, attempt.get_slot(member));
@@ -207,6 +211,8 @@ impl Coordinator {
         let attempt = &mut self.attempts[round_counter];
         attempt.is_live = false;
         self.metrics.count_failure(failure);
+        self.signers[attempt.get_slot(member).signer_index].has_failed_large_package |=
+            attempt.cost > LARGE_PACKAGE_COST;
         self.signers.record_failure(
             now,
             attempt.get_slot(member).signer_index,

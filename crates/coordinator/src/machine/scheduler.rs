@@ -85,6 +85,10 @@ impl Coordinator {
                 preceding_cost + own_cost.min(MAX_TRANSFER_COST * 3 / 4) > MAX_TRANSFER_COST
             })
         {
+            // Overdue copies may stop counting without any reply.
+            if self.requests[serial].attempt_count == 0 {
+                self.requests.start_backoff(now, serial);
+            }
             return Err(Wait::Uplink);
         }
         self.refill_pools(now, self.requests[serial].group_index);
@@ -158,6 +162,13 @@ impl Coordinator {
     fn compute_transfer_costs(&self, now: Duration, serial: u64) -> Option<(Cost, Cost)> {
         let request = &self.requests[serial];
         let copy_count = self.groups[request.group_index].get_threshold() as Cost;
+        // No one group can keep the first attempts of the others waiting (P9).
+        let max_overdue_cost =
+            if request.attempt_count == 0 && !self.signers.has_recent_large_share(now) {
+                MAX_TRANSFER_COST / 4
+            } else {
+                Cost::MAX
+            };
         // Packet loss on a full uplink causes shorter silences.
         let is_reachable = |index| {
             !self
@@ -166,7 +177,11 @@ impl Coordinator {
         };
         (request.get_cost() > LARGE_PACKAGE_COST).then(|| {
             (
-                self.attempts.compute_transfer_cost(is_reachable),
+                self.attempts.compute_transfer_cost(
+                    request.group_index,
+                    max_overdue_cost,
+                    is_reachable,
+                ),
                 request.get_cost() * copy_count,
             )
         })

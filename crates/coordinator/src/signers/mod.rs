@@ -53,6 +53,7 @@ pub struct Signers {
     indices: HashMap<PublicKey, usize>,
     ready_count: u32,
     queueing_delay: QueueingDelay,
+    last_large_share_at: Duration,
     reachability: Reachability,
     /// The groups that waited for a signer whose capacity or rank has changed since.
     woken_groups: Vec<usize>,
@@ -84,6 +85,7 @@ impl Signers {
             indices: HashMap::new(),
             ready_count: 0,
             queueing_delay: QueueingDelay::default(),
+            last_large_share_at: Duration::ZERO,
             reachability: Reachability::default(),
             woken_groups: Vec::new(),
             timers: Timers::default(),
@@ -165,6 +167,22 @@ impl Signers {
         (self[index].get_link_mut().latency.record_pong(now, token))
             .map(|delay| self.queueing_delay.record(delay))
             .is_some()
+    }
+
+    pub fn record_late_share(&mut self, now: Duration, index: usize) {
+        if self[index].is_demoted_for_timeout() {
+            self[index].demotion.record_late_share(now);
+        }
+    }
+
+    pub fn record_large_share(&mut self, now: Duration, index: usize, is_late: bool) {
+        self.last_large_share_at = now;
+        self[index].has_failed_large_package &= is_late;
+    }
+
+    /// Returns whether large packages are still reaching their signers.
+    pub fn has_recent_large_share(&self, now: Duration) -> bool {
+        now < self.last_large_share_at + MAX_MEASURED_TIMEOUT
     }
 
     pub fn record_share_latency(&mut self, now: Duration, sent_at: Duration, slot: &Slot) {

@@ -17,6 +17,9 @@ pub struct Signer {
     pub demotion: Demotion,
     /// The last share of this signer that was checked was invalid, provably or not.
     pub has_failed_check: bool,
+    /// It failed the last large package that it was sent. Shares of small packages end a demotion,
+    /// so without this a member could spoil each large attempt.
+    pub has_failed_large_package: bool,
     /// The indices of the groups that wait for this signer's capacity.
     pub waiting_groups: BTreeSet<usize>,
     pub(super) link: Option<Link>,
@@ -31,6 +34,7 @@ impl Signer {
             key,
             demotion: Demotion::default(),
             has_failed_check: false,
+            has_failed_large_package: false,
             waiting_groups: BTreeSet::new(),
             link: None,
             last_failure: None,

@@ -1,5 +1,7 @@
 //! Drives each gateway's [`Acceptor`] over the modelled log, from that gateway's lagging state.
 
+use std::time::Duration;
+
 use frostproof_api::{
     AdmissionLimits, NewRequest, Problem,
     acceptance::{
@@ -13,28 +15,35 @@ use rand::RngExt;
 use super::{
     clients::Call,
     node::{NodeEvent, NodeIndex},
-    plan::{choose_item, draw_delay},
+    plan::draw_delay,
     simulation::Simulation,
 };
 
 /// The part of one gateway process that serves submissions.
 pub(super) struct ApiProcess {
     boot_count: u32,
-    acceptor: Acceptor<Call>,
+    acceptor: Acceptor<Option<Call>>,
     authorizer: Authorizer,
     reader: StoreReader,
 }
 
 pub(super) enum AcceptanceEvent {
-    Commit(AuthorizedProposal),
-    Respond(AuthorizedProposal, Result<Vec<Response>, Problem>),
-    LookUp(LookUp<Call>),
+    /// With the time of the proposal.
+    Commit(AuthorizedProposal, Duration),
+    Respond(AuthorizedProposal, Duration, Result<Vec<Response>, Problem>),
+    LookUp(LookUp<Option<Call>>),
     EndPause(WindowPermit),
 }
 
 impl Simulation {
-    /// A gateway that is stopped, paused or not ready drops the call.
-    pub fn submit_request(&mut self, index: NodeIndex, call: Call, request: NewRequest) {
+    /// A gateway that is stopped, paused or not ready drops the call. Without `call`, the answer is ignored.
+    pub fn submit_request(
+        &mut self,
+        index: NodeIndex,
+        call: Option<Call>,
+        call_size: CallSize,
+        request: NewRequest,
+    ) {
         if !self.nodes[index].is_running() || !self.start_api(index) {
             return;
         }
@@ -50,7 +59,6 @@ impl Simulation {
             time.unix_ms,
             &mut self.rng,
         );
-        let call_size = choose_item(&mut self.rng, &[CallSize::Small, CallSize::Large]);
         (api.acceptor).handle_submission(
             call,
             call_size,
@@ -61,15 +69,18 @@ impl Simulation {
 
     pub fn handle_acceptance_event(&mut self, index: NodeIndex, event: AcceptanceEvent) {
         match event {
-            AcceptanceEvent::Commit(proposal) => {
+            AcceptanceEvent::Commit(proposal, proposed_at) => {
                 let result = self.commit_requests(index, &proposal);
-                self.schedule_acceptance_event(index, AcceptanceEvent::Respond(proposal, result));
+                self.schedule_acceptance_event(
+                    index,
+                    AcceptanceEvent::Respond(proposal, proposed_at, result),
+                );
             }
-            AcceptanceEvent::Respond(proposal, result) => {
+            AcceptanceEvent::Respond(proposal, proposed_at, result) => {
                 if self.rng.random_bool(0.8) {
                     self.apply_log(index);
                 }
-                let duration = self.plan.max_commit_delay;
+                let duration = self.now - proposed_at;
                 self.get_api(index)
                     .acceptor
                     .handle_commit(proposal, result, duration);
@@ -102,7 +113,7 @@ impl Simulation {
             return false;
         };
         let mut limits = AdmissionLimits::default();
-        if self.rng.random_bool(0.2) {
+        if !self.plan.has_resource_limits && self.rng.random_bool(0.2) {
             limits.max_pending_requests_per_group = self.plan.request_count.div_ceil(3);
         }
         let api = ApiProcess {
@@ -149,7 +160,9 @@ impl Simulation {
                         authorizer, reader, ..
                     } = self.get_api(index);
                     let proposal = proposal.authorize_requests(authorizer, reader);
-                    self.schedule_acceptance_event(index, AcceptanceEvent::Commit(proposal));
+                    let delay = self.draw_commit_delay(proposal.create_commands());
+                    let event = AcceptanceEvent::Commit(proposal, self.now);
+                    self.schedule_node_event(delay, index, NodeEvent::Acceptance(event));
                 }
                 Output::Pause(duration, permit) => {
                     let event = NodeEvent::Acceptance(AcceptanceEvent::EndPause(permit));

@@ -4,7 +4,11 @@
 use std::time::Duration;
 
 use base64::{Engine, engine::general_purpose::STANDARD};
-use frostproof_api::{NewRequest, acceptance::Answer, create_admin_token_command};
+use frostproof_api::{
+    NewRequest,
+    acceptance::{Answer, CallSize},
+    create_admin_token_command,
+};
 use frostproof_protocol::{
     Authorization, Canonical, Group, Priority, RequestId, RequesterSignature, Signed, Statement,
     get_public_key,
@@ -94,12 +98,15 @@ pub(super) fn convert_status(header: RequestHeader, outcome: Option<Outcome>) ->
 }
 
 impl Simulation {
-    pub fn schedule_requests(&mut self) {
+    pub fn add_token(&mut self) {
         let mut add_token = create_admin_token_command("token");
         if let Command::AddToken(record) = &mut add_token {
             record.created_at_unix_ms = to_unix_ms(self.now);
         }
         self.append_command(0, add_token);
+    }
+
+    pub fn schedule_requests(&mut self) {
         let mut delay = Duration::ZERO;
         for request_index in 0..self.plan.request_count {
             // The others arrive in a burst with the previous request.
@@ -129,7 +136,8 @@ impl Simulation {
             },
         );
         if !client.is_acknowledged || self.rng.random_bool(0.3) {
-            self.submit_request(gateway_index, call, client.request.clone());
+            let call_size = choose_item(&mut self.rng, &[CallSize::Small, CallSize::Large]);
+            self.submit_request(gateway_index, Some(call), call_size, client.request.clone());
         } else if let Some(reader) = self.read_replica(gateway_index) {
             let status = reader.get_request(&id).expect("memory does not fail");
             let stored = status.map(|status| convert_status(status.header, status.outcome));
@@ -144,7 +152,8 @@ impl Simulation {
         }
     }
 
-    pub fn receive_answer(&mut self, gateway_index: usize, call: Call, answer: Answer) {
+    pub fn receive_answer(&mut self, gateway_index: usize, call: Option<Call>, answer: Answer) {
+        let Some(call) = call else { return };
         let client = &mut self.clients.requests[call.request_index];
         match answer {
             Ok(request) => {

@@ -1,18 +1,20 @@
 //! The seeded search for isolation faults (P9).
 //!
 //! Three groups sign a steady load. A fourth, with the same members, then gets a random burst while
-//! some of its members and a coordinator misbehave in it. The others' tail must hardly change.
+//! some of its members and a coordinator misbehave in it. The others' tail must hardly change, and
+//! a request of theirs with the burst's payload size must finish. All requests pass through acceptance.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
-use frostproof_protocol::{Canonical, Priority, RequestId};
-use frostproof_store::{Command, Request, RequestHeader, derive_request_id};
+use frostproof_api::{NewRequest, acceptance::CallSize};
+use frostproof_protocol::{MAX_PAYLOAD_BYTES, Priority, RequestId};
+use frostproof_store::derive_request_id;
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use serde_json::{Value, json};
 
 use super::{
     plan::{Plan, choose_item},
-    simulation::{Simulation, to_unix_ms},
+    simulation::Simulation,
 };
 
 /// Links, pools and latency estimates have settled by then.
@@ -95,7 +97,13 @@ impl Simulation {
     pub fn check_isolation(&mut self) -> Result<(), String> {
         let (request_count, payload_bytes) = choose_item(
             &mut self.rng,
-            &[(3000, 200), (500, 4096), (200, 64 << 10), (45, 1 << 20)],
+            &[
+                (3000, 200),
+                (500, 4096),
+                (200, 64 << 10),
+                (45, 1 << 20),
+                (9, MAX_PAYLOAD_BYTES),
+            ],
         );
         let burst = Burst {
             request_count,
@@ -110,15 +118,28 @@ impl Simulation {
         self.run_steady_load(WARM_UP_TIME)?;
         let control_requests = self.run_steady_load(CONTROL_TIME)?;
         self.submit_burst("group-0", burst);
-        let disturbed_requests = self.run_steady_load(DISTURBED_TIME)?;
+        let mut disturbed_requests = self.run_steady_load(DISTURBED_TIME / 4)?;
+        // It competes with the burst for the same bytes.
+        let rival_id = self.submit_burst(
+            "group-1",
+            Burst {
+                payload_bytes,
+                ..Burst::default()
+            },
+        )[0];
+        disturbed_requests.extend(self.run_steady_load(DISTURBED_TIME * 3 / 4)?);
         self.run_until(self.now + CONTROL_TIME)?;
         let [control, disturbed] =
             [control_requests, disturbed_requests].map(|requests| self.compute_p99(&requests));
-        if control > CONTROL_TIME || disturbed > control.mul_f64(MAX_TAIL_RATIO) {
+        let is_rival_finished = self.log.finish_times.contains_key(&rival_id);
+        if !is_rival_finished
+            || control > CONTROL_TIME
+            || disturbed > control.mul_f64(MAX_TAIL_RATIO)
+        {
             let behaviors =
                 Vec::from_iter(self.behaviors.iter().map(|entry| entry.behavior.get_name()));
             return Err(format!(
-                "the other groups' p99 rose from {control:.0?} to {disturbed:.0?} with {burst:?} and {behaviors:?}"
+                "the other groups' p99 rose from {control:.0?} to {disturbed:.0?} with {burst:?} and {behaviors:?}; is_rival_finished is {is_rival_finished}"
             ));
         }
         Ok(())
@@ -131,6 +152,8 @@ impl Simulation {
             .get_group(group)
             .expect("the plan has the group")
             .clone();
+        let gateway_index = self.rng.random_range(0..self.plan.dealer.gateway_count);
+        let call_size = CallSize::from_body_bytes(burst.request_count * burst.payload_bytes);
         let prefix = if burst.is_allowed {
             "allowed"
         } else {
@@ -141,19 +164,16 @@ impl Simulation {
             let (statement, authorization) =
                 self.build_statement(&group, &key, burst.payload_bytes);
             let id = derive_request_id(group.get_id(), &key);
-            let header = RequestHeader {
-                id,
-                accepted_at_unix_ms: to_unix_ms(self.now),
-                deadline_unix_ms: to_unix_ms(self.now + burst.deadline),
-                group: group.get_id().clone(),
-                priority: burst.priority,
+            let request = NewRequest {
+                group: group.get_id().to_string(),
                 idempotency_key: Some(key),
-                statement_hash: statement.compute_hash(),
-                authorization,
+                statement,
                 release: None,
+                priority: burst.priority,
+                authorization: Some(authorization),
+                deadline_seconds: burst.deadline.as_secs(),
             };
-            let request = Request { header, statement };
-            self.propose_command(0, None, Command::Submit(Arc::new(request)));
+            self.submit_request(gateway_index, None, call_size, request);
             id
         }))
     }
@@ -192,11 +212,21 @@ mod tests {
     use crate::{records::Record, simulator::node::NodeEvent};
 
     fn start_cluster(edit_plan: impl FnOnce(&mut Plan)) -> Simulation {
+        start_cluster_with_withholders(0, edit_plan)
+    }
+
+    /// The first `count` signers, of which the first is near, withhold their shares in `group-0`.
+    fn start_cluster_with_withholders(
+        count: usize,
+        edit_plan: impl FnOnce(&mut Plan),
+    ) -> Simulation {
+        let entries = (0..count).map(|index| json!({"node": format!("signer-{index}"), "group": "group-0", "behavior": "silent", "phase": "share"}));
+        let behaviors = serde_json::from_value(entries.collect()).unwrap();
         let mut rng = StdRng::seed_from_u64(0);
         let mut plan = Plan::draw_with_resource_limits(&mut rng, 10, 15);
         plan.dealer.coordinator_count = 6;
         edit_plan(&mut plan);
-        let mut simulation = Simulation::from_plan(plan, rng, false, |_, _, _| Vec::new());
+        let mut simulation = Simulation::from_plan(plan, rng, false, |_, _, _| behaviors);
         simulation.run_steady_load(WARM_UP_TIME).unwrap();
         simulation
     }
@@ -277,6 +307,61 @@ mod tests {
         assert_eq!(count_finished(&simulation, &ids), 0);
         run_for(&mut simulation, 10);
         assert_eq!(count_finished(&simulation, &ids), 12_000);
+    }
+
+    fn submit_payloads(
+        simulation: &mut Simulation,
+        group: &str,
+        request_count: usize,
+        payload_bytes: usize,
+    ) -> Vec<RequestId> {
+        simulation.submit_burst(
+            group,
+            Burst {
+                request_count,
+                payload_bytes,
+                ..Burst::default()
+            },
+        )
+    }
+
+    #[test]
+    fn withholder_that_answers_small_packages_spoils_one_large_attempt_of_each_coordinator() {
+        let mut simulation =
+            start_cluster_with_withholders(1, |plan| plan.dealer.coordinator_count = 3);
+        let mut ids = Vec::new();
+        for _ in 0..10 {
+            ids.extend(submit_payloads(&mut simulation, "group-0", 1, 1 << 20));
+            simulation.run_steady_load(Duration::from_secs(2)).unwrap();
+        }
+        assert_eq!(count_finished(&simulation, &ids), 10);
+        let copy_count = simulation.counters.0["coordinator: large frame"];
+        let mut counters = crate::simulator::Counters::default();
+        for node in &simulation.nodes {
+            node.count_metrics(&mut counters);
+        }
+        let withheld_count = counters.0["behavior: silent"];
+        assert!((1..=3).contains(&withheld_count), "{counters:?}");
+        // The gateway's hedge may coincide with the coordinator's retry.
+        assert!(
+            copy_count <= 10 * (10 + 2 * withheld_count),
+            "{copy_count} copies"
+        );
+    }
+
+    #[test]
+    fn withheld_packages_of_the_largest_size_block_no_other_group() {
+        let mut simulation =
+            start_cluster_with_withholders(10, |plan| plan.dealer.coordinator_count = 3);
+        submit_payloads(&mut simulation, "group-0", 6, MAX_PAYLOAD_BYTES);
+        run_for(&mut simulation, 6);
+        let ids = submit_payloads(&mut simulation, "group-1", 1, MAX_PAYLOAD_BYTES);
+        run_for(&mut simulation, 1);
+        assert_eq!(count_finished(&simulation, &ids), 1);
+        run_for(&mut simulation, 20);
+        // One attempt of each coordinator in each retention time of 10 s, and the other group's.
+        let copy_count = simulation.counters.0["coordinator: large frame"];
+        assert!(copy_count <= 100, "{copy_count} copies");
     }
 
     #[test]

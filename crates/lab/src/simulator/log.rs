@@ -163,7 +163,7 @@ impl Simulation {
         let (name, command_name) = (&self.nodes[proposer].name, get_command_name(&command));
         self.print_trace(format_args!("{name} proposes {command_name}"));
         self.trigger_fault(&command);
-        let delay = draw_delay(&mut self.rng, self.plan.max_commit_delay);
+        let delay = self.draw_commit_delay([command.clone()]);
         let proposal = Proposal {
             proposer,
             term,

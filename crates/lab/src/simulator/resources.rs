@@ -7,13 +7,16 @@
 use std::time::Duration;
 
 use frostproof_protocol::Role;
+use frostproof_store::Command;
 
-use super::{network::SocketIndex, node::NodeIndex, simulation::Simulation};
+use super::{network::SocketIndex, node::NodeIndex, plan::draw_delay, simulation::Simulation};
 
 const LOCAL_DELAY: Duration = Duration::from_micros(500);
 /// One way, for two thirds of the signers.
 const DISTANT_DELAY: Duration = Duration::from_millis(40);
 const MAX_SMALL_FRAME_BYTES: usize = 16 << 10;
+/// The write to disk. Large commands reach the followers before they enter the log.
+const LOG_TIME_PER_BYTE: Duration = Duration::from_nanos(1);
 
 struct Machine {
     nanoseconds_per_sent_frame: f64,
@@ -46,6 +49,17 @@ pub(super) struct Usage {
 }
 
 impl Simulation {
+    /// The log is first in, first out.
+    pub fn draw_commit_delay(&mut self, commands: impl IntoIterator<Item = Command>) -> Duration {
+        self.log_busy_until = self.log_busy_until.max(self.now);
+        if self.plan.has_resource_limits {
+            for command in commands {
+                self.log_busy_until += LOG_TIME_PER_BYTE * command.encode().len() as u32;
+            }
+        }
+        self.log_busy_until - self.now + draw_delay(&mut self.rng, self.plan.max_commit_delay)
+    }
+
     pub fn charge_cpu(&mut self, index: NodeIndex, frame_bytes: usize, is_sent: bool) {
         if self.plan.has_resource_limits {
             let node = &mut self.nodes[index];
@@ -68,11 +82,15 @@ impl Simulation {
             .iter()
             .any(|end| self.nodes[*end].role == Role::Signer && end % 3 != 0);
         let [sender, receiver] = ends.map(|end| get_machine(self.nodes[end].role));
+        let is_from_coordinator = self.nodes[ends[0]].role == Role::Coordinator;
         let Usage {
             busy_until,
             transmissions,
         } = &mut self.nodes[ends[0]].usage;
         let is_large = frame_bytes > MAX_SMALL_FRAME_BYTES;
+        if is_large && is_from_coordinator {
+            self.counters.add("coordinator: large frame", 1);
+        }
         transmissions.retain(|(.., end_time)| *end_time > *busy_until);
         let start_time = (transmissions.iter())
             .filter(|(other, is_other_large, _)| *other == socket && *is_other_large <= is_large)

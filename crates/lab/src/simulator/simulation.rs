@@ -59,6 +59,8 @@ pub(super) struct Simulation {
     pub nodes: Vec<Node>,
     pub network: Network,
     pub log: Log,
+    /// With resource limits, when the log has replicated all that was proposed.
+    pub log_busy_until: Duration,
     pub clients: Clients,
     pub apis: BTreeMap<NodeIndex, ApiProcess>,
     pub counters: Counters,
@@ -102,6 +104,7 @@ impl Simulation {
             nodes: create_nodes(&deployment),
             network: Network::default(),
             log: Log::new(),
+            log_busy_until: Duration::ZERO,
             clients: Clients::default(),
             apis: BTreeMap::new(),
             counters: Counters::default(),
@@ -124,6 +127,7 @@ impl Simulation {
         }
         simulation.elect_leader();
         simulation.compare_reachability();
+        simulation.add_token();
         simulation
     }
 

@@ -1,6 +1,6 @@
 //! The credit that one coordinator has granted, and each group's share of it.
 
-use frostproof_flow::SizeClass;
+use frostproof_flow::{SizeClass, subtract_reserve};
 use frostproof_protocol::{MAX_PAYLOAD_BYTES, Priority, wire::Credit};
 
 use crate::dispatch::TURN_SIZE;
@@ -15,8 +15,6 @@ const INITIAL_CREDIT: Load = Load {
 /// A group may hold half as many requests as remain free, so that no number of groups takes them all. It
 /// gets only this fraction of the free bytes, which delay the other groups on each link that they cross.
 const BYTE_SHARE_DIVISOR: usize = 32;
-/// Large requests leave this fraction of the bytes to small ones: by default 4 KiB for each of the credit.
-const SMALL_RESERVE_DIVISOR: usize = 8;
 /// Backfill leaves most of its group's share to the other requests.
 const BACKFILL_SHARE_DIVISOR: usize = 4;
 
@@ -94,7 +92,7 @@ impl CreditWindow {
             SizeClass::Small => free_bytes,
             SizeClass::Large if share.size_bytes >= free_bytes / BYTE_SHARE_DIVISOR / divisor => 0,
             SizeClass::Large => {
-                free_bytes.saturating_sub(self.granted.size_bytes / SMALL_RESERVE_DIVISOR)
+                subtract_reserve(self.granted.size_bytes).saturating_sub(self.used.size_bytes)
             }
         };
         share.request_count < max_count.max(TURN_SIZE) && size_bytes <= usable_bytes / 2
