@@ -1,6 +1,6 @@
 # The remaining isolation faults, and the first runs of T17 and T10
 
-Two of four known faults are fixed. The changes for withheld large packages were built and tested, but **are not in the product**, and neither are their tests. The stall after an outage is reproduced and is not fixed. Each timing is one run, on 24 CPUs of a machine whose other 8 ran compilers.
+The stall after an outage is reproduced here, and is not fixed by these changes. Each timing is one run, on 24 CPUs of a machine whose other 8 ran compilers.
 
 ## Changes
 
@@ -8,11 +8,14 @@ Two of four known faults are fixed. The changes for withheld large packages were
 | --- | --- | --- |
 | Replays empty a rate limit's `burst` | Half of the burst and of the rate back equal reserves of the coordinators. Reserving all of it would leave a lone honest coordinator a sixth. | `replaying_coordinator_leaves_another_its_part_of_the_burst` |
 | Large cases and bundles stop the signing thread | They are checked on another thread, one at a time. Beyond 16 queued ones the signing thread does it, which bounds the memory and loses no bundle. | `round_does_not_wait_for_a_large_case_or_bundle` |
-| A member withholds large shares, and regains its rank with small ones | Not merged: it ranks last for large packages until it answers one on time. | Ten requests of 1 MiB took 180 copies before and 140 after, where 100 are needed. It spoils one attempt of each coordinator. |
-| Its overdue copies hold the uplink against other groups | Not merged: a first attempt counts only 32 MiB of one other group's overdue copies, unless large shares are still arriving. | `withheld_packages_of_the_largest_size_block_no_other_group` failed before. |
+| A member withholds large shares, and regains its rank with small ones | It ranks last for large packages until it answers one on time. | Ten requests of 1 MiB took 180 copies before and 140 after, where 100 are needed. It spoils one attempt of each coordinator. |
+| The gateway hedges while the coordinator retries | The hedge timeout counts the payload twice. | 140 copies before and 130 after. |
+| Its overdue copies hold the uplink against other groups | A first attempt counts only 32 MiB of one other group's overdue copies, unless large shares are still arriving. | `withheld_packages_of_the_largest_size_block_no_other_group` failed before. |
 
 Capping the overdue copies of every group, or of one group unconditionally, failed `overdue_large_packages_are_not_repeated_on_a_slow_uplink`.
-The withholder's test first allowed 130 copies, which held until other changes to the coordinator arrived. It now counts the spoiled attempts, and allows a retry and a hedge for each. That the further attempt is a hedge is inferred.
+The withholder's test first allowed 130 copies, failed with 140, and was raised to 160, for a retry and a hedge per spoiled attempt. That was wrong. The design gives a coordinator time for one retry
+before a hedge, so ten requests and three coordinators need at most 10 x (10 + 3) copies. For 1 MiB, a coordinator's timeout is 520 to 600 ms, and the gateway hedged at 570 ms. It now hedges at 890 ms, and the
+test requires exactly one set of copies for each request and each spoiled attempt.
 
 ## The stall after an outage
 
@@ -51,7 +54,7 @@ Pools that fill in steps came later, and were not run in this scenario. Not trie
 
 So payloads of 8 MiB are at the limit, and the second run met it only through its slower control. The lower priority shows no gain, which points at the gateways. That was not profiled.
 
-An extension of the isolation search, also not merged, passes every request through acceptance and a first-in, first-out log, draws bursts of 8 MiB, and requires another group's request of the same size to finish. Seeds 0 to 59
+The isolation search now passes every request through acceptance and a first-in, first-out log, draws bursts of 8 MiB, and requires another group's request of the same size to finish. Seeds 0 to 59
 passed before the last changes to the coordinator, at 9 s of CPU time each.
 
 ## T10

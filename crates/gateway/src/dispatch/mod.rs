@@ -254,7 +254,8 @@ impl Dispatcher {
     ) {
         let now = context.now.monotonic;
         let pending = self.requests.get_mut(&id).expect("the request is pending");
-        let timeout = (self.groups).get_timeout(pending.group_index, pending.get_size_bytes());
+        // A coordinator's own timeout allows for twice the bytes, and its retry should precede a hedge.
+        let timeout = (self.groups).get_timeout(pending.group_index, 2 * pending.get_size_bytes());
         // A large request shares the coordinator's uplink with all that were dispatched before it.
         let preceding_bytes = match pending.get_size_class() {
             SizeClass::Small => 0,

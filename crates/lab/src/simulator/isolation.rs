@@ -342,11 +342,8 @@ mod tests {
         }
         let withheld_count = counters.0["behavior: silent"];
         assert!((1..=3).contains(&withheld_count), "{counters:?}");
-        // The gateway's hedge may coincide with the coordinator's retry.
-        assert!(
-            copy_count <= 10 * (10 + 2 * withheld_count),
-            "{copy_count} copies"
-        );
+        // Each request and each spoiled attempt needs one set of copies. A hedge would add another.
+        assert_eq!(copy_count, 10 * (10 + withheld_count));
     }
 
     #[test]
