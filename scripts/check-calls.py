@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Decide the promises to clients from the files of `record-calls.py`. It needs PyNaCl.
 
-It also lists each gap in signing and each long wait, to be compared with the fault schedule.
+It also decides progress against the declared outages, and lists each gap and each long wait.
 The exit status is 1 if a promise is broken, or if `--self-test` has a mutation that passes.
 """
 
@@ -24,7 +24,14 @@ MAX_TIMED_BYTES = 64 * 1024
 MAX_LISTED_VIOLATION_COUNT = 3
 # No response, or a response that leaves the outcome unknown.
 UNKNOWN_STATUSES = (0, 503)
-SUBMISSIONS = ("submit", "broadcast", "exceed_scope")
+SUBMISSIONS = ("submit", "broadcast", "authorize")
+# The expected status and code, by operation.
+REJECTIONS = {
+    "copy_authorization": (403, "invalid_authorization"),
+    "exceed_scope": (403, "forbidden"),
+    "use_expired_token": (401, "unauthenticated"),
+    "use_read_only_token": (403, "forbidden"),
+}
 Call = dict[str, Any]
 # The Unix times of a request's first call and of its outcome.
 Span = tuple[float, float]
@@ -50,9 +57,8 @@ def find_first_end(calls: list[Call], condition: Callable[[Call], object]) -> fl
 
 
 class Checker:
-    """`cutoff` is the Unix time until which the snapshot must hold everything acknowledged."""
-
-    def __init__(self, directory: Path, cutoff: float) -> None:
+    def __init__(self, options: argparse.Namespace) -> None:
+        self.options, directory = options, options.directory
         groups = json.loads((directory / "cluster.json").read_text())["groups"]
         self.public_keys = {group["id"]: group["public_key"] for group in groups}
         self.snapshot = json.loads((directory / "snapshot.json").read_text())
@@ -62,7 +68,8 @@ class Checker:
         for call in self.calls:
             if "key" in call:
                 self.calls_by_key[call["key"]].append(call)
-        self.cutoff = cutoff
+        self.origin: float = self.calls[0]["start"]
+        self.load_spans = read_load_spans(directory / "history.jsonl", options.stuck_group)
         self.check_counts: collections.Counter[str] = collections.Counter()
         self.violations: dict[str, list[object]] = collections.defaultdict(list)
 
@@ -100,6 +107,8 @@ class Checker:
             public_key = self.public_keys[first["group"]]
             is_valid = verify_signature(public_key, first["payload"], reply["signature"])
             self.check_rule("signature verifies", is_valid, reply)
+            if group := self.options.declining_group:
+                self.check_rule("declined request is not signed", first["group"] != group, reply)
         elif reply.get("state") == "refused":
             exclusions = next(iter(self.snapshot.values()))["exclusions"]
             exclusion_count = sum(item["group"] == first["group"] for item in exclusions)
@@ -108,17 +117,21 @@ class Checker:
                 "cancelled": any(call["operation"] == "cancel" for call in calls),
                 "deadline_exceeded": age_s >= first.get("deadline_seconds", math.inf),
                 "group_below_threshold": exclusion_count >= 6,
+                "group_retired": first["group"] == self.options.retired_group,
+                "policy_declined": first["group"] == self.options.declining_group,
             }
             self.check_rule("refusal has its cause", causes.get(reply["code"], False), reply)
 
     def check_stored_request(self, calls: list[Call], stored: Call | None) -> None:
         key = calls[0]["key"]
         statuses = [call["status"] for call in calls if call["operation"] in SUBMISSIONS]
-        if all(status in (401, 403, 429) for status in statuses) or not calls[0]["is_authorized"]:
+        # Gateways accept a listed requester, even one that the members have not approved.
+        is_acceptable = calls[0]["is_authorized"] or calls[0].get("is_approved") is False
+        if all(status in (401, 403, 429) for status in statuses) or not is_acceptable:
             self.check_rule("rejected request is not stored", stored is None, key)
         for call in calls:
             reply = call["reply"]
-            if "id" in reply and call["end"] < self.cutoff:
+            if "id" in reply and call["end"] < self.options.backup_unix_s:
                 is_stored = stored is not None and stored["id"] == reply["id"]
                 self.check_rule("acknowledged request is stored", is_stored, call)
                 is_same = get_outcome(reply) in (None, get_outcome(stored or {}))
@@ -136,12 +149,25 @@ class Checker:
             if status in UNKNOWN_STATUSES:
                 continue
             self.check_rule("no internal error", status < 500, call)
-            if revocation is None or call["end"] < revocation["start"]:
+            if rejection := REJECTIONS.get(call["operation"]):
+                is_rejected = (status, call["reply"].get("code")) == rejection
+                self.check_rule(f"{call['operation']} is rejected", is_rejected, call)
+            elif revocation is None or call["end"] < revocation["start"]:
                 self.check_rule("valid token is accepted", status != 401, call)
             elif revocation["status"] == 204 and call["start"] > revocation["end"]:
                 self.check_rule("revoked token gets 401", status == 401, call)
-            if call["operation"] == "exceed_scope":
-                self.check_rule("group out of scope gets 403", status == 403, call)
+            if call["operation"] == "authorize" and status != 429:
+                self.check_rule("authorization is accepted", "id" in call["reply"], call)
+
+    def check_progress(self, spans: list[Span]) -> None:
+        """An outage that begins before a request's deadline postpones that deadline."""
+        for span in spans:
+            start_s, end_s = (unix_s - self.origin for unix_s in span)
+            deadline_s = start_s + self.options.max_wait_s
+            for outage_start_s, outage_end_s in sorted(self.options.outage):
+                if outage_start_s < deadline_s:
+                    deadline_s = max(deadline_s, outage_end_s + self.options.max_recovery_s)
+            self.check_rule("request finishes in time", end_s <= deadline_s, (start_s, end_s))
 
     def check_promises(self) -> None:
         self.check_counts.clear()
@@ -158,6 +184,7 @@ class Checker:
             self.check_replies(calls)
             self.check_stored_request(calls, stored.get(key))
         self.check_tokens({token["id"] for token in state["tokens"]})
+        self.check_progress(list_broadcast_spans(self) + self.load_spans)
 
 
 def run_self_test(checker: Checker) -> bool:
@@ -179,13 +206,17 @@ def run_self_test(checker: Checker) -> bool:
         ([cancelled["reply"]], {"code": "deadline_exceeded"}),
         ([find_call("get", 200)], {"status": 404, "reply": {}}),
         ([find_call("reuse_key", 422)], {"status": 500}),
-        ([find_call("exceed_scope", 403)], {"status": 401}),
+        *(([find_call(name, status)], {"status": 202}) for name, (status, _) in REJECTIONS.items()),
+        ([find_call("authorize", 202)], {"status": 401, "reply": {}}),
+        (checker.calls_by_key[signed["key"]], {"end": signed["end"] + 3600}),
         ([rejected], {"status": 202}),
         ([stored_request], {"idempotency_key": rejected["key"]}),
         ([stored_request], {"idempotency_key": cancelled["key"]}),
         ([stored_request], {"state": "pending"}),
         ([state["tokens"][0]], {"id": rejected["token_id"]}),
     ]
+    if group := checker.options.declining_group:
+        mutations.append((checker.calls_by_key[signed["key"]], {"group": group}))
     unbroken_rules, detected_count = set(checker.check_counts), 0
     for items, change in mutations:
         originals = [item.copy() for item in items]
@@ -205,23 +236,24 @@ def list_broadcast_spans(checker: Checker) -> list[Span]:
     return [
         (calls[0]["start"], find_first_end(calls, get_outcome))
         for calls in checker.calls_by_key.values()
-        if calls[0]["operation"] == "broadcast"
+        if calls[0]["operation"] == "broadcast" and calls[0]["group"] != checker.options.stuck_group
     ]
 
 
 def read_load_spans(path: Path, stuck_group: str | None) -> list[Span]:
-    """Return the spans of the load generator's finished requests, except for large payloads."""
+    """Return the spans of the load generator's requests, except for large payloads."""
     starts: dict[str, float] = {}
-    spans: dict[str, Span] = {}
+    ends: dict[str, float] = {}
     with path.open() as file:
         for event in map(json.loads, file):
             key, unix_s = event.get("key"), event["unix_ms"] / 1000
             if event["event"] == "sent":
-                if event["group"] != stuck_group and event["payload_bytes"] <= MAX_TIMED_BYTES:
+                # The keys of `record-calls.py` have the size 0.
+                if event["group"] != stuck_group and 0 < event["payload_bytes"] <= MAX_TIMED_BYTES:
                     starts.setdefault(key, unix_s)
             elif key in starts and get_outcome(event.get("reply", {})):
-                spans.setdefault(key, (starts[key], unix_s))
-    return sorted(spans.values())
+                ends.setdefault(key, unix_s)
+    return sorted((start, ends.get(key, math.inf)) for key, start in starts.items())
 
 
 def print_progress(title: str, spans: list[Span], origin: float) -> None:
@@ -253,19 +285,31 @@ def main() -> int:
     parser.add_argument(
         "--backup-unix-s", type=float, default=math.inf, help="when the restored backup started"
     )
-    parser.add_argument("--stuck-group", help="a group whose waits are not listed")
+    parser.add_argument("--stuck-group", help="a group whose requests are not timed")
+    parser.add_argument("--declining-group", help="a group whose members' policies allow nothing")
+    parser.add_argument("--retired-group", help="a group that an edition retired during the run")
+    parser.add_argument(
+        "--outage",
+        action="append",
+        default=[],
+        nargs=2,
+        type=float,
+        metavar=("START_S", "END_S"),
+        help="seconds after the first call in which some group lacked a majority of gateways, "
+        "a coordinator or t members",
+    )
+    parser.add_argument("--max-wait-s", type=float, default=3, help="the limit outside outages")
+    parser.add_argument("--max-recovery-s", type=float, default=10, help="the limit after one")
     options = parser.parse_args()
-    checker = Checker(options.directory, options.backup_unix_s)
+    checker = Checker(options)
     checker.check_promises()
     counts = collections.Counter(
         f"status {call['status']} {call['reply'].get('code', '')}" for call in checker.calls
     )
     for name, count in sorted(counts.items()) + sorted(checker.check_counts.items()):
         print(f"{count:>10}  {name}")
-    origin = checker.calls[0]["start"]
-    print_progress("sent to all gateways", list_broadcast_spans(checker), origin)
-    load_spans = read_load_spans(options.directory / "history.jsonl", options.stuck_group)
-    print_progress("sent by the load generator", load_spans, origin)
+    print_progress("sent to all gateways", list_broadcast_spans(checker), checker.origin)
+    print_progress("sent by the load generator", checker.load_spans, checker.origin)
     for rule, subjects in checker.violations.items():
         print(f"BROKEN {len(subjects)} times: {rule}: {subjects[:MAX_LISTED_VIOLATION_COUNT]}")
     print(f"{len(checker.calls)} calls, {sum(map(len, checker.violations.values()))} violations")

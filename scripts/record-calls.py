@@ -1,12 +1,14 @@
 #!/usr/bin/env python3
 """Call a running lab cluster with no code of frostproof's clients, and record every call.
 
-`record` repeats keys across gateways, cancels requests and revokes tokens. `snapshot` saves each
-gateway's state once the cluster is at rest. `check-calls.py` decides the promises from both files.
+`record` repeats keys across gateways, cancels requests, signs its own authorizations, and uses
+revoked, expired and read-only tokens. `snapshot` saves each gateway's state once the cluster is at
+rest. `check-calls.py` decides the promises from both files. Both scripts need PyNaCl.
 """
 
 import argparse
 import base64
+import hashlib
 import http.client
 import json
 import random
@@ -19,15 +21,19 @@ from pathlib import Path
 from typing import Any
 
 from lab_payload import build_payload
+from nacl.signing import SigningKey
 
 KEY_PREFIX = "call-"
 PAYLOAD_TYPE = "application/vnd.in-toto+json"
+OPTIONAL_FIELDS = {"authorization", "deadline_seconds"}
 # Longer than the 5 s after which a gateway without a majority answers 503.
 CALL_TIMEOUT_S = 8
 RETRY_TIMEOUT_S = 90
 RETRY_INTERVAL_S = 0.5
 TICK_INTERVAL_S = 0.1
 MAX_THREAD_COUNT = 2000
+TOKEN_LIFETIME_S = 2
+MAX_CLOCK_SKEW_S = 0.5
 Call = dict[str, Any]
 
 
@@ -47,12 +53,29 @@ def send_call(url: str, token: str, method: str, path: str, body: Any, key: str 
     return call | {"end": time.time()}
 
 
+def load_signing_key(path: Path) -> SigningKey:
+    return SigningKey(bytes.fromhex(json.loads(path.read_text())["secret_key"]))
+
+
+def sign_authorization(key: SigningKey, descriptor_hash: str, payload: str) -> Call:
+    """Follow "Client-signed authorizations" in docs/api.md."""
+    fields = (PAYLOAD_TYPE.encode(), payload.encode())
+    statement = b"\0" + b"".join(len(field).to_bytes(4, "little") + field for field in fields)
+    statement_hash = hashlib.sha256(b"frostproof/v1/statement\0" + statement).digest()
+    message = b"frostproof/v1/authorization\0" + bytes.fromhex(descriptor_hash) + statement_hash
+    signature = key.sign(message).signature
+    return {"requester_key": bytes(key.verify_key).hex(), "signature": signature.hex()}
+
+
 class Recorder:
     def __init__(self, directory: Path, group_count: int | None) -> None:
         cluster = json.loads((directory / "cluster.json").read_text())
         self.urls: list[str] = cluster["gateway_urls"]
         self.admin_token = {"id": "admin", "token": cluster["token"]}
         self.groups: list[str] = [group["id"] for group in cluster["groups"][:group_count]]
+        self.requester_key = load_signing_key(Path(cluster["client_key_file"]))
+        groups = list_items(self.urls[0], cluster["token"], "/v1/groups")
+        self.descriptor_hashes = {group["id"]: group["descriptor_hash"] for group in groups}
         self.calls_file = (directory / "calls.jsonl").open("ab", buffering=0)
         self.history_file = (directory / "history.jsonl").open("ab", buffering=0)
         self.pool = ThreadPoolExecutor(MAX_THREAD_COUNT)
@@ -92,8 +115,7 @@ class Recorder:
     ) -> Call:
         payload = base64.b64encode(request["payload"].encode()).decode()
         body = {"format": "dsse", "payload_type": PAYLOAD_TYPE, "payload": payload}
-        if "deadline_seconds" in request:
-            body["deadline_seconds"] = request["deadline_seconds"]
+        body |= {name: request[name] for name in request.keys() & OPTIONAL_FIELDS}
         path = f"/v1/groups/{request['group']}/requests?wait={wait_s}"
         return self.record_call(request | {"operation": operation}, "POST", path, body, **options)
 
@@ -154,6 +176,31 @@ class Recorder:
             for url in self.urls:
                 self.start_task(self.use_revoked_token, token, group, url)
 
+    def submit_with_authorizations(self) -> None:
+        """Submit a client-signed request, and another payload under the same authorization."""
+        request = self.create_request()
+        descriptor_hash = self.descriptor_hashes[request["group"]]
+        authorization = sign_authorization(self.requester_key, descriptor_hash, request["payload"])
+        self.submit_request(request | {"authorization": authorization}, "authorize")
+        other_request = self.create_request(request["group"], False)
+        self.submit_request(other_request | {"authorization": authorization}, "copy_authorization")
+
+    def use_restricted_token(self) -> None:
+        group, is_read_only = random.choice(self.groups), random.choice([False, True])
+        body: Call = {"name": uuid.uuid4().hex, "groups": [group]}
+        body |= {"read_only": True} if is_read_only else {"expires_in_seconds": TOKEN_LIFETIME_S}
+        call = self.record_call({"operation": "issue"}, "POST", "/v1/tokens", body)
+        if call["status"] != 201:
+            return
+        token, request = call["reply"], self.create_request(group, False)
+        if is_read_only:
+            self.submit_request(request, "use_read_only_token", token=token)
+            return
+        time.sleep(TOKEN_LIFETIME_S + 2 * MAX_CLOCK_SKEW_S)
+        # A gateway whose clock has jumped forward issues a later expiry.
+        if time.time() > token["expires_at_unix_ms"] / 1000 + MAX_CLOCK_SKEW_S:
+            self.submit_request(request, "use_expired_token", token=token)
+
     def repeat_earlier_calls(self) -> None:
         """Ask for state that a gateway with an old or empty disk would have forgotten."""
         if self.acknowledged_requests:
@@ -168,6 +215,8 @@ class Recorder:
             self.repeat_earlier_calls: 1,
             self.submit_and_cancel: 2,
             self.issue_and_revoke_token: 5,
+            self.submit_with_authorizations: 5,
+            self.use_restricted_token: 5,
         }
         start = time.monotonic()
         for tick in range(int(duration_s / TICK_INTERVAL_S)):
