@@ -313,3 +313,24 @@ fn false_transcript_costs_one_judgement_however_many_envelopes_it_has() {
     assert_eq!(harness.metrics.rejected_submissions.get(), 15);
     assert_eq!(harness.metrics.share_verifications.get(), 15);
 }
+
+#[test]
+fn cases_beyond_a_burst_of_64_are_sent_at_250_per_second() {
+    let mut harness = Harness::with_group_count(Store::create_in_memory(), 13);
+    for index in 3..13 {
+        let round = (harness.fixture).create_round(&format!("group-{index}"), 0..10, b"m", index);
+        for member in 0..10 {
+            submit_transcript(&mut harness, &round, &round.create_invalid_proof(member));
+        }
+    }
+    assert_eq!(harness.reader.get_open_case_count(), 100);
+    for (duration_ms, expected_count) in [(0, 64), (42, 74), (100, 99)] {
+        harness.advance_clock(duration_ms);
+        let is_case =
+            |output: &&Output| matches!(output, Output::SendDocument(_, Document::Case(_)));
+        assert_eq!(
+            harness.outputs.iter().filter(is_case).count(),
+            expected_count
+        );
+    }
+}

@@ -40,9 +40,14 @@ impl Harness {
     }
 
     pub fn with_store(store: Store<MemoryBackend>) -> Self {
-        let fixture = Fixture::new(3, 16, 10, 15);
+        Self::with_group_count(store, 3)
+    }
+
+    /// The groups from `group-3` on have real shares too.
+    pub fn with_group_count(store: Store<MemoryBackend>, group_count: usize) -> Self {
+        let fixture = Fixture::new(group_count, 16, 10, 15);
         let mut document = fixture.manifest.get_document().clone();
-        for group in &mut document.groups[1..] {
+        for group in &mut document.groups[1..3] {
             group.group_key = get_node_key(&group.id);
         }
         let manifest = Arc::new(Manifest::new(document).unwrap());
