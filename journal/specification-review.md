@@ -140,3 +140,36 @@ can find that cheater: a late completion checks all shares again, and a dropped 
 
 So the test is as strict as before. But no test of the coordinator reached the second defence. `repeats_a_dropped_background_check_when_its_attempt_expires`
 now does, and fails without it.
+
+## Reading of 0.2
+
+A model that had written none of the code read it at `dd5ecc6`, and then the product's changes up to `23c1093`. It read all of replication, the signer's
+path from a package to its share and audit record, acceptance and the HTTP server, the store's commands, backup and restore, manifest delivery and
+approvals, the transport's framing, and the new formats. Of the coordinator and the gateway's dispatch it read only the changes after `dd5ecc6`.
+It did not read the clients' failover or the console.
+
+openraft and mimalloc were compared with their sources. For fjall, hyper, rustls, tokio, vmclock, RFC 9580, minisign and in-toto, the reader relied on what it knew of
+the contract and did not open the text.
+
+| question | source | result |
+| --- | --- | --- |
+| Does `ForwardToLeader` mean that nothing was appended? | openraft 0.10.2, `raft_core.rs` | Yes. A truncated entry gets `LogEntryDiscarded`, which counts as an unknown outcome. |
+| An append without entries gets no response. Can an earlier response then confirm a later read? | `NetStreamAppend`, `InflightAppendQueue` | No. Responses need not match requests one to one, and a log id is credited with its earliest sending time. |
+| Every vote request lifts the leader's lease. Does a pre-vote too? | `engine_impl.rs` | No. A pre-vote always honors the lease, and reads use ReadIndex. |
+| Can `mi_any_heap_contains` take a block of the system's allocator? | mimalloc 3 | Yes. It uses the checked look-up of the page map. |
+| Can a share leave before its record is synced, or a nonce be used twice? | `shares.rs`, `storage.rs`, `nonce_pool.rs` | No way was found. Direct I/O kept the `fdatasync`. |
+| Can the id filter hide a stored request, and so break P7? | `id_filter.rs`, `engine.rs` | No. It excludes nothing until its scan ends, and the write buffer answers until an id is inserted. |
+| Can a late copy of `AddToken` undo a revocation? | `apply.rs` | No. The key stays. |
+
+| finding | reproduction | fix |
+| --- | --- | --- |
+| A restore went back to the first manifest. Published editions are in `data_dir`, which the procedure moves aside. A stolen gateway key would have been a voter again. | After a restore, the gateways ran serial 1 and acknowledged a request for a group that serial 2 had retired. | `60790f6` refuses a serial below the backup's. An edition that is later than the backup still depends on the operator. |
+| `name_patterns` restricted no file name once `verify` matched the last path component. | `verify other.tgz` accepted the subject `left-pad-1/other.tgz`, which `left-pad-*.tgz` matches. | `2d964f0` |
+| Verifiers disagree on a carriage return inside a line of cleartext. | `gpgv` 2.2 accepted the signatures of 11 unusual texts. `sqv` 1.1 rejected the text signature of `a\rb`. | `b20261f` rejects such a text. |
+| `setup.md` promised that nodes refuse a changed requester key. | All nodes loaded such an edition. Approvals name the key, so it gains no authority. | The page was corrected. |
+
+Left unchanged, and found only by reading:
+
+- A subject such as `left-pad-://left-pad-1.tgz` still passes that pattern. `verify` takes it for a URI, matches by digest, and says that it did not check the name.
+- A response's stall timer counts only its own stream. Hundreds of large responses on one slow HTTP/2 connection could close it while the client reads.
+- A gateway refuses requests from a stolen key at once, but counts that replica's replies until it has left the membership.

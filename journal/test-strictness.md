@@ -27,3 +27,19 @@ gateways under a membership without keys, backfill's weight at the leader, and a
 
 A wrong guess: the exemption from P6's ban-time clause under a lasting partition looked justified on reading. Simulator seed 76193
 then broke the clause, the product was changed, and the exemption is gone.
+
+## Second reading of changed checks
+
+A model that had made none of these changes compared each check with its predecessor. It read them and ran no mutations.
+
+| change | verdict |
+| --- | --- |
+| `audit-run.py` accepts a signer's message for a refused request, and for an authorized call of `record-calls.py` | Weaker, and rightly so: P8 forbids unauthorized messages, and S3 lets a refused request have shares. It also accepts an authorized call that got 429, for which `check-calls.py` requires that nothing is stored. |
+| The test of stored releases waits until all members are online | As strict. It compares the same stored responses. |
+| `large_payloads_share_the_uplink_*` expects 2 attempts after 100 ms, and not 3 | As strict. The count is exact, and the latency limit and the total are unchanged. |
+| The tests of covering sets inject stalls with a probability | Replaced with the rule that they tested. The limits for saturation and recovery are unchanged. |
+| A leader that hears nothing hands over after six comparisons, and not after 1 s | Intended. `leader_that_reads_late_does_not_hand_over` keeps the other half of the old test. |
+| The rate limit's test has a burst of 13, and not 10 | As strict. Three tokens are now another coordinator's. |
+| A new nonce pool fills within 35 s, and not 5 s | Intended, and each step is asserted. |
+| `corrupted_index_table_fails_its_read` damages a closed store | As strict, and it now passes through a failed scan of the id filter. |
+| A cleartext with an inner carriage return left the accepted texts | It is now among the rejected ones. |
