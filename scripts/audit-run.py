@@ -155,7 +155,8 @@ def audit_nodes(directory: Path) -> Findings:
     return findings
 
 
-def read_acknowledged_requests(directory: Path, findings: Findings) -> list[Request]:
+def read_requests(directory: Path, gateway: Gateway, findings: Findings) -> list[Request]:
+    """Return the acknowledged requests, and those that were stored but whose reply was lost."""
     sent: dict[str, tuple[str, int]] = {}
     ids: dict[str, str] = {}
     results: dict[str, str] = {}
@@ -178,6 +179,11 @@ def read_acknowledged_requests(directory: Path, findings: Findings) -> list[Requ
                 findings.check("one result per key", results.setdefault(key, result) == result, key)
     findings.check("one key per id", len(set(ids.values())) == len(ids), "the history")
     findings.counts.update({"keys sent": len(sent), "keys acknowledged": len(ids)})
+    for stored in gateway.list_items("/v1/requests"):
+        group, payload_bytes = sent.get(stored["idempotency_key"], (None, 0))
+        # The keys of `record-calls.py` have the size 0.
+        if payload_bytes and group == stored["group"]:
+            ids.setdefault(stored["idempotency_key"], stored["id"])
     return [(key, *sent[key], request_id, results.get(key)) for key, request_id in ids.items()]
 
 
@@ -252,8 +258,8 @@ def audit_clients(directory: Path) -> Findings:
         state_hashes = pool.starmap_async(hash_state, [(url, token) for url in urls], 1)
         evidence = [(urls[0], token, item["evidence_id"]) for item in exclusions + bans]
         bundle_findings = pool.starmap_async(audit_bundle, evidence)
-        acknowledged = read_acknowledged_requests(directory, findings)
-        requests = [(request, public_keys[request[1]]) for request in acknowledged]
+        sent_requests = read_requests(directory, gateway, findings)
+        requests = [(request, public_keys[request[1]]) for request in sent_requests]
         chunks = [
             (urls[index % len(urls)], token, requests[offset : offset + LOOKUP_CHUNK_SIZE])
             for index, offset in enumerate(range(0, len(requests), LOOKUP_CHUNK_SIZE))
@@ -264,7 +270,7 @@ def audit_clients(directory: Path) -> Findings:
     return findings
 
 
-def decide_promises(paths: list[Path]) -> int:
+def decide_promises(paths: list[Path], expected_refusals: list[str]) -> int:
     findings = Findings()
     for path in paths:
         findings.merge(Findings.load(path))
@@ -280,8 +286,10 @@ def decide_promises(paths: list[Path]) -> int:
             findings.check("member with 6 honest accusers is excluded", is_excluded, membership)
     exclusion_counts = collections.Counter(item.split()[0] for item in facts["exclusions"])
     for refusal in facts["refusals"]:
-        is_justified = exclusion_counts[refusal.split()[0]] >= 6
-        findings.check("refusal follows 6 exclusions", is_justified, refusal)
+        group, code = refusal.split()
+        is_below_threshold = code == "group_below_threshold" and exclusion_counts[group] >= 6
+        is_justified = is_below_threshold or refusal in expected_refusals
+        findings.check("refusal has its cause", is_justified, refusal)
     findings.check(
         "bans are the equivocators", facts["bans"] == facts["equivocators"], facts["bans"]
     )
@@ -311,7 +319,10 @@ def main() -> int:
         )
     command = commands.add_parser("decide")
     command.add_argument("outputs", type=Path, nargs="+")
-    command.set_defaults(run=lambda options: decide_promises(options.outputs))
+    command.add_argument(
+        "--refusal", action="append", default=[], metavar="'GROUP CODE'", help="an injected cause"
+    )
+    command.set_defaults(run=lambda options: decide_promises(options.outputs, options.refusal))
     options = parser.parse_args()
     return int(options.run(options) or 0)
 

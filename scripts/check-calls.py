@@ -61,7 +61,8 @@ class Checker:
         self.options, directory = options, options.directory
         groups = json.loads((directory / "cluster.json").read_text())["groups"]
         self.public_keys = {group["id"]: group["public_key"] for group in groups}
-        self.snapshot = json.loads((directory / "snapshot.json").read_text())
+        snapshot = json.loads((directory / "snapshot.json").read_text())
+        self.state, self.state_hashes = snapshot["state"], snapshot["hashes"]
         with (directory / "calls.jsonl").open() as file:
             self.calls: list[Call] = sorted(map(json.loads, file), key=lambda call: call["start"])
         self.calls_by_key: dict[str, list[Call]] = collections.defaultdict(list)
@@ -69,7 +70,7 @@ class Checker:
             if "key" in call:
                 self.calls_by_key[call["key"]].append(call)
         self.origin: float = self.calls[0]["start"]
-        self.load_spans = read_load_spans(directory / "history.jsonl", options.stuck_group)
+        self.load_spans = read_load_spans(directory / "history.jsonl", options.untimed_group)
         self.check_counts: collections.Counter[str] = collections.Counter()
         self.violations: dict[str, list[object]] = collections.defaultdict(list)
 
@@ -77,6 +78,9 @@ class Checker:
         self.check_counts[rule] += 1
         if not is_satisfied:
             self.violations[rule].append(subject)
+
+    def count_violations(self) -> collections.Counter[str]:
+        return collections.Counter({rule: len(items) for rule, items in self.violations.items()})
 
     def check_replies(self, calls: list[Call]) -> None:
         """Check the calls of one key against each other, in real-time order."""
@@ -107,10 +111,11 @@ class Checker:
             public_key = self.public_keys[first["group"]]
             is_valid = verify_signature(public_key, first["payload"], reply["signature"])
             self.check_rule("signature verifies", is_valid, reply)
+            self.check_rule("signed request was authorized", first["is_authorized"], reply)
             if group := self.options.declining_group:
                 self.check_rule("declined request is not signed", first["group"] != group, reply)
         elif reply.get("state") == "refused":
-            exclusions = next(iter(self.snapshot.values()))["exclusions"]
+            exclusions = self.state["exclusions"]
             exclusion_count = sum(item["group"] == first["group"] for item in exclusions)
             age_s = (reply["finished_at_unix_ms"] - reply["accepted_at_unix_ms"]) / 1000
             causes = {
@@ -172,9 +177,8 @@ class Checker:
     def check_promises(self) -> None:
         self.check_counts.clear()
         self.violations.clear()
-        state = next(iter(self.snapshot.values()))
-        for url, other_state in self.snapshot.items():
-            self.check_rule("gateways hold the same state", other_state == state, url)
+        state, is_same = self.state, len(set(self.state_hashes.values())) == 1
+        self.check_rule("gateways hold the same state", is_same, self.state_hashes)
         stored = {request["idempotency_key"]: request for request in state["requests"]}
         for request in state["requests"]:
             is_unique = stored[request["idempotency_key"]] is request
@@ -184,7 +188,8 @@ class Checker:
             self.check_replies(calls)
             self.check_stored_request(calls, stored.get(key))
         self.check_tokens({token["id"] for token in state["tokens"]})
-        self.check_progress(list_broadcast_spans(self) + self.load_spans)
+        if self.options.backup_unix_s == math.inf:
+            self.check_progress(list_broadcast_spans(self) + self.load_spans)
 
 
 def run_self_test(checker: Checker) -> bool:
@@ -194,7 +199,7 @@ def run_self_test(checker: Checker) -> bool:
         calls = reversed(checker.calls)
         return next(c for c in calls if (c["operation"], c["status"]) == (operation, status))
 
-    state = next(iter(checker.snapshot.values()))
+    state = checker.state
     stored = {request["idempotency_key"]: request for request in state["requests"]}
     signed, cancelled = find_call("broadcast", 200), find_call("cancel", 409)
     rejected, stored_request = find_call("submit", 401), stored[signed["key"]]
@@ -213,18 +218,22 @@ def run_self_test(checker: Checker) -> bool:
         ([stored_request], {"idempotency_key": rejected["key"]}),
         ([stored_request], {"idempotency_key": cancelled["key"]}),
         ([stored_request], {"state": "pending"}),
+        (checker.calls_by_key[signed["key"]], {"is_authorized": False, "is_approved": False}),
+        ([checker.state_hashes], {next(iter(checker.state_hashes)): ""}),
         ([state["tokens"][0]], {"id": rejected["token_id"]}),
     ]
     if group := checker.options.declining_group:
         mutations.append((checker.calls_by_key[signed["key"]], {"group": group}))
     unbroken_rules, detected_count = set(checker.check_counts), 0
+    real_counts = checker.count_violations()
     for items, change in mutations:
         originals = [item.copy() for item in items]
         for item in items:
             item.update(change)
         checker.check_promises()
-        detected_count += bool(checker.violations)
-        unbroken_rules -= set(checker.violations)
+        added_counts = checker.count_violations() - real_counts
+        detected_count += bool(added_counts)
+        unbroken_rules -= set(added_counts)
         for item, original in zip(items, originals, strict=True):
             item.update(original)
     print(f"self-test: {detected_count} of {len(mutations)} mutations detected")
@@ -236,11 +245,12 @@ def list_broadcast_spans(checker: Checker) -> list[Span]:
     return [
         (calls[0]["start"], find_first_end(calls, get_outcome))
         for calls in checker.calls_by_key.values()
-        if calls[0]["operation"] == "broadcast" and calls[0]["group"] != checker.options.stuck_group
+        if calls[0]["operation"] == "broadcast"
+        and calls[0]["group"] not in checker.options.untimed_group
     ]
 
 
-def read_load_spans(path: Path, stuck_group: str | None) -> list[Span]:
+def read_load_spans(path: Path, untimed_groups: list[str]) -> list[Span]:
     """Return the spans of the load generator's requests, except for large payloads."""
     starts: dict[str, float] = {}
     ends: dict[str, float] = {}
@@ -249,7 +259,8 @@ def read_load_spans(path: Path, stuck_group: str | None) -> list[Span]:
             key, unix_s = event.get("key"), event["unix_ms"] / 1000
             if event["event"] == "sent":
                 # The keys of `record-calls.py` have the size 0.
-                if event["group"] != stuck_group and 0 < event["payload_bytes"] <= MAX_TIMED_BYTES:
+                is_small = 0 < event["payload_bytes"] <= MAX_TIMED_BYTES
+                if is_small and event["group"] not in untimed_groups:
                     starts.setdefault(key, unix_s)
             elif key in starts and get_outcome(event.get("reply", {})):
                 ends.setdefault(key, unix_s)
@@ -285,7 +296,7 @@ def main() -> int:
     parser.add_argument(
         "--backup-unix-s", type=float, default=math.inf, help="when the restored backup started"
     )
-    parser.add_argument("--stuck-group", help="a group whose requests are not timed")
+    parser.add_argument("--untimed-group", action="append", default=[], help="such as a stuck one")
     parser.add_argument("--declining-group", help="a group whose members' policies allow nothing")
     parser.add_argument("--retired-group", help="a group that an edition retired during the run")
     parser.add_argument(
@@ -308,12 +319,14 @@ def main() -> int:
     )
     for name, count in sorted(counts.items()) + sorted(checker.check_counts.items()):
         print(f"{count:>10}  {name}")
-    print_progress("sent to all gateways", list_broadcast_spans(checker), checker.origin)
-    print_progress("sent by the load generator", checker.load_spans, checker.origin)
+    if options.backup_unix_s == math.inf:
+        print_progress("sent to all gateways", list_broadcast_spans(checker), checker.origin)
+        print_progress("sent by the load generator", checker.load_spans, checker.origin)
     for rule, subjects in checker.violations.items():
         print(f"BROKEN {len(subjects)} times: {rule}: {subjects[:MAX_LISTED_VIOLATION_COUNT]}")
     print(f"{len(checker.calls)} calls, {sum(map(len, checker.violations.values()))} violations")
-    return int(bool(checker.violations) or (options.self_test and not run_self_test(checker)))
+    is_broken = bool(checker.violations)
+    return int((options.self_test and not run_self_test(checker)) or is_broken)
 
 
 if __name__ == "__main__":

@@ -68,7 +68,8 @@ def sign_authorization(key: SigningKey, descriptor_hash: str, payload: str) -> C
 
 
 class Recorder:
-    def __init__(self, directory: Path, group_count: int | None) -> None:
+    def __init__(self, options: argparse.Namespace) -> None:
+        self.options, directory, group_count = options, options.directory, options.group_count
         cluster = json.loads((directory / "cluster.json").read_text())
         self.urls: list[str] = cluster["gateway_urls"]
         self.admin_token = {"id": "admin", "token": cluster["token"]}
@@ -142,8 +143,8 @@ class Recorder:
             is_finished.wait(interval_s)
             interval_s = min(2 * interval_s, 4 * RETRY_INTERVAL_S)
 
-    def submit_and_repeat(self) -> None:
-        request = self.create_request() | random.choice([{}, {"deadline_seconds": 1}])
+    def submit_and_repeat(self, group: str | None = None) -> None:
+        request = self.create_request(group) | random.choice([{}, {"deadline_seconds": 1}])
         if request_id := self.submit_request(request)["reply"].get("id"):
             self.acknowledged_requests.append((request, request_id))
             self.repeat_request(request, request_id)
@@ -185,6 +186,19 @@ class Recorder:
         other_request = self.create_request(request["group"], False)
         self.submit_request(other_request | {"authorization": authorization}, "copy_authorization")
 
+    def submit_to_stuck_group(self) -> None:
+        if self.options.stuck_group:
+            self.submit_and_repeat(self.options.stuck_group)
+
+    def submit_as_unapproved_requester(self) -> None:
+        if not self.options.unapproved_requester:
+            return
+        group, key_path = self.options.unapproved_requester
+        request, key = self.create_request(group, False), load_signing_key(Path(key_path))
+        authorization = sign_authorization(key, self.descriptor_hashes[group], request["payload"])
+        request |= {"authorization": authorization, "is_approved": False, "deadline_seconds": 2}
+        self.submit_request(request)
+
     def use_restricted_token(self) -> None:
         group, is_read_only = random.choice(self.groups), random.choice([False, True])
         body: Call = {"name": uuid.uuid4().hex, "groups": [group]}
@@ -208,8 +222,8 @@ class Recorder:
         if self.revoked_tokens:
             self.use_revoked_token(*random.choice(self.revoked_tokens))
 
-    def run_workload(self, duration_s: float) -> None:
-        tick_periods = {
+    def run_workload(self) -> None:
+        tick_periods: dict[Callable[[], None], int] = {
             self.broadcast_request: 1,
             self.submit_and_repeat: 1,
             self.repeat_earlier_calls: 1,
@@ -217,9 +231,12 @@ class Recorder:
             self.issue_and_revoke_token: 5,
             self.submit_with_authorizations: 5,
             self.use_restricted_token: 5,
+            self.submit_to_stuck_group: 10,
+            self.submit_as_unapproved_requester: 20,
         }
+        time.sleep(max(0, self.options.start_unix_s - time.time()))
         start = time.monotonic()
-        for tick in range(int(duration_s / TICK_INTERVAL_S)):
+        for tick in range(int(self.options.duration_s / TICK_INTERVAL_S)):
             time.sleep(max(0, start + tick * TICK_INTERVAL_S - time.monotonic()))
             for task, period in tick_periods.items():
                 if tick % period == 0:
@@ -249,7 +266,9 @@ def save_snapshot(directory: Path, token: str | None) -> None:
 
     urls = cluster["gateway_urls"]
     with ThreadPoolExecutor() as pool:
-        snapshot = dict(zip(urls, pool.map(read_state, urls), strict=True))
+        states = list(pool.map(read_state, urls))
+    hashes = [hashlib.sha256(json.dumps(state).encode()).hexdigest() for state in states]
+    snapshot = {"state": states[0], "hashes": dict(zip(urls, hashes, strict=True))}
     (directory / "snapshot.json").write_text(json.dumps(snapshot))
 
 
@@ -261,10 +280,18 @@ def main() -> None:
         command.add_argument("directory", type=Path)
     record.add_argument("--duration-s", type=float, required=True)
     record.add_argument("--group-count", type=int, help="use only the first groups")
+    record.add_argument("--start-unix-s", type=float, default=0)
+    record.add_argument("--stuck-group", help="a further group, for one request a second")
+    record.add_argument(
+        "--unapproved-requester",
+        nargs=2,
+        metavar=("GROUP", "KEY_FILE"),
+        help="a requester that an edition lists and no member approves",
+    )
     snapshot.add_argument("--token", help="the admin token that a restore printed")
     options = parser.parse_args()
     if options.command == "record":
-        Recorder(options.directory, options.group_count).run_workload(options.duration_s)
+        Recorder(options).run_workload()
     else:
         save_snapshot(options.directory, options.token)
 

@@ -1,0 +1,41 @@
+"""The schedule on loopback addresses, with SIGKILL for power loss and without network faults."""
+
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import layout
+from decision import decide_promises
+from machine import BEGIN_DELAY_S
+
+HOSTS = [f"127.0.7.{index + 1}" for index in range(len(layout.MACHINES))]
+
+
+def rehearse_check(directory: Path) -> int:
+    def run_on_machines(target: str, *arguments: object) -> None:
+        processes = []
+        for name in layout.TARGETS.get(target, [target]):
+            options = ["--dir", directory / name, "--hosts", ",".join(HOSTS)]
+            options += ["--host", HOSTS[layout.MACHINES.index(name)], *arguments]
+            command = [sys.executable, layout.PACKAGE_DIRECTORY, *options]
+            processes.append(subprocess.Popen(list(map(str, command))))
+        if any([process.wait() for process in processes]):  # noqa: C419
+            raise SystemExit(f"{arguments} failed on {target}")
+
+    try:
+        run_on_machines("all", "prepare", directory / "data")
+        zero = time.monotonic() + BEGIN_DELAY_S
+        for at_s, action, arguments in layout.read_schedule():
+            time.sleep(max(0, zero + at_s - time.monotonic()))
+            if action == "run":
+                run_on_machines(*arguments)
+            elif action == "power_loss":
+                run_on_machines(arguments[0], "kill")
+        for role in ("load", "gateway", "coordinator", "signer"):
+            run_on_machines(role, "collect", directory)
+        run_on_machines("gateway", "kill")
+        run_on_machines("gateway", "restore", directory)
+    finally:
+        run_on_machines("all", "kill")
+    return decide_promises(directory / "decision", list(directory.glob("*.tgz")))
