@@ -7,6 +7,7 @@ use frostproof_lab::{
     stats::{Scraper, sum_metric},
 };
 use futures::future::try_join_all;
+use rustix::io::Errno;
 use serde_json::json;
 
 use crate::support::{TestCluster, create_request};
@@ -48,7 +49,8 @@ async fn large_requests_of_a_group_that_cannot_sign_stop_no_other_group() {
 }
 
 /// Without the five paused members, every set has the cheater. They read none of the 80 MB of cases
-/// and bundles until all are decided.
+/// and bundles until all are decided. If that outlasts `TCP_USER_TIMEOUT`, the kernel ends their
+/// connections. No link may end for another reason.
 #[tokio::test(flavor = "multi_thread")]
 async fn many_large_cases_wait_for_slow_signers_and_close_no_link() {
     const GROUP_COUNT: usize = 40;
@@ -58,7 +60,8 @@ async fn many_large_cases_wait_for_slow_signers_and_close_no_link() {
         ..Topology::default()
     };
     let behaviors = json!([{"node": "signer-0", "behavior": "invalid_share"}]);
-    let cluster = TestCluster::start_with(&topology, NodeSettings::new(), behaviors).await;
+    let settings = NodeSettings::from([("gateway".into(), toml::toml! { log.level = "debug" })]);
+    let cluster = TestCluster::start_with(&topology, settings, behaviors).await;
     let gateway = [cluster.cluster.get_node("gateway-0").unwrap().clone()];
     let count_links = async || {
         let scrape = async || Ok(Scraper::new()?.scrape_nodes(&gateway).await.pop().flatten());
@@ -82,7 +85,17 @@ async fn many_large_cases_wait_for_slow_signers_and_close_no_link() {
         .iter()
         .for_each(|name| cluster.resume_node(name).unwrap());
     wait_for_count(&cluster, "signed_request_count", GROUP_COUNT).await;
-    assert_eq!(count_links().await, link_count);
+    let new_link_count = count_links().await - link_count;
+    let log = std::fs::read_to_string(&gateway[0].log).unwrap();
+    let link_ends = Vec::from_iter(log.lines().filter(|line| line.contains("link ended")));
+    let timeout_message = std::io::Error::from(Errno::TIMEDOUT).to_string();
+    assert!(
+        link_ends
+            .iter()
+            .all(|line| line.ends_with(&timeout_message))
+            && new_link_count <= link_ends.len() as u64,
+        "new_link_count is {new_link_count} after {link_ends:#?}"
+    );
 }
 
 async fn wait_for_count(cluster: &TestCluster, field: &str, expected_count: usize) {
