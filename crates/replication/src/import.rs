@@ -52,5 +52,7 @@ pub async fn import_commands(
             .apply_entries(identity, vec![Entry { log_id, payload }])
             .await?;
     }
-    Ok(storage.align_log().await?)
+    storage.align_log().await?;
+    storage.log.release_directory_lock();
+    Ok(())
 }

@@ -58,7 +58,7 @@ impl Replica {
         connector: Arc<dyn Connector>,
     ) -> Result<Self, Error> {
         let (result_sender, result) = oneshot::channel();
-        let (running_sender, running) = watch::channel(());
+        let (running_sender, mut running) = watch::channel(());
         std::thread::Builder::new()
             .name("replication".to_owned())
             .spawn(move || {
@@ -78,6 +78,10 @@ impl Replica {
         let result = result
             .await
             .map_err(|_| Error::from_fatal("the replication thread panicked"))?;
+        if result.is_err() {
+            // The caller may start again at once, which needs the directory lock and the port.
+            let _ = running.changed().await;
+        }
         Ok(Self { running, ..result? })
     }
 

@@ -40,7 +40,7 @@ pub fn initialize(config: &ReplicaConfig, initial_commands: Vec<Bytes>) -> Resul
         return Err(Error::InvalidConfig(message));
     }
     let not_empty = || Error::DirectoryNotEmpty(config.data_dir.clone());
-    let lock = lock_directory(&config.data_dir)?;
+    let _lock = lock_directory(&config.data_dir)?;
     // A replica that was started before any cluster existed leaves these, with an empty log.
     for entry in fs::read_dir(&config.data_dir)? {
         let name = entry?.file_name();
@@ -96,17 +96,26 @@ pub fn initialize(config: &ReplicaConfig, initial_commands: Vec<Bytes>) -> Resul
     log.write_records_blocking(&records)?;
     drop(log);
     GateRecord::open(&config.data_dir)?.update_record(|record| *record = Default::default())?;
-    // A child that another thread is spawning would keep a merely closed file locked until `exec`.
-    Ok(lock.unlock()?)
+    Ok(())
 }
 
-fn lock_directory(data_dir: &Path) -> Result<File, Error> {
+pub(crate) struct DirectoryLock(File);
+
+impl Drop for DirectoryLock {
+    /// Closing is not enough: a child that another thread is spawning holds a copy of the
+    /// descriptor, and with it the lock, until it calls `exec`.
+    fn drop(&mut self) {
+        let _ = self.0.unlock();
+    }
+}
+
+fn lock_directory(data_dir: &Path) -> Result<DirectoryLock, Error> {
     let describe =
         |error: io::Error| Error::Io(format!("data_dir {}: {error}", data_dir.display()));
     fs::create_dir_all(data_dir).map_err(describe)?;
     let file = File::create(data_dir.join(LOCK_FILE_NAME)).map_err(describe)?;
     match file.try_lock() {
-        Ok(()) => Ok(file),
+        Ok(()) => Ok(DirectoryLock(file)),
         Err(TryLockError::WouldBlock) => Err(Error::DirectoryLocked(data_dir.to_owned())),
         Err(TryLockError::Error(error)) => Err(describe(error)),
     }

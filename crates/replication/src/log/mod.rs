@@ -12,11 +12,10 @@ mod segment;
 mod tests;
 mod writer;
 
-use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::path::Path;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
@@ -29,6 +28,7 @@ pub(crate) use self::segment::Record;
 use self::writer::Writer;
 use crate::blocking::run_blocking;
 use crate::stall_timer::StallTimer;
+use crate::storage::DirectoryLock;
 use crate::types::Entry;
 
 /// A batch of entries for a peer ends with the entry that reaches this size.
@@ -55,7 +55,7 @@ struct SharedLog {
     writer: Mutex<Result<Writer, String>>,
     pool: SegmentPool,
     flush_timer: StallTimer,
-    directory_lock: OnceLock<File>,
+    directory_lock: Mutex<Option<DirectoryLock>>,
 }
 
 #[derive(Clone)]
@@ -75,7 +75,7 @@ impl LogStore {
             index: Mutex::new(log.index),
             queue: Mutex::default(),
             flush_timer: StallTimer::default(),
-            directory_lock: OnceLock::new(),
+            directory_lock: Mutex::default(),
             pool: SegmentPool::new(
                 directory.to_owned(),
                 segment_bytes,
@@ -86,8 +86,14 @@ impl LogStore {
     }
 
     /// Keeps `lock` until the last background write has finished.
-    pub fn retain_directory_lock(&self, lock: File) {
-        self.0.directory_lock.get_or_init(|| lock);
+    pub fn retain_directory_lock(&self, lock: DirectoryLock) {
+        *self.0.directory_lock.lock() = Some(lock);
+    }
+
+    /// Every write must have completed. A drop is not enough: the thread that completed the last
+    /// write still holds the log for a moment.
+    pub fn release_directory_lock(&self) {
+        self.0.directory_lock.lock().take();
     }
 
     /// Returns the age of the running write, or zero.
