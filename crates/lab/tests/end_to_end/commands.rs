@@ -234,7 +234,10 @@ async fn emptied_gateway_recovers_the_prefilled_history() {
     let arguments = "run long-history --dir . --groups 8 --signers 15 --rate 20 --duration-s 10 \
         --json - --set warm_up_s=0 --set prefill.request_count=4500 --set load.timeout_s=180";
     let report = run_json_command(&directory.get_path(), arguments).await;
-    assert_eq!(report["faults"][1]["fault"]["action"], "wipe");
+    // Each fault waits for a leader first, so they may take effect in either order.
+    let mut actions = [0, 1].map(|index| report["faults"][index]["fault"]["action"].as_str());
+    actions.sort();
+    assert_eq!(actions, [Some("kill"), Some("wipe")]);
     assert_eq!(report["figures"]["lookup.count"], 900.0);
 }
 
