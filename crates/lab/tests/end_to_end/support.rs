@@ -4,6 +4,7 @@ use std::{
     ops::Deref,
     path::{Path, PathBuf},
     process::Command,
+    sync::{Condvar, Mutex},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -45,12 +46,26 @@ pub fn create_request(group: &str, payload: &str) -> SignRequest {
     SignRequest::new(group.parse().unwrap(), statement)
 }
 
+/// A cluster has 20 processes. With one test for each core, a process can wait seconds for the CPU.
+const CORES_PER_CLUSTER: usize = 3;
+const MIN_CLUSTER_LIMIT: usize = 2;
+static CLUSTER_COUNT: Mutex<usize> = Mutex::new(0);
+static CLUSTER_ENDED: Condvar = Condvar::new();
+
 /// A temporary directory that is kept, with its logs and records, unless the test passes.
 pub struct TestDirectory(TempDir);
 
 impl TestDirectory {
+    /// Blocks until the machine has room for another cluster, so a test may hold only one at a time.
     pub fn create() -> Self {
-        Self(tempfile::tempdir().unwrap())
+        let directory = tempfile::tempdir().unwrap();
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let limit = (core_count / CORES_PER_CLUSTER).max(MIN_CLUSTER_LIMIT);
+        let count = CLUSTER_COUNT.lock().unwrap();
+        *CLUSTER_ENDED
+            .wait_while(count, |count| *count >= limit)
+            .unwrap() += 1;
+        Self(directory)
     }
 
     pub fn get_path(&self) -> PathBuf {
@@ -60,6 +75,8 @@ impl TestDirectory {
 
 impl Drop for TestDirectory {
     fn drop(&mut self) {
+        *CLUSTER_COUNT.lock().unwrap() -= 1;
+        CLUSTER_ENDED.notify_one();
         if std::thread::panicking() {
             eprintln!("the cluster's files are in {}", self.0.path().display());
             self.0.disable_cleanup(true);
