@@ -77,7 +77,7 @@ impl Metrics {
             ("retained_attempts", "Attempts held in memory", &self.retained_attempts),
             ("ready_signers", "Connected signers that have offered commitments", &self.ready_signers),
             ("demoted_signers", "Signers that rank after the healthy ones", &self.demoted_signers),
-            ("queueing_delay_microseconds", "Median delay of replies beyond their round trips", &self.queueing_delay_microseconds),
+            ("queueing_delay_microseconds", "Median delay of replies beyond their round trips, or more if its tail is long", &self.queueing_delay_microseconds),
             ("timeout_margin_microseconds", "Time that a timeout adds to a member's round trip", &self.timeout_margin_microseconds),
             ("has_leader", "1 while a gateway leader is known", &self.has_leader),
         ];

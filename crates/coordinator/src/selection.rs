@@ -13,6 +13,10 @@ use crate::{
     signers::{MAX_MEASURED_TIMEOUT, Signers, SilenceClass},
 };
 
+/// A member is expected to answer this many queued rounds in one timeout margin. On idle machines,
+/// that equals half of its queue allowance.
+const ROUNDS_PER_MARGIN: u32 = 10;
+
 /// Lower is better. A request waits for capacity within a rank, and never moves to a worse rank
 /// only because the better one is busy.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -110,6 +114,9 @@ impl Candidates {
                 rng.random_range(0.0..0.5)
             };
             let queue_time = link.get_queue_time(0);
+            // Queues move more slowly on busy machines, which the margin shows.
+            let queue_cost = (link.get_queue_allowance(0) / 2)
+                .max(margin * link.get_pending_round_count() / ROUNDS_PER_MARGIN);
             let silence_class = SilenceClass::from_silence(now - link.last_message_at);
             let expected_stall_delay = (timeout.min(MAX_MEASURED_TIMEOUT))
                 .mul_f32(signers.stall_risk.get_probability(silence_class));
@@ -131,9 +138,7 @@ impl Candidates {
                 queue_time,
                 silence_class,
                 expected_stall_delay,
-                cost: latency
-                    + link.get_queue_allowance(0) / 2
-                    + (timeout - latency).mul_f32(fraction),
+                cost: latency + queue_cost + (timeout - latency).mul_f32(fraction),
                 has_capacity,
             })
         };

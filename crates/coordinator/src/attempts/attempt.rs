@@ -12,7 +12,7 @@ use crate::{
     PreparedRound,
     job::MemberEnvelope,
     member_mask::{build_mask, has_member},
-    signers::{SILENCE_TIMEOUT, SilenceClass},
+    signers::{SILENCE_TIMEOUT, Signers, SilenceClass},
 };
 
 /// How long an attempt waits for late shares and for its checks, after its last timeout. Nonces
@@ -22,17 +22,34 @@ const RETENTION_TIME: Duration = Duration::from_secs(10);
 pub struct Slot {
     pub member: MemberIndex,
     pub signer_index: usize,
-    /// Applies while the member answers no other package.
     pub timeout: Duration,
-    /// Fixed at the member's selection, so that the member cannot lengthen it. It exceeds `timeout`
-    /// only behind other packages.
-    pub max_timeout: Duration,
+    /// The first `timeout` without the margin that all signers share.
+    pub base_timeout: Duration,
+    /// The cost of the member's unanswered packages at its selection, in rounds.
+    pub preceding_round_count: u32,
     /// The expected time for the payload, and for the packages before this one.
     pub queue_time: Duration,
-    /// The member was healthy and had no other package, so its reply says something about all signers.
+    /// The member was healthy, so its reply says something about all signers.
     pub is_sample: bool,
     /// Set if the package is a sample of the stall risk.
     pub silence_class: Option<SilenceClass>,
+}
+
+impl Slot {
+    /// Returns `timeout` with the current margin, since a burst causes its queueing only after its
+    /// packages are sent. A member that keeps answering gets a further margin for each preceding
+    /// round: it may share its CPU with other processes, and serve many coordinators.
+    pub fn compute_extended_timeout(&self, sent_at: Duration, signers: &Signers) -> Duration {
+        let margin = signers.get_extended_margin();
+        let min_timeout = self.base_timeout + margin;
+        let max_timeout = min_timeout + margin * self.preceding_round_count;
+        (signers[self.signer_index].get_ready_link())
+            .and_then(|link| link.last_share_at.checked_sub(sent_at))
+            .map_or(min_timeout, |offset| {
+                (offset + SILENCE_TIMEOUT + margin).clamp(min_timeout, max_timeout)
+            })
+            .max(self.timeout)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,6 +108,13 @@ impl Attempt {
     /// Returns the pending members whose timeout has not been handled.
     pub fn get_awaited_mask(&self) -> u64 {
         self.pending_mask & !self.late_mask
+    }
+
+    /// Returns whether the attempt lacks only shares that may still arrive.
+    pub fn can_complete(&self) -> bool {
+        self.pending_mask != 0
+            && !self.has_culprit
+            && self.pending_mask.count_ones() as usize + self.envelopes.len() == self.slots.len()
     }
 
     pub fn compute_timed_out_mask(&self, now: Duration) -> u64 {

@@ -131,10 +131,7 @@ impl Attempts {
             // An attempt that a late share has completed will most likely finish the request.
             progress.is_live |= attempt.is_live || attempt.aggregation == Aggregation::Running;
             progress.is_awaiting_reply |= attempt.get_awaited_mask() != 0;
-            progress.can_complete |= attempt.pending_mask != 0
-                && !attempt.has_culprit
-                && attempt.pending_mask.count_ones() as usize + attempt.envelopes.len()
-                    == attempt.slots.len();
+            progress.can_complete |= attempt.can_complete();
             progress.overdue_mask |= attempt.pending_mask & attempt.late_mask;
             let mut carry_mask = attempt.pending_mask | attempt.unchecked_mask;
             for mask in &mut masks {

@@ -16,7 +16,6 @@ use crate::{
     failure::Failure,
     job::Work,
     member_mask::{has_member, iter_members},
-    signers::SILENCE_TIMEOUT,
 };
 
 impl Coordinator {
@@ -144,12 +143,7 @@ impl Coordinator {
             let attempt = &mut self.attempts[round_counter];
             let (sent_at, slot) = (attempt.sent_at, attempt.get_slot_mut(member));
             let signer_index = slot.signer_index;
-            let busy_until = self.signers[signer_index].get_link_mut().last_share_at
-                + SILENCE_TIMEOUT
-                + self.signers.get_timeout_margin();
-            slot.timeout = busy_until
-                .saturating_sub(sent_at)
-                .clamp(slot.timeout, slot.max_timeout);
+            slot.timeout = slot.compute_extended_timeout(sent_at, &self.signers);
             if now < sent_at + slot.timeout {
                 self.attempts.update_timer(round_counter);
                 continue;

@@ -23,9 +23,6 @@ use crate::{
 /// Enough to keep all worker threads busy. Further requests wait in the fair queue, and not in the
 /// thread pool.
 const MAX_PREPARING_COUNT: usize = 64;
-/// A signer that keeps answering may need this multiple of its expected queue time: it may have a
-/// slow core, share it with other processes, and serve many coordinators.
-const MAX_QUEUE_TIME_FACTOR: u32 = 32;
 /// About a second of a gigabit uplink. More large packages at once would only all finish later.
 /// An attempt of any size may start while three quarters of it are free.
 const MAX_TRANSFER_COST: Cost = 128 << 20;
@@ -75,7 +72,9 @@ impl Coordinator {
         if progress.is_live || hold == Some(0) {
             return Ok(());
         }
-        if self.is_behind_partition(now, serial, &progress) {
+        if self.is_behind_partition(now, serial, &progress)
+            || self.is_explained_by_queueing(now, serial)
+        {
             self.requests.start_backoff(now, serial);
             return Ok(());
         }
@@ -148,6 +147,22 @@ impl Coordinator {
             self.requests.start_backoff(now, serial);
         }
         Ok(())
+    }
+
+    /// Returns whether some attempt would still be live, had its timeouts had the current margin. The
+    /// first timeouts of a burst expire before any reply has shown its queueing.
+    fn is_explained_by_queueing(&self, now: Duration, serial: u64) -> bool {
+        self.attempts.iter_round_counters(serial).any(|counter| {
+            let attempt = &self.attempts[counter];
+            let (sent_at, overdue_mask) =
+                (attempt.sent_at, attempt.pending_mask & attempt.late_mask);
+            attempt.can_complete()
+                && overdue_mask != 0
+                && attempt.iter_slots(overdue_mask).all(|slot| {
+                    (slot.timeout..slot.compute_extended_timeout(sent_at, &self.signers))
+                        .contains(&(now - sent_at))
+                })
+        })
     }
 
     /// Packages that are sent into a partition all arrive at its end, when they are obsolete. So
@@ -323,6 +338,7 @@ impl Coordinator {
         let (preceding_cost, own_cost) =
             self.compute_transfer_costs(now, serial).unwrap_or_default();
         let transfer_allowance = 2 * estimate_service_time(preceding_cost + own_cost);
+        let margin = self.signers.get_timeout_margin();
         let request = &mut self.requests[serial];
         let (group, cost) = (&self.groups[request.group_index], request.get_cost());
         assert_eq!(mask & group.excluded_mask, 0);
@@ -339,10 +355,10 @@ impl Coordinator {
                 member: candidate.member,
                 signer_index,
                 timeout,
-                max_timeout: timeout + MAX_QUEUE_TIME_FACTOR * link.get_queue_time(0),
+                base_timeout: timeout.saturating_sub(margin),
+                preceding_round_count: link.get_pending_round_count(),
                 queue_time,
-                is_sample: link.get_pending_rounds().is_empty()
-                    && candidate.rank == Rank::default(),
+                is_sample: candidate.rank == Rank::default(),
                 silence_class: (candidate.rank == Rank::default()
                     && kind == AttemptKind::First
                     && !has_backlog)

@@ -55,6 +55,11 @@ impl Link {
         &self.pending_rounds
     }
 
+    /// A large package counts as several rounds.
+    pub fn get_pending_round_count(&self) -> u32 {
+        (self.pending_cost / ROUND_COST) as u32
+    }
+
     /// Returns the expected time for the pending packages and `added_cost`.
     pub fn get_queue_time(&self, added_cost: Cost) -> Duration {
         estimate_service_time(self.pending_cost + added_cost)

@@ -125,7 +125,7 @@ impl Signers {
     }
 
     pub fn get_queueing_delay(&self) -> Duration {
-        self.queueing_delay.get_median()
+        self.queueing_delay.get_delay()
     }
 
     /// Returns the least time that a timeout adds to a member's latency.
@@ -134,6 +134,12 @@ impl Signers {
             .get_margin()
             .min(MAX_MEASURED_TIMEOUT)
             .max(self.config.get_min_timeout_margin())
+    }
+
+    /// Returns the margin for a timeout that has expired. It may exceed `MAX_MEASURED_TIMEOUT`, since
+    /// retries would otherwise multiply any queue that takes longer than that.
+    pub fn get_extended_margin(&self) -> Duration {
+        (self.queueing_delay.get_confirmed_margin()).max(self.get_timeout_margin())
     }
 
     pub fn connect_signer(&mut self, now: Duration, index: usize) {

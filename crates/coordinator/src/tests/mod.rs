@@ -8,6 +8,7 @@ mod handover;
 mod load;
 mod network;
 mod random_faults;
+mod saturation;
 mod scripted_signer;
 mod stragglers;
 mod wave_model;

@@ -1,7 +1,7 @@
 //! Coordinators, scripted signers and the gateway's end of their links, on one virtual clock.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, HashMap, VecDeque},
     ops::Range,
     rc::Rc,
     sync::Arc,
@@ -29,6 +29,7 @@ use crate::{
 
 const PREPARE_TIME: Duration = Duration::from_micros(150);
 const STALL_TIME: Duration = Duration::from_millis(250);
+const SLICE_MESSAGE_COUNT: usize = 8;
 const OTHER_JOB_TIME: Duration = Duration::from_micros(50);
 
 pub fn ms(milliseconds: u64) -> Duration {
@@ -56,6 +57,17 @@ enum Delivery {
     ToSigner(usize, Rc<CoordinatorToSigner>),
     ToCoordinator(Input),
     JobResult(JobResult),
+    /// The index of a shared CPU, and the number of messages that its time slice has served.
+    SliceEnd(usize, usize),
+}
+
+/// Serves its signers in round-robin order, one time slice each.
+#[derive(Clone, Default)]
+pub struct SharedCpu {
+    /// Signer indices. The first one is running.
+    run_queue: VecDeque<usize>,
+    /// By signer index: each message with the index of its coordinator.
+    messages: HashMap<usize, Vec<(usize, Rc<CoordinatorToSigner>)>>,
 }
 
 pub struct RequestRecord {
@@ -93,6 +105,10 @@ pub struct Network {
     pub stall_probability: f64,
     /// Large payloads share one uplink.
     pub uplink_time_per_mib: Duration,
+    /// Signer i runs on the CPU with index i modulo their count. If empty, each has its own.
+    pub shared_cpus: Vec<SharedCpu>,
+    /// The time that a shared CPU needs for one message, and for one context switch.
+    pub shared_message_time: Duration,
     uplink_busy_until: Duration,
     cryptography: Cryptography,
     signer_indices: HashMap<PublicKey, usize>,
@@ -168,6 +184,8 @@ impl Network {
             mean_wakeup_delay: Duration::ZERO,
             stall_probability: 0.0,
             uplink_time_per_mib: ms(25),
+            shared_cpus: Vec::new(),
+            shared_message_time: Duration::ZERO,
             uplink_busy_until: Duration::ZERO,
             cryptography,
             signer_indices: (deployment.signer_keys.iter().map(get_public_key).zip(0..)).collect(),
@@ -383,35 +401,75 @@ impl Network {
                 self.coordinators[coordinator_index].handle_job_result(self.now, result);
                 self.flush_outputs(coordinator_index);
             }
+            Delivery::ToSigner(signer_index, message) if self.shared_cpus.is_empty() => {
+                self.deliver_to_signer(coordinator_index, signer_index, &message);
+            }
             Delivery::ToSigner(signer_index, message) => {
-                let package = match &*message {
-                    CoordinatorToSigner::Sign(request) => (self.model_round.as_ref())
-                        .or_else(|| {
-                            self.rounds
-                                .get(&(coordinator_index, request.round_id.counter))
-                        })
-                        .map(|round| (&round.package, round.header.body.package_hash)),
-                    _ => None,
-                };
-                let delay = self
-                    .mean_wakeup_delay
-                    .mul_f64(-(1.0 - self.rng.random::<f64>()).ln());
-                let signer = &mut self.signers[signer_index];
-                if signer.busy_until < self.now {
-                    signer.busy_until = self.now + delay;
-                }
-                if let Some(reply) =
-                    signer.handle_message(&message, package, &self.manifest, &mut self.rng)
-                {
-                    let is_stalled = self.stall_probability > 0.0
-                        && matches!(reply, SignerToCoordinator::Reply { .. })
-                        && self.rng.random_bool(self.stall_probability);
-                    let time =
-                        signer.busy_until + signer.round_trip / 2 + STALL_TIME * is_stalled.into();
-                    let input = Input::Signer(get_public_key(&signer.key), reply);
-                    self.schedule_delivery(time, coordinator_index, Delivery::ToCoordinator(input));
+                let cpu_index = signer_index % self.shared_cpus.len();
+                let cpu = &mut self.shared_cpus[cpu_index];
+                let messages = cpu.messages.entry(signer_index).or_default();
+                messages.push((coordinator_index, message));
+                if messages.len() == 1 {
+                    cpu.run_queue.push_back(signer_index);
+                    if cpu.run_queue.len() == 1 {
+                        self.start_slice(cpu_index);
+                    }
                 }
             }
+            Delivery::SliceEnd(cpu_index, message_count) => {
+                let cpu = &mut self.shared_cpus[cpu_index];
+                let signer_index = cpu.run_queue.pop_front().unwrap();
+                let messages = cpu.messages.get_mut(&signer_index).unwrap();
+                let served_messages = Vec::from_iter(messages.drain(..message_count));
+                cpu.run_queue
+                    .extend((!messages.is_empty()).then_some(signer_index));
+                self.start_slice(cpu_index);
+                for (coordinator_index, message) in served_messages {
+                    self.deliver_to_signer(coordinator_index, signer_index, &message);
+                }
+            }
+        }
+    }
+
+    fn start_slice(&mut self, cpu_index: usize) {
+        let cpu = &self.shared_cpus[cpu_index];
+        if let Some(signer_index) = cpu.run_queue.front() {
+            let message_count = cpu.messages[signer_index].len().min(SLICE_MESSAGE_COUNT);
+            let time = self.now + self.shared_message_time * (message_count as u32 + 1);
+            self.schedule_delivery(time, 0, Delivery::SliceEnd(cpu_index, message_count));
+        }
+    }
+
+    fn deliver_to_signer(
+        &mut self,
+        coordinator_index: usize,
+        signer_index: usize,
+        message: &CoordinatorToSigner,
+    ) {
+        let package = match message {
+            CoordinatorToSigner::Sign(request) => (self.model_round.as_ref())
+                .or_else(|| {
+                    self.rounds
+                        .get(&(coordinator_index, request.round_id.counter))
+                })
+                .map(|round| (&round.package, round.header.body.package_hash)),
+            _ => None,
+        };
+        let delay = self
+            .mean_wakeup_delay
+            .mul_f64(-(1.0 - self.rng.random::<f64>()).ln());
+        let signer = &mut self.signers[signer_index];
+        if signer.busy_until < self.now {
+            signer.busy_until = self.now + delay;
+        }
+        if let Some(reply) = signer.handle_message(message, package, &self.manifest, &mut self.rng)
+        {
+            let is_stalled = self.stall_probability > 0.0
+                && matches!(reply, SignerToCoordinator::Reply { .. })
+                && self.rng.random_bool(self.stall_probability);
+            let time = signer.busy_until + signer.round_trip / 2 + STALL_TIME * is_stalled.into();
+            let input = Input::Signer(get_public_key(&signer.key), reply);
+            self.schedule_delivery(time, coordinator_index, Delivery::ToCoordinator(input));
         }
     }
 
