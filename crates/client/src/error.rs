@@ -19,7 +19,7 @@ pub enum Error {
         id: RequestId,
         code: String,
         detail: String,
-        /// The request was already refused when this call first submitted it.
+        /// The first answer was to a repeated submission: of an earlier call, or a hedge or retry of this one.
         is_replayed: bool,
     },
     /// The outcome is unknown. A retry with the same idempotency key is safe.

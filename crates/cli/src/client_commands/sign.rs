@@ -16,6 +16,8 @@ use frostproof_protocol::{
     Canonical, Format, Hash, Name, Priority, PublicKey, SigningKey, Statement,
 };
 use frostproof_provision::{load_signing_key, map_in_parallel};
+use frostproof_store::derive_request_id;
+use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
 use tokio::task::JoinSet;
 
@@ -30,6 +32,7 @@ use super::{
 
 /// How often `--retry-refused` can replace the request of one statement, over all runs.
 const MAX_RETRY_COUNT: u32 = 100;
+const MAX_CONCURRENT_LOOKUPS: usize = 32;
 
 #[derive(clap::Args)]
 #[command(after_help = "Exit status: 0 all signed, 1 failed, 2 bad usage, 3 refused, 4 timed out.")]
@@ -200,6 +203,13 @@ impl Arguments {
             for (request, &file_index) in requests.iter_mut().zip(&file_indexes) {
                 request.idempotency_key = derive_idempotency_key(request, retry_counts[file_index]);
             }
+            // After a failed look-up nothing is replaced, and the submission reports the cause.
+            let is_replaceable = match self.retry_refused {
+                true => find_stored_requests(client, &requests)
+                    .await
+                    .unwrap_or_default(),
+                false => Vec::new(),
+            };
             let mut next_requests = Vec::new();
             let handle_result = |index: usize, result: Result<SignedRequest, Error>| {
                 let (file_index, request) = (file_indexes[index], &requests[index]);
@@ -231,9 +241,10 @@ impl Arguments {
                         });
                     }
                     // A refusal during this run is final, so one run adds one request at most.
-                    Err(Error::Refused {
-                        is_replayed: true, ..
-                    }) if self.retry_refused && *retry_count < MAX_RETRY_COUNT => {
+                    Err(Error::Refused { .. })
+                        if is_replaceable.get(index) == Some(&true)
+                            && *retry_count < MAX_RETRY_COUNT =>
+                    {
                         *retry_count += 1;
                         return next_requests.push((file_index, request.clone()));
                     }
@@ -301,6 +312,24 @@ impl Arguments {
         }
         request
     }
+}
+
+/// Returns for each request whether its idempotency key is already stored. `is_replayed` cannot tell
+/// that: a hedge or a retry of the first submission is a replay too.
+async fn find_stored_requests(
+    client: &Client,
+    requests: &[SignRequest],
+) -> Result<Vec<bool>, Error> {
+    let is_stored = async |request: &SignRequest| {
+        let id = derive_request_id(&request.group, &request.idempotency_key);
+        match client.get_request(&id).await {
+            Ok(_) => Ok(true),
+            Err(Error::Rejected(problem)) if problem.status == 404 => Ok(false),
+            Err(error) => Err(error),
+        }
+    };
+    let lookups = stream::iter(requests).map(is_stored);
+    lookups.buffered(MAX_CONCURRENT_LOOKUPS).try_collect().await
 }
 
 /// Depends on neither the machine nor the directory, so that a rerun anywhere reattaches. A change

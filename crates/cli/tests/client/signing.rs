@@ -1,6 +1,16 @@
 //! `frostproof sign`, `verify` and `public-key`.
 
-use std::{fs, process::Stdio};
+use std::{
+    fs,
+    io::{self, Read, Write},
+    net::{Shutdown, TcpListener, TcpStream},
+    process::Stdio,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+    thread,
+};
 
 use frostproof::cluster::{NodeRole, Signal};
 use frostproof_protocol::Format;
@@ -203,6 +213,59 @@ fn refusal_is_final_until_retry_refused_submits_one_new_request() {
     fs::remove_file(harness.get_path("nightly-0.dsse.json")).unwrap();
     harness.run_command(&retry_command, 0);
     assert_eq!(harness.list_request_ids("").len(), 4);
+}
+
+/// Closes `output` at the first bytes that `is_forwarded` rejects.
+fn relay_bytes(
+    mut input: TcpStream,
+    mut output: TcpStream,
+    is_forwarded: impl Fn(&[u8]) -> bool + Send + 'static,
+) {
+    thread::spawn(move || -> io::Result<()> {
+        let mut buffer = [0; 4096];
+        while let byte_count @ 1.. = input.read(&mut buffer)?
+            && is_forwarded(&buffer[..byte_count])
+        {
+            output.write_all(&buffer[..byte_count])?;
+        }
+        output.shutdown(Shutdown::Both)
+    });
+}
+
+/// Returns the URL of a proxy that closes the connection in place of the first response to a POST.
+fn start_lossy_proxy(gateway_url: &str) -> String {
+    let address = gateway_url.replace("http://", "");
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let [has_posted, has_dropped] = <[Arc<AtomicBool>; 2]>::default();
+    thread::spawn(move || -> io::Result<()> {
+        loop {
+            let (client, gateway) = (listener.accept()?.0, TcpStream::connect(&address)?);
+            let posted = has_posted.clone();
+            let forward_call = move |bytes: &[u8]| {
+                posted.fetch_or(bytes.starts_with(b"POST"), SeqCst);
+                true
+            };
+            relay_bytes(client.try_clone()?, gateway.try_clone()?, forward_call);
+            let (posted, dropped) = (has_posted.clone(), has_dropped.clone());
+            let forward_response =
+                move |_: &[u8]| !posted.load(SeqCst) || dropped.swap(true, SeqCst);
+            relay_bytes(gateway, client, forward_response);
+        }
+    });
+    url
+}
+
+#[test]
+fn retry_refused_does_not_replace_its_own_request_after_a_lost_response() {
+    let mut harness = Harness::start_with(|options| {
+        let settings = toml::toml! { policy.default.name_patterns = ["stable-*"] };
+        options.settings.insert("signer".into(), settings);
+    });
+    harness.cluster.gateway_urls = vec![start_lossy_proxy(&harness.cluster.gateway_urls[0])];
+    let file = harness.write_files("nightly", 1);
+    harness.run_command(&format!("sign --group group-0 --retry-refused {file}"), 3);
+    assert_eq!(harness.list_request_ids("").len(), 1);
 }
 
 #[test]
