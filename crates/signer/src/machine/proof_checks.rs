@@ -1,20 +1,20 @@
 //! The checks of a case or a bundle that hash its message. Those of a large one run on another
 //! thread, so that no round waits for them (P9).
 
-use std::{collections::VecDeque, sync::Arc};
+use std::sync::Arc;
 
 use frostproof_evidence::{
     ExclusionError, ProvenExclusion, ProvenInvalid, Verdict, judge_share,
     verify_exclusion_of_known_proof, verify_header,
 };
-use frostproof_flow::compute_cost;
-use frostproof_protocol::{Canonical, Case, Evidence, Hash};
+use frostproof_flow::{Cost, FairQueue, compute_cost};
+use frostproof_protocol::{Canonical, Case, CommitmentPackage, Evidence, Hash};
 
 use super::{Output, Signer, VerificationJob, recent_map::RecentMap, scheduler::SLICE_COST};
 use crate::{Keyring, Metrics};
 
 /// Bounds the memory. Beyond it the signing thread does the checks, and so stops reading the link.
-const MAX_QUEUED_PROOF_COUNT: usize = 16;
+const MAX_QUEUED_COST: Cost = 128 << 20;
 
 /// By case id. `None` is a share that is not proven invalid.
 pub(super) type Convictions = RecentMap<Hash, Option<ProvenInvalid>>;
@@ -43,16 +43,17 @@ enum CheckedProof {
 
 #[derive(Default)]
 pub(super) struct ProofQueue {
-    proofs: VecDeque<Proof>,
+    /// By descriptor hash, so that one group's proofs delay no other's exclusion.
+    proofs: FairQueue<Hash, Proof>,
     is_job_running: bool,
 }
 
 impl Proof {
-    fn get_message_bytes(&self) -> usize {
+    fn get_package(&self) -> Option<&CommitmentPackage> {
         match self {
-            Self::Case(case) => case.proof.package.message.len(),
-            Self::Bundle(Evidence::Exclusion(bundle)) => bundle.proof.package.message.len(),
-            Self::Bundle(Evidence::Equivocation(_)) => 0,
+            Self::Case(case) => Some(&case.proof.package),
+            Self::Bundle(Evidence::Exclusion(bundle)) => Some(&bundle.proof.package),
+            Self::Bundle(Evidence::Equivocation(_)) => None,
         }
     }
 
@@ -119,43 +120,47 @@ impl Proof {
 
 impl Signer {
     pub(super) fn handle_proof(&mut self, proof: Proof) {
-        if compute_cost(proof.get_message_bytes()) > SLICE_COST
-            && self.proof_queue.proofs.len() < MAX_QUEUED_PROOF_COUNT
+        let queue = &mut self.proof_queue;
+        if let Some(package) = proof.get_package()
+            && let cost = compute_cost(package.message.len())
+            && cost > SLICE_COST
+            && queue.proofs.get_total_cost() < MAX_QUEUED_COST
         {
-            self.proof_queue.proofs.push_back(proof);
-            self.start_proof_job();
+            if queue.is_job_running {
+                queue.proofs.push_back(package.descriptor_hash, proof, cost);
+            } else {
+                self.start_proof_job(proof);
+            }
         } else {
             self.apply_proof(proof.run_checks(&self.keyring, &self.convictions, &self.metrics));
         }
     }
 
-    fn start_proof_job(&mut self) {
-        if !self.proof_queue.is_job_running
-            && let Some(proof) = self.proof_queue.proofs.pop_front()
-        {
-            self.proof_queue.is_job_running = true;
-            let (keyring, convictions, metrics) = (
-                self.keyring.clone(),
-                self.convictions.clone(),
-                self.metrics.clone(),
-            );
-            let job = VerificationJob::new(
-                move || (proof.run_checks(&keyring, &convictions, &metrics), keyring),
-                |signer, (checked, keyring)| {
-                    let queue = &mut signer.proof_queue;
-                    queue.is_job_running = false;
-                    match checked {
-                        _ if Arc::ptr_eq(&keyring, &signer.keyring) => signer.apply_proof(checked),
-                        CheckedProof::Case(case, _) => queue.proofs.push_front(Proof::Case(case)),
-                        CheckedProof::Bundle(evidence, _) => {
-                            queue.proofs.push_front(Proof::Bundle(evidence))
-                        }
+    fn start_proof_job(&mut self, proof: Proof) {
+        self.proof_queue.is_job_running = true;
+        let (keyring, convictions, metrics) = (
+            self.keyring.clone(),
+            self.convictions.clone(),
+            self.metrics.clone(),
+        );
+        let job = VerificationJob::new(
+            move || (proof.run_checks(&keyring, &convictions, &metrics), keyring),
+            |signer, (checked, keyring)| {
+                signer.proof_queue.is_job_running = false;
+                let next = match checked {
+                    _ if Arc::ptr_eq(&keyring, &signer.keyring) => {
+                        signer.apply_proof(checked);
+                        signer.proof_queue.proofs.pop().map(|(_, proof)| proof)
                     }
-                    signer.start_proof_job();
-                },
-            );
-            self.actions.outputs.push_back(Output::Verify(job));
-        }
+                    CheckedProof::Case(case, _) => Some(Proof::Case(case)),
+                    CheckedProof::Bundle(evidence, _) => Some(Proof::Bundle(evidence)),
+                };
+                if let Some(proof) = next {
+                    signer.start_proof_job(proof);
+                }
+            },
+        );
+        self.actions.outputs.push_back(Output::Verify(job));
     }
 
     fn apply_proof(&mut self, checked: CheckedProof) {

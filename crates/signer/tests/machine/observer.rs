@@ -358,3 +358,31 @@ fn round_does_not_wait_for_a_large_case_or_bundle() {
     assert_eq!(harness.bundles.len(), 1);
     assert_eq!(harness.metrics.share_verifications.get(), 2);
 }
+
+#[test]
+fn large_cases_of_one_group_delay_neither_rounds_nor_the_case_of_another() {
+    let mut harness = start_signer();
+    harness.held_jobs = Some(Vec::new());
+    let peers = harness.peers.clone();
+    let case_ids = Vec::from_iter((0..=20).map(|index| {
+        let statement = frostproof_protocol::Statement::Dsse {
+            payload_type: "text/plain".to_owned(),
+            payload: vec![index; 200_000].into(),
+        };
+        let (group_index, commitment) = (usize::from(index == 20), peers.member_commitments[14]);
+        let request = peers.create_request(0, group_index, commitment, statement);
+        let case = peers.create_case(&request, 3).unwrap();
+        let case_id = case.proof.compute_hash();
+        harness.send_from_gateway(0, GatewayToSigner::Case(Box::new(case)));
+        case_id
+    }));
+    assert_eq!(harness.metrics.share_verifications.get(), 0);
+
+    // The running job, and one turn of each group.
+    for _ in 0..3 {
+        isolation::finish_only_job(&mut harness);
+    }
+    assert!(take_messages(&mut harness).iter().any(|message| {
+        matches!(message, SignerToGateway::CaseAnswer { case_id, .. } if *case_id == case_ids[20])
+    }));
+}
