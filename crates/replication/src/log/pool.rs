@@ -8,7 +8,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 
@@ -42,6 +42,8 @@ pub(super) struct SegmentPool {
     recycled_paths: Mutex<Vec<PathBuf>>,
     /// Entries below this index are covered by an fsynced purge record.
     purged_end_index: AtomicU64,
+    /// Whether a task prepares the spare segments.
+    is_maintained: AtomicBool,
 }
 
 impl SegmentPool {
@@ -58,6 +60,7 @@ impl SegmentPool {
             full_segments: Mutex::new(full_segments),
             recycled_paths: Mutex::default(),
             purged_end_index: AtomicU64::new(0),
+            is_maintained: AtomicBool::new(false),
         }
     }
 
@@ -67,6 +70,12 @@ impl SegmentPool {
             .segments
             .pop_front()
             .map_or_else(|| self.create_segment(&mut spares), Ok)
+    }
+
+    /// Returns whether maintenance has yet to finish the segment that `take_spare` would return.
+    pub fn is_spare_pending(&self) -> bool {
+        self.is_maintained.load(Ordering::Relaxed)
+            && (self.spares.try_lock()).is_none_or(|spares| spares.segments.is_empty())
     }
 
     /// Call only after the checkpoint of the following segment is durable.
@@ -96,6 +105,7 @@ impl SegmentPool {
 
     /// Removes the purged segments and prepares a spare one.
     pub fn run_maintenance(&self) -> io::Result<()> {
+        self.is_maintained.store(true, Ordering::Relaxed);
         while let Some(purged) = self.pop_purged_segment() {
             self.remove_segment(purged.segment)?;
         }

@@ -97,7 +97,7 @@ pub(super) struct Segment {
     pub path: PathBuf,
     pub sequence: u64,
     pub salt: u64,
-    /// The preallocated length. The last write may extend the file past it.
+    /// The preallocated length. The last writes may extend the file past it.
     pub capacity_bytes: u64,
 }
 

@@ -332,3 +332,24 @@ fn append_waits_for_a_blocked_disk_once_the_queue_is_full() {
         assert!(entry.log_id.index * entry.get_size_bytes() < 3 * MAX_QUEUED_BYTES);
     }
 }
+
+#[tokio::test]
+async fn writer_extends_a_full_segment_until_maintenance_has_prepared_the_next() {
+    let directory = TempDir::new().unwrap();
+    let log = open_log(&directory);
+    let entries = Vec::from_iter((0..8).map(|index| build_entry(1, index, SEGMENT_BYTES as usize)));
+    let write_and_count_segments = |index: usize| {
+        write_entries(&log, &entries[index..=index]);
+        list_segments(&directory).len()
+    };
+    log.maintain_segments().await.unwrap();
+    assert_eq!([0, 1].map(write_and_count_segments), [1, 1]);
+    log.maintain_segments().await.unwrap();
+    // The growth is bounded even if maintenance falls behind.
+    assert_eq!(
+        [2, 3, 4, 5, 6, 7].map(write_and_count_segments),
+        [2, 2, 2, 2, 3, 3]
+    );
+    drop(log);
+    assert_eq!(read_all_entries(&open_log(&directory)), entries);
+}

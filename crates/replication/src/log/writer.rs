@@ -10,6 +10,9 @@ use super::segment::{FIRST_FRAME_OFFSET, LogMetadata, Record, Segment};
 use crate::types::{LogId, get_next_index};
 
 const MAX_IDLE_BUFFER_BYTES: usize = 8 << 20;
+/// Filling a segment with zeros takes dozens of syncs, for which every commit would wait. So until
+/// the next one is ready, a segment grows to this multiple of its capacity.
+const MAX_GROWTH_FACTOR: u64 = 4;
 
 pub(super) struct OpenSegment {
     pub segment: Arc<Segment>,
@@ -25,6 +28,12 @@ impl OpenSegment {
             end_offset: FIRST_FRAME_OFFSET,
             end_index: 0,
         }
+    }
+
+    fn has_room(&self, pool: &SegmentPool) -> bool {
+        let capacity_bytes = self.segment.capacity_bytes;
+        self.end_offset < capacity_bytes
+            || self.end_offset < MAX_GROWTH_FACTOR * capacity_bytes && pool.is_spare_pending()
     }
 
     pub fn into_full_segment(self) -> FullSegment {
@@ -62,7 +71,7 @@ impl Writer {
         self.buffer.clear();
         self.buffer.shrink_to(MAX_IDLE_BUFFER_BYTES);
         let (mut current, full) = match self.current.take() {
-            Some(current) if current.end_offset < current.segment.capacity_bytes => (current, None),
+            Some(current) if current.has_room(pool) => (current, None),
             full => {
                 let next = OpenSegment::new(Arc::new(pool.take_spare()?));
                 let previous_end_offset = full.as_ref().map_or(0, |full| full.end_offset);

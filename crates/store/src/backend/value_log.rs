@@ -197,7 +197,7 @@ impl ValueWriter {
         if self.buffer.is_empty() {
             return Ok(());
         }
-        let offset = u64::from(self.get_head_length()) - self.buffer.len() as u64;
+        let mut offset = u64::from(self.get_head_length()) - self.buffer.len() as u64;
         let file = match &self.head_file {
             Some(file) => file,
             None => {
@@ -208,9 +208,15 @@ impl ValueWriter {
                 self.head_file.insert(file)
             }
         };
-        file.write_all_at(&self.buffer, offset)?;
+        // Equal chunks, so that a buffer just above the interval takes one sync.
+        let chunk_count = (self.buffer.len() / SYNC_INTERVAL_BYTES).max(1);
+        for chunk in self.buffer.chunks(self.buffer.len().div_ceil(chunk_count)) {
+            file.write_all_at(chunk, offset)?;
+            file.sync_data()?;
+            offset += chunk.len() as u64;
+        }
         self.buffer.clear();
-        file.sync_data()
+        Ok(())
     }
 }
 
