@@ -40,6 +40,7 @@ One entry for each key decision, with its options, figures and failures.
 | [gateway-flow-control](gateway-flow-control.md) | One queue, credits and a circuit breaker at the gateway |
 | [gateway-store](gateway-store.md) | The layout of the applied state |
 | [gateway-capacity](gateway-capacity.md) | What limits the rate |
+| [gateway-memory](gateway-memory.md) | A gateway's memory under overload |
 | [gateway-threads](gateway-threads.md) | The gateway's threads |
 | [group-binding](group-binding.md) | Binding a group id to its descriptor |
 | [header-resend](header-resend.md) | Headers that signers resend to a new leader |

@@ -25,6 +25,8 @@ pub struct HttpOptions {
     pub max_connections: NonZeroU32,
     /// The memory for request bodies that are in use, and as much again for unread responses.
     pub max_buffered_body_bytes: u32,
+    /// The memory for calls in progress, with the part of their bodies that is exempt from the above.
+    pub max_call_memory_bytes: u32,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tls: Option<TlsFiles>,
     pub admission: AdmissionLimits,
@@ -36,6 +38,8 @@ impl Default for HttpOptions {
             tls_terminated_by_proxy: false,
             max_connections: NonZeroU32::new(12_000).expect("the value is not zero"),
             max_buffered_body_bytes: 256 << 20,
+            // Every request that admission allows can have a waiting call.
+            max_call_memory_bytes: 512 << 20,
             tls: None,
             admission: AdmissionLimits::default(),
         }

@@ -65,6 +65,7 @@ pub(crate) struct Api {
     pub upload_lock: tokio::sync::Mutex<()>,
     pub barrier: Arc<ReadBarrier>,
     pub isolation: Arc<IsolationMonitor>,
+    pub call_budget: Arc<MemoryBudget>,
     pub request_budget: Arc<MemoryBudget>,
     pub response_budget: Arc<MemoryBudget>,
     /// The calls that are being handled, or whose large response is being written.
@@ -89,6 +90,7 @@ impl Api {
             barrier: ReadBarrier::new(context.replica.clone(), isolation.clone()),
             isolation,
             calls: TaskTracker::new(),
+            call_budget: MemoryBudget::new(options.max_call_memory_bytes),
             request_budget: MemoryBudget::new(options.max_buffered_body_bytes),
             response_budget: MemoryBudget::new(options.max_buffered_body_bytes),
             shutdown: CancellationToken::new(),

@@ -1,5 +1,5 @@
-//! Bounds the memory and the time of responses that clients have not read. A short call can yield a
-//! large payload, on each of thousands of streams.
+//! Bounds the memory of calls in progress, and the memory and the time of responses that clients have
+//! not read. A short call can yield a large payload, on each of thousands of streams.
 
 use std::{
     convert::Infallible,
@@ -31,6 +31,11 @@ use crate::{
     server::STALL_TIMEOUT,
 };
 
+/// What a waiting call holds beside its body: its task, its futures and its HTTP/2 stream.
+const CALL_BYTES: usize = 8 << 10;
+/// The owner of all calls whose token this gateway does not know.
+const UNKNOWN_TOKEN_HASH: Hash = Hash([0; 32]);
+
 /// A request extension. Cancelling the token closes the request's connection.
 #[derive(Clone)]
 pub(crate) struct ConnectionCloser(pub CancellationToken);
@@ -60,7 +65,19 @@ pub(crate) async fn meter_response(
     next: Next,
 ) -> Result<Response, Problem> {
     let _call = api.calls.token();
-    let authorization = request.headers().get(header::AUTHORIZATION).cloned();
+    let token_hash = (request.headers().get(header::AUTHORIZATION)).and_then(hash_bearer_token);
+    let owner = (token_hash.filter(|hash| api.context.reader.get_token(hash).is_some()))
+        .unwrap_or(UNKNOWN_TOKEN_HASH);
+    let body_bytes = (request.body().size_hint().upper()).map_or(SMALL_BODY_BYTES, |size_bytes| {
+        size_bytes.min(SMALL_BODY_BYTES as u64) as usize
+    });
+    let mut call_permit = api.call_budget.create_permit(owner);
+    // A call without a token, such as a probe, waits for nothing.
+    if token_hash.is_some() && !call_permit.try_grow(CALL_BYTES + body_bytes) {
+        // Not 429: the request has not been read, so it may be a retry of a stored one.
+        let detail = "other calls fill this token's part of http.max_call_memory_bytes";
+        return Err(Problem::new(ErrorCode::Unavailable, detail));
+    }
     let response = next.run(request).await;
     let size_bytes = (response.headers().get(header::CONTENT_LENGTH))
         .and_then(|value| value.to_str().ok()?.parse().ok())
@@ -70,8 +87,8 @@ pub(crate) async fn meter_response(
     }
 
     let budget = &api.response_budget;
-    let token_hash = authorization.as_ref().and_then(hash_bearer_token);
-    let mut permit = budget.create_permit(token_hash.unwrap_or(Hash([0; 32])));
+    // The call may have waited for a token that another gateway had just issued.
+    let mut permit = budget.create_permit(token_hash.unwrap_or(UNKNOWN_TOKEN_HASH));
     // A response that exceeds the whole budget is sent alone.
     if !permit.try_grow((size_bytes - SMALL_BODY_BYTES).min(budget.compute_token_limit(0))) {
         let detail = "unread responses fill this token's part of http.max_buffered_body_bytes";

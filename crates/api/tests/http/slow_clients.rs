@@ -3,6 +3,7 @@
 use std::{num::NonZeroU32, time::Duration};
 
 use frostproof_api::HttpOptions;
+use futures::{StreamExt, stream::FuturesUnordered};
 use reqwest::Method;
 use serde_json::Value;
 use tokio::{
@@ -64,6 +65,33 @@ async fn clients_that_stop_reading_block_no_other_token_and_lose_their_connectio
     };
     (timeout(TEST_TIMEOUT, wait_for_release).await).expect("the budget is released");
     assert!(unread_responses.remove(0).bytes().await.is_err());
+}
+
+#[tokio::test]
+async fn waiting_calls_of_one_token_are_bounded_and_block_no_other_token() {
+    let options = HttpOptions {
+        max_call_memory_bytes: 1 << 20,
+        ..Default::default()
+    };
+    let (cluster, leader, _) = Cluster::start(options).await;
+    let client = &leader.client;
+    let token = client.issue_token(Value::Null).await;
+    let other_client = client.with_token(token["token"].as_str().unwrap());
+    let body = create_dsse_body(vec![0; 100]);
+    let request = (client.post("/v1/groups/group-0/requests", body).await).expect_status(202);
+    let path = format!("/v1/requests/{}?wait=300", get_id(&request));
+
+    // Seven eighths of the memory hold 112 calls of 8 KiB.
+    let mut calls = FuturesUnordered::from_iter((0..120).map(|_| client.get(&path)));
+    for _ in 112..120 {
+        calls.next().await.unwrap().expect_status(503);
+    }
+    other_client.get("/v1/groups").await.expect_status(200);
+    cluster.sign_request(get_id(&request));
+    while let Some(response) = calls.next().await {
+        response.expect_status(200);
+    }
+    client.get(&path).await.expect_status(200);
 }
 
 #[tokio::test]
