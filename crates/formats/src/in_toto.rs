@@ -62,7 +62,9 @@ pub(crate) fn parse_subjects(payload_type: &str, payload: &[u8]) -> Option<Vec<S
     // Go's encoding/json matches keys without regard to case, so a Go verifier would read "Name"
     // as the name that a member's policy never saw. Serde already rejects an exact repetition.
     let has_alias = |fields: &BTreeMap<String, IgnoredAny>, key: &str| {
-        fields.keys().any(|field| field.to_uppercase() == key)
+        fields
+            .keys()
+            .any(|field| field.chars().flat_map(char::to_uppercase).eq(key.chars()))
     };
     let is_ambiguous = has_alias(&statement.other_fields, "SUBJECT")
         || statement

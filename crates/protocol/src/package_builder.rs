@@ -24,11 +24,10 @@ impl PackageBuilder {
         commitments: &[(MemberIndex, WireCommitment)],
     ) -> Option<Self> {
         let members = &group.descriptor.members;
-        let participants = (commitments.iter())
-            .map(|(index, commitment)| {
-                Some((members.get(usize::from(*index))?.identifier.0, *commitment))
-            })
-            .collect::<Option<_>>()?;
+        let mut participants = Vec::with_capacity(commitments.len());
+        for (index, commitment) in commitments {
+            participants.push((members.get(usize::from(*index))?.identifier.0, *commitment));
+        }
         Some(Self {
             descriptor_hash: group.descriptor_hash,
             message,

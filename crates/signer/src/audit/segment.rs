@@ -1,8 +1,7 @@
 //! The bytes of one segment file: lines of `{"hash":"HEX","record":JSON}`, then padding.
 
 use std::{
-    fs,
-    io::{self, Write},
+    fs, io,
     path::{Path, PathBuf},
 };
 
@@ -18,6 +17,8 @@ pub(super) const PADDING: u8 = b' ';
 pub(super) const INITIAL_HASH: Hash = Hash([0; 32]);
 const LINE_PREFIX: &str = r#"{"hash":""#;
 const RECORD_PREFIX: &str = r#"","record":"#;
+const HASH_DIGIT_COUNT: usize = 64;
+const TYPICAL_LINE_BYTES: usize = 1024;
 /// A disk writes a sector completely or not at all.
 const SECTOR_BYTES: usize = 512;
 
@@ -39,18 +40,23 @@ pub(super) fn list_segments(directory: &Path) -> io::Result<Vec<u64>> {
     Ok(indexes)
 }
 
-fn compute_chain_hash(previous_hash: &Hash, record_json: &str) -> Hash {
+fn compute_chain_hash(previous_hash: &Hash, record_json: &[u8]) -> Hash {
     let hasher = Sha256::new().chain_update(previous_hash.0);
     Hash(hasher.chain_update(record_json).finalize().into())
 }
 
 /// Appends the line of `record` to `output`, and returns its hash.
 pub(super) fn encode_line(previous_hash: &Hash, record: &Record, output: &mut Vec<u8>) -> Hash {
-    let json = serde_json::to_string(record).expect("a record has only string keys");
-    let hash = compute_chain_hash(previous_hash, &json);
-    output.reserve(json.len() + 128);
-    writeln!(output, "{LINE_PREFIX}{hash}{RECORD_PREFIX}{json}}}")
-        .expect("a vector accepts any write");
+    output.reserve(TYPICAL_LINE_BYTES);
+    output.extend_from_slice(LINE_PREFIX.as_bytes());
+    let hash_range = output.len()..output.len() + HASH_DIGIT_COUNT;
+    output.resize(hash_range.end, 0);
+    output.extend_from_slice(RECORD_PREFIX.as_bytes());
+    let json_offset = output.len();
+    serde_json::to_writer(&mut *output, record).expect("a record has only string keys");
+    let hash = compute_chain_hash(previous_hash, &output[json_offset..]);
+    hex::encode_to_slice(hash.0, &mut output[hash_range]).expect("hash_range holds all digits");
+    output.extend_from_slice(b"}\n");
     hash
 }
 
@@ -58,7 +64,9 @@ pub(super) fn encode_line(previous_hash: &Hash, record: &Record, output: &mut Ve
 fn split_line(line: &[u8]) -> Option<(Hash, &str)> {
     let line = str::from_utf8(line).ok()?.strip_suffix('\n')?;
     let line = line.strip_suffix('\r').unwrap_or(line);
-    let (hash, rest) = line.strip_prefix(LINE_PREFIX)?.split_at_checked(64)?;
+    let (hash, rest) = line
+        .strip_prefix(LINE_PREFIX)?
+        .split_at_checked(HASH_DIGIT_COUNT)?;
     let json = rest.strip_prefix(RECORD_PREFIX)?.strip_suffix('}')?;
     Some((hash.parse().ok()?, json))
 }
@@ -123,7 +131,7 @@ impl<R: io::BufRead> SegmentScanner<R> {
             };
             self.head_hash = header.previous_hash;
         }
-        if hash != compute_chain_hash(&self.head_hash, json) {
+        if hash != compute_chain_hash(&self.head_hash, json.as_bytes()) {
             return Ok(None);
         }
         self.head_hash = hash;

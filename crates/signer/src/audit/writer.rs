@@ -4,6 +4,7 @@
 //! file system journal commit. `fallocate` would not do: its extents change state on first write.
 
 use std::{
+    borrow::Cow,
     fs::File,
     io::{self, BufReader},
     path::{Path, PathBuf},
@@ -99,16 +100,16 @@ impl LogWriter {
         if records.is_empty() {
             return Ok(());
         }
-        let (mut head_hash, mut cursor) = (self.head_hash, self.cursor.clone());
+        let (mut head_hash, mut cursor) = (self.head_hash, Cow::Borrowed(&self.cursor));
         for chunk in records.chunks(RECORDS_PER_WRITE) {
             let mut bytes = Vec::new();
             for record in chunk {
                 head_hash = encode_line(&head_hash, record, &mut bytes);
             }
-            cursor = self.file.write_bytes(&cursor, &bytes)?;
+            cursor = Cow::Owned(self.file.write_bytes(&cursor, &bytes)?);
         }
         self.file.sync_data()?;
-        (self.head_hash, self.cursor) = (head_hash, cursor);
+        (self.head_hash, self.cursor) = (head_hash, cursor.into_owned());
         self.allocated_bytes = self.allocated_bytes.max(self.cursor.offset);
         Ok(())
     }

@@ -229,10 +229,11 @@ impl State {
                 Output::AppendAuditLog {
                     batch_number,
                     records,
-                } => self
-                    .environment
-                    .storage
-                    .append_records(batch_number, records),
+                } => self.environment.storage.append_records(
+                    batch_number,
+                    records,
+                    self.signer.has_queued_requests(),
+                ),
                 Output::SaveEvidence { file_name, json } => {
                     self.environment.storage.save_evidence(file_name, json);
                 }

@@ -15,7 +15,7 @@ use tokio::{
 };
 
 /// Longer than a scheduler tick, so that setting the timer reprograms no hardware.
-const TAKEOVER_DELAY: Duration = Duration::from_millis(10);
+pub(super) const TAKEOVER_DELAY: Duration = Duration::from_millis(10);
 
 /// Returns the task to wake, which needs no system call from inside the runtime.
 pub(super) type BlockingCall = Box<dyn FnOnce() -> Option<Waker> + Send>;

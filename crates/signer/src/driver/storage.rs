@@ -1,7 +1,8 @@
 //! Writes the audit log and evidence files, so that a hung disk blocks no task.
 //!
 //! One sync covers all records that were queued while the previous one ran. A thread of its own
-//! overlaps the syncs with signing, except where waking it would cost more than that gains.
+//! overlaps the syncs with a backlog of rounds. Without a backlog the signing thread syncs, which
+//! saves two wake-ups: a round that arrives meanwhile could not start its own sync any earlier.
 
 use std::{
     io, mem,
@@ -18,15 +19,12 @@ use frostproof_provision::files::{Access, replace_file};
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::mpsc;
 
-use super::standby::BlockingCall;
+use super::standby::{BlockingCall, TAKEOVER_DELAY};
 use crate::audit::{AUDIT_DIRECTORY, LogWriter, Record};
 
 const EVIDENCE_DIRECTORY: &str = "evidence";
 /// The log counts as blocked while a write has been outstanding for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
-/// While syncs are faster than this, the signing thread syncs a lone record itself. A round that
-/// arrives meanwhile is delayed by no more than a slice of other rounds would delay it.
-const MAX_DIRECT_SYNC_DURATION: Duration = Duration::from_millis(1);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The log counts as blocked from this many queued records, so rounds add no more.
 const MAX_QUEUED_RECORD_COUNT: usize = 1 << 16;
@@ -53,6 +51,7 @@ struct State {
     busy_since: Option<Instant>,
     synced_batch_number: u64,
     waker: Option<Waker>,
+    /// The last sync was too short to need the standby thread.
     is_disk_fast: bool,
     /// The log is to be opened or extended.
     needs_space: bool,
@@ -137,16 +136,15 @@ impl Storage {
         state.synced_batch_number
     }
 
-    pub fn append_records(&self, batch_number: u64, records: Vec<Record>) {
+    pub fn append_records(&self, batch_number: u64, records: Vec<Record>, has_backlog: bool) {
         let mut state = self.0.lock_state();
         // Only cases add records while the log is unavailable.
         if state.queued.records.len() >= 2 * MAX_QUEUED_RECORD_COUNT {
             return;
         }
-        state.queued.records.extend(records);
+        move_records(records, &mut state.queued.records);
         state.queued.number = batch_number;
-        let is_direct =
-            state.is_disk_fast && state.queued.records.len() == 1 && state.busy_since.is_none();
+        let is_direct = state.is_disk_fast && !has_backlog && state.busy_since.is_none();
         drop(state);
         let shared = self.0.clone();
         if !is_direct
@@ -234,10 +232,10 @@ impl Shared {
         let mut state = self.lock_state();
         state.busy_since = Some(Instant::now());
         if files.batch.records.len() < MAX_QUEUED_RECORD_COUNT {
-            files
-                .batch
-                .records
-                .extend(mem::take(&mut state.queued.records));
+            move_records(
+                mem::take(&mut state.queued.records),
+                &mut files.batch.records,
+            );
             files.batch.number = state.queued.number;
         }
         if !is_records_only {
@@ -281,7 +279,7 @@ impl Shared {
             files.batch.records = Vec::new();
             let mut state = self.lock_state();
             state.synced_batch_number = files.batch.number;
-            state.is_disk_fast = started_at.elapsed() < MAX_DIRECT_SYNC_DURATION;
+            state.is_disk_fast = started_at.elapsed() < TAKEOVER_DELAY;
             drop(state);
             self.wake_signer();
         }
@@ -294,6 +292,14 @@ impl Shared {
             files.batch.evidence_files.pop();
         }
         Ok(())
+    }
+}
+
+/// Appends `records`, without an allocation if `destination` is empty.
+fn move_records(records: Vec<Record>, destination: &mut Vec<Record>) {
+    match destination.is_empty() {
+        true => *destination = records,
+        false => destination.extend(records),
     }
 }
 

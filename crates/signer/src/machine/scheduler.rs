@@ -132,6 +132,11 @@ impl Signer {
         }
     }
 
+    /// Returns whether requests wait for a further slice.
+    pub fn has_queued_requests(&self) -> bool {
+        self.request_queue.is_ready()
+    }
+
     pub(super) fn has_link_work(&self) -> bool {
         let is_synced = self.evidence_sync.has_synced();
         self.request_queue.is_ready()
