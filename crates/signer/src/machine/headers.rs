@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, mem, ops::Range, time::Duration};
 
 use frostproof_protocol::{
-    BootId, EquivocationProof, PublicKey, RoundHeader, Signed,
+    BootId, EquivocationProof, Hash, PublicKey, RoundHeader, RoundId, Signature, Signed,
     wire::{HEADER_RETENTION, MAX_HEADER_BATCH_SIZE, MAX_HEADER_RESEND_TIME},
 };
 
@@ -19,9 +19,19 @@ const MAX_RESEND_REPORT_COUNT: usize =
 /// From 2,500 signers, such reports take about a tenth of the leader's thread.
 const MIN_RESEND_BATCH_SIZE: usize = 50;
 
+/// A round id without its coordinator.
+type RoundKey = (BootId, u64);
+
+/// A header without its round id. These are most of a busy signer's heap.
+struct StoredHeader {
+    received_at: Duration,
+    package_hash: Hash,
+    signature: Signature,
+}
+
 struct CoordinatorHeaders {
-    /// Each header with the time of its arrival.
-    rounds: RecentMap<(BootId, u64), (Duration, Signed<RoundHeader>)>,
+    coordinator_key: PublicKey,
+    rounds: RecentMap<RoundKey, StoredHeader>,
     /// Headers are numbered from 0 in the order of their arrival.
     header_count: usize,
     /// The newest this many headers have not been reported.
@@ -46,15 +56,17 @@ impl HeaderHistory {
         let round_id = header.body.round_id;
         let entry = self.coordinators.entry(round_id.coordinator_key);
         let headers = entry.or_insert_with(|| CoordinatorHeaders {
+            coordinator_key: round_id.coordinator_key,
             rounds: RecentMap::new(MAX_HEADER_COUNT),
             header_count: 0,
             unreported_count: 0,
             resend_range: 0..0,
         });
         let key = (round_id.boot_id, round_id.counter);
-        if let Some((_, first)) = headers.rounds.get(&key) {
+        if let Some(stored) = headers.rounds.get(&key) {
+            let first = headers.build_header(key, stored);
             return (first.body != header.body).then_some(EquivocationProof {
-                first: *first,
+                first,
                 second: *header,
             });
         }
@@ -63,9 +75,14 @@ impl HeaderHistory {
             && headers.unreported_count == 0
             && headers.resend_range.is_empty()
             && (headers.rounds)
-                .evict_oldest_if(|(received_at, _)| *received_at + HEADER_RETENTION < now)
+                .evict_oldest_if(|stored| stored.received_at + HEADER_RETENTION < now)
         {}
-        headers.rounds.insert(key, (now, *header));
+        let stored = StoredHeader {
+            received_at: now,
+            package_hash: header.body.package_hash,
+            signature: header.signature,
+        };
+        headers.rounds.insert(key, stored);
         headers.header_count += 1;
         headers.unreported_count += 1;
         None
@@ -81,7 +98,7 @@ impl HeaderHistory {
         for headers in self.coordinators.values_mut() {
             let count = mem::take(&mut headers.unreported_count);
             let newest = headers.rounds.iter_newest_first().take(count);
-            report.extend(newest.map(|(_, header)| *header));
+            report.extend(newest.map(|(key, stored)| headers.build_header(*key, stored)));
         }
         let full_length = report.len() + self.resend_batch_size;
         while report.len() < full_length && self.is_resending() {
@@ -117,6 +134,25 @@ impl HeaderHistory {
 impl CoordinatorHeaders {
     fn take_resent_header(&mut self) -> Option<Signed<RoundHeader>> {
         let newer_count = self.header_count - 1 - self.resend_range.next_back()?;
-        Some(self.rounds.get_nth_newest(newer_count)?.1)
+        let (key, stored) = self.rounds.get_nth_newest(newer_count)?;
+        Some(self.build_header(*key, stored))
+    }
+
+    fn build_header(
+        &self,
+        (boot_id, counter): RoundKey,
+        stored: &StoredHeader,
+    ) -> Signed<RoundHeader> {
+        Signed {
+            body: RoundHeader {
+                round_id: RoundId {
+                    coordinator_key: self.coordinator_key,
+                    boot_id,
+                    counter,
+                },
+                package_hash: stored.package_hash,
+            },
+            signature: stored.signature,
+        }
     }
 }

@@ -1,17 +1,20 @@
 //! A map that keeps its most recently inserted keys.
 
 use std::{
-    collections::{HashMap, VecDeque},
-    hash::Hash,
+    collections::VecDeque,
+    hash::{BuildHasher, Hash, RandomState},
 };
 
-/// Values are stored in the queue, because a hash table under churn is mostly empty buckets.
+use hashbrown::HashTable;
+
+/// Keys and values are stored in the queue, because a hash table under churn is mostly empty buckets.
 #[derive(Clone)]
 pub(super) struct RecentMap<K, V> {
     max_entry_count: usize,
     entries: VecDeque<(K, V)>,
     /// The index of each key in `entries`, plus `evicted_count`, modulo 2^32.
-    sequence_numbers: HashMap<K, u32>,
+    sequence_numbers: HashTable<u32>,
+    hasher: RandomState,
     evicted_count: u32,
 }
 
@@ -20,7 +23,8 @@ impl<K: Copy + Eq + Hash, V> RecentMap<K, V> {
         Self {
             max_entry_count,
             entries: VecDeque::new(),
-            sequence_numbers: HashMap::new(),
+            sequence_numbers: HashTable::new(),
+            hasher: RandomState::new(),
             evicted_count: 0,
         }
     }
@@ -30,20 +34,32 @@ impl<K: Copy + Eq + Hash, V> RecentMap<K, V> {
     }
 
     pub fn get(&self, key: &K) -> Option<&V> {
-        let index = (self.sequence_numbers.get(key)?).wrapping_sub(self.evicted_count);
-        Some(&self.entries[index as usize].1)
+        self.find_value(self.hasher.hash_one(key), key)
+    }
+
+    fn find_value(&self, hash: u64, key: &K) -> Option<&V> {
+        let get_entry =
+            |number: &u32| &self.entries[number.wrapping_sub(self.evicted_count) as usize];
+        let sequence_number =
+            (self.sequence_numbers).find(hash, |number| get_entry(number).0 == *key)?;
+        Some(&get_entry(sequence_number).1)
     }
 
     /// Returns false, and changes nothing, if `key` is present. A full map evicts its oldest entry.
     pub fn insert(&mut self, key: K, value: V) -> bool {
-        if self.sequence_numbers.contains_key(&key) {
+        let hash = self.hasher.hash_one(key);
+        if self.find_value(hash, &key).is_some() {
             return false;
         }
         if self.entries.len() == self.max_entry_count {
             self.evict_oldest_if(|_| true);
         }
         let sequence_number = self.evicted_count.wrapping_add(self.entries.len() as u32);
-        self.sequence_numbers.insert(key, sequence_number);
+        self.sequence_numbers
+            .insert_unique(hash, sequence_number, |number| {
+                let index = number.wrapping_sub(self.evicted_count) as usize;
+                self.hasher.hash_one(self.entries[index].0)
+            });
         self.entries.push_back((key, value));
         true
     }
@@ -53,17 +69,22 @@ impl<K: Copy + Eq + Hash, V> RecentMap<K, V> {
         let Some((key, _)) = self.entries.pop_front_if(|(_, value)| is_obsolete(value)) else {
             return false;
         };
-        self.sequence_numbers.remove(&key);
+        (self.sequence_numbers)
+            .find_entry(self.hasher.hash_one(key), |number| {
+                *number == self.evicted_count
+            })
+            .expect("each entry has a sequence number")
+            .remove();
         self.evicted_count = self.evicted_count.wrapping_add(1);
         true
     }
 
-    pub fn get_nth_newest(&self, index: usize) -> Option<&V> {
-        Some(&self.entries.iter().nth_back(index)?.1)
+    pub fn get_nth_newest(&self, index: usize) -> Option<&(K, V)> {
+        self.entries.iter().nth_back(index)
     }
 
-    pub fn iter_newest_first(&self) -> impl Iterator<Item = &V> {
-        self.entries.iter().rev().map(|(_, value)| value)
+    pub fn iter_newest_first(&self) -> impl Iterator<Item = &(K, V)> {
+        self.entries.iter().rev()
     }
 
     pub fn clear(&mut self) {
@@ -85,6 +106,18 @@ mod tests {
             assert_eq!(map.get(&key), Some(&(10 * key)));
             assert_eq!(map.get(&(key - 3)), None);
         }
-        assert!(map.iter_newest_first().eq(&[90, 80, 70]));
+        assert!(map.iter_newest_first().eq(&[(9, 90), (8, 80), (7, 70)]));
+    }
+
+    #[test]
+    fn finds_all_entries_after_table_growth_and_evictions() {
+        let mut map = RecentMap::new(1000);
+        map.evicted_count = u32::MAX - 100;
+        for key in 0..20_000 {
+            assert!(map.insert(key, key + 1));
+        }
+        for key in 0..20_000 {
+            assert_eq!(map.get(&key).copied(), (key >= 19_000).then_some(key + 1));
+        }
     }
 }
