@@ -80,6 +80,7 @@ One entry for each key decision, with its options, figures and failures.
 | [isolation](isolation.md) | Withheld large packages, the stall after an outage, T17 and T10 |
 | [signer-fairness](signer-fairness.md) | Sharing a signer among coordinators and groups |
 | [signer-policy](signer-policy.md) | Which declines are signed |
+| [signer-regression](signer-regression.md) | Why the signers cost more than in 0.1.0 |
 | [signer-scheduling](signer-scheduling.md) | Threads and wake-ups in the signer |
 | [simulator](simulator.md) | The deterministic simulator |
 | [specification-review](specification-review.md) | The code against its sources |

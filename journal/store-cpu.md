@@ -42,3 +42,16 @@ All 152,289 requests were signed, and the look-ups and pages of the history were
 | p50 and p99 before the faults | 7.8 and 16.0 ms | within 10% of T2's 7 ms: **missed** |
 
 The control with an empty store was cut short by a time limit, so this run does not separate the history from the host. Its own last 15 seconds mostly had a p99 of 6 to 9 ms.
+
+### Against an empty store
+
+So we repeated it with a control, on a machine of 32 AMD EPYC CPUs that ran nothing else. `6f1aa23` in the release profile, with all three gateways on one disk and the signers on a RAM disk.
+Each run restarts its cluster, waits 25 s for the nonce pools and the filter, and measures 40 s at 900 requests/s. The runs alternated, and every request was signed.
+
+| store | p50, ms | p99, ms | gateways' CPU per signature, ms | the engine's threads, µs | largest gateway, MiB |
+| --- | --- | --- | --- | --- | --- |
+| empty | 8.7, 9.1, 9.0 | 17.3, 14.5, 14.3 | 2.54, 2.46, 2.42 | 7, 5, 9 | 242 |
+| 20 million requests | 9.0, 8.8, 9.2 | 14.5, 14.1, 14.9 | 2.43, 2.43, 2.45 | 6, 68, 4 | 628 |
+
+**The history adds nothing to the wait,** not even in the run in which the engine's threads were busy, so nothing was changed. The 16 ms belonged to the host: this one misses T2's 7 ms by as much
+with an empty store. The history was not run on the Xeon that meets T2. Two minutes of load meet few compactions, and none of the lowest level.

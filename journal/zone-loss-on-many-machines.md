@@ -39,3 +39,15 @@ Times are in ms. Every request was signed, and the history checker passed in eac
   about 1% of the requests need a second round trip, so the p99 jumps between one and two.
 - **18 requests took more than 1 s,** in five groups. Four of those had six members that were on a failed machine, cheating or withholding, so they could not sign. The fifth had four
   on failed machines, and probably two more that were paused.
+
+## What is missing
+
+T13 is missed, and this run has neither a profile nor a second design of its own.
+
+| part | state |
+| --- | --- |
+| 1,000 machines with a lost zone | Never run, for either release. The figure of 0.1.0 is from 1,000 machines without a lost zone, so the two do not compare. |
+| A profile on these machines | None. The causes above come from the client's record and the gateways' logs. |
+| The zone's return | Profiled on one machine, with three changes ([zone-return.md](zone-return.md)). That profile found a burst of packages and not the catch-up, so the elections of seed 1 remain unexplained. |
+| The second round trips | The alternative designs were compared on one machine ([covering-by-risk.md](covering-by-risk.md)), and none on many. |
+| The released code | Not run on hundreds of machines. |
