@@ -111,3 +111,9 @@ a bundle. The Python package, installed from its wheel, ran the example of `docs
 | 18 links of the manual led into `journal/`, which the archive lacked. | The archive has the journal, 300 KB. Removing the links would have cut the figures off from their measurements, and there is no public URL to point to. `scripts/copy_documents.py` checks each relative link and anchor in the copy, in the release build and in `.ci/run`. Without `journal` in its list it reports those 18. |
 | The README had no command to verify a file or to check a bundle. A development cluster has no cheater, and the archive had no bundle. | The README has both commands, and the archive has the sample that they use. |
 | The README's commands read as one shell, but `frostproof dev` does not return. | Its comment names the second shell. |
+
+### Release 0.2.0
+
+At `7789e86`, the README's demo ran from a fresh clone, and `cargo install --locked --git` gave working programs. At `3fc082f`, the archive ran
+`frostproof dev`, signed and verified a file, and proved the sample bundle. The wheel, installed in a new virtual environment, ran the example of
+`docs/python.md` against that cluster, and the command line verified its signature.
