@@ -119,7 +119,6 @@ async fn restart_without_a_leader_waits_for_dead_peers_until_they_are_replaced()
     cluster.crash_node(4).await;
     cluster.crash_node(3).await;
     cluster.crash_node(2).await;
-    cluster.configs[3].settings.request_timeout = Duration::from_millis(200);
     cluster.start_node(2).await;
     cluster.start_node(3).await;
     cluster
@@ -130,12 +129,16 @@ async fn restart_without_a_leader_waits_for_dead_peers_until_they_are_replaced()
                 }
         })
         .await;
-    let result = cluster.get_replica(3).propose(build_command(99, 8)).await;
+    let replica = cluster.get_replica(3);
+    let (result, barrier) = tokio::join!(
+        replica.propose(build_command(99, 8)),
+        replica.read_barrier()
+    );
     assert!(
         matches!(&result, Err(ProposeError::NotAccepted(cause)) if cause.contains("gateway-4")),
         "{result:?}"
     );
-    assert!(cluster.get_replica(3).read_barrier().await.is_err());
+    assert!(barrier.is_err());
 
     cluster.erase_disk(4);
     cluster.start_all().await;
