@@ -43,3 +43,30 @@ A model that had made none of these changes compared each check with its predece
 | A new nonce pool fills within 35 s, and not 5 s | Intended, and each step is asserted. |
 | `corrupted_index_table_fails_its_read` damages a closed store | As strict, and it now passes through a failed scan of the id filter. |
 | A cleartext with an inner carriage return left the accepted texts | It is now among the rejected ones. |
+
+# Which tests fail without a change?
+
+## Problem
+
+Several runs of `.ci/run` each failed one different test, although the suite passed when it was run by hand.
+
+## Method
+
+Every test program ran in a loop with 32 threads, on 20 cores that builds and other runs kept saturated (load average 150 to 600).
+A run had all 20 cores, 2 to 4 of them, 4 beside 4 busy loops, or was stopped for up to 400 ms about ten times a second.
+
+## Causes
+
+| test | cause | wrong part | change |
+| --- | --- | --- | --- |
+| `batch_items_succeed_or_fail_independently` | A shutdown ended the wait during the read of an applied outcome. | product | None: `wait_for_outcomes` already reads again. 238 of 1,500 runs fail without that, and 0 of 1,500 with it. |
+| `many_large_cases_*` (2 of 2 runs) | The signers' pause outlasted `TCP_USER_TIMEOUT`, 15 s, so the test asserted a speed. | test | Every link that ends must end with `ETIMEDOUT`. |
+| `imported_commands_reach_*` | The import returned while the thread of its last write held the directory lock. A failed start did the same, by reading. | product | Both release the lock first. |
+| `refusal_is_final_until_retry_refused_*` | `--retry-refused` took any replayed refusal for an earlier run's. A hedge or a retry is a replay too. | product | It looks the key up before it submits. A new test drops a response, and fails on the earlier program. |
+| `demo_verifies_both_bundles` | With slow fsyncs on every gateway, each candidate began a new term before its votes arrived: 30 s without a leader. | product | The election timer backs off. |
+| `emptied_gateway_recovers_*` | Two faults each waited for a leader, and took effect in the other order. | test | It accepts both orders. |
+| `restart_without_a_leader_*` | A `request_timeout` of 200 ms passed in the queue, which gives another message. | test | It keeps the default. |
+| `gateway_with_a_corrupted_value_segment_stops`, `cheater_on_the_largest_payload_*` | They made progress, but not within 180 s, beside 31 other clusters in a run that took 384 s. | harness | One cluster runs for every three cores. |
+| `stock_tool_chromium_uses_the_console_*` | At a load average of 400, the gateway had no leader when the test clicked a download. | none | None. The console reported the 503 correctly. |
+
+A wrong guess: the first test was taken for an open fault. Its fix was newer than the failure.
