@@ -52,6 +52,8 @@ by a model of Zipf traffic at 9,000/s, waiting 5 ms before each sync would save 
 | **Fewer allocations:** audit lines are encoded in place, and three vectors are sized at once | 3.46, 3.51, 3.68 | 3.38, 3.40, 3.52 | | Kept. |
 | **Recent headers and statements store each key once** | 3.43, 3.51, 3.55 | 3.47, 3.46, 3.47 | -0.4 MB after 32 s | Kept. |
 | **The profile `dist-signer`:** fat link-time optimization, and the parsing crates optimized for size | 3.47, 3.46, 3.47 | 3.36, 3.51, 3.49 | -0.6 MB | Kept. |
+| **No fast bins in glibc's heap** | 3.22, 3.44, 3.51 | 3.05, 3.43, 3.44 | | Kept. A second series gained 2 to 5%. |
+| A per-thread cache of 64 chunks in place of 7 | 3.05, 3.43, 3.44 | 3.14, 3.37, 3.38 | +0.7 MB | Rejected. |
 | Fat link-time optimization alone | 3.58, 3.46, 3.93 | 3.45, 3.39, 3.84 | -0.1 MB | Part of the above; a second series showed no gain. |
 | All but the cryptography optimized for size | 3.80, 3.63, 3.73 | 3.93, 3.67, 3.83 | -1.4 MB | Rejected: 10 MB does not need it. |
 | The signer's own crate optimized for size, with thin link-time optimization. On the disk. | 4.78, 4.48, 4.77 | 5.30, 5.01, 5.46 | none | Rejected. |
@@ -61,3 +63,14 @@ A profile lets the compiler turn conditional moves into branches, also in the li
 release depend on a training run, so that nobody could reproduce its checksum.
 
 The first change has a price. A ping or a round that arrives during such a sync waits for it, for up to 10 ms where it was about 1 ms. The round's own sync could not have started earlier.
+
+## Together
+
+With the first four changes:
+
+| audit logs on | 0.1.0, ms | before, in the release profile | after | ratio to 0.1.0 |
+| --- | --- | --- | --- | --- |
+| a virtual disk | 3.11, 3.11, 3.03 | 4.97, 4.69, 4.84 | 4.25, 4.13, 4.21 | from 1.57 to 1.36 |
+| tmpfs | 2.98, 3.00, 3.11 | | 3.30, 3.24, 3.26 | from 1.20 to 1.08 |
+
+**The regression is reduced, not removed.** Most of what remains is the price of P10, which 0.1.0 did not keep.

@@ -39,6 +39,7 @@ use crate::{Config, Hooks, Keyring, Metrics, Policy, Signer, SignerOptions};
 
 /// Runs a signer until SIGTERM or SIGINT. SIGHUP reloads the manifest, shares, approvals and policy.
 pub fn run(config: Config, hooks: impl Hooks<Signer>) -> anyhow::Result<()> {
+    heap::disable_fast_bins();
     init_logging(&config.log);
     config.validate()?;
     disable_core_dumps().context("cannot disable core dumps")?;
