@@ -95,4 +95,4 @@ One entry for each key decision, with its options, figures and failures.
 | [zone-loss-on-many-machines](zone-loss-on-many-machines.md) | The zone-loss wave on 500 machines |
 | [zone-loss-on-one-machine](zone-loss-on-one-machine.md) | Zone loss on one machine |
 | [zone-loss-on-separate-machines](zone-loss-on-separate-machines.md) | Zone loss on separate machines |
-| [zone-return](zone-return.md) | The return of a zone |
+| [zone-return](zone-return.md) | The return of a zone, and of a restarted gateway |

@@ -83,3 +83,18 @@ The age of the running write starts at zero with each write, so a part of the sa
 The handover came after about 0.77 s in one run on the full topology. A higher percentile was rejected, since a single write of 400 ms would then cause a handover.
 
 The miss under a follower's packet loss did not recur. In three faults the follower failed its readiness after 0.5 to 0.65 s and stayed unready, and the p99 was 88 to 91 ms. Its cause is unknown.
+
+## Elections when every disk is slow
+
+A test on a saturated disk had no leader for 30 s. With three gateways, each fsync delayed by 500 ms and the leader killed, the lab reproduced it: over 20 terms, and no leader until the delay ended after 23 s.
+An election takes three writes, and openraft's own timer started the next one after 250 to 375 ms, without a backoff.
+
+| changes, each added to the last | first stable leader | longest latency, s |
+| --- | --- | --- |
+| none | none in 23 s | 25.7 |
+| The monitor suspends that timer for twice its own backoff, which may now grow to seconds. | not within 13 s | 18.8 |
+| The backoff starts from the last write's duration, and every replica holds its leadership after a handover. | after 6.7 s | 9.1 |
+| The timer is also suspended before the own ballot shows. | after 6.7 s: two elections, each won at its first attempt, and one handover | 9.5 |
+
+The first change was not enough for two reasons. Nothing is written without a leader, so the published delays made the disks look fast. And Raft reports a ballot only after it is written, so a candidate queued several
+campaigns, each of which aborted the last. A winner then seemed slower than its idle followers and handed over, which timed out into the next election.

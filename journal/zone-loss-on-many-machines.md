@@ -34,7 +34,7 @@ Times are in ms. Every request was signed, and the history checker passed in eac
 
 - **The missed run's worst second is the zone's return.** Its p99 was 596 ms, against 134 and 168 ms in the other runs, and 217 to 269 ms at the loss. By the gateways' logs, the leader changed
   0.5 s after the return, while the two returning gateways caught up. The followers lost its successor 70 ms later, and elected a third. With seed 3, two followers also lost the leader for 9 ms at that point.
-  Serving the catch-up probably delays the leader's heartbeats. That was not profiled, and no second design was built.
+  Serving the catch-up probably delays the leader's heartbeats. [zone-return.md](zone-return.md#the-leader-stalled-on-the-catch-up) confirms that and has the remedy, which was not run at this size.
 - **The return is not the only cause.** Outside the zone's fault, seed 1 had a p99 of 191 ms, against 124 and 126 ms. 15 of its 60 seconds had a p99 above 160 ms, against 9 and 11:
   about 1% of the requests need a second round trip, so the p99 jumps between one and two.
 - **18 requests took more than 1 s,** in five groups. Four of those had six members that were on a failed machine, cheating or withholding, so they could not sign. The fifth had four

@@ -45,3 +45,36 @@ One program with a temporary switch, alternating, with the zone killed for 4 s:
 
 The second run with 8 s reached the time limit of the series before the return; its loss had a longest latency of 382 ms. An earlier run with 8 s, at a load average over 100 and without a baseline,
 had an added wait of 422 ms, and latencies of up to 739 ms five seconds after the restart, which that figure omits. So the gain is likely, and not established.
+
+### A restarted gateway as the leader
+
+That backoff also applied to the links to gateways, which was a mistake: coordinators can replace each other, but a restarted gateway may become the leader. Elections even preferred it if it had the highest index.
+It also stretched the coordinators' backoff of 250 ms, which exists for that case, to 1 s.
+
+Five gateways, 45 signers and new cheaters, with the leader killed 1.5 s after another gateway's restart, in one run each on a busy machine:
+
+| build | new leader | longest latency, ms | longest exclusion delay, ms |
+| --- | --- | --- | --- |
+| before | the restarted one, which handed over after 1.3 s | 1,320 | 1,563 |
+| the longer backoff only from signers to coordinators, and a replica is not preferred for 3 s after its return | another | 328 | 257 |
+
+The two changes were not separated. A restarted coordinator can still lack signers for 8 s. It gets only trials meanwhile, and a signer with fewer than three coordinators dials at once.
+On separate machines, the longest latency in the 4 s after a coordinator's or a zone's restart was 157 ms.
+
+## The leader stalled on the catch-up
+
+On separate machines the leader changed one to three times within a second of the return, in each of three runs, and in one earlier run on 500 machines. That was the largest part of
+[T14's miss](zone-loss-on-separate-machines.md#all-four-targets-at-6f1aa23). ICMP probes between the gateways stayed below 23 ms and a sleeping thread on each machine woke in time, so the cause was in the process.
+
+A leader kept 32 appends of up to 1 MiB in flight to each follower. So it read, encoded and encrypted the whole backlog of two gateways, about 60 MB, at once, on the thread that also sends its heartbeats.
+The followers lost it after 50 ms, and its successor did the same.
+
+| option | verdict |
+| --- | --- |
+| A thread for heartbeats | Not built. Commits would still wait behind the catch-up, and a blocked leader would look healthy. |
+| One append of 1 MiB at a time | Not built. It limits a follower that is 60 ms away to about 16 MB/s, less than the load at 9,000/s. |
+| **The window of 4 MiB that large commands already have** | Chosen. No election at the return in four runs, and both returning gateways were ready after 0.8 to 1.8 s, against 2.3 to 3.1 s. |
+
+One run had a further cause. With three of five gateways left, one link was silent for just over 50 ms. The leader announced that it had no majority, and both followers campaigned, although the link was back.
+Neither could win, since the leader had appended more. It then waited 245 ms, because two ballots had doubled its backoff twice. Now such a leader claims to lead for 500 ms more, and the ballots of one term count once.
+`bare_majority_keeps_its_leader_through_a_short_gap_but_not_a_lasting_one` covers that. The three changes were measured together; the paced runs logged no such gap, so their gain is the window's.

@@ -7,13 +7,13 @@ use frostproof_transport::{
     Connector, DialerGroup, EventSink, Identity, LinkOptions, TaskGuard, spawn_dialer_in_group,
 };
 
-/// The targets have one role, so they form one [`DialerGroup`].
 pub struct Dialers {
     identity: Identity,
     options: LinkOptions,
     connector: Arc<dyn Connector>,
     events: EventSink,
-    group: DialerGroup,
+    /// Without it, each dialer forms a group of its own.
+    group: Option<DialerGroup>,
     tasks: HashMap<(PublicKey, String), TaskGuard>,
 }
 
@@ -29,9 +29,16 @@ impl Dialers {
             options,
             connector,
             events: events.into(),
-            group: DialerGroup::default(),
+            group: None,
             tasks: HashMap::new(),
         }
+    }
+
+    /// Redials a lost target less often while others are connected. That suits coordinators, but not
+    /// gateways, of which a restarted one may become the leader.
+    pub fn with_interchangeable_targets(mut self) -> Self {
+        self.group = Some(DialerGroup::default());
+        self
     }
 
     /// Dials exactly these keys and addresses. The link to an unchanged target stays up.
@@ -47,7 +54,7 @@ impl Dialers {
                     self.options.clone(),
                     self.connector.clone(),
                     self.events.clone(),
-                    self.group.clone(),
+                    self.group.clone().unwrap_or_default(),
                 )
             });
             self.tasks.insert(target, task);

@@ -1,4 +1,4 @@
-//! Limits the bytes of large commands that are on their way, and serves their callers in order.
+//! Limits the bytes of commands that are on their way, and serves their callers in order.
 
 use bytes::Bytes;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -15,11 +15,11 @@ impl ByteWindow {
 
     /// Commands that exceed the window take all of it.
     pub async fn reserve(&self, commands: &[Bytes]) -> SemaphorePermit<'_> {
-        let size_bytes = commands
-            .iter()
-            .map(Bytes::len)
-            .sum::<usize>()
-            .min(WINDOW_BYTES);
-        (self.0.acquire_many(size_bytes as u32).await).expect("the semaphore is never closed")
+        (self.reserve_bytes(commands.iter().map(Bytes::len).sum())).await
+    }
+
+    pub async fn reserve_bytes(&self, size_bytes: usize) -> SemaphorePermit<'_> {
+        let permit_count = size_bytes.min(WINDOW_BYTES) as u32;
+        (self.0.acquire_many(permit_count).await).expect("the semaphore is never closed")
     }
 }

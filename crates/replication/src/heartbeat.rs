@@ -30,8 +30,8 @@ pub(crate) struct ReplicaState {
     pub last_log_id: Option<LogId>,
     /// Entries below this index are committed.
     pub committed_end_index: u64,
-    /// The replica leads a majority, or reaches a leader that does. `false` counts as a pre-vote
-    /// for every replica whose log is at least as new.
+    /// The replica leads a majority or recently did, or it reaches such a leader. `false` counts as
+    /// a pre-vote for every replica whose log is at least as new.
     pub has_leader: bool,
     /// The replica is a voter that reaches a majority, and its disk is not blocked.
     pub can_lead: bool,
@@ -39,6 +39,9 @@ pub(crate) struct ReplicaState {
     pub delay_us: Option<u64>,
     /// `delay_us` was an outlier among the replicas within the last second.
     pub is_slow: bool,
+    /// The replica has just started or returned from an outage, so the application's peers may not
+    /// have dialed it again.
+    pub has_just_returned: bool,
 }
 
 impl ReplicaState {

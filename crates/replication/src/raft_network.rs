@@ -12,14 +12,16 @@ use openraft::raft::{
 };
 use openraft::type_config::alias::{SnapshotOf, VoteOf};
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
+use tokio::sync::SemaphorePermit;
 
 use crate::applier::SnapshotData;
+use crate::byte_window::ByteWindow;
 use crate::error::CallError;
 use crate::membership::RaftNode;
 use crate::peer_table::PeerTable;
 use crate::rpc::{Append, PeerClient, PeerConnection, Request, Response};
 use crate::storage::Storage;
-use crate::types::TypeConfig;
+use crate::types::{Entry, TypeConfig};
 
 const MAX_APPENDS_IN_FLIGHT: usize = 32;
 
@@ -42,6 +44,7 @@ impl RaftNetworkFactory<TypeConfig> for RaftNetwork {
             client: self.peers.connect(peer),
             storage: self.storage.clone(),
             is_for_heartbeats: false,
+            window: ByteWindow::new(),
         }
     }
 
@@ -57,6 +60,8 @@ pub(crate) struct RaftPeer {
     client: Arc<PeerClient>,
     storage: Arc<Storage>,
     is_for_heartbeats: bool,
+    /// Paces a follower's catch-up, which shares the leader's thread and uplink with its heartbeats.
+    window: ByteWindow,
 }
 
 /// `Unreachable` is the one error after which openraft backs off.
@@ -94,6 +99,19 @@ impl RaftPeer {
             true => &self.client.control,
             false => &self.client.data,
         }
+    }
+
+    /// Returns when the window has room for the entries that are not staged at the peer.
+    async fn prepare_append(&self, append: Append) -> (Request, SemaphorePermit<'_>) {
+        let request = self.client.staged.build_request(append).await;
+        let size_bytes: u64 = match &request {
+            Request::Append(append) | Request::AppendStaged(append, _) => {
+                append.entries.iter().map(Entry::get_size_bytes).sum()
+            }
+            _ => 0,
+        };
+        let reservation = self.window.reserve_bytes(size_bytes as usize).await;
+        (request, reservation)
     }
 
     async fn send_append(&self, request: Request) -> RpcResult<AppendResult<TypeConfig>> {
@@ -169,7 +187,8 @@ impl RaftNetworkV2<TypeConfig> for RaftPeer {
         let peer = &*self;
         // A heartbeat is the first request of its stream. A later request without entries only
         // advances the commit index, and a response to it would wake the leader for nothing.
-        let send_request = move |(position, request): (usize, Request)| async move {
+        let send_request = move |(position, (request, reservation))| async move {
+            let _reservation = reservation;
             if position > 0
                 && matches!(&request, Request::Append(append) if append.entries.is_empty())
             {
@@ -183,7 +202,7 @@ impl RaftNetworkV2<TypeConfig> for RaftPeer {
             Some(peer.send_append(request).await)
         };
         let responses = input
-            .then(|request| peer.client.staged.build_request(request.into()))
+            .then(|request| peer.prepare_append(request.into()))
             .enumerate()
             .map(send_request)
             .buffered(MAX_APPENDS_IN_FLIGHT)

@@ -244,7 +244,7 @@ async fn handle_raft_request(
             node_id,
             last_log_id,
         } => {
-            node.failover.handle_succession(node_id == *raft.node_id());
+            node.failover.handle_succession();
             let request =
                 TransferLeaderRequest::new(vote.into(), node_id, last_log_id.map(Into::into));
             raft.handle_transfer_leader(request)

@@ -9,14 +9,20 @@ use tokio::time::Instant;
 #[derive(Default)]
 pub(crate) struct StallTimer {
     started_at: Mutex<Option<Instant>>,
+    last_duration: Mutex<Duration>,
 }
 
 impl StallTimer {
     pub fn time_operation<T>(&self, operation: impl FnOnce() -> T) -> T {
         *self.started_at.lock() = Some(Instant::now());
         let result = operation();
+        *self.last_duration.lock() = self.get_elapsed();
         *self.started_at.lock() = None;
         result
+    }
+
+    pub fn get_last_duration(&self) -> Duration {
+        *self.last_duration.lock()
     }
 
     /// Returns the age of the running operation, or zero.

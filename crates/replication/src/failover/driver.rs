@@ -71,6 +71,10 @@ impl FailoverDriver<'_> {
                     true => self.handle_tick(&mut monitor, &local),
                     false => monitor.poll_action(self.handle.get_now(), &local),
                 };
+                let is_timer_allowed = monitor.allows_raft_timer(self.handle.get_now(), &local);
+                if self.raft.runtime_config().is_elect_enabled() != is_timer_allowed {
+                    self.raft.runtime_config().elect(is_timer_allowed);
+                }
                 self.status.update(|status| {
                     self.update_status(status, &metrics, &monitor);
                     status.is_disk_blocked = local.storage.is_blocked;
@@ -133,6 +137,7 @@ impl FailoverDriver<'_> {
             storage: StorageSample {
                 applied_end_index: get_next_index(applier.get_applied_log_id()),
                 write_age,
+                last_write_duration: log.get_last_write_duration(),
                 is_blocked: write_age.max(applier.get_stall_time()) >= DISK_TIMEOUT
                     || self.storage.check_free_space().is_err(),
             },

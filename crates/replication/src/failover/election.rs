@@ -5,10 +5,11 @@
 
 use std::time::Duration;
 
+use crate::config::DISK_TIMEOUT;
 use crate::types::Ballot;
 
-/// By then Raft's own timer fires first.
-const MAX_BACKOFF_EXPONENT: u32 = 4;
+/// An election takes three writes, and a replica with a longer write counts as blocked.
+const MAX_BACKOFF: Duration = DISK_TIMEOUT.saturating_mul(3);
 
 #[derive(Default)]
 pub(super) struct ElectionTimer {
@@ -23,9 +24,10 @@ pub(super) struct ElectionTimer {
 impl ElectionTimer {
     /// `ballot` is the highest one that a reachable replica holds.
     pub fn record_ballot(&mut self, now: Duration, ballot: Ballot, has_leader: bool) {
-        if self.highest_ballot.is_some_and(|highest| highest < ballot) {
+        if let Some(highest) = self.highest_ballot.filter(|highest| *highest < ballot) {
             self.last_attempt_at = Some(now);
-            self.attempt_count = (self.attempt_count + 1).min(MAX_BACKOFF_EXPONENT);
+            // The candidates of one term share an election.
+            self.attempt_count += u32::from(highest.term < ballot.term);
         }
         self.highest_ballot = self.highest_ballot.max(Some(ballot));
         if has_leader {
@@ -41,7 +43,7 @@ impl ElectionTimer {
             return false;
         };
         let electable_since = *self.electable_since.get_or_insert(now);
-        let backoff = election_duration * (1 << self.attempt_count);
+        let backoff = self.compute_backoff(election_duration);
         let retry_at = self
             .last_attempt_at
             .map_or(Duration::ZERO, |at| at + backoff);
@@ -50,5 +52,56 @@ impl ElectionTimer {
             self.last_attempt_at = Some(now);
         }
         is_due
+    }
+
+    /// Returns whether Raft's own timer may start an election. It never backs off, so with slow
+    /// disks it would abort each one. It therefore gets its turn after the ranked candidates.
+    pub fn allows_raft_timer(&self, now: Duration, election_duration: Duration) -> bool {
+        let backoff = self.compute_backoff(election_duration);
+        (self.last_attempt_at).is_none_or(|at| now >= at + backoff * 2)
+    }
+
+    fn compute_backoff(&self, election_duration: Duration) -> Duration {
+        (election_duration.saturating_mul(2u32.saturating_pow(self.attempt_count))).min(MAX_BACKOFF)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ELECTION_DURATION: Duration = Duration::from_millis(50);
+
+    /// Records `ballots` at time zero, and returns the milliseconds until the best candidate and
+    /// Raft's timer may start the next election.
+    fn measure_backoffs_ms(ballots: impl IntoIterator<Item = (u64, u64)>) -> [u64; 2] {
+        let mut timer = ElectionTimer::default();
+        for (term, node_id) in ballots {
+            timer.record_ballot(Duration::ZERO, Ballot { term, node_id }, term == 1);
+        }
+        let find_time_ms = |is_due: &mut dyn FnMut(Duration) -> bool| {
+            (0..).find(|ms| is_due(Duration::from_millis(*ms))).unwrap()
+        };
+        let raft_ms = find_time_ms(&mut |now| timer.allows_raft_timer(now, ELECTION_DURATION));
+        let candidate_ms = find_time_ms(&mut |now| timer.poll(now, Some(0), ELECTION_DURATION));
+        [candidate_ms, raft_ms]
+    }
+
+    #[test]
+    fn backoff_doubles_with_each_term_until_it_covers_three_slow_writes() {
+        for (last_term, expected_ms) in [
+            (1, [0, 0]),
+            (2, [100, 200]),
+            (6, [1600, 3200]),
+            (99, [9000, 18_000]),
+        ] {
+            let ballots = (1..=last_term).map(|term| (term, 0));
+            assert_eq!(measure_backoffs_ms(ballots), expected_ms);
+        }
+    }
+
+    #[test]
+    fn two_candidates_of_one_term_count_as_one_election() {
+        assert_eq!(measure_backoffs_ms([(1, 2), (2, 0), (2, 1)]), [100, 200]);
     }
 }

@@ -49,10 +49,8 @@ impl FailoverHandle {
         self.monitor.lock().is_reachable(node_id)
     }
 
-    pub fn handle_succession(&self, is_successor: bool) {
-        self.monitor
-            .lock()
-            .handle_succession(self.get_now(), is_successor);
+    pub fn handle_succession(&self) {
+        self.monitor.lock().handle_succession(self.get_now());
     }
 
     pub fn request_handover(&self, cause: HandoverCause) {

@@ -37,7 +37,8 @@ pub(crate) enum HandoverCause {
 
 #[derive(Default)]
 pub(super) struct Handover {
-    /// Set while the leadership that this replica received may not be passed on for slowness.
+    /// Set while this replica may not pass on a leadership for slowness. Each replica sets it at a
+    /// handover, since a handover that takes too long ends in an election.
     hold: Option<Hold>,
     /// The time of the last handover between any replicas, and the minimum term after it.
     backoff: Option<(Duration, Duration)>,
@@ -51,11 +52,11 @@ struct Hold {
 }
 
 impl Handover {
-    pub fn record_handover(&mut self, now: Duration, is_successor: bool) {
+    pub fn record_handover(&mut self, now: Duration) {
         let recent = (self.backoff).filter(|(at, _)| now < *at + MAX_TERM_BACKOFF * 2);
         let duration = recent.map_or(MIN_TERM_DURATION, |(_, duration)| duration * 2);
         self.backoff = Some((now, duration.min(MAX_TERM_BACKOFF)));
-        self.hold = is_successor.then_some(Hold {
+        self.hold = Some(Hold {
             started_at: now,
             last_slow_at: now,
         });
@@ -86,7 +87,7 @@ impl Handover {
     }
 
     pub fn record_resignation(&mut self, now: Duration, ballot: Ballot) {
-        self.record_handover(now, false);
+        self.record_handover(now);
         self.resignation = Some((ballot, now));
     }
 

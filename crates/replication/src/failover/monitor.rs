@@ -12,6 +12,7 @@ use super::handover::{Handover, HandoverCause};
 use super::peer_monitor::{LinkState, PeerMonitor};
 use super::sample_window::WINDOW_DURATION;
 use super::storage_monitor::{StorageMonitor, StorageSample};
+use crate::config::DISK_TIMEOUT;
 use crate::heartbeat::{HEARTBEAT_INTERVAL, Heartbeat, ReplicaState};
 use crate::types::{LogId, Vote};
 
@@ -20,12 +21,23 @@ const OUTLIER_MARGIN: Duration = HEARTBEAT_INTERVAL.saturating_mul(2);
 /// When all replicas slow down together, the first to notice is an outlier until the others'
 /// measurements arrive.
 const MIN_OUTLIER_DURATION: Duration = Duration::from_millis(200);
+/// Covers the longest reconnect backoff of a signer, and its handshake.
+const RECONNECT_DURATION: Duration = Duration::from_secs(3);
 
 /// An outlier also has twice the fastest delay, since delays vary widely when all are long.
 fn is_outlier(delay: Option<Duration>, others: &[Duration]) -> bool {
     let fastest = others.iter().copied().min().unwrap_or_default();
     let threshold = compute_outlier_threshold(others.iter().copied(), fastest + OUTLIER_MARGIN);
     (delay.zip(threshold)).is_some_and(|(delay, threshold)| delay > threshold)
+}
+
+fn is_quorum(local: &LocalState, is_included: impl Fn(usize) -> bool) -> bool {
+    local.voter_sets.iter().all(|voters| {
+        let included = voters
+            .iter()
+            .filter(|node_id| is_included(**node_id as usize));
+        included.count() * 2 > voters.len()
+    })
 }
 
 /// What Raft and the storage of this replica report.
@@ -64,8 +76,13 @@ pub(super) struct ClusterMonitor {
     outlier_since: Option<Duration>,
     slow_until: Duration,
     last_led_at: Option<Duration>,
+    /// Until this time, a leader that has lost only its majority still claims to lead. The replicas
+    /// that hear it probably lack the same peer, so an election would only prolong the gap.
+    claim_ends_at: Duration,
     /// After an outage, the commits that are known by this time must be applied before it serves.
     catch_up_horizon: Duration,
+    /// When it first had a leader after its start or its last outage.
+    returned_at: Duration,
     /// As of the last `poll_action`.
     state: Option<ReplicaState>,
     pub follower_report: Bytes,
@@ -86,7 +103,9 @@ impl ClusterMonitor {
             outlier_since: None,
             slow_until: Duration::ZERO,
             last_led_at: None,
+            claim_ends_at: Duration::ZERO,
             catch_up_horizon: Duration::ZERO,
+            returned_at: Duration::ZERO,
             state: None,
             follower_report: Bytes::new(),
         }
@@ -107,8 +126,8 @@ impl ClusterMonitor {
     }
 
     /// The leader has named its successor, which it tells every voter.
-    pub fn handle_succession(&mut self, now: Duration, is_successor: bool) {
-        self.handover.record_handover(now, is_successor);
+    pub fn handle_succession(&mut self, now: Duration) {
+        self.handover.record_handover(now);
     }
 
     /// The next `poll_action` serves the request or drops it. `Shutdown` is permanent.
@@ -168,10 +187,8 @@ impl ClusterMonitor {
 
     /// Returns whether this replica and the peers that `is_included` selects form a quorum.
     fn has_quorum(&self, local: &LocalState, is_included: impl Fn(usize) -> bool) -> bool {
-        local.voter_sets.iter().all(|voters| {
-            let indexes = voters.iter().map(|node_id| *node_id as usize);
-            let included = indexes.filter(|index| *index == self.node_index || is_included(*index));
-            included.count() * 2 > voters.len()
+        is_quorum(local, |index| {
+            index == self.node_index || is_included(index)
         })
     }
 
@@ -196,6 +213,13 @@ impl ClusterMonitor {
         (min_timeout + delay.unwrap_or(min_timeout) * 3).min(max_timeout)
     }
 
+    /// Returns how long this replica lets an election run. The peers' delays do not show slow disks
+    /// then, since nothing else is written.
+    fn get_candidate_interval(&self, local: &LocalState) -> Duration {
+        let write_duration = local.storage.last_write_duration.min(DISK_TIMEOUT);
+        self.get_election_duration().max(write_duration * 3)
+    }
+
     fn list_peer_delays(&self) -> Vec<Duration> {
         self.iter_peer_states()
             .filter_map(|(_, state)| state.get_delay())
@@ -207,12 +231,22 @@ impl ClusterMonitor {
         local.voter_sets.first()?;
         let state = self.compute_state(now, local);
         self.state = Some(state);
-        if state.has_leader
-            && (self.last_led_at.replace(now))
-                .is_some_and(|at| now > at + *self.timeout_range.end())
-        {
-            // The first heartbeats may be as old as the outage.
-            self.catch_up_horizon = now + *self.timeout_range.start();
+        if state.has_leader {
+            match self.last_led_at.replace(now) {
+                None => self.returned_at = now,
+                Some(at) if now > at + *self.timeout_range.end() => {
+                    self.returned_at = now;
+                    // The first heartbeats may be as old as the outage.
+                    self.catch_up_horizon = now + *self.timeout_range.start();
+                }
+                Some(_) => {}
+            }
+        }
+        let has_resigned = (self.handover.get_resignation_time(state.vote.ballot)).is_some();
+        if !local.is_leader || has_resigned || self.is_superseded(state.vote) {
+            self.claim_ends_at = Duration::ZERO;
+        } else if state.has_leader {
+            self.claim_ends_at = now + *self.timeout_range.end();
         }
         let highest_ballot = (self.iter_peer_states())
             .map(|(_, peer)| peer.vote.ballot)
@@ -223,15 +257,13 @@ impl ClusterMonitor {
         (self.handover_request).take_if(|cause| *cause != HandoverCause::Shutdown);
 
         let rank = self.compute_candidate_rank(local, &state);
-        if self.election.poll(now, rank, self.get_election_duration()) {
+        if self
+            .election
+            .poll(now, rank, self.get_candidate_interval(local))
+        {
             return Some(Action::Campaign);
         }
-        if !local.is_leader
-            || self
-                .handover
-                .get_resignation_time(state.vote.ballot)
-                .is_some()
-        {
+        if !local.is_leader || has_resigned {
             return None;
         }
         let causes = [
@@ -249,6 +281,10 @@ impl ClusterMonitor {
         Some(Action::HandOver { successor, cause })
     }
 
+    fn is_superseded(&self, vote: Vote) -> bool {
+        (self.iter_peer_states()).any(|(_, peer)| peer.has_leader && peer.vote > vote)
+    }
+
     fn compute_state(&self, now: Duration, local: &LocalState) -> ReplicaState {
         let vote = local.vote;
         let has_quorum = self.has_quorum(local, |index| self.is_reachable(index));
@@ -260,13 +296,12 @@ impl ClusterMonitor {
             let leader_index = vote.ballot.node_id as usize;
             // A heartbeat with a lower vote precedes the election.
             let is_leading = |leader: &ReplicaState| {
-                leader.vote < vote || (leader.vote == vote && leader.has_leader)
+                let may_have_quorum = leader.can_lead || has_quorum;
+                leader.vote < vote || (leader.vote == vote && leader.has_leader && may_have_quorum)
             };
             self.is_reachable(leader_index)
                 && self.get_peer_state(leader_index).is_none_or(is_leading)
         };
-        let is_superseded =
-            (self.iter_peer_states()).any(|(_, peer)| peer.has_leader && peer.vote > vote);
         // A leaving voter must not campaign.
         let node_id = self.node_index as u64;
         let is_voter = local
@@ -278,10 +313,11 @@ impl ClusterMonitor {
             vote,
             last_log_id: local.last_log_id,
             committed_end_index: local.committed_end_index,
-            has_leader: vote.is_committed && is_leader_working && !is_superseded,
+            has_leader: vote.is_committed && is_leader_working && !self.is_superseded(vote),
             can_lead: is_voter && has_quorum && !local.storage.is_blocked && !is_leaving,
             delay_us: self.delay.map(|delay| delay.as_micros() as u64),
             is_slow: now < self.slow_until,
+            has_just_returned: now < self.returned_at + RECONNECT_DURATION,
         }
     }
 
@@ -297,15 +333,31 @@ impl ClusterMonitor {
                 .is_some_and(|peer| !peer.has_leader && peer.last_log_id <= state.last_log_id)
         };
         // Of two ballots of one term, Raft prefers the higher node index too.
-        let get_priority = |index, state: &ReplicaState| (!state.is_slow, state.last_log_id, index);
+        let get_priority = |index, state: &ReplicaState| {
+            (
+                !state.is_slow,
+                !state.has_just_returned,
+                state.last_log_id,
+                index,
+            )
+        };
+        // A peer with an older log needs a quorum without this replica.
+        let can_win = |peer: &ReplicaState| {
+            let is_voter = |index| {
+                (self.get_peer_state(index))
+                    .is_some_and(|voter| voter.last_log_id <= peer.last_log_id)
+            };
+            peer.last_log_id >= state.last_log_id || is_quorum(local, is_voter)
+        };
         let priority = get_priority(self.node_index, state);
-        let better_candidates = (self.iter_peer_states())
-            .filter(|(index, peer)| peer.can_lead && get_priority(*index, peer) > priority);
+        let better_candidates = self.iter_peer_states().filter(|(index, peer)| {
+            peer.can_lead && get_priority(*index, peer) > priority && can_win(peer)
+        });
         self.has_quorum(local, would_vote)
             .then(|| better_candidates.count() as u32)
     }
 
-    /// Lists the peers that can lead: fast ones first, and in rotation among equals.
+    /// Lists the peers that can lead: fast and long-running ones first, and in rotation among equals.
     fn list_successors(&self) -> Vec<(usize, &Heartbeat)> {
         let mut successors: Vec<_> = (self.peers.iter())
             .filter_map(|(index, peer)| Some((*index, peer.get_heartbeat()?)))
@@ -314,6 +366,7 @@ impl ClusterMonitor {
         successors.sort_by_key(|(index, Heartbeat { state, .. })| {
             (
                 state.is_slow,
+                state.has_just_returned,
                 state.delay_us.is_none(),
                 *index < self.node_index,
             )
@@ -348,7 +401,8 @@ impl ClusterMonitor {
     }
 
     pub fn build_heartbeat(&self, now: Duration, peer_index: usize) -> Option<Heartbeat> {
-        let (peer, state) = (self.peers.get(&peer_index)?, self.state?);
+        let (peer, mut state) = (self.peers.get(&peer_index)?, self.state?);
+        state.has_leader |= now < self.claim_ends_at;
         let is_for_leader = state.vote.ballot.node_id == peer_index as u64;
         Some(Heartbeat {
             sent_at_us: now.as_micros() as u64,
@@ -360,6 +414,10 @@ impl ClusterMonitor {
                 false => Bytes::new(),
             },
         })
+    }
+
+    pub fn allows_raft_timer(&self, now: Duration, local: &LocalState) -> bool {
+        (self.election).allows_raft_timer(now, self.get_candidate_interval(local))
     }
 
     pub fn has_leader(&self) -> bool {

@@ -11,6 +11,8 @@ pub(super) struct StorageSample {
     pub applied_end_index: u64,
     /// The age of the running write to the log, or zero.
     pub write_age: Duration,
+    /// Of the last finished write, however long ago.
+    pub last_write_duration: Duration,
     pub is_blocked: bool,
 }
 

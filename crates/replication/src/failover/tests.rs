@@ -76,6 +76,7 @@ impl Leader {
                     can_lead: true,
                     delay_us: Some(0),
                     is_slow: false,
+                    has_just_returned: false,
                 },
                 follower_report: Bytes::new(),
             };
@@ -195,7 +196,7 @@ fn leader_hands_over_for_a_slow_disk_but_not_for_one_slow_write() {
 #[test]
 fn successor_that_is_slow_from_the_start_keeps_the_leadership() {
     let mut leader = Leader::start();
-    leader.monitor.handle_succession(leader.now, true);
+    leader.monitor.handle_succession(leader.now);
     leader.storage.write_age = SECOND / 10;
     assert_eq!(leader.run_for(SECOND * 60), None);
     leader.storage.write_age = Duration::ZERO;
@@ -218,7 +219,7 @@ fn requests_are_ignored_for_longer_after_each_handover_of_a_series() {
         let mut leader = Leader::start();
         for _ in 0..handover_count {
             leader.run_for(interval);
-            leader.monitor.handle_succession(leader.now, true);
+            leader.monitor.handle_succession(leader.now);
         }
         let started_at = leader.now;
         while leader.run_tick(1).is_none() {

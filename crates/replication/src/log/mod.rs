@@ -101,6 +101,10 @@ impl LogStore {
         self.0.flush_timer.get_elapsed()
     }
 
+    pub fn get_last_write_duration(&self) -> Duration {
+        self.0.flush_timer.get_last_duration()
+    }
+
     pub fn lock_index(&self) -> MutexGuard<'_, LogIndex> {
         self.0.index.lock()
     }

@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::io;
+use std::path::Path;
 use std::pin::Pin;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -11,9 +12,11 @@ use std::time::Duration;
 
 use frostproof_replication::{Replica, ReplicaSettings, initialize};
 use frostproof_transport::{BoxedStream, Connector, StreamFuture};
+use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::io::AsyncWrite;
 use tokio::time::{Instant, Sleep, sleep};
+use turmoil::Sim;
 use turmoil::net::TcpStream;
 use turmoil::net::tcp::OwnedWriteHalf;
 
@@ -113,10 +116,13 @@ async fn run_clients(replica: &Replica, node_index: usize, results: &Results) {
     tokio::join!(futures::future::join_all(large_clients), small_client);
 }
 
-#[test]
-fn backlog_of_large_commands_is_sent_once_and_does_not_delay_small_ones() {
-    let directory = tempfile::TempDir::new().unwrap();
-    let mut configs = build_configs(directory.path(), &list_addresses(3));
+/// Starts three replicas with default settings, each of which runs `run_client` with its node
+/// index. Also returns the count of the bytes that they have sent.
+fn start_replicas(
+    directory: &Path,
+    run_client: impl AsyncFn(&Replica, usize) + Clone + 'static,
+) -> (Sim<'static>, Arc<AtomicUsize>) {
+    let mut configs = build_configs(directory, &list_addresses(3));
     (configs.iter_mut()).for_each(|config| config.settings = ReplicaSettings::default());
     initialize(&configs[0], Vec::new()).unwrap();
     let mut sim = turmoil::Builder::new()
@@ -125,12 +131,12 @@ fn backlog_of_large_commands_is_sent_once_and_does_not_delay_small_ones() {
         .tcp_capacity(4096)
         .simulation_duration(Duration::MAX)
         .build();
-    let (results, sent_bytes) = (Rc::<Results>::default(), Arc::<AtomicUsize>::default());
+    let sent_bytes = Arc::<AtomicUsize>::default();
     for config in configs {
-        let (results, sent_bytes) = (results.clone(), sent_bytes.clone());
+        let (run_client, sent_bytes) = (run_client.clone(), sent_bytes.clone());
         sim.host(get_node_name(config.node_index), move || {
-            let (config, results, sent_bytes) =
-                (config.clone(), results.clone(), sent_bytes.clone());
+            let (config, run_client, sent_bytes) =
+                (config.clone(), run_client.clone(), sent_bytes.clone());
             async move {
                 let (node_index, idle_at) =
                     (config.node_index, Arc::new(Mutex::new(Instant::now())));
@@ -142,11 +148,22 @@ fn backlog_of_large_commands_is_sent_once_and_does_not_delay_small_ones() {
                     }),
                 )
                 .await?;
-                run_clients(&replica, node_index, &results).await;
-                Ok(())
+                run_client(&replica, node_index).await;
+                std::future::pending().await
             }
         });
     }
+    (sim, sent_bytes)
+}
+
+#[test]
+fn backlog_of_large_commands_is_sent_once_and_does_not_delay_small_ones() {
+    let directory = tempfile::TempDir::new().unwrap();
+    let results = Rc::<Results>::default();
+    let client_results = results.clone();
+    let (mut sim, sent_bytes) = start_replicas(directory.path(), async move |replica, index| {
+        run_clients(replica, index, &client_results).await
+    });
     while results.large_commit_count.get() < LARGE_COMMAND_COUNT {
         assert!(sim.elapsed() < Duration::from_secs(40));
         sim.step().unwrap();
@@ -163,4 +180,48 @@ fn backlog_of_large_commands_is_sent_once_and_does_not_delay_small_ones() {
     // Each command goes to two followers, and two thirds of them to the leader first.
     assert!((240..250).contains(&sent_mib));
     assert!(wait < TIME_PER_BYTE * LARGE_BYTES as u32);
+}
+
+#[test]
+fn leader_sends_one_window_of_a_backlog_until_the_follower_acknowledges_it() {
+    const BACKLOG_MIB: usize = 16;
+    let directory = tempfile::TempDir::new().unwrap();
+    let is_backlog_due = Rc::new(Cell::new(false));
+    let (leader_index, is_committed) = (Rc::new(Cell::new(None)), Rc::new(Cell::new(false)));
+    let shared = (
+        is_backlog_due.clone(),
+        leader_index.clone(),
+        is_committed.clone(),
+    );
+    let (mut sim, sent_bytes) = start_replicas(directory.path(), async move |replica, index| {
+        let (is_backlog_due, leader_index, is_committed) = &shared;
+        while !is_backlog_due.get() {
+            let status = replica.watch_status().borrow().clone();
+            if status.leading_term.is_some() {
+                leader_index.set(Some(index));
+            }
+            sleep(Duration::from_millis(1)).await;
+        }
+        if leader_index.get() == Some(index) {
+            let commands = (0..BACKLOG_MIB as u64 * 256).map(|id| build_command(id, 4096));
+            try_join_all(commands.map(|command| replica.propose(command)))
+                .await
+                .unwrap();
+            is_committed.set(true);
+        }
+    });
+    while leader_index.get().is_none() || sim.elapsed() < Duration::from_secs(10) {
+        sim.step().unwrap();
+    }
+    let leader_index = leader_index.get().unwrap();
+    sim.hold(
+        get_node_name(leader_index),
+        get_node_name((leader_index + 1) % 3),
+    );
+    is_backlog_due.set(true);
+    while !is_committed.get() {
+        sim.step().unwrap();
+    }
+    let sent_mib = sent_bytes.load(Ordering::Relaxed) >> 20;
+    assert!(sent_mib <= BACKLOG_MIB + 5, "{sent_mib} MiB");
 }

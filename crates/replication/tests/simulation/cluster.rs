@@ -188,9 +188,7 @@ impl Cluster {
     pub fn launch_with_latency(replica_count: usize, seed: u64, latency: Duration) -> Self {
         let mut cluster = Self::new(replica_count, seed);
         (0..replica_count).for_each(|index| cluster.set_latency(index, latency));
-        cluster.history.borrow_mut().is_paused = true;
-        cluster.run_for(Duration::from_secs(12));
-        cluster.history.borrow_mut().is_paused = false;
+        cluster.run_without_clients(Duration::from_secs(12));
         cluster.assert_all_replicas_serve();
         cluster
     }
@@ -234,6 +232,12 @@ impl Cluster {
     pub fn run_for(&mut self, duration: Duration) {
         let end = self.sim.elapsed() + duration;
         self.run_until("simulated delay", |cluster| cluster.sim.elapsed() >= end);
+    }
+
+    pub fn run_without_clients(&mut self, duration: Duration) {
+        self.history.borrow_mut().is_paused = true;
+        self.run_for(duration);
+        self.history.borrow_mut().is_paused = false;
     }
 
     pub fn get_round_count(&self, index: usize) -> usize {
@@ -317,6 +321,14 @@ impl Cluster {
     pub fn block_traffic(&self, source: usize, destination: usize) {
         self.sim
             .partition_oneway(get_node_name(source), get_node_name(destination));
+    }
+
+    /// Holds the messages between two replicas for `duration`, and then delivers them.
+    pub fn hold_traffic(&mut self, first: usize, second: usize, duration: Duration) {
+        self.sim.hold(get_node_name(first), get_node_name(second));
+        self.run_for(duration);
+        self.sim
+            .release(get_node_name(first), get_node_name(second));
     }
 
     /// Sets the one-way latency between replica `index` and each other one.

@@ -92,6 +92,23 @@ fn restart_of_a_follower_causes_no_election() {
 }
 
 #[test]
+fn replica_that_has_just_returned_is_not_elected_in_place_of_an_equal_one() {
+    let mut cluster = Cluster::launch_with_latency(3, 12, SITE_LATENCY);
+    let (leader, followers) = cluster.wait_for_leader();
+    // Among equals, the higher index is elected.
+    let (running, returning) = (followers[0], followers[1]);
+    cluster.isolate_node(returning);
+    cluster.run_for(SECOND * 4);
+    cluster.heal_network();
+    cluster.assert_all_replicas_serve();
+    // The logs become equal, and the returning replica stops counting as slow.
+    cluster.run_without_clients(SECOND * 2);
+    assert!(cluster.get_status(returning).is_ready());
+    cluster.crash_node(leader);
+    assert_eq!(cluster.wait_for_leader().0, running);
+}
+
+#[test]
 fn silent_followers_delay_no_call_and_are_not_ready() {
     let mut cluster = Cluster::launch_with_latency(5, 4, SITE_LATENCY);
     let (leader, followers) = cluster.wait_for_leader();
@@ -107,6 +124,37 @@ fn silent_followers_delay_no_call_and_are_not_ready() {
     cluster.run_for(SECOND * 5);
     assert!(cluster.take_longest_wait(&remaining) <= usual_wait * 2);
     cluster.assert_replicas_serve_within(&remaining, SECOND);
+}
+
+#[test]
+fn bare_majority_keeps_its_leader_through_a_short_gap_but_not_a_lasting_one() {
+    let mut cluster = Cluster::launch_with_latency(5, 10, SITE_LATENCY);
+    let (leader, followers) = cluster.wait_for_leader();
+    let term = cluster.get_status(leader).term;
+    (followers[2..].iter()).for_each(|index| cluster.isolate_node(*index));
+    let remaining = [leader, followers[0], followers[1]];
+    cluster.hold_traffic(leader, followers[0], SECOND / 4);
+    cluster.assert_replicas_serve_within(&remaining, SECOND);
+    assert_eq!(cluster.get_status(leader).leading_term, Some(term));
+
+    cluster.block_traffic(leader, followers[0]);
+    cluster.assert_replicas_serve_within(&remaining, SECOND * 2);
+    assert!(cluster.get_status(followers[1]).leading_term.is_some());
+}
+
+#[test]
+fn follower_that_is_cut_off_with_its_leader_is_not_ready() {
+    let mut cluster = Cluster::launch_with_latency(5, 11, SITE_LATENCY);
+    let (leader, followers) = cluster.wait_for_leader();
+    let zone = [leader, followers[0]];
+    for source in &followers[1..] {
+        (zone.iter()).for_each(|index| cluster.block_traffic(*source, *index));
+    }
+    cluster.run_for(SECOND / 10);
+    assert_eq!(
+        zone.map(|index| cluster.get_status(index).is_ready()),
+        [false; 2]
+    );
 }
 
 #[test]

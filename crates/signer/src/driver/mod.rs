@@ -119,14 +119,18 @@ async fn serve(
         ..LinkOptions::default()
     };
     let events = event_loop.create_event_sink();
-    let mut dialers = [(); 2].map(|()| {
+    let create_dialers = || {
         Dialers::new(
             identity.clone(),
             options.clone(),
             connector.clone(),
             events.clone(),
         )
-    });
+    };
+    let mut dialers = [
+        create_dialers(),
+        create_dialers().with_interchangeable_targets(),
+    ];
     update_dialers(&mut dialers, &manifest);
 
     let apply_reloads = async {

@@ -1,8 +1,12 @@
 //! Full, blocked and failing disks.
 
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
 use frostproof::cluster::NodeRole;
-use frostproof_lab::{harness::wait_until, http::create_client_builder};
+use frostproof_lab::{
+    faults::preload::set_sync_delay, harness::wait_until, http::create_client_builder,
+};
 
 use super::cluster::{DiskState, FaultCluster};
 
@@ -50,6 +54,25 @@ async fn existing_files_are_synced_at_start() {
         cluster.restart_nodes(&[name]).await
     };
     cluster.run_and_check(restart_on_failing_disk).await;
+}
+
+/// The two writes of an election then take longer than Raft's own election timeout.
+#[tokio::test(flavor = "multi_thread")]
+async fn leader_is_elected_while_every_disk_is_slow() {
+    let cluster = FaultCluster::start().await;
+    let elect_with_slow_disks = async {
+        let names = cluster.list_gateways().await?;
+        let set_sync_delays = |delay| {
+            (names.iter())
+                .try_for_each(|name| set_sync_delay(cluster.cluster.get_node(name)?, delay))
+        };
+        set_sync_delays(Duration::from_millis(500))?;
+        cluster.kill_node(&names[0])?;
+        cluster.sign_release("group-1", 1).await?;
+        set_sync_delays(Duration::ZERO)?;
+        cluster.restart_nodes(&names[..1]).await
+    };
+    cluster.run_and_check(elect_with_slow_disks).await;
 }
 
 async fn block_gateway_disk(cluster: &FaultCluster, gateway_index: usize) -> Result<()> {
