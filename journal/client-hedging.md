@@ -38,3 +38,12 @@ The first ranking put any gateway that had ever answered before one that had not
 
 It shares one `Failover`, so after a loss only the calls in flight pay for the detection. Separate commands each pay the 20 ms of a new client
 while their first gateway is down. `scripts/time-clients.py` measures that with the real command and the Python client.
+
+## Items that are unavailable
+
+On separate machines, `frostproof sign` once took 1,044 ms around the partition of a leader that was first in its list. The other two clients waited at most 168 ms longer, and the call's timeline was not recorded.
+
+We looked for a timer of 1 s. A gateway without a leader answers a batch with 200, each item with 503, and `Retry-After: 1`. Both clients then avoided that gateway, but still waited the second.
+The items now go to another gateway at the next poll interval. That happens once per gateway and penalty, so a cluster that refuses everywhere still gets its `Retry-After`.
+
+That is not shown to be the cause. The load generator got no 503 in that fault, and none of 1,010 runs of the old command took a second while its first gateway had no leader.

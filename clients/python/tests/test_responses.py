@@ -108,6 +108,13 @@ def test_server_error_fails_over_with_the_same_idempotency_key(start_server, sta
         assert request_body["requests"][0]["idempotency_key"] == REQUEST.idempotency_key
 
 
+def test_unavailable_item_goes_to_another_gateway_before_its_retry_after(start_server):
+    response = 200, {"Retry-After": "3600"}, {"results": [create_problem(503)]}
+    servers = [start_server(response), start_server(create_signed_response())]
+    servers[0].readiness_status = servers[1].readiness_status = 503
+    sign_request(*servers)
+
+
 @pytest.mark.parametrize("first_probe_statuses", [[], [503]], ids=["ready", "election"])
 def test_call_is_hedged_past_a_silent_gateway(start_server, first_probe_statuses):
     server = start_server(create_signed_response())

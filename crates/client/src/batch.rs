@@ -182,15 +182,15 @@ impl Client {
                 items.len()
             )));
         }
+        let has_status = |status: u16| results.iter().any(|body| body["status"] == status);
+        let failover = &self.gateways.failover;
         // A gateway that has lost the leader answers the batch with 200 and each item with 503.
-        if results.iter().any(|body| body["status"] == 503) {
-            self.gateways
-                .failover
-                .report_failure(response.gateway_index);
-        }
-        let retry_after = response.retry_after.unwrap_or(DEFAULT_RETRY_AFTER);
-        if results.iter().any(|body| body["status"] == 429) {
-            self.gateways.failover.report_throttling(retry_after);
+        let can_fail_over = has_status(503) && failover.report_failure(response.gateway_index);
+        let mut retry_after = response.retry_after.unwrap_or(DEFAULT_RETRY_AFTER);
+        if has_status(429) {
+            failover.report_throttling(retry_after);
+        } else if can_fail_over {
+            retry_after = Duration::ZERO;
         }
         Ok((results, retry_after.max(MIN_POLL_INTERVAL)))
     }

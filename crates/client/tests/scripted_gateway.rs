@@ -279,6 +279,35 @@ async fn batch_fails_over_when_its_items_are_unavailable() {
     assert!(matches!(results[..], [Ok(_)]), "{results:?}");
 }
 
+#[tokio::test]
+async fn batch_skips_retry_after_once_for_each_unavailable_gateway() {
+    let respond = |result| {
+        (
+            [("retry-after", "3600")],
+            Json(json!({"results": [result]})),
+        )
+            .into_response()
+    };
+    let (isolated_url, log) = start_gateway(move |_, _| respond(create_problem_body(503))).await;
+    let (url, _) = start_gateway(move |_, _| respond(create_signed_body(b"a"))).await;
+    let requests = [create_request("a")];
+    create_client(&[&isolated_url, &url])
+        .sign_batch(&requests, TIMEOUT, |_, result| {
+            assert!(result.is_ok(), "{result:?}")
+        })
+        .await;
+
+    log.lock().unwrap().clear();
+    let alias_url = format!("{isolated_url}/alias");
+    create_client(&[&isolated_url, &alias_url])
+        .sign_batch(&requests, Duration::from_secs(1), |_, result| {
+            assert!(result.is_err())
+        })
+        .await;
+    let log = log.lock().unwrap();
+    assert!(log.iter().filter(|call| !call.body.is_null()).count() <= 3);
+}
+
 #[test]
 fn invalid_options_name_the_setting() {
     let get_message = |options| Client::new(options).err().unwrap().to_string();

@@ -48,11 +48,14 @@ def submit_requests(
             # It goes to the back, so that requests that stay pending do not block the others.
             queue.append(item)
             next_call_at = max(next_poll_at, time.monotonic() + response.retry_after_seconds)
+        statuses = {body.status for body in bodies if isinstance(body, Problem)}
         # A gateway that has lost the leader answers the batch with 200 and each item with 503.
-        if any(isinstance(body, Problem) and body.status >= 500 for body in bodies):
-            gateways.health.record_failure(response.gateway_index)
-        if any(isinstance(body, Problem) and body.status == 429 for body in bodies):
+        is_unavailable = max(statuses, default=0) >= 500
+        can_fail_over = is_unavailable and gateways.health.record_failure(response.gateway_index)
+        if 429 in statuses:
             gateways.health.suspend_hedging(next_call_at)
+        elif can_fail_over:
+            next_call_at = next_poll_at
     return [results[index] for index in range(len(requests))]
 
 

@@ -111,10 +111,13 @@ class Health:
                 gateway.penalized_until = now + _PENALTY_SECONDS
             gateway.heard_at, gateway.silent_since = now, math.inf
 
-    def record_failure(self, index: int) -> None:
+    def record_failure(self, index: int) -> bool:
+        """Return whether the failure is new and other gateways exist."""
         with self._lock:
-            self._gateways[index].is_unready = True
-            self._gateways[index].penalized_until = time.monotonic() + _PENALTY_SECONDS
+            gateway, now = self._gateways[index], time.monotonic()
+            is_new = gateway.penalized_until <= now
+            gateway.is_unready, gateway.penalized_until = True, now + _PENALTY_SECONDS
+            return is_new and len(self._gateways) > 1
 
     def probe_gateways(self, indexes: Iterable[int], min_interval_seconds: float) -> None:
         if len(self._gateways) < 2:

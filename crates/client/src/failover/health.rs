@@ -79,6 +79,10 @@ impl Health {
         self.gateways[index].is_unready || deadline.is_some_and(|deadline| deadline <= now)
     }
 
+    pub fn is_penalized(&self, index: usize, now: Instant) -> bool {
+        self.gateways[index].is_penalized(now)
+    }
+
     /// Among equally healthy candidates, selects the first one with the fewest calls in flight.
     pub fn select_gateway(
         &self,

@@ -111,8 +111,12 @@ impl Failover {
     }
 
     /// Makes later calls avoid a gateway whose failure showed only in a response's body.
-    pub fn report_failure(&self, gateway_index: usize) {
-        lock_health(&self.health).record_failure(gateway_index, Instant::now());
+    /// Returns whether the failure is new and other gateways exist, so that a retry need not wait.
+    pub fn report_failure(&self, gateway_index: usize) -> bool {
+        let (mut health, now) = (lock_health(&self.health), Instant::now());
+        let is_new = !health.is_penalized(gateway_index, now);
+        health.record_failure(gateway_index, now);
+        is_new && self.gateway_count > 1
     }
 
     /// Suspends hedging after a 429 that did not pass through [`AttemptOutcome::Throttled`].
