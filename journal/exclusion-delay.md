@@ -21,3 +21,11 @@ that for distant ones stayed at 176. It needs one equation per request, 900 a se
 
 One run of `many-cheaters --duration-s 10` on 24 CPUs of a busy host had a p99 of 1,048 ms, against a limit of 1,000. The slowest shares took 420 to 490 ms to be found, and
 as long again to become cases. Cases left at about 120 a second, half of their budget, so the judgements are the likely limit. Their budget was not raised, since it bounds what false accusers cost.
+
+## The cheater that was never excluded
+
+In several zone-loss waves the delay was infinite for one cheater. A run with all records showed why. A coordinator started a retry 68 ms into its partition, and TCP delivered that package after the return, 15.4 s later.
+The cheater answered it, and had no other round in that group during the run. The coordinator keeps an attempt for 10 s beyond its timeouts, so it no longer had the package that a check needs.
+
+Such a share harms no request, and a cheater gains no more than by withholding it. Keeping attempts longer only moves the bound, so the product is unchanged. The lab now skips and counts the shares
+around a coordinator's pause or cut, as it did around its death. The earlier runs kept no such records, so the same cause is assumed for them.

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, HashSet},
+    ops::RangeInclusive,
     path::Path,
 };
 
@@ -12,18 +13,21 @@ use frostproof_provision::read_manifest;
 use super::Report;
 use crate::{
     directory::RECORDS_DIRECTORY_NAME,
+    faults::{FaultAction, FaultRecord},
     load::Percentiles,
     records::{InjectionRecord, read_records},
 };
 
-/// The evidence of a round can be lost if its coordinator is removed within this time of it.
-const COORDINATOR_REMOVAL_MARGIN_MS: u64 = 1000;
+/// A share this long before its coordinator's outage may not be reported in time. One this long
+/// after it may answer a package that the outage held, whose attempt the coordinator has forgotten.
+const OUTAGE_MARGIN_MS: u64 = 1000;
 
 /// Measures from the first invalid share of each (member, group), and from the first equivocation
 /// of each coordinator. An offence that is never punished counts as infinite.
 ///
 /// Two kinds of invalid share are skipped and counted, because the protocol cannot act on them:
-/// those of an equivocated round (P6), and those sent to a coordinator as it is killed or banned.
+/// those of an equivocated round (P6), and those sent to a coordinator that is paused or cut off,
+/// or is being killed or banned.
 pub(super) fn add_blame_delays(report: &mut Report, directory: &Path) -> Result<()> {
     let injections = read_records::<InjectionRecord>(&directory.join(RECORDS_DIRECTORY_NAME))?;
     let list_injections = |behavior: &'static str| {
@@ -36,14 +40,13 @@ pub(super) fn add_blame_delays(report: &mut Report, directory: &Path) -> Result<
         equivocated_rounds.insert(&record.round_id);
         ban_starts.entry(node).or_insert(record.unix_ms);
     }
-    let removals = list_coordinator_removals(report, directory)?;
+    let outages = list_coordinator_outages(report, directory)?;
     let (mut exclusion_starts, mut skipped_count) = (BTreeMap::new(), 0);
     for (node, record) in list_injections("invalid_share") {
-        let is_concurrent = |(key, unix_ms): &(String, u64)| {
-            record.round_id.starts_with(key)
-                && record.unix_ms.abs_diff(*unix_ms) <= COORDINATOR_REMOVAL_MARGIN_MS
+        let is_concurrent = |(key, unix_ms): &(String, RangeInclusive<u64>)| {
+            record.round_id.starts_with(key) && unix_ms.contains(&record.unix_ms)
         };
-        if equivocated_rounds.contains(&record.round_id) || removals.iter().any(is_concurrent) {
+        if equivocated_rounds.contains(&record.round_id) || outages.iter().any(is_concurrent) {
             skipped_count += 1;
         } else {
             exclusion_starts
@@ -78,19 +81,48 @@ pub(super) fn add_blame_delays(report: &mut Report, directory: &Path) -> Result<
     Ok(())
 }
 
-/// Returns the key, in hex, and the time of each kill and ban of a coordinator.
-fn list_coordinator_removals(report: &Report, directory: &Path) -> Result<Vec<(String, u64)>> {
-    let manifest = read_manifest(&Cluster::load(directory)?.manifest)?;
+/// Returns the key, in hex, and the interval of each outage and ban of a coordinator.
+fn list_coordinator_outages(
+    report: &Report,
+    directory: &Path,
+) -> Result<Vec<(String, RangeInclusive<u64>)>> {
+    let cluster = Cluster::load(directory)?;
+    let manifest = read_manifest(&cluster.manifest)?;
+    let mut outages = Vec::from_iter(report.equivocations.iter().map(|ban| {
+        let interval = add_margins(ban.banned_at_unix_ms, 0.0);
+        (ban.coordinator.to_string(), interval)
+    }));
+    for record in &report.faults {
+        if let Some(interval) = compute_outage_interval(record) {
+            let names = record.fault.list_possible_nodes(&cluster)?;
+            outages.extend(names.into_iter().map(|name| (name, interval.clone())));
+        }
+    }
     let coordinators = &manifest.get_document().coordinators;
-    let kills = (report.faults.iter())
-        .filter(|record| record.fault.action.is_crash())
-        .map(|record| (record.fault.node.as_str(), record.unix_ms));
-    let bans = (report.equivocations.iter()).map(|ban| (&*ban.coordinator, ban.banned_at_unix_ms));
-    let find_key = |(name, unix_ms): (&str, u64)| {
-        let coordinator = coordinators.iter().find(|entry| &*entry.name == name)?;
-        Some((coordinator.key.to_string(), unix_ms))
+    let find_key = |(name, interval): (String, _)| {
+        let coordinator = coordinators.iter().find(|entry| *entry.name == *name)?;
+        Some((coordinator.key.to_string(), interval))
     };
-    Ok(kills.chain(bans).filter_map(find_key).collect())
+    Ok(outages.into_iter().filter_map(find_key).collect())
+}
+
+/// A crashed node gets no shares, since its links are closed.
+fn compute_outage_interval(
+    FaultRecord { fault, unix_ms, .. }: &FaultRecord,
+) -> Option<RangeInclusive<u64>> {
+    let duration_s = match fault.action {
+        FaultAction::Pause | FaultAction::Cut | FaultAction::External => {
+            fault.duration_s.unwrap_or(f64::INFINITY)
+        }
+        action => action.is_crash().then_some(0.0)?,
+    };
+    Some(add_margins(*unix_ms, duration_s))
+}
+
+fn add_margins(start_unix_ms: u64, duration_s: f64) -> RangeInclusive<u64> {
+    let end_unix_ms =
+        (start_unix_ms + OUTAGE_MARGIN_MS).saturating_add((duration_s * 1000.0) as u64);
+    start_unix_ms.saturating_sub(OUTAGE_MARGIN_MS)..=end_unix_ms
 }
 
 fn compute_delays<K: Ord>(
@@ -103,4 +135,32 @@ fn compute_delays<K: Ord>(
         None => f64::INFINITY,
     };
     starts_ms.into_iter().map(compute_delay).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::faults::Fault;
+
+    #[test]
+    fn outage_covers_a_silent_fault_and_the_start_of_a_crash() {
+        for (action, duration_s, expected) in [
+            (FaultAction::Cut, Some(15.0), Some(29_000..=46_000)),
+            (FaultAction::Pause, None, Some(29_000..=u64::MAX)),
+            (FaultAction::Kill, Some(15.0), Some(29_000..=31_000)),
+            (FaultAction::SlowDisk, Some(15.0), None),
+        ] {
+            let fault = Fault {
+                action,
+                duration_s,
+                ..Fault::default()
+            };
+            let record = FaultRecord {
+                fault,
+                unix_ms: 30_000,
+                recovery_s: None,
+            };
+            assert_eq!(compute_outage_interval(&record), expected);
+        }
+    }
 }
