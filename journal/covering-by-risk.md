@@ -33,7 +33,7 @@ With real processes, 16 times and a narrower timeout margin gave a p99 of 101 ag
 | A near member's stall costs a timeout margin. | An extra set once it alone is late. | Such requests that were 12 ms late: 0.57%, then 0.19%, at the same attempts. The p99 did not show it. |
 
 Continuing only the oldest request of all left other groups without a first attempt while all signers were paused, and two equivocation tests timed out on a loaded
-machine. Each group's oldest request now continues. That probably gives up much of this change's gain; all runs here and those of 0.2.0 precede it.
+machine. Each group's oldest request now continues. The runs here precede that. [On separate machines](zone-loss-on-separate-machines.md#all-four-targets-at-6f1aa23), the second of the return then had 2 to 34 requests over the limit in three runs.
 
 ## Runs
 

@@ -126,3 +126,78 @@ The same layout, on EPYC machines with IFMA. A gateway lost up to 0.7 cores to s
 
 With seed 2, pausing leaders never made a gateway of that zone lead, so that run is easier than T14. The two valid runs miss p99, and are about 20 ms worse than `80ba604`, which made 2.2 attempts per signature.
 Those builds ran on different machines, so the cause is not established. T6, T15 and T16 were not run on separate machines at this commit. `gateway-capacity.md` has its capacity.
+
+## All four targets at `6f1aa23`
+
+The same layout, with a further machine for `scripts/time-clients.py`. *Paced* is `6f1aa23` with the three changes of [zone-return.md](zone-return.md#the-leader-stalled-on-the-catch-up).
+The later changes to elections, redialing and the clients were not in it. The victims of a partition dropped their own packets as in `scripts/fleet`, within 17 ms of the schedule.
+A gateway lost up to 0.8 cores to steal, and a signer machine 2.1. Every request was signed, and every promise that a run exercised held. Runs with the two other clients kept no node records.
+
+### T14
+
+| build, in the order of the runs | seed | p50 | p99 | p99 limit | p99.9 | maximum | control p99 | elections after the loss's | slowest release |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `6f1aa23` | 1 | 96.0 | **236.5** | 135.7 | **398** | 562 | 135 | 3 | 551 |
+| `6f1aa23` | 2 | 96.5 | **169.1** | 136.4 | 283 | 690 | 121 | 2 | 524 |
+| `61f9eda` | 1 | 98.5 | 734 | 136.7 | 1,290 | 1,395 | 119 | | 764 |
+| `6f1aa23` | 3 | 99.1 | **199.4** | 138.2 | **538** | 827 | 121 | 3 | 594 |
+| paced | 1 | 95.7 | 126.7 | 135.8 | 202 | 338 | 120 | 0 | 517 |
+| `61f9eda` | 2 | 92.9 | 713 | 132.5 | 1,242 | 1,341 | 111 | | 587 |
+| paced, not valid | 2 | 98.3 | 126.7 | 138.3 | 210 | 383 | 123 | 0 | 492 |
+| paced | 3 | 97.5 | 126.4 | 137.8 | 206 | 332 | 121 | 0 | 482 |
+| paced | 2 | 96.7 | 125.4 | 137.1 | 212 | 295 | 119 | 0 | 562 |
+
+Two mistakes came from starting a run while the nodes of the last one, with the same seed and so the same keys, were stopping. The invalid run inherited the ban of the equivocating coordinator.
+A T16 run of `61f9eda` never became ready and was aborted; that cause is inferred.
+
+The p99 allows about 540 requests over the limit. Joining the clients' history with the records of attempts and shares places them:
+
+| requests over the limit | `6f1aa23` | paced |
+| --- | --- | --- |
+| all | 1,746, 777, 948 | 413, 367, 355 |
+| the return, 45 to 48 s | 682, 346, 512 | 46, 6, 9 |
+| the loss, 29 to 31 s | 146, 100, 133 | 89, 90, 83 |
+| the first release, 4 to 6 s | 112, 89, 36 | 58, 36, 71 |
+| a retry at the same coordinator, at any time | 253, 220, 172 | 188, 187, 139 |
+
+We had suspected the packages that cut-off coordinators hold, and the smaller number of covering sets. It was neither: the return's requests waited before their first attempt or after their last share,
+while the leader changed. Two smaller causes remain unexplained. The first release delays commits by up to 80 ms, and the later ones far less. Near 37 s, commits often stall for 50 to 80 ms, perhaps for
+the first fsync of the applied state.
+
+### T6
+
+Partitions last 3 s and pauses 2 s. A machine restarts 2 s after its power loss. Power loss hit fixed machines, and leaders were paused beforehand until the intended one led. Parentheses mark a fault that missed the leader.
+Longest added wait in ms; the first of three runs is `6f1aa23` without the other clients, and the others are paced.
+
+| fault | limit | Rust client | `frostproof sign` | Python | `61f9eda`, the three clients |
+| --- | --- | --- | --- | --- | --- |
+| leader partitioned | 200 | 121, 168, 100 | **930**, 62 | 151, 67 | 1230, 3637, 3792 |
+| follower partitioned | 200 | 76, 15, 84 | 65, 53 | 2, 77 | 1226, 3669, 3837 |
+| coordinator partitioned | 200 | 141, 129, 118 | 22, 105 | 14, 62 | 283, 5, 7 |
+| zone partitioned | 300 | 189, 170, 166 | 156, 129 | 113, 63 | 1231, 3591, 3825 |
+| leader loses power | 200 | 84, 82, 89 | 55, 61 | 61, 67 | (671, 14, 10) |
+| follower loses power | 200 | 81, 88, 73 | 82, 69 | 89, 73 | 735, 4913, 57 |
+| coordinator loses power | 200 | 136, 28, 130 | 52, 16 | 9, 5 | 427, 7, 1 |
+| zone loses power | 300 | (136), 172, 168 | 81, 121 | 71, 91 | 850, 807, 811 |
+| leader paused | 200 | 88, 90, 88 | 79, 57 | 86, 66 | 1233, 744, 752 |
+| follower paused | 200 | 90, 88, 87 | 120, 98 | 122, 67 | 1221, 2155, 2136 |
+| coordinator paused | 200 | 137, 153, 139 | 13, 66 | 11, 59 | 289, 261, 5 |
+| zone paused | 300 | 165, 188, 155 | 106, 127 | 114, 58 | 1251, 980, 1039 |
+
+[client-hedging.md](client-hedging.md#items-that-are-unavailable) has the miss.
+
+### T16 and T15
+
+p99 from 1 s into a fault of 5 s, for `6f1aa23` and then paced. The controls were 110 and 116 ms, so the limits are 138 and 145. The release's figures are those of the first series.
+
+| fault | leader | follower | coordinator |
+| --- | --- | --- | --- |
+| 100 ms of delay | 112, 114 | 108, 106 | 112, 124 |
+| 5% loss | (99), 127 | 120, 122 | 120, 108 |
+| slow disk | (101), 133 | 123, 108 | |
+| starved CPU | 122, 118 | 112, 106 | 121, 107 |
+
+The leader handed over 0.55 s into its packet loss, and 0.76 s into its slow disk.
+
+T15 is missed, and by more than the release misses it. With 1% loss each way and 10 ms of jitter on the distant links, p99 was 287 and 271 ms over 20 s, and p99.9 362 and 351. The limits are 120 and 135.
+`61f9eda` had 229 and 294 ms over 7 s. A lost packet stalls its member until TCP retransmits it, so about 2% of distant shares stall, four times the rate of `intermittent-members`. This was not profiled.
