@@ -29,6 +29,29 @@ def check_restored_evidence(directory: Path, restored_directory: Path) -> bool:
     return evidence_ids[0] <= evidence_ids[1]
 
 
+def list_outages(directory: Path) -> list[tuple[float, float]]:
+    """A slow step delays all later ones, so each outage moves with the next logged command."""
+    zero_unix_s = int((directory / "time-zero").read_text()) / 1000
+    logs = {}
+    for name in layout.MACHINES:
+        lines = (directory / "logs" / f"{name}-commands.log").read_text().splitlines()
+        logs[name] = map(json.loads, lines)
+    outages, scheduled_outages = [], []
+    for at_s, action, arguments in layout.read_schedule():
+        if action == "outage":
+            scheduled_outages.append((at_s, float(arguments[0])))
+        elif action == "run":
+            start_unix_s = min(
+                next(entry[0] for entry in logs[name] if entry[2:] == arguments[1:])
+                for name in layout.TARGETS.get(arguments[0], arguments[:1])
+            )
+            delay_s = round(start_unix_s - zero_unix_s - at_s, 1)
+            outages += [(start + delay_s, end + delay_s) for start, end in scheduled_outages]
+            scheduled_outages.clear()
+    print("outages:", ", ".join(f"{start:.1f} to {end:.1f} s" for start, end in outages))
+    return outages
+
+
 def decide_promises(directory: Path, archives: list[Path]) -> int:
     restored_directory = directory / "restored"
     restored_directory.mkdir(parents=True, exist_ok=True)
@@ -46,9 +69,8 @@ def decide_promises(directory: Path, archives: list[Path]) -> int:
     # These groups are stuck, or their small requests share turns with their own large ones.
     for index in range(layout.RECORDED_GROUP_COUNT, int(layout.UNAPPROVED_GROUP.split("-")[1])):
         check_calls += ["--untimed-group", f"group-{index}"]
-    for at_s, action, arguments in layout.read_schedule():
-        if action == "outage":
-            check_calls += ["--outage", str(at_s), arguments[0]]
+    for outage in list_outages(directory):
+        check_calls += ["--outage", *map(str, outage)]
     audit: list[object] = [SCRIPTS_DIRECTORY / "audit-run.py", "decide"]
     audit += ["--refusal", f"{layout.DECLINING_GROUP} policy_declined"]
     audit += ["--refusal", f"{layout.RETIRED_GROUP} group_retired"]
