@@ -47,3 +47,4 @@ We looked for a timer of 1 s. A gateway without a leader answers a batch with 20
 The items now go to another gateway at the next poll interval. That happens once per gateway and penalty, so a cluster that refuses everywhere still gets its `Retry-After`.
 
 That is not shown to be the cause. The load generator got no 503 in that fault, and none of 1,010 runs of the old command took a second while its first gateway had no leader.
+Only the command's timing includes file operations, so a stall of the client's disk would also fit.
