@@ -66,6 +66,7 @@ A run had all 20 cores, 2 to 4 of them, 4 beside 4 busy loops, or was stopped fo
 | `demo_verifies_both_bundles` | With slow fsyncs on every gateway, each candidate began a new term before its votes arrived: 30 s without a leader. | product | The election timer backs off. |
 | `emptied_gateway_recovers_*` | Two faults each waited for a leader, and took effect in the other order. | test | It accepts both orders. |
 | `restart_without_a_leader_*` | A `request_timeout` of 200 ms passed in the queue, which gives another message. | test | It keeps the default. |
+| `log_write_error_stops_the_replica` | A segment now grows while its successor is being prepared, so four commands could fit. | test | The seventh command must fail. |
 | `gateway_with_a_corrupted_value_segment_stops`, `cheater_on_the_largest_payload_*` | They made progress, but not within 180 s, beside 31 other clusters in a run that took 384 s. | harness | One cluster runs for every three cores. |
 | `stock_tool_chromium_uses_the_console_*` | At a load average of 400, the gateway had no leader when the test clicked a download. | none | None. The console reported the 503 correctly. |
 

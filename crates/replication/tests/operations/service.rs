@@ -193,12 +193,12 @@ async fn log_write_error_stops_the_replica() {
     let replica = cluster.get_replica(0);
     let log_directory = cluster.configs[0].data_dir.join("log");
     std::fs::rename(&log_directory, log_directory.with_extension("moved")).unwrap();
-    // The open segment and the spare one are filled by two commands.
+    // The open segment and the spare one can each grow to hold three commands.
     let mut results = Vec::new();
-    for id in 1..=4 {
+    for id in 1..=7 {
         results.push(replica.propose(build_command(id, 100_000)).await);
     }
-    assert!(results[3].is_err());
+    assert!(results[6].is_err());
     let error = limit_duration("failure", replica.wait_for_failure()).await;
     assert!(error.to_string().contains("No such file"), "{error}");
 }
