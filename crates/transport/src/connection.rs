@@ -31,6 +31,8 @@ use crate::{
 };
 
 const IO_BUFFER_BYTES: usize = 64 << 10;
+/// So many full buffers take about a quarter of a millisecond.
+const MAX_OPERATIONS_PER_TURN: usize = 4;
 /// Bounds the timer rate that a peer can request through its hello.
 const MIN_TICK_PERIOD: Duration = Duration::from_millis(50);
 /// A frame of n bytes enters the event channel only while at most this / n events are queued.
@@ -181,7 +183,9 @@ impl Connection {
     }
 
     fn poll_write(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let mut write_count = 0;
         while self.tls.wants_write() || self.encrypt_batch()? {
+            ready!(poll_turn(&mut write_count, context));
             let mut writer = NonBlockingWriter {
                 stream: &mut self.stream,
                 context,
@@ -223,7 +227,9 @@ impl Connection {
     fn poll_read(&mut self, context: &mut Context<'_>) -> Poll<Result<(), LinkError>> {
         READ_BUFFER.with_borrow_mut(|buffer| {
             let mut buffer = ReadBuf::uninit(buffer);
+            let mut read_count = 0;
             while !self.decoder.has_frames() {
+                ready!(poll_turn(&mut read_count, context));
                 buffer.clear();
                 ready!(Pin::new(&mut self.stream).poll_read(context, &mut buffer))?;
                 self.has_received_since_tick = true;
@@ -256,6 +262,16 @@ impl Connection {
             reader.consume(byte_count);
         }
         Ok(())
+    }
+}
+
+/// Counts one read or write, or lets the thread's other tasks and sockets go first. tokio alone
+/// allows 128 in a row, which for a large message take as long as several commits (P9).
+fn poll_turn(operation_count: &mut usize, context: &mut Context<'_>) -> Poll<()> {
+    *operation_count += 1;
+    match *operation_count > MAX_OPERATIONS_PER_TURN {
+        true => pin!(tokio::task::yield_now()).poll(context),
+        false => Poll::Ready(()),
     }
 }
 

@@ -504,3 +504,42 @@ async fn dialer_that_offers_no_version_receives_whole_frames() {
         stream.read_exact(&mut vec![0; 50_000]).await.unwrap();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn other_tasks_run_while_a_large_frame_is_written_or_read() {
+    /// Its buffers hold the whole frame, so neither end ever has to wait.
+    struct BufferedNetwork(mpsc::UnboundedSender<BoxedStream>);
+
+    impl Connector for BufferedNetwork {
+        fn connect<'a>(&'a self, _address: &'a str) -> StreamFuture<'a> {
+            let (client, server) = duplex(8 << 20);
+            assert!(self.0.send(Box::new(server)).is_ok());
+            Box::pin(async { Ok(Box::new(client) as BoxedStream) })
+        }
+    }
+
+    let mut server = Server::start(LinkOptions::default());
+    let (sender, mut events) = Events::create_channel();
+    let _dialer = spawn_dialer(
+        create_identity(CLIENT_SEED),
+        "memory".into(),
+        get_key(SERVER_SEED),
+        LinkOptions::default(),
+        Arc::new(BufferedNetwork(server.network.incoming.clone())),
+        sender,
+    );
+    let link = events.expect_connected().await;
+    server.events.expect_connected().await;
+    link.send_bulk([1; 32], vec![0; 4 << 20].into()).unwrap();
+    let turn_counter = tokio::spawn(async move {
+        let mut turn_count = 0;
+        while server.events.0.is_empty() {
+            turn_count += 1;
+            tokio::task::yield_now().await;
+        }
+        turn_count
+    });
+    // One for each 256 KiB.
+    let turn_count = turn_counter.await.unwrap();
+    assert!(turn_count >= 16, "{turn_count} turns");
+}
