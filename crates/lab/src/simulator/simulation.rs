@@ -200,6 +200,10 @@ impl Simulation {
 
     pub fn print_trace(&self, text: fmt::Arguments<'_>) {
         if self.is_traced {
+            // The write fails at the buffer's end, which also ends the formatting of a large payload.
+            let mut line = std::io::Cursor::new([0; 4096]);
+            let _ = std::io::Write::write_fmt(&mut line, text);
+            let text = String::from_utf8_lossy(&line.get_ref()[..line.position() as usize]);
             eprintln!("{:10.6} {text}", self.now.as_secs_f64());
         }
     }
