@@ -56,4 +56,4 @@ pub use rpc::messages::FEATURE_VERSION;
 pub use state_machine::{AppliedPosition, SnapshotSink, SnapshotSource, StateMachine};
 pub use status::{GateState, Status};
 pub use storage::initialize;
-pub use types::MAX_COMMAND_BYTES;
+pub use types::{LARGE_COMMAND_BYTES, MAX_COMMAND_BYTES};

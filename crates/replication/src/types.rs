@@ -59,7 +59,7 @@ pub(crate) fn get_next_index(log_id: Option<LogId>) -> u64 {
 pub const MAX_COMMAND_BYTES: usize = 9 << 20;
 
 /// Takes a millisecond at 1 Gbit/s, as a commit does. A larger entry would delay the next ones.
-pub(crate) const LARGE_COMMAND_BYTES: usize = 128 << 10;
+pub const LARGE_COMMAND_BYTES: usize = 128 << 10;
 
 pub(crate) fn has_large_command(commands: &[Bytes]) -> bool {
     commands

@@ -4,7 +4,7 @@ use std::{future::pending, mem, time::Duration};
 
 use bytes::Bytes;
 use frostproof_flow::{Cost, ROUND_COST};
-use frostproof_replication::{MAX_COMMAND_BYTES, Replica};
+use frostproof_replication::{LARGE_COMMAND_BYTES, MAX_COMMAND_BYTES, Replica};
 use frostproof_store::Command;
 use tokio::task::JoinSet;
 
@@ -20,7 +20,6 @@ pub(super) struct Term {
     pub(super) requested_successor: Option<usize>,
     replica: Replica,
     queued_commands: Vec<Bytes>,
-    queued_bytes: usize,
     /// Dropped with the term; the next leader proposes whatever is still needed.
     proposals: JoinSet<()>,
     verifications: JoinSet<Vec<Verdict>>,
@@ -33,7 +32,6 @@ impl Term {
             requested_successor: None,
             replica,
             queued_commands: Vec::new(),
-            queued_bytes: 0,
             proposals: JoinSet::new(),
             verifications: JoinSet::new(),
         }
@@ -71,31 +69,44 @@ impl Term {
         (self.verifications).spawn_blocking(|| job.into_iter().map(Verification::run).collect());
     }
 
-    /// Adds `command` to the next proposal, which holds up to `MAX_COMMAND_BYTES`.
     pub(super) fn queue_command(&mut self, command: &Command) {
-        let command = command.encode();
-        if self.queued_bytes + command.len() > MAX_COMMAND_BYTES {
-            self.propose_queued_commands();
-        }
-        self.queued_bytes += command.len();
-        self.queued_commands.push(command);
+        self.queued_commands.push(command.encode());
     }
 
-    /// Retries the proposal until it is committed or the term ends.
+    /// Retries each proposal until it is committed or the term ends.
     pub(super) fn propose_queued_commands(&mut self) {
-        if self.queued_commands.is_empty() {
-            return;
+        for commands in group_commands(mem::take(&mut self.queued_commands)) {
+            while self.proposals.try_join_next().is_some() {}
+            let replica = self.replica.clone();
+            self.proposals.spawn(async move {
+                while replica.propose_all(commands.clone()).await.is_err() {
+                    tokio::time::sleep(PROPOSAL_RETRY_DELAY).await;
+                }
+            });
         }
-        let commands = mem::take(&mut self.queued_commands);
-        self.queued_bytes = 0;
-        while self.proposals.try_join_next().is_some() {}
-        let replica = self.replica.clone();
-        self.proposals.spawn(async move {
-            while replica.propose_all(commands.clone()).await.is_err() {
-                tokio::time::sleep(PROPOSAL_RETRY_DELAY).await;
-            }
-        });
     }
+}
+
+/// Returns proposals of up to `MAX_COMMAND_BYTES`. A large case or bundle waits for all earlier
+/// large commands, so it shares its proposal with no other group's result (P9).
+fn group_commands(commands: Vec<Bytes>) -> Vec<Vec<Bytes>> {
+    let mut proposals: Vec<Vec<Bytes>> = Vec::new();
+    let mut free_bytes = 0;
+    for command in commands {
+        let charged_bytes = match command.len() > LARGE_COMMAND_BYTES {
+            true => MAX_COMMAND_BYTES,
+            false => command.len(),
+        };
+        match proposals.last_mut() {
+            Some(proposal) if charged_bytes <= free_bytes => proposal.push(command),
+            _ => {
+                proposals.push(vec![command]);
+                free_bytes = MAX_COMMAND_BYTES;
+            }
+        }
+        free_bytes -= charged_bytes;
+    }
+    proposals
 }
 
 /// Waits for a job of the term to finish. Cancel-safe.
@@ -107,4 +118,32 @@ pub(super) async fn receive_verdicts(term: &mut Option<Term>) -> Vec<Verdict> {
         return result.unwrap_or_default();
     }
     pending().await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn count_grouped_commands(sizes_bytes: &[usize]) -> Vec<usize> {
+        let commands = sizes_bytes.iter().map(|size| vec![0; *size].into());
+        Vec::from_iter(group_commands(commands.collect()).iter().map(Vec::len))
+    }
+
+    #[test]
+    fn large_command_shares_no_proposal() {
+        let large_bytes = LARGE_COMMAND_BYTES + 1;
+        assert_eq!(
+            count_grouped_commands(&[200, 200, large_bytes, large_bytes, 200, 200]),
+            [2, 1, 1, 2]
+        );
+    }
+
+    #[test]
+    fn proposal_stays_within_the_size_limit() {
+        let max_count = MAX_COMMAND_BYTES / LARGE_COMMAND_BYTES;
+        assert_eq!(
+            count_grouped_commands(&vec![LARGE_COMMAND_BYTES; max_count + 1]),
+            [max_count, 1]
+        );
+    }
 }
