@@ -65,8 +65,10 @@ pub(super) struct Share {
     /// Whether it has failed since the group's last signature.
     pub is_failing: bool,
     /// The one small request whose result enters the estimates that all groups share, so that a
-    /// group's burst counts once.
+    /// group's burst counts once. It stays after its hedge timeout, or no estimate would show an overload.
     pub sampled_id: Option<RequestId>,
+    /// Whether `sampled_id` has entered the coordinator's rating.
+    pub is_sample_rated: bool,
 }
 
 /// A group with requests that no coordinator gets signed.

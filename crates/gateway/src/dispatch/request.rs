@@ -234,7 +234,9 @@ impl PendingRequest {
             DispatchState::Lapsed => record.lease_ends_at += LAPSE_TIME,
             DispatchState::Closed => {
                 coordinator.request_ids.remove(&id);
-                share.sampled_id.take_if(|sampled_id| *sampled_id == id);
+                if share.sampled_id == Some(id) {
+                    (share.sampled_id, share.is_sample_rated) = (None, false);
+                }
             }
         }
     }

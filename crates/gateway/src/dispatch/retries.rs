@@ -18,6 +18,15 @@ impl Dispatcher {
         });
         if let Some(record) = expired {
             let index = record.coordinator_index;
+            // A backlog raises the latency only after its dispatch. Another coordinator would
+            // repeat the work at the same signers.
+            let lease_ends_at = record.sent_at + self.groups.get_timeout(pending.group_index, 0);
+            if now < lease_ends_at && record.get_state() == DispatchState::Active {
+                let pending = self.requests.get_mut(&id).expect("the request is pending");
+                let record = pending.find_dispatch_mut(index);
+                record.expect("the dispatch is recorded").lease_ends_at = lease_ends_at;
+                return (self.timers).set_or_cancel(Timer::Request(id), pending.get_next_timeout());
+            }
             if record.get_state() == DispatchState::Active && !record.is_adopted {
                 self.coordinators[index].last_ignored_at = Some(record.sent_at);
             }
@@ -149,7 +158,7 @@ impl Dispatcher {
         }
     }
 
-    /// Does nothing unless the request is its group's sample at that coordinator.
+    /// Does nothing unless the request is its group's sample at that coordinator, and is not rated yet.
     pub(super) fn rate_coordinator(
         &mut self,
         context: &Context,
@@ -158,10 +167,8 @@ impl Dispatcher {
         is_late: bool,
     ) {
         let share = self.groups[self.requests[&id].group_index].get_share_mut(index);
-        if share
-            .sampled_id
-            .take_if(|sampled_id| *sampled_id == id)
-            .is_some()
+        if share.sampled_id == Some(id)
+            && !std::mem::replace(&mut share.is_sample_rated, true)
             && self.coordinators.record_result(index, is_late)
         {
             context.metrics.coordinator_demotions.inc();

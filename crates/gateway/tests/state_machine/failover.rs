@@ -243,3 +243,84 @@ fn one_late_batch_of_several_groups_demotes_no_coordinator() {
     assert_eq!(harness.metrics.redispatches.get(), 3);
     assert_eq!(harness.metrics.coordinator_demotions.get(), 0);
 }
+
+/// Returns the milliseconds after which a request leaves the first coordinator, which falls silent.
+fn measure_silence_timeout_ms(harness: &mut Harness) -> u64 {
+    for label in ["a", "b"] {
+        harness.submit_request("group-1", label, NO_DEADLINE);
+    }
+    let dispatches = std::mem::take(&mut harness.dispatches);
+    let silent = harness.coordinators[0];
+    assert!(dispatches.iter().any(|dispatch| dispatch.0 == silent));
+    harness.paused_coordinator = Some(silent);
+    let mut timeout_ms = 0;
+    while harness.dispatches.is_empty() {
+        harness.advance_clock(1);
+        timeout_ms += 1;
+    }
+    timeout_ms
+}
+
+#[test]
+fn only_recent_stalls_of_most_coordinators_lengthen_the_silence_timeout() {
+    for (stalled_count, age_ms, expected_range) in
+        [(2, 1, 120..161), (1, 1, 60..61), (2, 2000, 60..61)]
+    {
+        let mut harness = Harness::new();
+        for index in 0..stalled_count {
+            harness.paused_coordinator = Some(harness.coordinators[index]);
+            harness.advance_clock(80);
+        }
+        harness.paused_coordinator = None;
+        harness.advance_clock(age_ms);
+        let timeout_ms = measure_silence_timeout_ms(&mut harness);
+        assert!(
+            expected_range.contains(&timeout_ms),
+            "{timeout_ms} ms, {age_ms} ms after {stalled_count} stalls"
+        );
+    }
+}
+
+/// The signers finish one request each 20 ms, so the last one takes longer than its first lease.
+#[test]
+fn backlog_that_outlasts_its_leases_is_not_cancelled() {
+    const REQUEST_COUNT: usize = 400;
+    let mut harness = Harness::new();
+    for index in 0..REQUEST_COUNT {
+        let group = ["group-1", "group-2"][index / 2 % 2];
+        harness.submit_request(group, &index.to_string(), NO_DEADLINE);
+    }
+    let dispatches = std::mem::take(&mut harness.dispatches);
+    assert_eq!(dispatches.len(), REQUEST_COUNT);
+    for dispatch in &dispatches {
+        harness.advance_clock(20);
+        let cancel = Output::SendToCoordinator(
+            dispatch.0,
+            GatewayToCoordinator::Cancel {
+                request_id: dispatch.1.request_id,
+            },
+        );
+        assert!(
+            !harness.outputs.contains(&cancel),
+            "at {:?}",
+            harness.elapsed
+        );
+        harness.return_signature(dispatch);
+    }
+}
+
+#[test]
+fn results_after_their_hedge_timeouts_raise_the_latency_of_all_groups() {
+    let mut harness = Harness::new();
+    for label in ["c", "d"] {
+        harness.submit_request("group-2", label, NO_DEADLINE);
+    }
+    let dispatches = std::mem::take(&mut harness.dispatches);
+    harness.advance_clock(400);
+    assert_eq!(std::mem::take(&mut harness.dispatches).len(), 2);
+    for dispatch in &dispatches {
+        harness.return_signature(dispatch);
+    }
+    // The timeout is half of the median latency.
+    assert_eq!(measure_silence_timeout_ms(&mut harness), 200);
+}

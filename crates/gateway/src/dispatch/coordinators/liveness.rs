@@ -9,6 +9,8 @@ pub(in crate::dispatch) const HEARTBEAT_INTERVAL: Duration =
     Duration::from_millis(COORDINATOR_STATUS_INTERVAL_MS);
 /// A coordinator cannot stretch its timeout further by sending heartbeats rarely.
 pub(in crate::dispatch) const MAX_SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A stall is remembered for this multiple of its length, so through the several of one overload.
+const STALL_MEMORY_FACTOR: u32 = 32;
 
 /// Runs only while messages of some coordinator arrive. When all seem silent, the cause is more
 /// likely this gateway's pause or its network, and none of them is blamed.
@@ -32,6 +34,8 @@ pub(super) struct Liveness {
     last_message_at: Duration,
     /// The reading of the [`SilenceClock`] at the last message.
     last_message_reading: Duration,
+    /// The reading at which the longest recent silence, other than an outage, will be forgotten.
+    stall_expiry_reading: Duration,
 }
 
 impl Liveness {
@@ -41,6 +45,7 @@ impl Liveness {
             last_heartbeat_at: now,
             last_message_at: now,
             last_message_reading: clock.elapsed,
+            stall_expiry_reading: Duration::ZERO,
         }
     }
 
@@ -49,7 +54,17 @@ impl Liveness {
         let silence = clock.elapsed - self.last_message_reading;
         self.last_message_at = clock.last_message_at;
         self.last_message_reading = clock.elapsed;
-        silence >= MAX_SILENCE_TIMEOUT
+        let is_outage = silence >= MAX_SILENCE_TIMEOUT;
+        if !is_outage {
+            self.stall_expiry_reading =
+                (self.stall_expiry_reading).max(clock.elapsed + silence * STALL_MEMORY_FACTOR);
+        }
+        is_outage
+    }
+
+    /// Returns the longest recent silence that was no outage. It decays linearly.
+    pub(super) fn get_recent_stall(&self, clock: &SilenceClock) -> Duration {
+        self.stall_expiry_reading.saturating_sub(clock.elapsed) / STALL_MEMORY_FACTOR
     }
 
     pub(super) fn record_heartbeat(&mut self, now: Duration) {

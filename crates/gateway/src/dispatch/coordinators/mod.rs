@@ -128,10 +128,22 @@ impl Coordinators {
 
     /// Returns a coordinator that has newly fallen silent.
     pub(super) fn take_silent(&mut self, min_timeout: Duration) -> Option<CoordinatorIndex> {
-        let (index, _) = (self.iter_responsive())
-            .find(|(_, state)| state.liveness.is_silent(&self.clock, min_timeout))?;
+        let (index, _) = self.iter_responsive().find(|(_, state)| {
+            state.liveness.is_silent(&self.clock, min_timeout)
+                && (state.liveness).is_silent(&self.clock, 2 * self.compute_common_stall())
+        })?;
         self.states[index].is_silent = true;
         Some(index)
+    }
+
+    /// Returns the longest stall that most coordinators have had recently. Such stalls show saturated
+    /// machines, where moving the requests repeats their work and makes the next stall longer.
+    fn compute_common_stall(&self) -> Duration {
+        let connected = self.states.iter().filter(|state| state.is_connected);
+        let mut stalls =
+            Vec::from_iter(connected.map(|state| state.liveness.get_recent_stall(&self.clock)));
+        stalls.sort_unstable();
+        stalls[(stalls.len() - 1) / 2]
     }
 
     pub(super) fn iter_responsive(
