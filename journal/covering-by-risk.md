@@ -77,4 +77,4 @@ Both changes together, at 1,400/s for the first 8 s of a cluster whose 300 signe
 | 0.1.0 | 0.01, 0.04 | 0.01 | 85, 89 | 104, 140 |
 
 Retries are near their budget again, but 0.1.0 remains far better here, and that was not profiled. Extra sets still start, probably because the median hides a minority of saturated
-machines whose late shares count as stalls. Shedding them by the ninth decile too is untried.
+machines whose late shares count as stalls. [retry-feedback.md](retry-feedback.md) found the cause, which was the retries.
