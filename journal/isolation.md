@@ -1,6 +1,6 @@
 # The remaining isolation faults, and the first runs of T17 and T10
 
-The stall after an outage is reproduced here, and is not fixed by these changes. Each timing is one run, on 24 CPUs of a machine whose other 8 ran compilers.
+The stall after an outage is reproduced here, and is fixed in [retry-feedback.md](retry-feedback.md). Each timing is one run, on 24 CPUs of a machine whose other 8 ran compilers.
 
 ## Changes
 

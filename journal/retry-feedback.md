@@ -71,7 +71,7 @@ Three alternating runs, except in the last row. In the first two rows, 120 signe
 | `large-payload-outage` on two CPUs | longest added wait, s | 10.4 to 15.8 | 7.7 to 10.0 | not run |
 | that outage without large payloads, on one CPU at 120/s | longest wait, s | over 60 | 12.3 | 13.1 |
 
-The scenario's limit of 6 s is still missed. Its outage takes 3 s, and the last signers reconnect about 5 s later. Meanwhile the coordinators report most of the backlog as blocked, and the
+The scenario's limit of 6 s is still missed. Its outage takes 3 s, and a tenth of the signers had not reconnected 3 s after its end. Meanwhile the coordinators report most of the backlog as blocked, and the
 circuit breakers release it by doubling. On four of these CPUs the former build took 8.0 s, so the 20 to 36 s need a slower machine.
 
 The full topology at 900/s, on 32 CPUs of another AMD EPYC, in ms. The host took much CPU time from the first run of the former build, whose `steady` had a p99 of 3,769; the table omits that run.
