@@ -114,3 +114,76 @@ than the release's, and its cause was not isolated. Over 60 s at 9,000/s, p99 wa
 | 4,100/s into one group, for 10 s | p99 142 | 2,875/s signed |
 | the slowest of three releases of 500, beside 900/s | 321 | 556 |
 | a release of 10,000 | 2,838 | 5,813 |
+
+## Runs of 60 s
+
+The figures above compared a build without link-time optimization with one that had it ([signer-regression.md](signer-regression.md)), in short steps. So we measured again in the same layout,
+on AMD EPYC with IFMA and with the profiles that ship. Both releases ran side by side with full nonce pools, and took the load in turns. The hosts stole up to 2.5 cores from a gateway
+and 4.2 from a signer machine. Gateways 1 and 2 were slow: as a follower, gateway 2 took twice the CPU time of gateway 3. The generators verified every signature; the history checker did not run.
+
+`f034e9a` has the signer of `2e2bc79`. Every run of 60 s is listed, in order. Times are in ms, and CPU is per signature.
+
+| build | offered | leaders | p50 | p99 | attempts | gateways | coordinators | signers |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.1.0 | 6,000 | 1 | 137 | 191 | 1.021 | 1.12 | 0.61 | 4.09 |
+| `f034e9a` | 12,000 | 3, 4, 0 | 161 | 272 | 1.005 | 0.78 | 0.50 | 4.79 |
+| `f034e9a`, the signer optimized for size | 9,000 | 1, 2 | 144 | 320 | 1.001 | 0.78 | 0.52 | 5.05 |
+| 0.1.0 | 9,000 | 1 | 202 | 336 | 1.014 | 0.98 | 0.52 | 3.49 |
+| `f034e9a` | 9,000 | 0, 1 | 170 | 286 | 1.001 | 0.85 | 0.52 | 4.89 |
+| 0.1.0 | 6,000 | 1 | 143 | 215 | 1.013 | 1.17 | 0.60 | 3.88 |
+| 0.1.0 | 9,000 | 0 | 126 | 180 | 1.020 | 1.01 | 0.55 | 3.76 |
+| `ced1aca` | 9,000 | 4 | 123 | 181 | 1.004 | 0.82 | 0.54 | 5.37 |
+| `ced1aca` | 12,000 | 4, 0 | 148 | 248 | 1.005 | 0.79 | 0.49 | 5.18 |
+| 0.1.0 | 9,000 | 0 | 152 | 246 | 1.027 | 1.11 | 0.55 | 3.93 |
+| `ced1aca` | 9,000 | 2, 4, 0 | 176 | 306 | 1.003 | 0.91 | 0.53 | 5.42 |
+
+Before the last five, we paused gateways 1 and 2 of both releases, so that a fast machine would lead. **T4 and T5 are missed.** The gateways take 0.8 to 0.9 of the release's CPU time, the coordinators
+the same, and the signers 1.4 times it. Each release held 9,000/s once, so the ratio is 1 where T5 asks for 2.5.
+
+Steps of 8 to 15 s, with p99 in ms. One more step of 0.1.0 is left out, because its generators started 1.8 s late.
+
+| offered | `f034e9a` | its signers' data on tmpfs | 0.1.0, led by gateway 1 or 2 |
+| --- | --- | --- | --- |
+| 6,000 | 148 | | 249 |
+| 9,000 | 221, 151, 350 with a handover, 175 | 161, 231 | 440, 329, 355, 328 |
+| 12,000 | 199, 186 | | 2,529; 292 when led by gateway 0 |
+| 14,000 | 337 | 203 | 63% signed |
+| 18,000 | 672 | 97% signed, with a handover | |
+| 22,500 | | 2,634 | |
+| 4,100 into one group | 181 | | |
+
+### The slow requests by stage
+
+For a sample of the slowest 2%, we joined the client's times with the stored times and attempts. Each cell is their mean excess over a sample of all requests, which cancels the clocks' offsets.
+
+| run | until acceptance | first commit, dispatch and signing | second commit and response | retried | in the busiest group, which has 11% |
+| --- | --- | --- | --- | --- | --- |
+| 9,000/s, two steps | 0, 1 | 84, 37 | 14, 3 | 21%, 8% | 24%, 39% |
+| the same on tmpfs | 1, 1 | 32, 90 | 14, 18 | 1%, 8% | 17%, 13% |
+| 9,000/s for 60 s, with a handover to gateway 2 | 2 | 92 | 89 | 0% | 14% |
+| 12,000/s | 1 | 66 | 10 | 18% | 44% |
+| 18,000/s | 1 | 511 | 8 | 25% | 64% |
+
+The longer tail at 6,000 to 9,000/s did not recur in short steps, so its cause in the earlier runs is unknown. The disk adds to it: 0.8 to 1.5% of the requests were retried, against 0.1 to 0.3% on tmpfs.
+A probe's sync took 0.6 ms at the median and 9 to 14 ms at p99.9. The commit interval is at most 3 ms and was not varied.
+
+### The limits, in order
+
+1. **The leader's machine, and handovers.** In five of six runs of 60 s the leader found itself slow and handed over. Any leader is an outlier at times under such load, and its successor is chosen
+   without regard to how it will bear that load. In one run p50 was 128 ms for 38 s, and about 220 ms once gateway 2 led; both commits then grew alike, and almost nothing was retried.
+   The rule that a successor must first be fast for 5 s did not prevent this. A second design was not built. It could return the leadership when the successor's commits are slower than its predecessor's were.
+2. **The signer machines, from about 12,000/s,** and first the members of the busiest group, each of which has one thread and competes with 140 other signers. At 18,000/s a near machine was 10% idle:
+   signers had 76% of its profile and the network tunnel 7%, and a signature's rounds spent 33 ms in run queues, against 8 to 13 ms at 9,000/s. Without the disk, 14,000/s came within 3 ms of the limit.
+3. **The gateways, from about 18,000/s,** where followers miss heartbeats and turn slow. The leader's machine was then 46% idle, and no function had more than 1.3% of its profile:
+
+| the leader at 18,000/s | cores of 8 |
+| --- | --- |
+| dispatch, signature checks and header reports | 1.02 |
+| the network tunnel, outside the gateway | 0.81 |
+| Raft and its links | 0.49 |
+| HTTP | 0.49 |
+| log writes and apply | 0.40 |
+| the store's writer and compaction | 0.52 |
+
+So the single log is still not the limit, and no design that divides it was built. The gateways' profile is flat, and their only second designs are those of the first table. The coordinators' machines were
+36% idle at that rate; their CPU time got no second design here.

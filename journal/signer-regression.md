@@ -51,11 +51,11 @@ by a model of Zipf traffic at 9,000/s, waiting 5 ms before each sync would save 
 | **The signing thread syncs whenever no request is queued.** It did so only for one record, after a sync of under 1 ms. On the disk. | 4.78, 4.48, 4.77 | 4.45, 4.35, 4.64 | | Kept. It also removes a constant. |
 | **Fewer allocations:** audit lines are encoded in place, and three vectors are sized at once | 3.46, 3.51, 3.68 | 3.38, 3.40, 3.52 | | Kept. |
 | **Recent headers and statements store each key once** | 3.43, 3.51, 3.55 | 3.47, 3.46, 3.47 | -0.4 MB after 32 s | Kept. |
-| **The profile `dist-signer`:** fat link-time optimization, and the parsing crates optimized for size | 3.47, 3.46, 3.47 | 3.36, 3.51, 3.49 | -0.6 MB | Kept. |
+| Fat link-time optimization, and the parsing crates optimized for size | 3.47, 3.46, 3.47 | 3.36, 3.51, 3.49 | -0.6 MB | Replaced: see Memory. |
 | **No fast bins in glibc's heap** | 3.22, 3.44, 3.51 | 3.05, 3.43, 3.44 | | Kept. A second series gained 2 to 5%. |
 | A per-thread cache of 64 chunks in place of 7 | 3.05, 3.43, 3.44 | 3.14, 3.37, 3.38 | +0.7 MB | Rejected. |
-| Fat link-time optimization alone | 3.58, 3.46, 3.93 | 3.45, 3.39, 3.84 | -0.1 MB | Part of the above; a second series showed no gain. |
-| All but the cryptography optimized for size | 3.80, 3.63, 3.73 | 3.93, 3.67, 3.83 | -1.4 MB | Rejected: 10 MB does not need it. |
+| Fat link-time optimization alone | 3.58, 3.46, 3.93 | 3.45, 3.39, 3.84 | -0.1 MB | Part of `dist-signer`. A second series showed no gain. |
+| **The profile `dist-signer`:** that, and all but the cryptography optimized for size | 3.80, 3.63, 3.73 | 3.93, 3.67, 3.83 | -1.4 MB | Kept, for 1 to 4% of the CPU time. |
 | The signer's own crate optimized for size, with thin link-time optimization. On the disk. | 4.78, 4.48, 4.77 | 5.30, 5.01, 5.46 | none | Rejected. |
 | Profile-guided optimization (`experiments/profile-guided-signer/`) | 3.58, 3.46, 3.93 | 3.18, 3.24, 3.64 | -1.6 MB | Rejected, though it gains most. |
 
@@ -66,11 +66,25 @@ The first change has a price. A ping or a round that arrives during such a sync 
 
 ## Together
 
-With the first four changes:
+With the first four rows of that table:
 
 | audit logs on | 0.1.0, ms | before, in the release profile | after | ratio to 0.1.0 |
 | --- | --- | --- | --- | --- |
 | a virtual disk | 3.11, 3.11, 3.03 | 4.97, 4.69, 4.84 | 4.25, 4.13, 4.21 | from 1.57 to 1.36 |
 | tmpfs | 2.98, 3.00, 3.11 | | 3.30, 3.24, 3.26 | from 1.20 to 1.08 |
 
-**The regression is reduced, not removed.** Most of what remains is the price of P10, which 0.1.0 did not keep.
+On separate machines at 9,000/s, where a sync takes about 165 µs, the ratio fell from 1.55 to between 1.38 and 1.45, and is 1.05 to 1.09 on tmpfs
+([gateway-capacity.md](gateway-capacity.md#runs-of-60-s)). **The regression is reduced, not removed.** Most of what remains is the price of P10, which 0.1.0 did not keep.
+
+## Memory
+
+We first optimized only the parsers for size, since the small clusters then stayed under 10 MB. That was wrong: on separate machines the largest signer held 11.1 MB.
+The figures below follow the size of the executable, which is on ext4 there and was on tmpfs here. Each is from 22 s at 900/s with releases of 500, and six coordinators.
+
+| build | code and data, MB | largest signer, MB |
+| --- | --- | --- |
+| 0.1.0 | 5.2 | 9.9 |
+| the parsers optimized for size | 5.9 | 11.1 |
+| **all but the cryptography** | 4.7 | 9.7, 9.6 |
+
+The margin is small, and a longer run uses it up: a signer keeps each header for 120 s, in about 150 bytes. The whole wave was not run with this build.
