@@ -133,7 +133,8 @@ async fn behavior_waits_for_arm_and_survives_a_restart_by_the_recorded_command()
 
     send_signal(up.id().unwrap(), Signal::TERM);
     assert!(up.wait().await.unwrap().success());
-    for node in &cluster.nodes {
+    // The cheater was reaped above, and another process may have its id by now.
+    for node in cluster.nodes.iter().filter(|node| *node != cheater) {
         assert!(
             Usage::read_process(node.pid.unwrap()).is_none(),
             "{}",
