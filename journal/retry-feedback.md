@@ -101,4 +101,5 @@ with the same noise: 2,500 signers on 18 machines, six coordinators, Zipf-distri
 | and for 100 ms every 10 s instead | 185 | 182 |
 
 The two do not differ, and rare stalls of a whole machine alone add 80 ms, with 0.06 retries per request. Only the new signers wait for their audit log, and there about 140 shared each disk.
-So that is the likely cause. The model cannot prove it; a run with the signers' data on a RAM disk can.
+So we suspected the disks, and [runs on separate machines](gateway-capacity.md#runs-of-60-s) did not confirm that. At 9,000/s, p99 was 151 to 221 ms on the disks, without a handover, and 161 and 231 ms on tmpfs.
+The gap to 0.1.0 did not recur there either. That build had the coordinator's changes above, but also a faster signer and link-time optimization, so the cause remains unknown.
