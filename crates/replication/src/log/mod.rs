@@ -92,6 +92,7 @@ impl LogStore {
 
     /// Every write must have completed. A drop is not enough: the thread that completed the last
     /// write still holds the log for a moment.
+    #[cfg(feature = "bulk-load")]
     pub fn release_directory_lock(&self) {
         self.0.directory_lock.lock().take();
     }
