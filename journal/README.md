@@ -79,6 +79,7 @@ One entry for each key decision, with its options, figures and failures.
 | [share-verifications](share-verifications.md) | Share verifications per exclusion |
 | [signer-cpu](signer-cpu.md) | The signer's CPU time |
 | [isolation](isolation.md) | Withheld large packages, the stall after an outage, T17 and T10 |
+| [isolation-profiles](isolation-profiles.md) | Where one group's burst delays the others |
 | [signer-fairness](signer-fairness.md) | Sharing a signer among coordinators and groups |
 | [signer-policy](signer-policy.md) | Which declines are signed |
 | [signer-regression](signer-regression.md) | Why the signers cost more than in 0.1.0 |

@@ -19,4 +19,7 @@ The threads also take CPU time from the ones that sign.
 | Each HTTP runtime has one blocking thread more than there are HTTP threads | On 4 CPUs at 4,000 requests/s for 16 s, one run each: 789 threads and 729 MB of heap before, 45 threads and 453 MB after. The memory stopped growing under load. |
 | `http.max_call_memory_bytes` | No effect in these runs. Calls were bounded only by 12,000 connections of 4,096 streams, and a pending request can have any number of waiting calls. |
 
+For 24 s at that rate, in alternating runs, the largest gateway had 847 and 1,010 MB before, and 517 and 524 MB after. It had 669 to 835 threads before and 45 after, and the cluster signed 106 and 137 a second
+before, and 359 and 380 after. That load is ten times what the 4 CPUs sign, and most requests timed out with both builds. A third pair was stopped before its report.
+
 Not built: answering look-ups of pending requests without a thread. The bound covers every kind of read.

@@ -1,0 +1,76 @@
+# Where one group's burst delays the others
+
+Problem: T17 missed on one machine with a release of 10,000 (173 ms), withheld shares of 8 MiB (152 ms) and a replaying coordinator (161 ms), against limits of 142 to 145 ms.
+
+A temporary build logged every log write, apply, coordinator pass and timer delay over 8 ms, and every late commit and share. It ran the full topology at 900 requests/s on 32 virtual
+CPUs of an AMD EPYC, in two series of six runs. The bursts were those of `isolation` and `large-release`, at other times. Times are in ms.
+
+## The first series
+
+It alternated a build without and with the two changes to the disk below. In four runs the virtual CPUs waited 41 to 156 s for the host, and the control's p99 was up to 132. The other two were:
+
+| p99 of the other groups | without | with |
+| --- | --- | --- |
+| control; the limit | 94; 141 | 97; 146 |
+| nine payloads of 8 MiB | 127 | 132 |
+| three of them, with withheld shares | 109 | 111 |
+| a replaying coordinator | 95 | 99 |
+| a release of 10,000 | **327** | **161** |
+
+The replays had 97 to 129 ms in the disturbed runs, and the withheld shares 118 to 122 ms, and 207 ms in the worst one. **The 161 ms of the replays did not recur, and its cause is unknown.** Nothing was changed for them.
+
+## Payloads of 8 MiB
+
+Small commits waited 25 ms, and up to 55 ms, behind a large entry. Its write took about 12 ms, and the replica's thread stalled about as long.
+
+| change | own gain | test |
+| --- | --- | --- |
+| A link yields after four full buffers. tokio alone allows 128, or 8 MiB. | With one payload a second on 4 CPUs and no added delay, the others' p99 fell from 62, 42 and 79 to 32, 27 and 37 in alternating runs. | `other_tasks_run_while_a_large_frame_is_written_or_read` |
+| A full log segment grows until the next is preallocated, and the store syncs a large value in pieces of 1 MiB | Measured only together: 27 to 36 log writes over 8 ms in place of 51 to 69. The p99 shows no gain. | `writer_extends_a_full_segment_until_maintenance_has_prepared_the_next`; none for the pieces |
+| A signer queues large cases and bundles by group, up to 128 MiB, in place of 16 in one queue | Not timed. Another group's case follows at most two of 20 queued ones. | `large_cases_of_one_group_delay_neither_rounds_nor_the_case_of_another` |
+| The leader proposes a large case or bundle apart from results | Not timed, and found by reading. | `large_command_shares_no_proposal` |
+
+The second series had only the second and third change. Nine payloads gave 123 to 138 against limits of 141 to 144, and **269** in the first run. The first run of each series was the worst,
+with applies of up to 90 ms. We suspect the first use of a new virtual machine's memory. Without transparent huge pages, in three of those runs, a gateway had 430 to 448 MB in place of 535 to 573, and no lower p99.
+
+## A release of 10,000
+
+The wrong guess was that it fills queues at the shared members or the gateway. The late shares of other groups came from 580 to 860 signers, and not from the release's 15.
+
+Those 15 run for 87% of the time and wait for a CPU for most of the rest, at about 0.6 ms per round. So they bound the release to about 2,200 signatures a second, and T9 needs cheaper rounds
+or more cores for each member. All nodes then use 26 of the 32 virtual CPUs, and the coordinators' threads wait for a CPU twice as long as they run. That delay belongs to the shared machine.
+
+The second design keeps the members below saturation with a smaller window (`experiments/group-window`). Each of the second series' six runs had all three rows, after coordinators' timeouts had begun to
+follow the queueing.
+
+| requests in flight at each coordinator | start, s into the load | the others' p99; limit 141 to 152 | the release, s | one of its requests at the coordinator, median |
+| --- | --- | --- | --- | --- |
+| 90 | 9 | 147 to 179 | 5.0 to 5.4 | 152 to 165 |
+| about 170, the default | 17 | 136 to 146 | 4.9 to 5.3 | 281 to 296 |
+| 55 | 25 | 117 to 123, and 150 in the first run | 5.3 to 5.8 | 102 to 106 |
+
+The order was not varied, and the signers fill their nonce pools during the first release. So the table overstates the gain of 55, and an early release may still miss the limit.
+A fixed 55 was rejected: it fits this machine, allows one group only 2,600 requests a second at 80 ms, and splits a release of 500 into three round trips. A window that follows the group's latency was not built.
+A release of 500 took 390 to 400 ms in the three runs whose control was below 100.
+
+## An open fault: many large cases
+
+`simulate --isolation` fails one of the seeds 0 to 199. In seed 174, five of 15 members cheat on nine payloads of 8 MiB, and the others' p99 rises from 89 to 177 ms.
+
+The leader opens a case for each cheater and coordinator, and each case holds the whole message. So 25 proposals of 8 MiB enter the log within 300 ms, without the pause that follows a large request. The slowest
+two requests waited 88 ms for their dispatch and 37 ms for their result's commit. The model may overstate the first part, since it charges the sending of cases to the leader's one thread, and a gateway does that on others.
+The case was not run on a cluster.
+
+Pausing between large cases would delay the exclusion, and storing a package once for all its cases changes a command's format. Neither was built.
+
+## The isolation faults of 0.1.0
+
+[isolation.md](isolation.md#a-test-for-each-isolation-fault-of-010) names the tests. Their figures, in virtual time:
+
+| fault | now |
+| --- | --- |
+| 90 commands of 1 MiB at 100 Mbit/s | 243 MiB are sent, where 240 are needed. A small command waits 13 ms at most. |
+| 8,000 requests that members decline | 2,251 attempts in the first 5 s with the warm-up's, then 5.2 a second. The first signature follows the members' return by 131 ms. |
+| 12,000 expired requests | The last is refused 5.6 s late. |
+| Members limited to 600 statements a minute | 14 signatures a second, of the 15 that all members' limits allow. |
+| Late pongs | The request takes 251 ms, with a retry over 160 ms. |
