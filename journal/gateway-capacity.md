@@ -187,3 +187,11 @@ A probe's sync took 0.6 ms at the median and 9 to 14 ms at p99.9. The commit int
 
 So the single log is still not the limit, and no design that divides it was built. The gateways' profile is flat, and their only second designs are those of the first table. The coordinators' machines were
 36% idle at that rate; their CPU time got no second design here.
+
+### "Follower log is reverted"
+
+At 22,500/s the leader logged this warning of openraft about once a second, although no gateway had restarted. We read the code, and did not reproduce it.
+A follower answers a conflict from its log ids in memory, which only a restart or a newer leader can shorten, so no acknowledged entry was lost.
+In every warning the conflict's index equals the last matching index. That is the pattern of an append that overtakes its predecessor: the follower rejects it,
+then accepts the predecessor, and the leader reads both responses in the order of sending. It then probes and sends the entries again, which costs time only.
+Two places could reorder appends under such load: senders that wait for room on the link, and a follower's task whose Tokio budget ends between two requests.
