@@ -88,7 +88,8 @@ fn contains_value(actual: &Value, expected: &Value) -> bool {
     }
 }
 
-/// Extracts the cluster, and changes only its directory and its ports.
+/// Extracts the cluster, and changes only its directory and its ports. New ports make a new edition
+/// of the manifest, so its `serial` rises.
 fn extract_cluster(release: &Path, expected: &Expected, directory: &Path) -> Result<Cluster> {
     const HOST: &str = "127.0.0.1:";
     let archive = release.join(ARCHIVE_FILE_NAME);
@@ -109,6 +110,7 @@ fn extract_cluster(release: &Path, expected: &Expected, directory: &Path) -> Res
     for path in paths.iter().filter(|path| path.exists()) {
         let text = fs::read_to_string(path)?;
         let text = text.replace(&expected.directory, &directory.display().to_string());
+        let text = text.replace(r#""serial": 1,"#, r#""serial": 2,"#);
         let mut parts = text.split(HOST);
         let mut relocated = parts.next().unwrap_or_default().to_owned();
         for part in parts {
