@@ -465,3 +465,59 @@ and 100 of the recording client's requests exceeded its 90 s. All finished after
 - Torn blocks, full disks, clock jumps, and stale disks on a majority.
 - Stolen gateway keys, adding a group, client-signed authorizations, signer policies, expiring and read-only tokens, retention, and formats other than DSSE.
 - Nodes of release 0.1.
+
+## The scripted check of 0.2.0
+
+Another model that had written none of the system turned the method above into `scripts/fault_check`, and ran it twice unchanged: on
+4636409, and on the frozen code.
+
+### Method
+
+The machines are those of the previous check, with 8 CPUs for the clients. One run lasts 555 s and has the 80 steps of `schedule.txt`, and a
+restore after them. The gateways run the `frostproof` program, and the other nodes run under the lab's recording hooks. New since the previous check:
+
+| promise | how the run tests it |
+| --- | --- |
+| P2, progress | A request of up to 64 KiB must finish within 3 s, or within 10 s of the end of a declared outage. These limits are the check's own, and were set before the first run. An outage is a span in which some group lacks a majority of gateways, a coordinator or t members. |
+| P8 | An edition lists a requester that no member approves. Its requests are acknowledged, and none may be signed. Other requests carry client-signed authorizations, and copies of them for other payloads. |
+| P9 | Beside the timed groups, one has six paused members and 13,000 requests, one has six members that withhold their shares, and four get payloads of up to 8 MiB. |
+| S3 | Five of the six refusal codes occur, and each refusal must have its cause. |
+| `api.md`, tokens | Expired and read-only tokens, besides revoked ones and those of another group. |
+| `gateways.md`, restore | The backup precedes the ban, some exclusions and all editions. The restored cluster must hold everything acknowledged before it and all bundles, reject the old token, and sign. |
+
+Each run also falsifies its own record. `check-calls.py` gets 21 mutations, which together break each of its rules. The history checker and the audit get one
+record with a reused nonce, an unknown message without an audit record, a wrong signature, a lost request, missing and misdirected exclusions, a
+misdirected ban and a refusal without a cause. Nine promises of the first and seven rules of the second must then fail. P4b to P4d are falsified only in the history checker's unit tests.
+
+The first rehearsal found a false alarm in the audit. It knew only acknowledged requests, so it reported 14,261 signed messages whose requests were stored although
+their clients had got 503. It now takes those from the gateway's listing, if the history shows that they were sent.
+
+### Rehearsals on a starved machine
+
+Both rehearsals ran all nodes on 20 CPUs, beside builds and tests, at a load average of 300 to 600. They say nothing about speed, and the loads differed. No safety rule was broken, apart from that false alarm.
+
+- On 6f1aa23 the leader changed every few seconds, and for about five minutes 80 to 100% of the recording client's calls got 503 or no response in most intervals of 10 s. It recovered when the load fell. This was not traced.
+- On 0038b2e, with the new election backoff, there were 25 leaders, and 11,748 of 120,530 timed requests missed their limit. The longest wait was 34 s.
+
+PASSES
+
+### Reading of the changes
+
+The same model read the changes to `crates/` from 6f1aa23 to the frozen code, except for most of the lab's. It opened the sources of openraft and `futures`, and relied on what it
+knew of the other libraries.
+
+| question | result |
+| --- | --- |
+| Raft's election timer is now switched off during a backoff. Does that stop a handover or a ranked candidate? | No. With `enable_elect` off, openraft 0.10.2 still grants votes, takes a transferred leadership and obeys `Trigger::elect`. The boot gate does not use that switch. |
+| Can the append window deadlock inside `buffered`? | No. `Buffered` polls the calls in flight while its input is pending, and a finished call drops its permit. An append above the window takes all of it. |
+| Is a log segment that has grown past its preallocation durable? | Yes. `fdatasync` covers a changed length. |
+| Does the signer's index of recent headers keep `HashTable`'s contract? | Yes. `insert_unique` rehashes only entries that are already in the queue. |
+| Can a share leave before its record is synced, now that more syncs run on the signing thread? | No. Only the choice of the thread changed. |
+| Can a member lengthen its own timeout? | Now it can, by answering other packages: by one margin for each round that it owed at its selection. The limit was fixed at the selection before. The gateway's hedge still applies. |
+
+| changed test | verdict |
+| --- | --- |
+| `many_large_cases_wait_for_slow_signers_and_close_no_link` | Weaker in one respect: the kernel's timeout may end a paused signer's link. Any other end still fails it. |
+| The history scenario's two faults in either order; the closed gate with the default timeout | As strict. |
+| Withheld large packages | Stricter: the count of copies is exact. |
+| The exclusion delay skips shares sent around a coordinator's pause or partition | A weaker figure, but the skipped shares are counted, and the history checker's P4 is unchanged. |
