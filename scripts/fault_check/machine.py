@@ -26,6 +26,12 @@ LATE_START_DELAY_S = 2
 LEADER_PAUSE_S = 4
 PAUSED_MEMBER_COUNT = 6
 RECORDING_DURATION_S = 550
+# Of /proc/PID/stat, counted from the field after the command name.
+STATE_FIELD, THREAD_COUNT_FIELD, START_TIME_FIELD = 0, 17, 19
+
+
+def read_process_fields(pid: int) -> list[str]:
+    return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
 
 
 def wait_until(description: str, condition: Callable[[], object], timeout_s: float = 60) -> None:
@@ -79,18 +85,24 @@ class Machine:
             process = subprocess.Popen(
                 list(map(str, arguments)), stdin=subprocess.DEVNULL, stdout=log, stderr=log
             )
-        (self.directory / f"{name}.pid").write_text(str(process.pid))
+        start_time = read_process_fields(process.pid)[START_TIME_FIELD]
+        (self.directory / f"{name}.pid").write_text(f"{process.pid} {start_time}")
 
     def _read_pid(self, name: str) -> int:
-        return int((self.directory / f"{name}.pid").read_text())
+        """Fails unless the process runs. Its start time shows whether another has reused its id."""
+        pid, start_time = (self.directory / f"{name}.pid").read_text().split()
+        fields = read_process_fields(int(pid))
+        # The leading thread is a zombie before the others have released the directory's lock.
+        has_exited = fields[STATE_FIELD] == "Z" and fields[THREAD_COUNT_FIELD] == "1"
+        if has_exited or fields[START_TIME_FIELD] != start_time:
+            raise ProcessLookupError(f"{name} is not running")
+        return int(pid)
 
     def _is_running(self, name: str) -> bool:
         try:
-            fields = Path(f"/proc/{self._read_pid(name)}/stat").read_text().split()
+            return bool(self._read_pid(name))
         except OSError:
             return False
-        # The leading thread is a zombie before the others have released the directory's lock.
-        return fields[2] != "Z" or fields[19] != "1"
 
     def _stop_process(self, name: str, signal_number: int) -> None:
         if self._is_running(name):
