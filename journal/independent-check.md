@@ -499,7 +499,65 @@ Both rehearsals ran all nodes on 20 CPUs, beside builds and tests, at a load ave
 - On 6f1aa23 the leader changed every few seconds, and for about five minutes 80 to 100% of the recording client's calls got 503 or no response in most intervals of 10 s. It recovered when the load fell. This was not traced.
 - On 0038b2e, with the new election backoff, there were 25 leaders, and 11,748 of 120,530 timed requests missed their limit. The longest wait was 34 s.
 
-PASSES
+### Results
+
+Each pass was one run of a `release` build on fresh machines, and all 80 steps took effect. No promise was broken in either, and no node panicked. The first pass
+exceeded the check's own limit on progress once. The second had no violation.
+
+| measure | 4636409 | 3cda8b5, frozen |
+| --- | --- | --- |
+| requests stored and finished, equal on five gateways | 141,926 | 141,946 |
+| acknowledged to the load generator; lost | 127,102; 0 | 127,102; 0 |
+| calls of the recording client | 104,173 | 103,946 |
+| signatures; invalid | 140,563; 0 | 140,497; 0 |
+| envelopes; reused nonces | 1,769,969; 0 | 1,707,907; 0 |
+| honest envelopes; without an audit record | 1,628,247; 0 | 1,569,452; 0 |
+| pairs of a cheater and a group; excluded; honest members accused | 70; 70; 0 | 69; 69; 0 |
+| bans | the equivocator | the equivocator |
+| acknowledged requests of the unapproved requester; signed | 84; 0 | 94; 0 |
+| requests of 8 MiB; signed | 33; 33 | 33; 33 |
+| timed requests; late | 120,530; 1 | 120,530; 0 |
+| restore: requests; bundles; seconds until five gateways were ready | 67,846; 71 of 71; 14.5 | 67,859; 70 of 70; 13.2 |
+| falsifications detected | 37 of 37 | 37 of 37 |
+
+The load generator's count is the same because its seed fixes the requests, and the paused group rejected 1,009 of them with 429 both times.
+
+The table gives the longest wait of a timed request, in seconds, for the worse of the two clients. A wait in an outage includes the outage.
+
+| scheduled at, s | fault | lasts, s | 4636409 | 3cda8b5 |
+| --- | --- | --- | --- | --- |
+| 25 | all gateways lose power, with over 80 MiB of payloads pending | 3 | 8.8 | 6.7 |
+| 56 | all coordinators lose power, with 86 MiB | 3 | 7.9 | 7.9 |
+| 179 | the leader has 100 ms of delay | 7 | 1.3 | under 1 |
+| 227 | a signer machine has 50 disk operations/s | 7 | 2.3 | 2.1 |
+| 263 | four gateways reach only the fifth | 7 | under 1 | 1.0 |
+| 295 | what coordinators send to gateways is lost | 5 | 6.7 | 6.6 |
+| 317 | a signer machine loses power | 3 | 4.9 | 5.2 |
+| 395 | all gateways lose power; one returns with an old disk, one with an empty disk, and one late | 7 | 9.7 | 10.3 |
+| 400 to 460 | none: requests in the unapproved requester's group | | 3.3 | 2.9 |
+| 484 | each gateway is cut off from the others | 5 | 7.6 | 7.5 |
+| 500 | what two signer machines send is lost | 5 | 7.2 | 6.5 |
+| 517 | all nodes lose power, and one gateway is declared lost | 10 | 14.8 | 13.7 |
+
+No other step made a timed request wait over 1 s. That includes both stuck groups, a wiped and a paused leader, the leader's zone, a leader with a slow disk or
+packet loss, the other one-way and partial partitions, three restarts while a gateway was dead, and the changes of membership.
+So the waits of tens of seconds after an outage with large payloads did not recur. The large payloads of those two backlogs took up to 19 s, and 18 s on the frozen code.
+
+| finding | evidence | state |
+| --- | --- | --- |
+| A requester that the members decline delays the other requests of its own group. | In each pass, 3 of that group's 56 approved requests waited 1.2 to 3.3 s outside any outage. The likely cause is the group's open circuit, which suspends all its requests. It was not traced. | Open. P9 speaks only of other groups. |
+| A request of 8 MiB can cause an election. | One in the first pass, at 11.6 s, and two in the second, at 23.2 and 88.7 s. Each came within about a second of such a request, with no fault on a gateway. No timed request waited over 1 s for it. The cause was not traced. | Open. |
+| `manifest publish` takes 10 s if the edition removes the gateway that receives the call. | In both passes. The others close their links to it, so it never learns that a majority has the edition, and the command then moves to the next gateway. | `gateways.md` now says to publish through a gateway that stays. |
+
+The check had one fault of its own. Its rehearsal signalled saved process ids after those processes had exited, and probably killed a process of an unrelated test. It now compares the start times.
+
+### Not covered
+
+- The full topology, overload, and the archive's build profile with its separate signer program.
+- N1, and D3's bounds on memory and restart time. P10 is decided from the audit logs that survived the power losses.
+- Every signer and coordinator lost power, so the history checker waives the clauses of P4a and P6 that need a node that never crashed. The audit's rules apply without that condition.
+- Torn blocks, full disks, clock jumps, stale disks on a majority, and stale disks of signers.
+- Stolen gateway keys, adding a group, policy hooks and rate limits, retention, formats other than DSSE, and nodes of release 0.1.
 
 ### Reading of the changes
 
@@ -513,11 +571,13 @@ knew of the other libraries.
 | Is a log segment that has grown past its preallocation durable? | Yes. `fdatasync` covers a changed length. |
 | Does the signer's index of recent headers keep `HashTable`'s contract? | Yes. `insert_unique` rehashes only entries that are already in the queue. |
 | Can a share leave before its record is synced, now that more syncs run on the signing thread? | No. Only the choice of the thread changed. |
+| A large exclusion is now proposed apart from small commands. Can it commit after a ban that overtook it (P6)? | No. The ban closes the coordinator's cases, and the store applies an exclusion only to an open case. |
+| A link now yields after four reads or writes. Is it woken again? | Yes. The first poll of `yield_now` schedules the wake-up, which outlives that future. |
 | Can a member lengthen its own timeout? | Now it can, by answering other packages: by one margin for each round that it owed at its selection. The limit was fixed at the selection before. The gateway's hedge still applies. |
 
 | changed test | verdict |
 | --- | --- |
 | `many_large_cases_wait_for_slow_signers_and_close_no_link` | Weaker in one respect: the kernel's timeout may end a paused signer's link. Any other end still fails it. |
-| The history scenario's two faults in either order; the closed gate with the default timeout | As strict. |
+| The history scenario's two faults in either order; the closed gate with the default timeout; seven commands before a log write fails; no check of a freed process id | As strict. |
 | Withheld large packages | Stricter: the count of copies is exact. |
 | The exclusion delay skips shares sent around a coordinator's pause or partition | A weaker figure, but the skipped shares are counted, and the history checker's P4 is unchanged. |
