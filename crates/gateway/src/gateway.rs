@@ -405,7 +405,9 @@ impl Gateway {
         let groups = dispatcher.list_stalled_groups().map(|stalled| Stall {
             needs_coordinator: true,
             group: manifest.get_group(&stalled.group).map(Arc::as_ref),
-            age: Duration::from_millis(now.unix_ms.saturating_sub(stalled.since_unix_ms)),
+            // With a clock that is behind, an age of zero would end each of this gateway's terms
+            // before its coordinators could answer.
+            age: Duration::from_millis(now.unix_ms.abs_diff(stalled.since_unix_ms)),
         });
         let cases = self
             .blame

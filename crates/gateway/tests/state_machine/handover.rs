@@ -15,8 +15,9 @@ const SUBMISSION_TIME_MS: u64 = 5000;
 
 /// The leader lacks six members of a group. The follower's links to them stay open, and they answer
 /// pings during `answer_period_ms`.
-fn measure_handover_time(answer_period_ms: Range<u64>) -> Duration {
+fn measure_handover_time(answer_period_ms: Range<u64>, accepted_at_unix_ms: u64) -> Duration {
     let (mut leader, mut follower) = (Harness::new(), Harness::new());
+    leader.accepted_at_unix_ms = accepted_at_unix_ms;
     follower.start_standby();
     let members = &leader
         .manifest
@@ -51,19 +52,25 @@ fn measure_handover_time(answer_period_ms: Range<u64>) -> Duration {
 
 #[test]
 fn leader_hands_over_to_a_follower_whose_pings_the_members_answer() {
-    let time = measure_handover_time(0..u64::MAX);
+    let time = measure_handover_time(0..u64::MAX, 0);
     assert!((5..8).contains(&time.as_secs()), "{time:?}");
 }
 
 #[test]
+fn leader_whose_clock_is_behind_keeps_its_term_for_the_longest_confirmation() {
+    let time = measure_handover_time(0..u64::MAX, 3_600_000);
+    assert!((15..17).contains(&time.as_secs()), "{time:?}");
+}
+
+#[test]
 fn unanswered_links_cause_no_handover_until_the_transport_would_have_closed_dead_ones() {
-    let time = measure_handover_time(0..0);
+    let time = measure_handover_time(0..0, 0);
     assert!((100..=110).contains(&time.as_secs()), "{time:?}");
 }
 
 #[test]
 fn members_that_have_stopped_answering_cause_no_handover() {
-    assert_eq!(measure_handover_time(0..3000), Duration::from_secs(120));
+    assert_eq!(measure_handover_time(0..3000, 0), Duration::from_secs(120));
 }
 
 /// Returns a leader with a pending request and no coordinator.

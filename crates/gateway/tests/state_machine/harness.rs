@@ -25,6 +25,7 @@ pub struct Harness {
     /// These two apply to the requests that are submitted next.
     pub priority: Priority,
     pub padding_bytes: usize,
+    pub accepted_at_unix_ms: u64,
     store: Store<MemoryBackend>,
     events: mpsc::UnboundedReceiver<StoreEvent>,
     log_index: u64,
@@ -74,6 +75,7 @@ impl Harness {
             elapsed: Duration::ZERO,
             priority: Priority::Normal,
             padding_bytes: 0,
+            accepted_at_unix_ms: 0,
             log_index: 0,
             fixture,
             manifest,
@@ -139,7 +141,7 @@ impl Harness {
                 requester_key: PublicKey([0; 32]),
                 signature: Signature([0; 64]),
             },
-            accepted_at_unix_ms: 0,
+            accepted_at_unix_ms: self.accepted_at_unix_ms,
             deadline_unix_ms,
         };
         let origin = self
