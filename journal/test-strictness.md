@@ -69,5 +69,25 @@ A run had all 20 cores, 2 to 4 of them, 4 beside 4 busy loops, or was stopped fo
 | `log_write_error_stops_the_replica` | A segment now grows while its successor is being prepared, so four commands could fit. | test | The seventh command must fail. |
 | `gateway_with_a_corrupted_value_segment_stops`, `cheater_on_the_largest_payload_*` | They made progress, but not within 180 s, beside 31 other clusters in a run that took 384 s. | harness | One cluster runs for every three cores. |
 | `stock_tool_chromium_uses_the_console_*` | At a load average of 400, the gateway had no leader when the test clicked a download. | none | None. The console reported the 503 correctly. |
+| `restored_coordinator_*` | A signer got SIGKILL from outside the test, probably from a script that signalled a saved process id. Ids wrapped every 45 s. | script | The script compares start times. |
+
+## Runs
+
+The counts cover all builds of two hours, before and after the changes. Every failed run is in the table above, except four of
+`end_to_end`, in which `cluster_of_each_release_*` failed every time on the newly added files of 0.2.0.
+
+| program | runs | failed |
+| --- | --- | --- |
+| `end_to_end`, one cluster for each thread | 4 | 4 |
+| `end_to_end`, one cluster for every three cores | 36 | 1, and those 4 |
+| `replication`'s `operations` | 172 | 3 |
+| `cli`'s `client` | 82 | 1 |
+| `api`'s `http` | 176 | 0 |
+| Python | 67 | 0 |
+| five programs with `stock_tool` tests | 34 or 35 each | 1 |
+| each other program | 19 to 248 | 0 |
+
+The limit on clusters costs time: `end_to_end` took 132 s without it in the least disturbed run, and 174 s with it.
+36 runs cannot exclude a failure rate of a few percent in `end_to_end`.
 
 A wrong guess: the first test was taken for an open fault. Its fix was newer than the failure.
