@@ -53,7 +53,7 @@ The order was not varied, and the signers fill their nonce pools during the firs
 A fixed 55 was rejected: it fits this machine, allows one group only 2,600 requests a second at 80 ms, and splits a release of 500 into three round trips. A window that follows the group's latency was not built.
 A release of 500 took 390 to 400 ms in the three runs whose control was below 100.
 
-## An open fault: many large cases
+## Many large cases
 
 `simulate --isolation` fails one of the seeds 0 to 199. In seed 174, five of 15 members cheat on nine payloads of 8 MiB, and the others' p99 rises from 89 to 177 ms.
 
@@ -61,7 +61,16 @@ The leader opens a case for each cheater and coordinator, and each case holds th
 two requests waited 88 ms for their dispatch and 37 ms for their result's commit. The model may overstate the first part, since it charges the sending of cases to the leader's one thread, and a gateway does that on others.
 The case was not run on a cluster.
 
-Pausing between large cases would delay the exclusion, and storing a package once for all its cases changes a command's format. Neither was built.
+The second design allows a group one large case at a time, and leaves the other transcripts to be sent again (`experiments/one-large-case`):
+
+| seed 174 | cases | the other groups' p99 | from the first exclusion to the fifth |
+| --- | --- | --- | --- |
+| shipped | 24 | **177** | 375 |
+| one large case at a time | 5 | within the limit | 3,087 |
+
+It was rejected. It trades 0.1 s of a few requests for seconds of a cheater's membership, and one undecidable case would block the group's other cases, which P4 forbids.
+So T17 stays missed in this seed. Two more designs were not built. One case per member, across coordinators, would let a faulty coordinator's case delay an honest one's.
+Storing a package once for all its cases changes a command's format.
 
 ## The isolation faults of 0.1.0
 

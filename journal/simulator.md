@@ -84,3 +84,9 @@ No seed failed P3. Each cause has a directed test that failed before its fix.
 **Isolation seed 489 failed,** as it did on 126228a. Beside a burst of 3,000 requests in a 3-of-5 group with two cheaters, the other groups' p99 rises from 86 to 133 ms, and the limit is 129. The burst leaves
 them three commitments of a link, and the signer defers the replacements of those with the burst's own. Five requests then waited up to 118 ms at one coordinator. A signer now defers only while all
 pending rounds of a link belong to one group (`burst_defers_no_replacement_of_another_group`). With that, all 1,000 isolation seeds and ordinary seeds 0 to 24,999 passed.
+
+## The release's code
+
+On 3cda8b5, seeds 0 to 99,999 had one failure. In seed 9270, under a lasting partition, only one gateway reached the working coordinator, and its clock was behind.
+It took each stall's age for zero, so it handed over 0.5 s into each of its terms, before that coordinator could answer. The age is now the distance between the two
+times in either direction (`leader_whose_clock_is_behind_keeps_its_term_for_the_longest_confirmation`). [independent-check.md](independent-check.md) has the search on the fixed code.

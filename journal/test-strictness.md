@@ -91,3 +91,6 @@ The limit on clusters costs time: `end_to_end` took 132 s without it in the leas
 36 runs cannot exclude a failure rate of a few percent in `end_to_end`.
 
 A wrong guess: the first test was taken for an open fault. Its fix was newer than the failure.
+
+On the release's code, 441 runs of test programs had four failures, all of the test of the stored clusters. That test changed the manifest's ports without a new `serial`, which
+0.2.0's stored nodes rightly refuse. It now raises the serial.

@@ -26,7 +26,7 @@ must contain its last hash from 0.1.0, both releases' checkers must prove each b
 
 ## Results
 
-Development builds of 0.2.0, on one busy machine.
+All runs were on one busy machine, and all but the last with development builds of 0.2.0.
 
 | gateways | leaders lost | exclusions | runs of the command line, Python, load generator | failed runs |
 | --- | --- | --- | --- | --- |
@@ -34,8 +34,9 @@ Development builds of 0.2.0, on one busy machine.
 | 5 | 24 | 10 | 355, 88, 24 | 0 |
 | 3, with the step back | 17 | 8 | 307, 74, 18 | 0 |
 | 5, with the step back | 25 | 10 | 729, 182, 23 | 0 |
+| 5, with the step back, to the archive's build of 3cda8b5 | 25 | 10 | 547, 113, 23 | 0 |
 
-Leadership passed in all four directions between the releases. The history checker ran only in the last two runs, on 3,918 and 5,011 requests:
+Leadership passed in all four directions between the releases. The history checker ran only in the last three runs, on 3,918, 5,011 and 5,011 requests:
 the first lacked `behaviors.json`, and the second used the new lab, which cannot read the old lab's records.
 
 The setup guide of 0.1.0 also passed, once and by hand, with 0.2.0 for the registry's nodes and commands and 0.1.0 for the members'
