@@ -15,18 +15,22 @@ import subprocess
 import threading
 import time
 import urllib.request
+import zipfile
 from pathlib import Path
 from typing import Any
 
 from clock import measure_clock_offset, sleep_until
 from exchange import ExchangeServer, call_exchange, send_request
 from partition import Partition
+from tracing import StallProbe, pack_load_trace, pack_node_trace, save_stored_times
 
 LAB = os.environ.get("FROSTPROOF_LAB", "frostproof-lab")
 LAB_MACHINE = Path(__file__).resolve().parent.parent / "lab-machine"
 ZONE_COUNT = 3
 # In seconds from time zero.
 ZONE_LOSS_S, ZONE_RETURN_S, PARTITION_S, RETURN_S = 30, 45, 40, 59
+# After the load, since hundreds of connections to the load machine can delay its calls.
+COLLECTION_S = 62
 # Covers the scenario's warm-up.
 START_DELAY_S = 9
 ARCHIVE_TIMEOUT_S = 45
@@ -109,6 +113,7 @@ class NodeRun(Run):
         else:
             self.start_nodes()
             self.inject_faults()
+        sleep_until(self.read_time_zero_s() + COLLECTION_S)
         self.call_exchange("end")
         self.record_event("end", clock_offset_s=measure_clock_offset(self.arguments.load_host)[1])
         if self.are_nodes_running():
@@ -119,10 +124,14 @@ class NodeRun(Run):
         archive = self.directory / f"{host}.tgz"
         run_command(LAB_MACHINE, "collect", self.directory, archive)
         self.call_exchange(f"events/{host}", (self.directory / "events.jsonl").read_bytes())
+        self.call_exchange(f"trace/{host}", pack_node_trace(self.directory))
         self.call_exchange(f"archive/{host}", archive.read_bytes())
         # The next run needs the same ports.
         while self.are_nodes_running():
             time.sleep(0.1)
+
+    def read_time_zero_s(self) -> float:
+        return int((self.directory / "time-zero").read_text()) / 1000
 
     def read_supervisor_pid(self) -> int:
         return int((self.directory / "up.pid").read_text())
@@ -156,7 +165,7 @@ class NodeRun(Run):
         self.record_event("armed")
         zero_s = zero_unix_ms / 1000
         sleep_until(zero_s)
-        initial_ticks = read_cpu_ticks()
+        initial_ticks, probe = read_cpu_ticks(), StallProbe()
         if arguments.host in arguments.power_loss_hosts:
             while time.time() < zero_s + RETURN_S:
                 (self.directory / "heartbeat").touch()
@@ -172,6 +181,8 @@ class NodeRun(Run):
         ticks = [end - start for start, end in zip(initial_ticks, read_cpu_ticks(), strict=True)]
         idle, steal = (ticks[3] + ticks[4]) / sum(ticks), ticks[7] / sum(ticks)
         self.record_event("cpu", role=node["role"], busy=1 - idle - steal, steal=steal)
+        probe.stopped.set()
+        self.record_event("stalls", intervals=probe.stalls)
 
     def is_in_leader_zone(self, cluster: dict[str, Any], node: dict[str, Any]) -> bool:
         """Selects the same nodes as the lab's `leader-zone`."""
@@ -200,7 +211,7 @@ class NodeRun(Run):
 
     def recover_from_power_loss(self) -> None:
         self.record_event("power_loss", unix_s=(self.directory / "heartbeat").stat().st_mtime)
-        sleep_until(int((self.directory / "time-zero").read_text()) / 1000 + RETURN_S)
+        sleep_until(self.read_time_zero_s() + RETURN_S)
         run_command(LAB_MACHINE, "restart", self.directory)
         self.record_event("power_loss_end")
 
@@ -223,6 +234,7 @@ class LoadRun(Run):
         self.record_event("time_zero", unix_s=zero_unix_ms / 1000)
         attachment = ["--dir", self.directory, "--attach-at", zero_unix_ms]
         run_command(LAB, "run", *self.scenario, *attachment, check=False)
+        save_stored_times(self.directory, self.load_cluster())
         server.put_value(f"/{self.seed}/end", b"")
         thread = threading.Thread(target=self.decide_promises, args=(server, list(ready)))
         thread.start()
@@ -248,6 +260,11 @@ class LoadRun(Run):
         for path, archive in paths.items():
             path.write_bytes(archive)
         run_command(LAB_MACHINE, "decide", self.directory, *paths, check=False)
+        traces = server.wait_for_values(f"/{self.seed}/trace/", hosts, 0)
+        traces[self.arguments.host] = pack_load_trace(self.directory)
+        with zipfile.ZipFile(output_directory / "traces.zip", "w") as bundle:
+            for host, trace in traces.items():
+                bundle.writestr(f"{host}.tgz", trace)
         shutil.copy(self.directory / "final-report.json", output_directory / "report.json")
 
 
