@@ -94,7 +94,7 @@ One entry for each key decision, with its options, figures and failures.
 | [transport](transport.md) | Links between nodes |
 | [upgrade](upgrade.md) | Upgrading a running 0.1.0 |
 | [value-log](value-log.md) | Requests leave the LSM tree |
-| [zone-loss-on-many-machines](zone-loss-on-many-machines.md) | The zone-loss wave on 500 machines |
+| [zone-loss-on-many-machines](zone-loss-on-many-machines.md) | The zone-loss wave on 400 and 500 machines, with a profile |
 | [zone-loss-on-one-machine](zone-loss-on-one-machine.md) | Zone loss on one machine |
 | [zone-loss-on-separate-machines](zone-loss-on-separate-machines.md) | Zone loss on separate machines |
 | [zone-return](zone-return.md) | The return of a zone, and of a restarted gateway |
