@@ -581,3 +581,37 @@ knew of the other libraries.
 | The history scenario's two faults in either order; the closed gate with the default timeout; seven commands before a log write fails; no check of a freed process id | As strict. |
 | Withheld large packages | Stricter: the count of copies is exact. |
 | The exclusion delay skips shares sent around a coordinator's pause or partition | A weaker figure, but the skipped shares are counted, and the history checker's P4 is unchanged. |
+
+## The final code of 0.2.0
+
+The simulator's search then led to one changed line in the gateway ([simulator.md](simulator.md)). A further model, which had written none of the system, repeated the scripted check
+on a `release` build of 68a72c1, with the same schedule and machine sizes. All 80 steps and the restore succeeded. The three checkers found no violation, and no node panicked.
+The schedule has no clock jump, so this pass shows only that the change broke nothing else. The simulator and one test exercise the change itself.
+
+| promise or measure | 68a72c1 |
+| --- | --- |
+| P1: signatures; invalid | 140,556; 0 |
+| P2: requests acknowledged to the load generator; lost | 127,102; 0 |
+| P2: requests stored and finished, equal on five gateways | 141,907 |
+| P2, P9: timed requests; late | 120,530; 0 |
+| P3, P4: pairs of a cheater and a group; excluded; honest members accused | 73; 73; 0 |
+| P5: envelopes; reused nonces | 1,716,426; 0 |
+| P6: bans | the equivocator |
+| P7: replies to the load generator; calls of the recording client; violations | 189,300; 103,756; 0 |
+| P8: signed messages, counted per member; unauthorized | 1,352,470; 0 |
+| P10: honest envelopes; without an audit record | 1,581,789; 0 |
+| requests of 8 MiB; signed | 33; 33 |
+| restore: requests; bundles; seconds until five gateways were ready | 67,885; 74 of 74; 12.9 |
+| falsifications detected | 37 of 37 |
+| `frostproof-lab simulate`, seeds 0 to 99,999; failed | 100,000; 0 |
+
+The longest wait was 16.4 s, when all nodes lost power for an outage of 10 s. The earlier passes had 14.8 and 13.7 s. Outside the outages, the signer machine with a slow disk
+caused waits of up to 2.1 s, and the unapproved requester's group had 2.8 s. Publishing the edition that removes the called gateway again took about 10 s. The elections after large requests were not looked for.
+The seeds include 9270, which guided the fix, so they are no fresh sample.
+
+| change | verdict |
+| --- | --- |
+| A stalled group's age is the absolute difference of the two times | It affects only when the leader hands over. The cost: a leader whose clock is 40 s or more behind waits 10 s instead of 75 ms before it hands over for a stalled group. Handovers for a leader without coordinators, or for an overdue case, do not use that age. |
+| `leader_whose_clock_is_behind_keeps_its_term_for_the_longest_confirmation` | It fails when the line is reverted. The other handover tests keep their inputs and bounds. |
+| The test of stored releases raises the manifest's `serial` | No assertion changed. The stored clusters now start with a new edition, so this test no longer starts them with an unchanged serial. |
+| `large_request_is_copied_only_to_a_coordinator_without_a_backlog`, since 3fc082f | Weaker: it passes without the `has_byte_backlog` condition. Each group holds 3 MiB at both coordinators, so its byte share alone prevents the copies. `lease_of_a_large_request_allows_for_the_preceding_bytes` still fails without the condition. The earlier form, with three requests of 8 MiB and a paused coordinator, passes on this code and fails without the condition. |
