@@ -1,6 +1,6 @@
 # Performance of release 0.2.0 on one machine
 
-These are all final runs of `23c1093`, from `scripts/measure-targets.py --seed 31`. The baseline is `61f9eda` plus the lab's link faults, with its own load generator.
+The manual has the figures of [the release's build](#the-releases-build). The first sections are all runs of the earlier candidate `23c1093`, from `scripts/measure-targets.py --seed 31`. The baseline is `61f9eda` plus the lab's link faults, with its own load generator.
 Both have the `release` profile. The history checker passed in each run; `steady-local` and the runs with timed clients or high rates had no node records. Times are in ms, and misses are bold.
 
 Time allowed three runs for only some scenarios, and mostly one of the baseline. These were shortened with `--set`:
@@ -78,3 +78,59 @@ None of these was profiled.
 - Under overload a gateway reached 2.6 GB, and 5.0 GB beside the test suite, where 0.1.0 reached 0.7 GB. Runs of 18 s do not show whether that is bounded.
 - Signers cost more than in 0.1.0 at 900/s: 7.9 against 6.2 ms per signature in `steady`, and 10.0 against 7.2 ms in the wave.
 - The slowest second of the undisturbed zone-loss wave is the sixth, with a p99 of 279 ms, while the nonce pools are still filling. The zone's loss has 210 ms and its return 147 ms.
+
+The infinite delays were the lab's analysis ([exclusion-delay.md](exclusion-delay.md)). [gateway-memory.md](gateway-memory.md) explains the memory, and [signer-regression.md](signer-regression.md) the signers' cost.
+
+## The release's build
+
+`3cda8b5` with the profiles `dist` and `dist-signer`, the same seeds and the same shortened scenarios. The release differs from it by one line, for a leader whose clock is behind.
+The baseline has the `release` profile of 0.1.0, which includes link-time optimization.
+
+### Zen 5
+
+Every run, in order. Time allowed no three alternating pairs, so small differences between the builds mean nothing. A build and an analysis took 1 to 3 cores beside six runs, which were not repeated.
+
+| scenario | build | rate; Zipf; RTT; release | cores: nodes; other work | figures |
+| --- | --- | --- | --- | --- |
+| `zone-loss-wave` | 0.2.0 | 900; 1; 80; 500 | 14.6; 0.2 | p99 **134**; p999 198; exclusion_delay.p99 279 |
+| `zone-loss-wave` | 0.1.0 | 900; 1; 80; 500 | 12.7; 0.4 | p99 **642**; p999 **1,271**; exclusion_delay.p99 300 |
+| `failover` | 0.2.0 | 900; 1; 80; 0 | 11.8; 1.4 | leader_killed 81.4; leader_paused 96.4; leader_cut 82.4; follower_killed 27.1; follower_paused 27.4; follower_cut 99.4; coordinator_killed 153; coordinator_paused 27.9; coordinator_cut 107; command 191; python 252 |
+| `zone-failover` | 0.2.0 | 900; 1; 80; 0 | 12.8; 0.5 | zone_cut 183; zone_paused 167; zone_killed 119; command 169; python 137 |
+| `wave` | 0.2.0 | 900; 1; 80; 500 | 12.0; 0.0 | p50 87.2; p99 **105**; p999 **185**; exclusion_delay.p99 **273**; ban_delay.max 34; release_latency.max **321** |
+| `wave` | 0.1.0 | 900; 1; 80; 500 | 10.4; 2.8 | p50 85.9; p99 **119**; p999 **191**; exclusion_delay.p99 **285**; ban_delay.max 95; release_latency.max **389** |
+| `isolation` | 0.2.0 | 900; 1; 80; 0 | 10.9; 1.9 | large_batches.p99 104; largest_payloads.p99 **170**; declining_group.p99 122; withheld_payloads.p99 134; replaying_coordinator.p99 90 |
+| `large-release` | 0.2.0 | 900; 1; 80; 10000 | 11.1; 0.0 | release_latency.max 2,219; latency_during_releases.p99 **150** |
+| `intermittent-members` | 0.2.0 | 900; 1; 80; 0 | 11.0; 1.2 | intermittent.settled_p99 90.7; intermittent.settled_p999 **176** |
+| `steady` | 0.2.0 | 900; 1; 80; 0 | 7.5; 2.9 | p99 86.6 |
+| `steady-local` | 0.2.0 | 900; 1; 0; 0 | 7.5; 2.9 | p99 **10.3** |
+| `overload` | 0.2.0 | 15,799; 1; 0; 0 | 24.1; 0.0 | signed_per_s 5,471; signed_per_s.min_5s_mean **3,663**; gateway.max_resident_mb 1,208 |
+| `zone-loss-wave` | 0.2.0 | 115; 1.07; 155; 158 | 4.4; 0.0 | p99 173; p999 341; exclusion_delay.p99 419 |
+| `zone-loss-wave` | 0.2.0 | 412; 0.69; 158; 278 | 8.7; 0.0 | p99 183; p999 346; exclusion_delay.p99 447 |
+| `capacity` | 0.2.0 | 5,813; 1; 0; 0 | 21.4; 0.0 | cpu_ms_per_signature **4.08**; signed_per_s **5,795**; p99 **110** |
+| `steady` | 0.1.0 | 900; 1; 80; 0 | 6.8; 0.1 | p99 85.3 |
+| `steady-local` | 0.1.0 | 900; 1; 0; 0 | 7.0; 0.0 | p99 **10.1** |
+| `intermittent-members` | 0.1.0 | 900; 1; 80; 0 | 8.9; 0.0 | intermittent.settled_p99 **180**; intermittent.settled_p999 **183** |
+| `large-release` | 0.1.0 | 900; 1; 80; 10000 | 9.5; 0.3 | release_latency.max **6,082**; latency_during_releases.p99 91.6 |
+| `wave` | 0.2.0 | 607; 0.88; 76; 370 | 9.4; 0.0 | p50 81.6; p99 **96.6**; p999 **172**; exclusion_delay.p99 **264**; ban_delay.max 125; release_latency.max **233** |
+| `wave` | 0.2.0 | 658; 0.7; 50; 318 | 9.7; 0.0 | p50 55.4; p99 **67.6**; p999 123; exclusion_delay.p99 208; ban_delay.max 90; release_latency.max **219** |
+| `single-group` | 0.2.0 | 4,100; 1; 80; 0 | 15.5; 0.0 | signed_per_s 4,084; p99 98.6 |
+| `many-groups` | 0.2.0 | 900; 1; 80; 0 | 7.8; 0.0 | p99 87.2 |
+| `zone-failover` | 0.1.0 | 900; 1; 80; 0 | 11.1; 0.1 | zone_cut **1,324**; zone_paused **1,266**; zone_killed **389**; command 4,246; python 4,758 |
+| `failover` | 0.1.0 | 900; 1; 80; 0 | 10.5; 0.1 | leader_killed **271**; leader_paused **1,245**; leader_cut **1,243**; follower_killed 47.5; follower_paused **1,249**; follower_cut **1,247**; coordinator_killed 192; coordinator_paused **260**; coordinator_cut **272**; command 3,180; python 802 |
+
+- **The zone-loss wave misses because of the whole run, and not of the zone alone.** The seconds of the loss have a p99 of 215 and 172 ms, and that of the return 195 ms. Six other seconds are above 150 ms.
+- **Overload.** The cluster signed 5,200 to 8,200 a second before the leader's kill, 2,800 to 4,000 in the four seconds after it, and 6,000 from the sixth on. The earlier candidate kept 102% of a lower capacity. The dip was not profiled.
+
+### Zen 3
+
+| scenario | figures | reference | first draw | second draw |
+| --- | --- | --- | --- | --- |
+| `slow-machine` | worst p99 of its limit | 111 of 129 | 209 of 263 | **107** of 87, with packet loss at the leader |
+| `many-cheaters` | exclusion p99, verifications/s | 321, 2,288 | 487, 2,701 | 292, 1,587 |
+| `cheaters-in-failover` | exclusion p99 | 302 | 123 | 309 |
+| `hub-cheater` | verifications/s | 64 | 62 | 6 |
+| `mixed-cheaters` | verifications/s | 4,591 | 3,492 | 1,876 |
+| `false-accusers` | verifications/s | 626 | 623 | 625 |
+| `footprint` | MB, idle cores, start in s | 9.9, 0.44, 7.8 | 9.9, 0.37, 7.2 | 9.4, 0.47, 8.5 |
+
+The draws are those of the earlier table, whose figures of 0.1.0 the manual repeats. During the second draw's runs the virtual CPUs waited 265 s for the host, and 7 to 24 s during the others'.
