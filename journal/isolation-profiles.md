@@ -55,7 +55,7 @@ A release of 500 took 390 to 400 ms in the three runs whose control was below 10
 
 ## Many large cases
 
-`simulate --isolation` fails one of the seeds 0 to 199. In seed 174, five of 15 members cheat on nine payloads of 8 MiB, and the others' p99 rises from 89 to 177 ms.
+`simulate --isolation` failed one of the seeds 0 to 199. In seed 174, five of 15 members cheat on nine payloads of 8 MiB, and the others' p99 rises from 89 to 177 ms.
 
 The leader opens a case for each cheater and coordinator, and each case holds the whole message. So 25 proposals of 8 MiB enter the log within 300 ms, without the pause that follows a large request. The slowest
 two requests waited 88 ms for their dispatch and 37 ms for their result's commit. The model may overstate the first part, since it charges the sending of cases to the leader's one thread, and a gateway does that on others.
@@ -65,12 +65,39 @@ The second design allows a group one large case at a time, and leaves the other 
 
 | seed 174 | cases | the other groups' p99 | from the first exclusion to the fifth |
 | --- | --- | --- | --- |
-| shipped | 24 | **177** | 375 |
+| no limit | 24 | **177** | 375 |
 | one large case at a time | 5 | within the limit | 3,087 |
 
 It was rejected. It trades 0.1 s of a few requests for seconds of a cheater's membership, and one undecidable case would block the group's other cases, which P4 forbids.
-So T17 stays missed in this seed. Two more designs were not built. One case per member, across coordinators, would let a faulty coordinator's case delay an honest one's.
+Two more designs were not built. One case per member, across coordinators, would let a faulty coordinator's case delay an honest one's.
 Storing a package once for all its cases changes a command's format.
+
+### Pacing
+
+The third design ships (`crates/gateway/src/blame/proposals.rs`). Large cases and bundles wait in a fair queue of groups, with the window and the pause of large requests.
+A permit ends with the commit and not with the case, so an undecidable case blocks nothing. The queue is the leader's own: the acceptor's belongs to another state machine, and would put an exclusion behind the group's requests.
+
+- A command is built in its turn. So an equivocation still dismisses a case whose exclusion waits (P6), and an exclusion removes the member's waiting cases.
+- The gateway's hold of the request (P4) now starts when the case is queued, and ends when a queued case becomes void.
+
+A temporary build listed the seeds below 2,000 with five cheaters and allowed payloads of 8 MiB. There are 18, and the first 16 ran with and without pacing. Virtual time is exact, so each ran once.
+
+| 16 seeds, ms | without | with |
+| --- | --- | --- |
+| failed seeds | **4** (174, 507, 1150, 1476) | 0 |
+| the other groups' p99; the control has 89 to 110 | 117 to 177 | 108 to 125 |
+| proposed cases | 5 to 25 | 5 to 12 |
+| from the burst to the first exclusion | 446 to 476 | 451 to 492 |
+| to the fifth, in 14 seeds | 837 to 864 | 842 to 889 |
+| to the fifth, in seeds 209 and 688 | 1,258 and 950 | 1,252 and 1,252 |
+| seed 174: p99; cases; fifth exclusion | 177; 25; 851 | 124; 12; 861 |
+
+The later exclusion in seed 688 was not traced. The worst ratio is 1.39, against the limit of 1.5. The design was not timed on a cluster.
+
+It has one cost. A transcript is acknowledged once its cases are committed or void, and the last acknowledgement in seed 174 came after 862 ms in place of 511. A coordinator with 16 MiB of unacknowledged
+transcripts sends no further one, so its reports about other groups can wait that much longer. Bundles that signers return after a restore are not paced; they are checked one at a time.
+
+The ordinary seeds have payloads of 200 bytes, and never reach the queue. So 3,000 of them also ran with a temporary build in which every case and bundle fills the window, and none failed.
 
 ## The isolation faults of 0.1.0
 

@@ -11,7 +11,7 @@ use frostproof_protocol::{
     Manifest, PublicKey, Role, SignerEntry, SigningKey,
     wire::{CoordinatorToGateway, SignerToGateway},
 };
-use frostproof_store::{ClusterView, StoreEvent, StoreReader};
+use frostproof_store::{CaseKey, ClusterView, StoreEvent, StoreReader};
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use crate::{
@@ -130,16 +130,19 @@ impl Gateway {
                     .excluded_masks
                     .entry(record.key.descriptor_hash)
                     .or_default() |= 1 << record.key.member;
-                self.blame
-                    .discard_proposed_cases(context, |key| key.accused == record.key);
+                let is_void = |key: &CaseKey| key.accused == record.key;
+                for request_id in self.blame.discard_proposed_cases(context, is_void) {
+                    self.dispatcher.release_hold(context, request_id);
+                }
                 self.dispatcher.handle_exclusion(context, &record.group);
                 self.announcements.add_exclusion(context, record);
             }
             StoreEvent::Banned(record) => {
                 context.banned_coordinators.insert(record.coordinator_key);
-                self.blame.discard_proposed_cases(context, |key| {
-                    key.coordinator_key == record.coordinator_key
-                });
+                let is_void = |key: &CaseKey| key.coordinator_key == record.coordinator_key;
+                for request_id in self.blame.discard_proposed_cases(context, is_void) {
+                    self.dispatcher.release_hold(context, request_id);
+                }
                 self.dispatcher
                     .remove_coordinator(context, &record.coordinator_key);
                 let coordinator_key = record.coordinator_key;
@@ -344,7 +347,12 @@ impl Gateway {
             CheckResult::Signature(verdict) => {
                 self.dispatcher.handle_verdict(&mut self.context, verdict)
             }
-            CheckResult::Shares(verdict) => self.blame.handle_verdict(&mut self.context, *verdict),
+            CheckResult::Shares(verdict) => {
+                // A large case may wait for its turn, so the hold starts before its commit (P4).
+                if let Some(request_id) = self.blame.handle_verdict(&mut self.context, *verdict) {
+                    self.dispatcher.hold_request(&self.context, request_id);
+                }
+            }
             CheckResult::Exclusion(verdict) => self
                 .blame
                 .handle_exclusion_verdict(&mut self.context, verdict),

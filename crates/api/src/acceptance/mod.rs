@@ -25,7 +25,7 @@ use frostproof_store::{LoadTable, Outcome, RequestHeader, RequestOrigin, Respons
 
 pub use self::{
     look_up::LookUp,
-    proposal::{AuthorizedProposal, CallSize, Proposal, WindowPermit},
+    proposal::{AuthorizedProposal, CallSize, PAUSE_FACTOR, Proposal, WINDOW_BYTES, WindowPermit},
     submission::{Authorizer, Submission},
 };
 use self::{

@@ -10,12 +10,12 @@ use super::{Authorizer, submission::ValidRequest};
 use crate::body::SMALL_BODY_BYTES;
 
 /// What one queue may have in the log ahead of a new request: 8 ms of a gigabit link.
-pub(super) const WINDOW_BYTES: usize = 1 << 20;
+pub const WINDOW_BYTES: usize = 1 << 20;
 /// About what a command holds beside its statement.
 const HEADER_BYTES: usize = 512;
 /// Every other commit waits while a large payload is in the log. So if there are others, the next
 /// one follows after this many times the duration of its commit.
-const PAUSE_FACTOR: u32 = 3;
+pub const PAUSE_FACTOR: u32 = 3;
 
 /// The size of the call that carries a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -10,7 +10,7 @@ use frostproof_protocol::{
 };
 use frostproof_store::{CaseKey, CaseRecord, Command, MemberKey};
 
-use super::{Blame, Judgement, Source};
+use super::{Blame, Judgement, Source, proposals::ProposalKind};
 use crate::{Document, context::Context};
 
 /// After f + 1 accusations, the time that the other members have to show equivocation (P6).
@@ -23,6 +23,8 @@ pub(super) struct CaseState {
     pub(super) is_committed: bool,
     /// An exclusion or a dismissal has been proposed.
     pub(super) is_decided: bool,
+    /// Until its exclusion is proposed, an equivocation still dismisses the case (P6).
+    is_exclusion_submitted: bool,
     /// `None` until this leader has judged a case that it inherited.
     conviction: Option<ProvenInvalid>,
     accusations: Vec<Signed<Accusation>>,
@@ -41,6 +43,7 @@ impl CaseState {
             record,
             is_committed: false,
             is_decided: false,
+            is_exclusion_submitted: false,
             conviction,
             accusations: Vec::new(),
             accuser_mask: accused_mask,
@@ -60,7 +63,10 @@ impl CaseState {
     }
 
     fn is_collecting(&self) -> bool {
-        self.send_count > 0 && !self.is_decided && self.conviction.is_some()
+        self.send_count > 0
+            && !self.is_decided
+            && !self.is_exclusion_submitted
+            && self.conviction.is_some()
     }
 }
 
@@ -90,7 +96,7 @@ impl Blame {
         }
     }
 
-    fn iter_member_cases(
+    pub(super) fn iter_member_cases(
         &self,
         accused: MemberKey,
     ) -> impl Iterator<Item = (&CaseKey, &CaseState)> {
@@ -248,16 +254,20 @@ impl Blame {
     }
 
     pub(super) fn exclude_accused(&mut self, context: &mut Context, key: CaseKey) {
-        let (Some(case), Some(group)) = (
-            self.cases.get_mut(&key).filter(|case| case.is_collecting()),
-            find_group(context, &key),
-        ) else {
-            return;
-        };
+        if let Some(case) = self.cases.get_mut(&key).filter(|case| case.is_collecting()) {
+            case.is_exclusion_submitted = true;
+            self.submit_proposal(context, key, ProposalKind::Exclusion);
+        }
+    }
+
+    /// Returns the exclusion, unless a dismissal has been proposed.
+    pub(super) fn decide_case(&mut self, context: &Context, key: CaseKey) -> Option<Command> {
+        let case = self.cases.get_mut(&key).filter(|case| !case.is_decided)?;
+        let group = find_group(context, &key)?;
         case.is_decided = true;
         let mut accusations = case.accusations.clone();
         accusations.sort_by_key(|accusation| accusation.body.accuser.get_sort_key());
-        context.propose(Command::Exclude {
+        Some(Command::Exclude {
             key,
             group: group.get_id().clone(),
             member: group.member_names[usize::from(key.accused.member)].clone(),
@@ -266,7 +276,7 @@ impl Blame {
                 accusations,
             }),
             unix_ms: context.now.unix_ms,
-        });
+        })
     }
 }
 

@@ -7,6 +7,7 @@ mod cases;
 mod equivocation;
 mod header_log;
 mod judgement;
+mod proposals;
 mod returned_exclusions;
 mod transcripts;
 
@@ -26,6 +27,7 @@ use self::{
     cases::CaseState,
     header_log::HeaderLog,
     judgement::Source,
+    proposals::LargeProposals,
     returned_exclusions::ReturnedExclusions,
     transcripts::{PendingAcknowledgement, TranscriptQueue},
 };
@@ -44,7 +46,7 @@ const JUDGEMENTS_PER_CASE: f64 = 2.0;
 const MAX_RUNNING_JUDGEMENT_COUNT: usize = 2;
 
 pub(crate) struct Blame {
-    /// Proposed and committed cases.
+    /// Queued, proposed and committed cases.
     cases: BTreeMap<CaseKey, CaseState>,
     case_keys_by_id: HashMap<Hash, CaseKey>,
     case_keys_by_round: HashMap<RoundId, Vec<CaseKey>>,
@@ -52,6 +54,7 @@ pub(crate) struct Blame {
     /// The cases whose send timer has fired, by descriptor hash. Some may be closed.
     due_cases: FairQueue<Hash, CaseKey>,
     decision_timers: Timers<CaseKey>,
+    large_proposals: LargeProposals,
     transcripts: TranscriptQueue,
     returned_exclusions: ReturnedExclusions,
     acknowledgements: Vec<PendingAcknowledgement>,
@@ -71,6 +74,7 @@ impl Blame {
             case_keys_by_round: HashMap::new(),
             send_timers: Timers::default(),
             decision_timers: Timers::default(),
+            large_proposals: LargeProposals::default(),
             transcripts: TranscriptQueue::default(),
             returned_exclusions: ReturnedExclusions::default(),
             acknowledgements: Vec::new(),
@@ -94,11 +98,12 @@ impl Blame {
             .get(&key)
             .is_none_or(|case| case.record.case_id != record.case_id)
         {
-            self.remove_case(key);
+            self.remove_case(context, key);
             self.insert_case(CaseState::new(record, None));
         }
         let case = self.cases.get_mut(&key).expect("the case was inserted");
         case.is_committed = true;
+        (self.large_proposals).finish_proposal(context.now.monotonic, key);
         context.send_to_all_coordinators(&case.create_announcement());
         self.send_timers.set(key, context.now.monotonic);
         self.send_acknowledgements(context);
@@ -110,33 +115,38 @@ impl Blame {
         context: &mut Context,
         key: CaseKey,
     ) -> Option<RequestId> {
-        let record = self.remove_case(key)?;
+        let record = self.remove_case(context, key)?;
         self.release_deferred_cases(context.now.monotonic, key.accused);
         context.send_to_all_coordinators(&GatewayToCoordinator::CaseClosed {
             case_id: record.case_id,
         });
         let request_id = record.case.proof.package.request_id;
-        let has_other_case = self
-            .cases
-            .values()
-            .any(|case| case.record.case.proof.package.request_id == request_id);
-        (!has_other_case).then_some(request_id)
+        (!self.has_case(request_id)).then_some(request_id)
     }
 
-    /// Forgets the proposed cases that a committed exclusion or ban has made void.
+    fn has_case(&self, request_id: RequestId) -> bool {
+        (self.cases.values()).any(|case| case.record.case.proof.package.request_id == request_id)
+    }
+
+    /// Forgets the proposed cases that a committed exclusion or ban has made void. Returns those
+    /// of their requests that have no other case.
     pub(crate) fn discard_proposed_cases(
         &mut self,
         context: &mut Context,
         is_void: impl Fn(&CaseKey) -> bool,
-    ) {
+    ) -> Vec<RequestId> {
         let void_cases = self
             .cases
             .iter()
             .filter(|(key, case)| !case.is_committed && is_void(key));
+        let mut request_ids = Vec::new();
         for key in void_cases.map(|(key, _)| *key).collect::<Vec<_>>() {
-            self.remove_case(key);
+            let record = self.remove_case(context, key);
+            request_ids.extend(record.map(|record| record.case.proof.package.request_id));
         }
         self.send_acknowledgements(context);
+        request_ids.retain(|id| !self.has_case(*id));
+        request_ids
     }
 
     pub(crate) fn send_cases_to_coordinator(
@@ -157,6 +167,7 @@ impl Blame {
                 .then(|| self.case_budget.get_refill_time(1.0)),
             self.send_timers.get_next_deadline(),
             self.decision_timers.get_next_deadline(),
+            self.large_proposals.get_next_timeout(),
         ]
         .into_iter()
         .flatten()
@@ -168,6 +179,7 @@ impl Blame {
         while let Some(key) = self.decision_timers.pop_expired(now) {
             self.exclude_accused(context, key);
         }
+        self.propose_large_commands(context);
         while let Some(key) = self.send_timers.pop_expired(now) {
             self.queue_case(now, key);
         }
@@ -187,7 +199,13 @@ impl Blame {
         self.judgements.pop_front()
     }
 
-    pub(crate) fn handle_verdict(&mut self, context: &mut Context, mut verdict: JudgementVerdict) {
+    /// Returns the request of the transcript, if it has a new case.
+    pub(crate) fn handle_verdict(
+        &mut self,
+        context: &mut Context,
+        mut verdict: JudgementVerdict,
+    ) -> Option<RequestId> {
+        let previous_case_count = self.cases.len();
         self.running_judgement_count -= 1;
         (context.metrics.share_verifications).inc_by(verdict.judged_count.into());
         // One token was taken at the start.
@@ -218,6 +236,7 @@ impl Blame {
                 self.acknowledge_transcript(context, acknowledgement);
             }
         }
+        (self.cases.len() > previous_case_count).then_some(transcript.package.request_id)
     }
 
     fn can_judge(&self) -> bool {
@@ -251,7 +270,7 @@ impl Blame {
         self.cases.insert(*key, case);
     }
 
-    fn remove_case(&mut self, key: CaseKey) -> Option<Arc<CaseRecord>> {
+    fn remove_case(&mut self, context: &Context, key: CaseKey) -> Option<Arc<CaseRecord>> {
         let record = self.cases.remove(&key)?.record;
         self.case_keys_by_id.remove(&record.case_id);
         let round_id = record.case.header.body.round_id;
@@ -265,6 +284,7 @@ impl Blame {
         }
         self.send_timers.cancel(key);
         self.decision_timers.cancel(key);
+        (self.large_proposals).finish_proposal(context.now.monotonic, key);
         Some(record)
     }
 }

@@ -8,9 +8,9 @@ use frostproof_protocol::{
     Case, Group, Hash, Identifier, InvalidShareProof, PublicKey, ShareEnvelope, Signed, Transcript,
     wire::GatewayToCoordinator,
 };
-use frostproof_store::{CaseKey, CaseRecord, Command, MemberKey};
+use frostproof_store::{CaseKey, CaseRecord, MemberKey};
 
-use super::{Blame, Judgement, Source, cases::CaseState};
+use super::{Blame, Judgement, Source, cases::CaseState, proposals::ProposalKind};
 use crate::context::Context;
 
 const MAX_LANE_COST: Cost = 32 << 20;
@@ -144,8 +144,12 @@ impl Blame {
                 case_id: conviction.get_proof_hash(),
                 case,
             });
-            context.propose(Command::OpenCase(record.clone()));
+            let kind = match self.iter_member_cases(accused).next() {
+                None => ProposalKind::FirstCase,
+                Some(_) => ProposalKind::FurtherCase,
+            };
             self.insert_case(CaseState::new(record, Some(conviction)));
+            self.submit_proposal(context, key, kind);
         }
     }
 

@@ -16,7 +16,7 @@ fn create_round(harness: &Harness, message: &[u8], counter: u64) -> FixtureRound
         .create_round("group-0", 0..10, message, counter)
 }
 
-fn submit_transcript(harness: &mut Harness, round: &FixtureRound, proof: &InvalidShareProof) {
+pub fn submit_transcript(harness: &mut Harness, round: &FixtureRound, proof: &InvalidShareProof) {
     let transcript = Transcript {
         header: round.header,
         package: round.package.clone(),
@@ -48,7 +48,7 @@ fn send_accusation(
     );
 }
 
-fn send_accusations(
+pub fn send_accusations(
     harness: &mut Harness,
     round: &FixtureRound,
     proof: &InvalidShareProof,
@@ -57,14 +57,14 @@ fn send_accusations(
     members.for_each(|member| send_accusation(harness, round, proof, member, member));
 }
 
-fn report_header(harness: &mut Harness, reporter: &str, header: Signed<RoundHeader>) {
+pub fn report_header(harness: &mut Harness, reporter: &str, header: Signed<RoundHeader>) {
     harness.send_as_signer(
         get_node_key(reporter),
         SignerToGateway::Headers(vec![header]),
     );
 }
 
-fn get_exclusion_count(harness: &Harness) -> usize {
+pub fn get_exclusion_count(harness: &Harness) -> usize {
     harness.reader.read_exclusions(<[_]>::len)
 }
 

@@ -22,6 +22,10 @@ pub struct Harness {
     pub dispatches: VecDeque<(PublicKey, Dispatch)>,
     pub outputs: Vec<Output>,
     pub elapsed: Duration,
+    /// Applies to the gateway's own proposals.
+    pub commit_delay: Duration,
+    /// Each with the time of its commit.
+    pub uncommitted_commands: VecDeque<(Duration, Command)>,
     /// These two apply to the requests that are submitted next.
     pub priority: Priority,
     pub padding_bytes: usize,
@@ -73,6 +77,8 @@ impl Harness {
             dispatches: VecDeque::new(),
             outputs: Vec::new(),
             elapsed: Duration::ZERO,
+            commit_delay: Duration::ZERO,
+            uncommitted_commands: VecDeque::new(),
             priority: Priority::Normal,
             padding_bytes: 0,
             accepted_at_unix_ms: 0,
@@ -239,11 +245,17 @@ impl Harness {
 
     pub fn process_outputs(&mut self) {
         loop {
+            while let Some((_, command)) =
+                (self.uncommitted_commands).pop_front_if(|(time, _)| *time <= self.elapsed)
+            {
+                self.commit_command(command);
+            }
             while let Some(verification) = self.gateway.poll_verification() {
                 (self.gateway).handle_verdict(self.get_now(), verification.run());
             }
             match self.gateway.poll_output() {
-                Some(Output::Propose(command)) => self.commit_command(*command),
+                Some(Output::Propose(command)) => (self.uncommitted_commands)
+                    .push_back((self.elapsed + self.commit_delay, *command)),
                 Some(Output::SendToCoordinator(key, GatewayToCoordinator::Dispatch(dispatch))) => {
                     self.dispatches.push_back((key, *dispatch))
                 }

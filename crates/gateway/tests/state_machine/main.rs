@@ -8,5 +8,6 @@ mod former_gateways;
 mod handover;
 mod harness;
 mod isolation;
+mod large_cases;
 mod large_requests;
 mod returned_exclusions;
