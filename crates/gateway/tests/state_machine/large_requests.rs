@@ -6,11 +6,7 @@ use crate::harness::{Harness, NO_DEADLINE};
 
 /// Submits `count` requests of the largest size to each of the three groups.
 fn submit_large_requests(harness: &mut Harness, count: usize) {
-    submit_padded_requests(harness, count, MAX_PAYLOAD_BYTES - 1);
-}
-
-fn submit_padded_requests(harness: &mut Harness, count: usize, padding_bytes: usize) {
-    harness.padding_bytes = padding_bytes;
+    harness.padding_bytes = MAX_PAYLOAD_BYTES - 1;
     for group in ["group-1", "group-2", "group-0"] {
         for index in 0..count {
             harness.submit_request(group, &index.to_string(), NO_DEADLINE);
@@ -34,18 +30,34 @@ fn small_request_overtakes_the_running_and_queued_large_requests_of_its_group() 
 
 #[test]
 fn large_request_is_copied_only_to_a_coordinator_without_a_backlog() {
-    for (is_paused, duration_ms) in [(true, 200), (false, 4000)] {
-        let mut harness = Harness::new();
-        // Each coordinator holds 9 MiB, and 6 MiB after one result.
-        submit_padded_requests(&mut harness, 2, 3 << 20);
-        let [first, second] = [0, 1].map(|index| harness.dispatches[index].clone());
-        harness.paused_coordinator = is_paused.then_some(first.0);
-        harness.advance_clock(duration_ms);
-        assert_eq!(harness.dispatches.len(), 6);
-        harness.return_signature(&second);
-        assert_eq!(harness.dispatches.len(), 7);
-        assert_eq!(harness.dispatches[6].0, second.0);
-    }
+    let mut harness = Harness::new();
+    // A group's only request leaves its share of the other coordinator free, so only the backlog
+    // prevents the copy.
+    submit_large_requests(&mut harness, 1);
+    let [first, second] = [0, 1].map(|index| harness.dispatches[index].clone());
+    harness.paused_coordinator = Some(first.0);
+    harness.advance_clock(200);
+    assert_eq!(harness.dispatches.len(), 3);
+    harness.return_signature(&second);
+    assert_eq!(harness.dispatches.len(), 4);
+    assert_eq!(harness.dispatches[3].0, second.0);
+}
+
+#[test]
+fn large_request_is_hedged_only_at_a_coordinator_without_a_backlog() {
+    let mut harness = Harness::new();
+    // Its hedge timeout is below 4 s, and its lease is longer.
+    harness.padding_bytes = 3 << 20;
+    let id = harness.submit_request("group-1", "a", NO_DEADLINE);
+    harness.padding_bytes = MAX_PAYLOAD_BYTES - 1;
+    harness.submit_request("group-2", "a", NO_DEADLINE);
+    let second = harness.dispatches[1].clone();
+    harness.advance_clock(4000);
+    assert_eq!(harness.dispatches.len(), 2);
+    harness.return_signature(&second);
+    assert_eq!(harness.dispatches.len(), 3);
+    assert_eq!(harness.dispatches[2].0, second.0);
+    assert_eq!(get_last_dispatched_id(&harness), id);
 }
 
 #[test]
