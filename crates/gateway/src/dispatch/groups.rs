@@ -15,6 +15,7 @@ use super::{
     MIN_MARGIN,
     coordinators::{CoordinatorIndex, Coordinators, Load},
     request::RequestKey,
+    terms::TriedTerms,
 };
 
 /// Assumed until a request has been signed: a round trip between continents.
@@ -44,6 +45,7 @@ pub(super) struct GroupState {
     pub stalled_request_count: usize,
     pub has_lapsed_dispatch: bool,
     pub breaker: CircuitBreaker<RequestKey>,
+    pub tried_terms: TriedTerms,
     /// The coordinator of the last signature, unless it has failed since.
     pub working_coordinator: Option<CoordinatorIndex>,
     /// Requests past their deadline, each with the time at which this leader noticed. Some may be finished.
@@ -77,7 +79,7 @@ pub struct StalledGroup {
     pub group: Name,
     /// The acceptance of the first request that failed, so a change of leader does not reset it.
     pub since_unix_ms: u64,
-    /// False if new requests are still dispatched at once.
+    /// False if all new requests are still dispatched at once.
     pub is_circuit_open: bool,
 }
 
@@ -95,6 +97,7 @@ impl Groups {
                 request_count: 0,
                 stalled_request_count: 0,
                 breaker: CircuitBreaker::default(),
+                tried_terms: TriedTerms::default(),
                 has_lapsed_dispatch: false,
                 working_coordinator: None,
                 expired_requests: VecDeque::new(),
@@ -199,6 +202,7 @@ impl GroupState {
 
     pub(super) fn clear_failures(&mut self) {
         (self.shares.iter_mut()).for_each(|share| share.is_failing = false);
+        self.tried_terms = TriedTerms::default();
         if self.stalled_request_count == 0 {
             self.failing_since_unix_ms = None;
         }

@@ -13,6 +13,7 @@ mod request;
 mod results;
 mod retries;
 mod selection;
+mod terms;
 mod trials;
 
 use std::{
@@ -189,15 +190,15 @@ impl Dispatcher {
         while batch_size < MAX_BATCH_SIZE
             && let Some((&lane, &RequestKey { id, .. })) = self.queue.peek()
         {
-            let (pending, group) = (&self.requests[&id], &self.groups[lane.0]);
+            let (pending, group) = (&self.requests[&id], &mut self.groups[lane.0]);
             if self.timers.contains(&Timer::Hold(id)) {
                 self.set_stage(context, id, Stage::Held);
                 continue;
             }
-            let entry = group.entry.as_ref().filter(|_| {
-                !group.breaker.is_open() || pending.stage == Stage::Queued { is_probe: true }
-            });
-            let Some(entry) = entry else {
+            let is_admitted = !group.breaker.is_open()
+                || pending.stage == Stage::Queued { is_probe: true }
+                || group.tried_terms.admit_request(pending);
+            let Some(entry) = group.entry.as_ref().filter(|_| is_admitted) else {
                 self.set_stage(context, id, Stage::Suspended);
                 continue;
             };
@@ -338,6 +339,7 @@ impl Dispatcher {
         let group = &mut self.groups[pending.group_index];
         self.queue.remove_sorted(&pending.get_lane(), &pending.key);
         group.breaker.remove_item(pending.key);
+        group.tried_terms.remove_request(&pending);
         self.hedges.remove(pending.group_index, &request_id);
         self.timers.cancel(Timer::Request(request_id));
         self.refusals.remove_deadline(&pending.request.header);

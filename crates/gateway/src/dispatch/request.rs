@@ -41,7 +41,7 @@ pub(super) struct PendingRequest {
 /// What the next dispatch waits for. Earlier dispatches may succeed in any stage.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Stage {
-    /// Its turn in the fair queue. Only a probe passes an open circuit.
+    /// Its turn in the fair queue. An open circuit passes probes, and what `TriedTerms` admits.
     Queued { is_probe: bool },
     /// The failure of the latest dispatch, or `hedge_at`.
     Running {

@@ -135,14 +135,17 @@ impl Dispatcher {
         let group = &mut self.groups[group_index];
         group.working_coordinator = Some(index);
         let released_keys = group.breaker.record_success(key, was_suspended);
+        let waiting_keys = group.tried_terms.list_waiting_keys();
         group.clear_failures();
         if released_keys[0].is_some() {
             let next_probe_at = context.now.monotonic + group.breaker.get_backoff();
             self.timers
                 .advance(Timer::Probe(group_index), next_probe_at);
         }
-        for key in released_keys.into_iter().flatten() {
-            self.set_stage(context, key.id, Stage::Queued { is_probe: false });
+        for key in released_keys.into_iter().flatten().chain(waiting_keys) {
+            if self.requests[&key.id].stage == Stage::Suspended {
+                self.set_stage(context, key.id, Stage::Queued { is_probe: false });
+            }
         }
     }
 

@@ -108,6 +108,7 @@ impl Dispatcher {
         let share = group.get_share_mut(index);
         share.last_tried_at = share.last_tried_at.max(Some(tried_at));
         let is_first = !std::mem::replace(&mut pending.has_failed, true);
+        group.tried_terms.record_failure(pending);
         group.record_failure(
             &self.coordinators,
             index,

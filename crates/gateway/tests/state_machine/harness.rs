@@ -26,9 +26,11 @@ pub struct Harness {
     pub commit_delay: Duration,
     /// Each with the time of its commit.
     pub uncommitted_commands: VecDeque<(Duration, Command)>,
-    /// These two apply to the requests that are submitted next.
+    /// These apply to the requests that are submitted next.
     pub priority: Priority,
     pub padding_bytes: usize,
+    pub requester_key: PublicKey,
+    pub is_dsse: bool,
     pub accepted_at_unix_ms: u64,
     store: Store<MemoryBackend>,
     events: mpsc::UnboundedReceiver<StoreEvent>,
@@ -81,6 +83,8 @@ impl Harness {
             uncommitted_commands: VecDeque::new(),
             priority: Priority::Normal,
             padding_bytes: 0,
+            requester_key: PublicKey([0; 32]),
+            is_dsse: false,
             accepted_at_unix_ms: 0,
             log_index: 0,
             fixture,
@@ -130,10 +134,15 @@ impl Harness {
 
     pub fn commit_request(&mut self, group: &str, label: &str, deadline_unix_ms: u64) -> RequestId {
         let group: Name = group.parse().unwrap();
-        let statement = Statement::Raw {
-            payload: [label.as_bytes(), &vec![0; self.padding_bytes]]
-                .concat()
-                .into(),
+        let payload = [label.as_bytes(), &vec![0; self.padding_bytes]]
+            .concat()
+            .into();
+        let statement = match self.is_dsse {
+            true => Statement::Dsse {
+                payload_type: "text/plain".to_owned(),
+                payload,
+            },
+            false => Statement::Raw { payload },
         };
         let id = derive_request_id(&group, label);
         let header = RequestHeader {
@@ -144,7 +153,7 @@ impl Harness {
             priority: self.priority,
             statement_hash: statement.compute_hash(),
             authorization: RequesterSignature {
-                requester_key: PublicKey([0; 32]),
+                requester_key: self.requester_key,
                 signature: Signature([0; 64]),
             },
             accepted_at_unix_ms: self.accepted_at_unix_ms,

@@ -23,6 +23,13 @@ fn submit_backlog(
     ids
 }
 
+/// Submits `count` requests to `group-1`, whose labels start with `prefix`.
+fn submit_labeled_requests(harness: &mut Harness, prefix: &str, count: usize) -> Vec<RequestId> {
+    let submit_request =
+        |index| harness.submit_request("group-1", &format!("{prefix}-{index}"), NO_DEADLINE);
+    (0..count).map(submit_request).collect()
+}
+
 /// Fails the requests of `group-1` with `reply`, and signs the others.
 fn fail_first_group(
     harness: &Harness,
@@ -138,6 +145,72 @@ fn requests_that_always_fail_hold_up_no_later_request_of_their_group() {
             );
         }
     }
+}
+
+#[test]
+fn unapproved_requester_or_format_delays_no_approved_request_of_its_group() {
+    let [approved_key, unapproved_key] = [1, 2].map(|byte| PublicKey([byte; 32]));
+    let choose_reply = |_, dispatch: &Dispatch| {
+        let terms = (
+            dispatch.authorization.requester_key,
+            dispatch.statement.get_format(),
+        );
+        match terms == (approved_key, Format::Raw) {
+            true => SIGN,
+            false => Reply::SixMembersDecline,
+        }
+    };
+    for unapproved_terms in [(unapproved_key, false), (approved_key, true)] {
+        let (mut harness, mut model) = (Harness::new(), CoordinatorModel::default());
+        for (index, (unapproved_count, approved_count, round_trip_count)) in [
+            (3, 1, 1),
+            (3, 1, 1),
+            (3, 20, 2),
+            (1000, 1, 1),
+            (1000, 20, 2),
+        ]
+        .into_iter()
+        .enumerate()
+        {
+            (harness.requester_key, harness.is_dsse) = unapproved_terms;
+            submit_labeled_requests(
+                &mut harness,
+                &format!("unapproved-{index}"),
+                unapproved_count,
+            );
+            model.run(&mut harness, 4300, choose_reply);
+            assert!(
+                harness
+                    .gateway
+                    .list_stalled_groups()
+                    .any(|group| group.is_circuit_open)
+            );
+
+            (harness.requester_key, harness.is_dsse) = (approved_key, false);
+            let ids =
+                submit_labeled_requests(&mut harness, &format!("approved-{index}"), approved_count);
+            let mut wait_ms = 0;
+            while wait_ms < 60_000 && ids.iter().any(|id| harness.get_result(*id).is_none()) {
+                model.run(&mut harness, 1, choose_reply);
+                wait_ms += 1;
+            }
+            assert_eq!(wait_ms, round_trip_count * ROUND_TRIP_MS, "index {index}");
+        }
+    }
+}
+
+#[test]
+fn backlog_of_a_further_requester_adds_one_probe_to_a_group_that_declines_everything() {
+    let (mut harness, mut model) = (Harness::new(), CoordinatorModel::default());
+    submit_backlog(&mut harness, "group-1", 1000, NO_DEADLINE);
+    model.run(&mut harness, 3000, |_, _| Reply::SixMembersDecline);
+    let initial_count = model.dispatch_count;
+    for second in 0..20 {
+        harness.requester_key = PublicKey([1 + second % 5; 32]);
+        submit_labeled_requests(&mut harness, &format!("second-{second}"), 100);
+        model.run(&mut harness, 1000, |_, _| Reply::SixMembersDecline);
+    }
+    assert_eq!(model.dispatch_count - initial_count, 20 + 5);
 }
 
 #[test]

@@ -1,0 +1,74 @@
+//! Limits an open circuit to the requesters and formats whose requests have failed.
+//!
+//! Members decline the terms that they have not approved, which says nothing about other terms.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use frostproof_protocol::{Format, PublicKey};
+
+use super::request::{PendingRequest, RequestKey};
+
+/// A requester's key and a format.
+type Terms = (PublicKey, Format);
+
+enum TermsState {
+    /// Only `probe_key` passes the open circuit, so a backlog costs one probe.
+    Probing {
+        probe_key: RequestKey,
+        waiting_keys: BTreeSet<RequestKey>,
+    },
+    Failed,
+}
+
+/// What one group has tried since its last signature. The manifest bounds the number of terms.
+#[derive(Default)]
+pub(super) struct TriedTerms {
+    states: BTreeMap<Terms, TermsState>,
+}
+
+impl TriedTerms {
+    /// Returns whether `pending` passes the open circuit, as the first request of its terms.
+    pub(super) fn admit_request(&mut self, pending: &PendingRequest) -> bool {
+        let state = (self.states.entry(get_terms(pending))).or_insert(TermsState::Probing {
+            probe_key: pending.key,
+            waiting_keys: BTreeSet::new(),
+        });
+        match state {
+            TermsState::Probing { probe_key, .. } if *probe_key == pending.key => true,
+            TermsState::Probing { waiting_keys, .. } => {
+                waiting_keys.insert(pending.key);
+                false
+            }
+            TermsState::Failed => false,
+        }
+    }
+
+    pub(super) fn record_failure(&mut self, pending: &PendingRequest) {
+        self.states.insert(get_terms(pending), TermsState::Failed);
+    }
+
+    pub(super) fn remove_request(&mut self, pending: &PendingRequest) {
+        if let Some(TermsState::Probing { waiting_keys, .. }) =
+            self.states.get_mut(&get_terms(pending))
+        {
+            waiting_keys.remove(&pending.key);
+        }
+    }
+
+    /// Returns the requests that the circuit has suspended although their terms have not failed.
+    pub(super) fn list_waiting_keys(&self) -> Vec<RequestKey> {
+        let sets = self.states.values().filter_map(|state| match state {
+            TermsState::Probing { waiting_keys, .. } => Some(waiting_keys),
+            TermsState::Failed => None,
+        });
+        sets.flatten().copied().collect()
+    }
+}
+
+fn get_terms(pending: &PendingRequest) -> Terms {
+    let request = &pending.request;
+    (
+        request.header.authorization.requester_key,
+        request.statement.get_format(),
+    )
+}
