@@ -99,6 +99,8 @@ transcripts sends no further one, so its reports about other groups can wait tha
 
 The ordinary seeds have payloads of 200 bytes, and never reach the queue. So 3,000 of them also ran with a temporary build in which every case and bundle fills the window, and none failed.
 
+Commit `455189f` passes the isolation seeds 0 to 199, the 18 above, and the 800 fresh seeds from 730,000 on, with the search's limits and model unchanged. It also passes the ordinary seeds 0 to 5,999.
+
 ## The isolation faults of 0.1.0
 
 [isolation.md](isolation.md#a-test-for-each-isolation-fault-of-010) names the tests. Their figures, in virtual time:
