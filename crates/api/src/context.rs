@@ -12,10 +12,7 @@ use frostproof_distribution::Publisher;
 use frostproof_protocol::{Group, Manifest, Name, RequestId, SigningKey};
 use frostproof_store::{ClusterView, Command, RequestStatus, Response, StoreReader};
 use prometheus_client::registry::Registry;
-use tokio::{
-    sync::{Semaphore, watch},
-    time::Instant,
-};
+use tokio::{sync::watch, time::Instant};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
@@ -27,6 +24,7 @@ use crate::{
     disk_space::DiskMonitor,
     group_binding::resolve_group,
     isolation::{ISOLATED_CAUSE, IsolationMonitor},
+    job_queue::JobQueue,
     memory_budget::MemoryBudget,
     problem::{ErrorCode, Problem},
 };
@@ -60,7 +58,7 @@ pub(crate) struct Api {
     /// How many jobs of large calls run at once. The other half of the threads' cores stays free
     /// for small calls, replication and dispatch.
     pub max_job_count: usize,
-    job_permits: Arc<Semaphore>,
+    job_queue: Arc<JobQueue>,
     /// Uploads commit one at a time, so each is checked against its signer's previous one.
     pub upload_lock: tokio::sync::Mutex<()>,
     pub barrier: Arc<ReadBarrier>,
@@ -85,7 +83,7 @@ impl Api {
                 options.admission.min_free_disk_bytes,
             ),
             max_job_count,
-            job_permits: Arc::new(Semaphore::new(max_job_count)),
+            job_queue: JobQueue::new(max_job_count),
             upload_lock: Default::default(),
             barrier: ReadBarrier::new(context.replica.clone(), isolation.clone()),
             isolation,
@@ -190,11 +188,7 @@ impl Api {
         if call_size == CallSize::Small {
             return work(self);
         }
-        let permit = self.job_permits.clone().acquire_owned().await;
-        self.run_blocking(move |api| {
-            let _permit = permit;
-            work(api)
-        })
-        .await
+        let api = self.clone();
+        self.job_queue.run_job(move || work(&api)).await
     }
 }

@@ -15,6 +15,7 @@ mod disk_space;
 mod extract;
 mod group_binding;
 mod isolation;
+mod job_queue;
 mod lingering_stream;
 mod memory_budget;
 mod metrics;
