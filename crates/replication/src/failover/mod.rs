@@ -3,6 +3,7 @@
 //!
 //! Safety depends on none of this. Raft decides each election, and reads use ReadIndex.
 
+mod delay_history;
 mod driver;
 mod election;
 mod handle;

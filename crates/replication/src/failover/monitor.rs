@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use frostproof_flow::compute_outlier_threshold;
 
+use super::delay_history::DelayHistory;
 use super::election::ElectionTimer;
 use super::handover::{Handover, HandoverCause};
 use super::peer_monitor::{LinkState, PeerMonitor};
@@ -73,6 +74,7 @@ pub(super) struct ClusterMonitor {
     handover_request: Option<HandoverCause>,
     delay: Option<Duration>,
     lowest_delay: Option<Duration>,
+    delay_history: DelayHistory,
     outlier_since: Option<Duration>,
     slow_until: Duration,
     last_led_at: Option<Duration>,
@@ -100,6 +102,7 @@ impl ClusterMonitor {
             handover_request: None,
             delay: None,
             lowest_delay: None,
+            delay_history: DelayHistory::default(),
             outlier_since: None,
             slow_until: Duration::ZERO,
             last_led_at: None,
@@ -157,10 +160,17 @@ impl ClusterMonitor {
             .zip(self.storage.get_delay()))
         .map(|(network_delay, storage_delay)| network_delay + storage_delay);
         self.lowest_delay = self.lowest_delay.into_iter().chain(self.delay).min();
-        self.outlier_since = is_outlier(self.delay, &self.list_peer_delays())
-            .then(|| self.outlier_since.unwrap_or(now));
+        let peer_delays = self.list_peer_delays();
+        self.outlier_since =
+            is_outlier(self.delay, &peer_delays).then(|| self.outlier_since.unwrap_or(now));
         if (self.outlier_since).is_some_and(|since| now >= since + MIN_OUTLIER_DURATION) {
             self.slow_until = now + WINDOW_DURATION;
+        }
+        if !local.is_leader {
+            self.delay_history = DelayHistory::default();
+        } else if let Some((delay, fastest)) = self.delay.zip(peer_delays.into_iter().min()) {
+            let excess = delay.saturating_sub(fastest);
+            (self.delay_history).record_excess(now, excess, now < self.slow_until);
         }
     }
 
@@ -266,13 +276,15 @@ impl ClusterMonitor {
         if !local.is_leader || has_resigned {
             return None;
         }
+        // Beyond the duration of an election, each commit loses more time than a handover takes.
+        let is_load_peak = (self.delay_history).is_load_peak(now, self.get_election_duration());
         let causes = [
             request,
             local
                 .storage
                 .is_blocked
                 .then_some(HandoverCause::DiskBlocked),
-            state.is_slow.then_some(HandoverCause::Slow),
+            (state.is_slow && !is_load_peak).then_some(HandoverCause::Slow),
         ];
         let (successor, cause) = (causes.into_iter().flatten())
             .filter(|cause| self.handover.is_allowed(now, *cause))
@@ -380,7 +392,14 @@ impl ClusterMonitor {
             HandoverCause::Slow => is_outlier(self.delay, heartbeat.state.get_delay().as_slice()),
             HandoverCause::Shutdown | HandoverCause::DiskBlocked => true,
         };
-        if let Some((index, _)) = self.list_successors().into_iter().find(is_suitable) {
+        let mut successors = self.list_successors();
+        if cause == HandoverCause::Slow {
+            // Followers have equal loads, so the lowest delay indicates the most spare capacity.
+            successors.sort_by_key(|(_, Heartbeat { state, .. })| {
+                (state.is_slow, state.has_just_returned, state.delay_us)
+            });
+        }
+        if let Some((index, _)) = successors.into_iter().find(is_suitable) {
             return Some(index);
         }
         let accepts_any = !matches!(cause, HandoverCause::Slow | HandoverCause::Requested(..));

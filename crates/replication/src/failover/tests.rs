@@ -34,6 +34,8 @@ struct Leader {
     /// As the peers report it.
     committed_end_index: u64,
     link_state: LinkState,
+    round_trip: Duration,
+    follower_delays_us: [u64; 2],
 }
 
 impl Leader {
@@ -44,8 +46,19 @@ impl Leader {
             storage: StorageSample::default(),
             committed_end_index: 0,
             link_state: LinkState::Monitored,
+            round_trip: Duration::ZERO,
+            follower_delays_us: [0; 2],
         };
         assert_eq!(leader.run_for(SECOND * 12), None);
+        leader
+    }
+
+    /// Its round trip has varied as under load, without being an outlier.
+    fn start_loaded() -> Self {
+        let mut leader = Self::start();
+        for round_trip_ms in [4, 15, 4, 4] {
+            assert_eq!(leader.run_with_round_trip(round_trip_ms, SECOND * 2), None);
+        }
         leader
     }
 
@@ -66,7 +79,7 @@ impl Leader {
         for peer_index in [1, 2].repeat(heartbeat_count) {
             let heartbeat = Heartbeat {
                 sent_at_us: 0,
-                echo_us: Some(self.now.as_micros() as u64),
+                echo_us: Some((self.now - self.round_trip).as_micros() as u64),
                 loss_count: 0,
                 state: ReplicaState {
                     vote: VOTE,
@@ -74,7 +87,7 @@ impl Leader {
                     committed_end_index: self.committed_end_index,
                     has_leader: true,
                     can_lead: true,
-                    delay_us: Some(0),
+                    delay_us: Some(self.follower_delays_us[peer_index - 1]),
                     is_slow: false,
                     has_just_returned: false,
                 },
@@ -89,6 +102,11 @@ impl Leader {
     /// Stops at the first action.
     fn run_for(&mut self, duration: Duration) -> Option<Action> {
         (0..duration.as_millis() / HEARTBEAT_INTERVAL.as_millis()).find_map(|_| self.run_tick(1))
+    }
+
+    fn run_with_round_trip(&mut self, round_trip_ms: u64, duration: Duration) -> Option<Action> {
+        self.round_trip = Duration::from_millis(round_trip_ms);
+        self.run_for(duration)
     }
 
     fn interrupt_heartbeats(&mut self, tick_count: usize) {
@@ -191,6 +209,53 @@ fn leader_hands_over_for_a_slow_disk_but_not_for_one_slow_write() {
     // Raft has not performed the handover, so the followers are told to hold an election.
     assert_eq!(leader.run_for(SECOND / 10), None);
     assert!(!leader.monitor.has_leader());
+}
+
+#[test]
+fn peak_of_40_ms_replaces_a_steady_leader_but_not_a_loaded_one() {
+    let mut steady_leader = Leader::start();
+    assert_eq!(steady_leader.run_with_round_trip(40, SECOND), SLOW_HANDOVER);
+
+    let mut leader = Leader::start_loaded();
+    for _ in 0..3 {
+        assert_eq!(leader.run_with_round_trip(40, SECOND * 2), None);
+        assert_eq!(leader.run_with_round_trip(4, SECOND * 10), None);
+    }
+    // The peaks leave the history after the load has ended.
+    assert_eq!(leader.run_with_round_trip(0, SECOND * 35), None);
+    assert_eq!(leader.run_with_round_trip(40, SECOND), SLOW_HANDOVER);
+}
+
+#[test]
+fn loaded_leader_hands_over_for_a_large_or_lasting_delay() {
+    for (round_trip_ms, timeout) in [(100, SECOND), (40, SECOND * 6)] {
+        let mut leader = Leader::start_loaded();
+        assert_eq!(leader.run_with_round_trip(40, SECOND * 2), None);
+        assert_eq!(leader.run_with_round_trip(4, SECOND * 5), None);
+        assert_eq!(
+            leader.run_with_round_trip(round_trip_ms, timeout),
+            SLOW_HANDOVER
+        );
+    }
+}
+
+#[test]
+fn loaded_leader_hands_over_at_five_percent_loss() {
+    let mut leader = Leader::start_loaded();
+    let action =
+        (0..100).find_map(|tick| leader.run_tick([0, 2].get(tick % 20).copied().unwrap_or(1)));
+    assert_eq!(action, SLOW_HANDOVER);
+}
+
+#[test]
+fn slow_leader_hands_over_to_the_fastest_follower() {
+    let mut leader = Leader::start();
+    leader.follower_delays_us = [8000, 2000];
+    let expected = Action::HandOver {
+        successor: 2,
+        cause: HandoverCause::Slow,
+    };
+    assert_eq!(leader.run_with_round_trip(100, SECOND), Some(expected));
 }
 
 #[test]

@@ -1,0 +1,53 @@
+//! Distinguishes a leader's fault from the peaks of its load (`journal/failure-detection.md`).
+//!
+//! A loaded leader does more work than its followers, so it is an outlier among them at times, as
+//! any successor would be. So its excess over their delay is also compared with its own past excess.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::sample_window::WINDOW_DURATION;
+
+/// An excess of up to this multiple of the past peak is attributed to the load. Queueing delays
+/// multiply when a busy machine loses a small part of its CPU time.
+const PEAK_MULTIPLIER: u32 = 4;
+/// Periods of `WINDOW_DURATION`.
+const MAX_PERIOD_COUNT: usize = 30;
+/// The newest periods are not part of the past, since a fault takes one to show in full.
+const IGNORED_PERIOD_COUNT: usize = 3;
+/// A leader that stays slow for this long has no peak, but a fault or too little capacity.
+const MAX_PEAK_DURATION: Duration = Duration::from_secs(5);
+
+/// Covers one leadership.
+#[derive(Default)]
+pub(super) struct DelayHistory {
+    /// The start and the highest excess of each period, newest first.
+    periods: VecDeque<(Duration, Duration)>,
+    excess: Duration,
+    slow_since: Option<Duration>,
+}
+
+impl DelayHistory {
+    /// `excess` is the leader's delay less that of its fastest follower.
+    pub fn record_excess(&mut self, now: Duration, excess: Duration, is_slow: bool) {
+        self.excess = excess;
+        self.slow_since = is_slow.then(|| self.slow_since.unwrap_or(now));
+        match self.periods.front_mut() {
+            Some((start, peak)) if now < *start + WINDOW_DURATION => *peak = excess.max(*peak),
+            _ => {
+                self.periods.push_front((now, excess));
+                self.periods.truncate(MAX_PERIOD_COUNT);
+            }
+        }
+    }
+
+    /// Returns whether the load explains the current excess. It explains none above `max_excess`,
+    /// and any other while the leadership has no past.
+    pub fn is_load_peak(&self, now: Duration, max_excess: Duration) -> bool {
+        let past_periods = self.periods.iter().skip(IGNORED_PERIOD_COUNT);
+        let past_peak = past_periods.map(|(_, peak)| *peak).max();
+        self.excess <= max_excess
+            && past_peak.is_none_or(|peak| self.excess <= peak * PEAK_MULTIPLIER)
+            && (self.slow_since).is_none_or(|since| now < since + MAX_PEAK_DURATION)
+    }
+}
