@@ -6,6 +6,8 @@ mod covering;
 mod gateway;
 mod handover;
 mod load;
+mod loss_model;
+mod lossy_stream;
 mod network;
 mod random_faults;
 mod saturation;

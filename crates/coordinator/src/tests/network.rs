@@ -20,7 +20,10 @@ use frostproof_protocol::{
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
-use super::scripted_signer::{Behavior, INITIAL_POOL_SIZE, MODEL_VALID_SHARE, ScriptedSigner};
+use super::{
+    lossy_stream::{LinkConditions, LossyStream},
+    scripted_signer::{Behavior, INITIAL_POOL_SIZE, MODEL_VALID_SHARE, ScriptedSigner},
+};
 use crate::{
     AttemptKind, Coordinator, Event, ExtraSets, Input, Job, JobResult, Metrics, Output,
     PreparedRound, RoundInput, SchedulingConfig,
@@ -59,6 +62,8 @@ enum Delivery {
     JobResult(JobResult),
     /// The index of a shared CPU, and the number of messages that its time slice has served.
     SliceEnd(usize, usize),
+    /// A signer index, and whether that signer is the receiver.
+    Segment(usize, bool),
 }
 
 /// Serves its signers in round-robin order, one time slice each.
@@ -103,6 +108,8 @@ pub struct Network {
     pub mean_wakeup_delay: Duration,
     /// The probability that a share is delayed by `STALL_TIME`, whatever came before it.
     pub stall_probability: f64,
+    /// By signer index. The other signers' links have a constant delay.
+    pub link_conditions: HashMap<usize, LinkConditions>,
     /// Large payloads share one uplink.
     pub uplink_time_per_mib: Duration,
     /// Signer i runs on the CPU with index i modulo their count. If empty, each has its own.
@@ -119,6 +126,8 @@ pub struct Network {
     last_reply_times: HashMap<(usize, u64), Duration>,
     deliveries: BTreeMap<(Duration, u64), (usize, Delivery)>,
     delivery_count: u64,
+    /// By coordinator index and the fields of `Delivery::Segment`.
+    streams: HashMap<(usize, usize, bool), LossyStream<Delivery>>,
 }
 
 impl Network {
@@ -183,6 +192,7 @@ impl Network {
             share_check_delays: Vec::new(),
             mean_wakeup_delay: Duration::ZERO,
             stall_probability: 0.0,
+            link_conditions: HashMap::new(),
             uplink_time_per_mib: ms(25),
             shared_cpus: Vec::new(),
             shared_message_time: Duration::ZERO,
@@ -194,6 +204,7 @@ impl Network {
             last_reply_times: HashMap::new(),
             deliveries: BTreeMap::new(),
             delivery_count: 0,
+            streams: HashMap::new(),
         }
     }
 
@@ -394,8 +405,35 @@ impl Network {
         (self.deliveries).insert((time, self.delivery_count), (coordinator_index, delivery));
     }
 
+    fn send_on_link(
+        &mut self,
+        sent_at: Duration,
+        coordinator_index: usize,
+        signer_index: usize,
+        delivery: Delivery,
+    ) {
+        let round_trip = self.signers[signer_index].round_trip;
+        let Some(&conditions) = self.link_conditions.get(&signer_index) else {
+            return self.schedule_delivery(sent_at + round_trip / 2, coordinator_index, delivery);
+        };
+        let is_to_signer = matches!(delivery, Delivery::ToSigner(..));
+        let key = (coordinator_index, signer_index, is_to_signer);
+        let stream = self.streams.entry(key).or_default();
+        for time in stream.send_message(sent_at, delivery, round_trip, conditions, &mut self.rng) {
+            let delivery = Delivery::Segment(signer_index, is_to_signer);
+            self.schedule_delivery(time, coordinator_index, delivery);
+        }
+    }
+
     fn handle_delivery(&mut self, coordinator_index: usize, delivery: Delivery) {
         match delivery {
+            Delivery::Segment(signer_index, is_to_signer) => {
+                let key = (coordinator_index, signer_index, is_to_signer);
+                let stream = self.streams.get_mut(&key).unwrap();
+                for delivery in stream.receive_messages(self.now) {
+                    self.handle_delivery(coordinator_index, delivery);
+                }
+            }
             Delivery::ToCoordinator(input) => self.deliver_input(coordinator_index, input),
             Delivery::JobResult(result) => {
                 self.coordinators[coordinator_index].handle_job_result(self.now, result);
@@ -467,9 +505,10 @@ impl Network {
             let is_stalled = self.stall_probability > 0.0
                 && matches!(reply, SignerToCoordinator::Reply { .. })
                 && self.rng.random_bool(self.stall_probability);
-            let time = signer.busy_until + signer.round_trip / 2 + STALL_TIME * is_stalled.into();
+            let sent_at = signer.busy_until + STALL_TIME * is_stalled.into();
             let input = Input::Signer(get_public_key(&signer.key), reply);
-            self.schedule_delivery(time, coordinator_index, Delivery::ToCoordinator(input));
+            let delivery = Delivery::ToCoordinator(input);
+            self.send_on_link(sent_at, coordinator_index, signer_index, delivery);
         }
     }
 
@@ -517,9 +556,8 @@ impl Network {
                     let message = Rc::new(message);
                     for key in keys {
                         let signer_index = self.signer_indices[&key];
-                        let time = sent_at + self.signers[signer_index].round_trip / 2;
                         let delivery = Delivery::ToSigner(signer_index, message.clone());
-                        self.schedule_delivery(time, coordinator_index, delivery);
+                        self.send_on_link(sent_at, coordinator_index, signer_index, delivery);
                     }
                 }
                 Output::Gateway(key, status @ CoordinatorToGateway::Status { .. }) => {

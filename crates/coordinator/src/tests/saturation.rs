@@ -85,3 +85,33 @@ fn backlog_of_many_seconds_on_shared_cpus_is_not_repeated() {
         "{repeat_ratio}, {latency:?}"
     );
 }
+
+#[test]
+#[ignore = "prints a table for the journal; run with --release and --nocapture"]
+fn shared_cpus_sign_every_request_at_each_rate() {
+    println!(
+        "stall probability | requests/s | p50 | p99 | attempts | retries and fallback attempts"
+    );
+    for stall_probability in [0.0, 0.005] {
+        for rate in [200, 300, 500, 700, 850, 1000] {
+            let mut network = start_model(Duration::from_micros(200));
+            network.stall_probability = stall_probability;
+            for _ in 0..20 * rate {
+                submit_request(&mut network, Priority::Normal);
+                let interval_s = -(1.0 - network.rng.random::<f64>()).ln() / f64::from(rate);
+                network.run_for(Duration::from_secs_f64(interval_s));
+            }
+            network.wait_until_signed();
+            let mut latencies =
+                Vec::from_iter(network.requests.iter().filter_map(|item| item.latency));
+            latencies.sort_unstable();
+            let [p50, p99] =
+                [50, 99].map(|percent| latencies[latencies.len() * percent / 100].as_millis());
+            println!(
+                "{stall_probability} | {rate} | {p50} | {p99} | {:.2} | {:.3}",
+                network.list_attempts().len() as f64 / latencies.len() as f64,
+                compute_repeat_ratio(&network)
+            );
+        }
+    }
+}
