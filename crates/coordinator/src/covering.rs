@@ -15,6 +15,8 @@ use crate::{
 
 /// P4: the most sets that start together, and the most attempts of a request with one cheater.
 pub const MAX_SET_COUNT: usize = 3;
+/// A recheck takes this fraction of the time that a timeout allows.
+const RECHECK_DIVISOR: u32 = 3;
 /// About one healthy reply in this many is still missing at its recheck, which makes a stall this
 /// many times as likely.
 const LATE_REPLY_ODDS: u32 = 64;
@@ -54,12 +56,32 @@ impl Covering {
         min_gain: Duration,
     ) {
         let timeouts = candidates.iter_masked(common_mask).map(|item| item.timeout);
-        let delay = timeouts.min().unwrap_or_default() / 3;
+        let delay = timeouts.min().unwrap_or_default() / RECHECK_DIVISOR;
         let mask = common_mask
             & candidates.build_mask(|candidate| {
-                2 * candidate.round_trip < delay
-                    && candidate.expected_stall_delay * LATE_REPLY_ODDS >= min_gain
+                2 * candidate.round_trip < delay && needs_recheck(candidate, min_gain)
             });
+        if mask != 0 {
+            self.rechecks.set((serial, mask), now + delay);
+        }
+    }
+
+    /// Covers the stalls that the first sets, which have the members of `selected_mask`, do not hide.
+    /// Jitter widens `margin`, so a retry would start long after the other members' shares.
+    pub fn schedule_final_recheck(
+        &mut self,
+        now: Duration,
+        serial: u64,
+        candidates: &Candidates,
+        selected_mask: u64,
+        margin: Duration,
+        min_gain: Duration,
+    ) {
+        let latencies = candidates
+            .iter_masked(selected_mask)
+            .map(|item| item.latency);
+        let delay = latencies.max().unwrap_or_default() + margin / RECHECK_DIVISOR;
+        let mask = selected_mask & candidates.build_mask(|item| needs_recheck(item, min_gain));
         if mask != 0 {
             self.rechecks.set((serial, mask), now + delay);
         }
@@ -80,6 +102,10 @@ impl Covering {
         }
         .filter(|_| self.spare_attempts.has_tokens(now, 1.0))
     }
+}
+
+fn needs_recheck(candidate: &Candidate, min_gain: Duration) -> bool {
+    candidate.expected_stall_delay * LATE_REPLY_ODDS >= min_gain
 }
 
 /// Returns the set of idle, healthy members that avoids the most expected delay, if that is at

@@ -43,6 +43,8 @@ pub struct Candidate {
     pub member: MemberIndex,
     pub rank: Rank,
     pub round_trip: Duration,
+    /// The median of its latest replies.
+    pub latency: Duration,
     /// For a package that is not queued behind others.
     pub timeout: Duration,
     /// The expected time for the packages that the member has not answered yet.
@@ -134,6 +136,7 @@ impl Candidates {
                         && request.get_cost() > LARGE_PACKAGE_COST,
                 },
                 round_trip: link.latency.get_round_trip(),
+                latency,
                 timeout,
                 queue_time,
                 silence_class,

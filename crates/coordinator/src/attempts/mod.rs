@@ -109,15 +109,12 @@ impl Attempts {
         .map(|entry| entry.1)
     }
 
-    /// Returns the members that every live attempt of the request awaits.
-    pub fn compute_common_pending_mask(&self, request_serial: u64) -> u64 {
-        (self
-            .iter_round_counters(request_serial)
-            .map(|counter| &self[counter]))
-        .filter(|attempt| attempt.is_live)
-        .map(|attempt| attempt.pending_mask)
-        .reduce(|first, second| first & second)
-        .unwrap_or(0)
+    /// Returns the members that each live attempt of the request awaits.
+    pub fn iter_live_pending_masks(&self, request_serial: u64) -> impl Iterator<Item = u64> {
+        self.iter_round_counters(request_serial)
+            .map(|counter| &self[counter])
+            .filter(|attempt| attempt.is_live)
+            .map(|attempt| attempt.pending_mask)
     }
 
     pub fn compute_progress(&self, request_serial: u64) -> Progress {

@@ -221,6 +221,7 @@ impl Coordinator {
             return;
         }
         let (mut common_mask, queueing_delay) = (first_mask, self.signers.get_queueing_delay());
+        let mut selected_mask = first_mask;
         for _ in set_count..MAX_SET_COUNT {
             let Some(min_gain) = self.covering.compute_min_gain(now, queueing_delay) else {
                 return;
@@ -229,29 +230,35 @@ impl Coordinator {
                 let mut candidates = self.collect_candidates(now, serial, &Progress::default());
                 if let Some(mask) = select_extra_set(&mut candidates, common_mask, min_gain) {
                     common_mask &= mask;
+                    selected_mask |= mask;
                     self.start_attempt(now, serial, &candidates, mask, AttemptKind::Extra);
                     continue;
                 }
             }
-            return (self.covering).schedule_recheck(
+            (self.covering).schedule_recheck(now, serial, candidates, common_mask, min_gain);
+            break;
+        }
+        if let Some(min_gain) = self.covering.compute_min_gain(now, queueing_delay) {
+            self.covering.schedule_final_recheck(
                 now,
                 serial,
                 candidates,
-                common_mask,
+                selected_mask,
+                self.signers.get_timeout_margin(),
                 min_gain,
             );
         }
     }
 
-    /// Starts an extra set if every live attempt awaits the same one member of `due_mask`. Several
-    /// late members show queueing, to which the set would add.
+    /// Starts an extra set if every live attempt awaits a member of `due_mask`, and some attempt only
+    /// one. Several late members in each show queueing, to which the set would add.
     pub(super) fn cover_late_member(&mut self, now: Duration, serial: u64, due_mask: u64) {
         let Some(request) = self.requests.get(serial) else {
             return;
         };
-        let late_mask = due_mask & self.attempts.compute_common_pending_mask(serial);
-        if late_mask.count_ones() != 1
-            || request.summaries.len() >= MAX_SET_COUNT
+        let iter_late_masks =
+            || (self.attempts.iter_live_pending_masks(serial)).map(|mask| mask & due_mask);
+        if iter_late_masks().map(u64::count_ones).min() != Some(1)
             || request.since_dispatch.failed_mask != 0
             || self.requests.has_backlog(request.group_index)
             || (self
@@ -261,9 +268,11 @@ impl Coordinator {
         {
             return;
         }
+        let unverified_mask = self.attempts.compute_progress(serial).unverified_mask;
+        let omitted_mask = iter_late_masks().fold(unverified_mask, |union, mask| union | mask);
         let candidates = self.collect_candidates(now, serial, &Progress::default());
         let idle_mask = candidates.build_mask(Candidate::is_idle);
-        if let Some(mask) = candidates.fill_set([idle_mask & !late_mask]) {
+        if let Some(mask) = candidates.fill_set([idle_mask & !omitted_mask]) {
             self.start_attempt(now, serial, &candidates, mask, AttemptKind::Extra);
         }
     }

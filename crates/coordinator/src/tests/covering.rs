@@ -6,7 +6,7 @@ use super::{
     network::{Cryptography, Network, ms},
     scripted_signer::Behavior,
 };
-use crate::{AttemptKind, SchedulingConfig, member_mask::has_member};
+use crate::{AttemptKind, Input, SchedulingConfig, member_mask::has_member};
 
 /// Returns the extra sets per request. All members are distant, so a covered request has two.
 fn measure_extra_sets(network: &mut Network, requests_per_second: u32) -> f64 {
@@ -107,6 +107,49 @@ fn late_near_member_gets_an_extra_set_before_its_timeout() {
             "{silent_count}: {latency:?}"
         );
         assert_eq!(request.attempt_count, 2 + u32::from(silent_count > 0));
+    }
+}
+
+#[test]
+fn late_distant_members_get_a_fourth_set_before_their_timeouts() {
+    let mut repeated_count = 0;
+    for signer_index in 1..15 {
+        let mut network = Network::new(SchedulingConfig::default());
+        network.start();
+        network.set_behavior(0..1, Behavior::Silent);
+        network.set_behavior(signer_index..signer_index + 1, Behavior::Silent);
+        let request = network.sign_request();
+        let latency = request.latency.unwrap();
+        // A retry would take two round trips and the margin of 10 ms.
+        assert!(latency < ms(167), "{signer_index}: {latency:?}");
+        repeated_count += usize::from(request.attempt_count == 4);
+    }
+    assert_eq!(
+        repeated_count, 10,
+        "only the five members that one set omits may stall together"
+    );
+}
+
+/// With fewer than 15 usable members, some are in all of the first three sets.
+#[test]
+fn fourth_set_omits_members_with_three_unchecked_shares() {
+    for signer_index in 1..14 {
+        let mut network = Network::new(SchedulingConfig::default());
+        network.start();
+        network.deliver_input(0, Input::Disconnected(network.get_signer_key(14)));
+        network.set_behavior(0..14, Behavior::InvalidShare);
+        network.set_behavior(0..1, Behavior::Silent);
+        network.set_behavior(signer_index..signer_index + 1, Behavior::Silent);
+        network.submit_requests(0, 1);
+        network.run_for(ms(88));
+        let masks = Vec::from_iter(network.list_attempts().iter().map(|attempt| attempt.1));
+        let counts = (0..14).map(|member| {
+            masks
+                .iter()
+                .filter(|mask| has_member(**mask, member))
+                .count()
+        });
+        assert_eq!(counts.max(), Some(3), "{signer_index}: {masks:?}");
     }
 }
 
