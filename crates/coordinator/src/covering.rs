@@ -25,8 +25,8 @@ pub struct Covering {
     mode: ExtraSets,
     /// Every attempt takes a token if there is one, and extra sets get the rest.
     spare_attempts: TokenBucket,
-    /// A machine that delays replies by as much has no spare capacity.
-    max_queueing_delay: Duration,
+    /// The unit of queueing delays. A machine that delays replies by two has no spare capacity.
+    min_timeout_margin: Duration,
     /// Each has a request's serial number, and the members that should have answered by then.
     pub rechecks: Timers<(u64, u64)>,
 }
@@ -37,7 +37,7 @@ impl Covering {
         Self {
             mode: config.extra_sets,
             spare_attempts: TokenBucket::new(rate, (rate / 10.0).max(MAX_SET_COUNT as f64)),
-            max_queueing_delay: config.get_min_timeout_margin(),
+            min_timeout_margin: config.get_min_timeout_margin(),
             rechecks: Timers::default(),
         }
     }
@@ -95,8 +95,15 @@ impl Covering {
         match self.mode {
             ExtraSets::Never => None,
             ExtraSets::Adaptive => {
-                let idle_fraction = 1.0 - queueing_delay.div_duration_f32(self.max_queueing_delay);
-                (idle_fraction > 0.0).then(|| SERVICE_TIME.div_f32(idle_fraction.powi(2)))
+                let delay = queueing_delay.div_duration_f32(self.min_timeout_margin);
+                // A busy queue's idle fraction is inversely proportional to its delay. The line is
+                // that curve's tangent. Jitter counts as delay too, so it must not reach zero.
+                let idle_fraction = if delay < 0.5 {
+                    1.0 - delay
+                } else {
+                    0.25 / delay
+                };
+                (delay < 2.0).then(|| SERVICE_TIME.div_f32(idle_fraction.powi(2)))
             }
             ExtraSets::Always => Some(Duration::ZERO),
         }

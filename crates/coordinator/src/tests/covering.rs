@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::{
+    lossy_stream::LinkConditions,
     network::{Cryptography, Network, ms},
     scripted_signer::Behavior,
 };
@@ -128,6 +129,18 @@ fn late_distant_members_get_a_fourth_set_before_their_timeouts() {
         repeated_count, 10,
         "only the five members that one set omits may stall together"
     );
+}
+
+#[test]
+fn jitter_does_not_shed_the_cover_of_lost_segments() {
+    let mut network = start_model();
+    let conditions = LinkConditions {
+        loss_probability: 0.01,
+        jitter: ms(20),
+    };
+    (network.link_conditions).extend((0..network.signers.len()).map(|index| (index, conditions)));
+    let extra_count = measure_extra_sets(&mut network, 200);
+    assert!(extra_count > 1.2, "{extra_count}");
 }
 
 /// With fewer than 15 usable members, some are in all of the first three sets.
