@@ -67,6 +67,7 @@ One entry for each key decision, with its options, figures and failures.
 | [provisioning](provisioning.md) | From key packages to a manifest |
 | [proxy](proxy.md) | Failover for callers that do not hedge |
 | [recovery-times](recovery-times.md) | Recovery after partitions and restarts |
+| [lossy-links](lossy-links.md) | Lossy links: jitter looked like queueing |
 | [retry-feedback](retry-feedback.md) | Timeouts that follow the queueing |
 | [restart-beside-a-dead-peer](restart-beside-a-dead-peer.md) | Restarting while a peer is dead |
 | [returned-evidence](returned-evidence.md) | Exclusions that a restore loses |

@@ -200,4 +200,4 @@ p99 from 1 s into a fault of 5 s, for `6f1aa23` and then paced. The controls wer
 The leader handed over 0.55 s into its packet loss, and 0.76 s into its slow disk.
 
 T15 is missed, and by more than the release misses it. With 1% loss each way and 10 ms of jitter on the distant links, p99 was 287 and 271 ms over 20 s, and p99.9 362 and 351. The limits are 120 and 135.
-`61f9eda` had 229 and 294 ms over 7 s. A lost packet stalls its member until TCP retransmits it, so about 2% of distant shares stall, four times the rate of `intermittent-members`. This was not profiled.
+`61f9eda` had 229 and 294 ms over 7 s. A lost packet stalls its member until TCP retransmits it, so about 2% of distant shares stall, four times the rate of `intermittent-members`. [lossy-links.md](lossy-links.md) has the profile.
