@@ -98,3 +98,49 @@ An election takes three writes, and openraft's own timer started the next one af
 
 The first change was not enough for two reasons. Nothing is written without a leader, so the published delays made the disks look fast. And Raft reports a ballot only after it is written, so a candidate queued several
 campaigns, each of which aborted the last. A winner then seemed slower than its idle followers and handed over, which timed out into the next election.
+
+## A loaded leader
+
+From 9,000 requests/s on separate machines, the leader handed over about once a minute ([gateway-capacity.md](gateway-capacity.md#the-limits-in-order)). To reproduce that, five gateways
+each had one CPU, with 2-of-3 groups and a `--release` build that logged the parts of the delay.
+
+Load alone was a wrong guess: at 5,500/s the leader's CPU was 97% busy, and its delay stayed below 10 ms. So a real-time process modelled the host's steal. It took a random part of each gateway's CPU, redrawn
+about every second, and another quarter from two of them. With up to 50%, one run at 4,000/s had two handovers in 70 s and another none in 90 s. The comparison used up to 70%, which overloads the leader for seconds at a time.
+
+**The round trip caused the handovers.** It was usually 2 to 12 ms, with peaks of 25 to 40 ms for about a second; the leader's storage and loss showed nothing. The successor was the next in rotation, and 4 times in 11 one of the two weak gateways.
+Which signal caused the handovers on separate machines is unknown, so the rule applies to their sum.
+
+| option | verdict |
+| --- | --- |
+| Double the time between handovers | Not built. It delays the reaction to faults that follow each other, and allows several needless handovers first. |
+| Return the leadership if commits became slower | Not built. Each mistake then costs two handovers. |
+| A higher fixed margin | Not built. It delays the detection of loss on idle clusters too. |
+| **Tolerate four times the leader's own past peak for 5 s, up to the duration of an election; select the fastest follower** | Chosen. A leader whose peaks are below 5 ms reacts as before. |
+
+Three alternating runs of 70 s at 4,000/s. The two changes were measured only together, and no other multiplier was tried.
+
+| rule | handovers for slowness | to a weak gateway | campaigns | p50, ms | p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| before | 3, 6, 2 | 1, 3, 0 | 2, 8, 4 | 95, 139, 97 | 1,923; 3,032; 2,148 |
+| after | 1, 1, 0 | 0 | 0, 2, 11 | 55, 75, 79 | 894; 1,397; 1,984 |
+
+**One needless election in 30 minutes is not shown.** Campaigns remain, after a leader's stall outlasts the failure timeout, and several can follow within a second. Before the change, three of the eleven handovers also timed out into one.
+
+`slow-machine` with 300 signers at 400/s met all eleven limits in one run with the new rule. The leader was replaced after 0.05 s under delay or a starved CPU, and after 0.8 s under loss or a slow disk.
+With twelve faults of the leader, 9 s apart, both rules took 0.04 to 0.06 s for delay and CPU, and 0.77 s for the disk.
+
+### Loss is often noticed late
+
+Repeated faults showed that 5% loss misses the limit of 1 s with either rule. Seconds until the handover, in the order of the runs:
+
+| rule | |
+| --- | --- |
+| after | 1.08, 0.88, 1.08, 1.36, 1.01 |
+| before | 0.64, 0.91, 0.57, 1.36, 0.89 |
+| after, beside 15 busy cores | 0.53, 1.56, 0.80, none in 3 s, 1.98, 1.53, 1.11, 2.22, 1.04, 1.20 |
+| before, beside 5 | 1.07, 1.09, 0.81, 1.32, 0.64, 0.84, 1.05, 1.29, 2.19, 1.57 |
+| after, with ticks of 15 to 20 ms | none in ten faults of 3 s |
+
+The runs with the new rule are slower, and the first has no trace. In the third, the time passed before the second loss was counted. In the last, the leader never counted as slow, so the new rule was not reached.
+A heartbeat does not count as lost while the receiver's ticks are late, so **gateways whose CPUs are contended do not notice loss.** What delayed the ticks in that run is unknown.
+By construction, one counted loss in a leader's past also raises the number that causes a prompt handover from two to four, for 30 s.

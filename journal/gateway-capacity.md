@@ -171,7 +171,7 @@ A probe's sync took 0.6 ms at the median and 9 to 14 ms at p99.9. The commit int
 
 1. **The leader's machine, and handovers.** In five of six runs of 60 s the leader found itself slow and handed over. Any leader is an outlier at times under such load, and its successor is chosen
    without regard to how it will bear that load. In one run p50 was 128 ms for 38 s, and about 220 ms once gateway 2 led; both commits then grew alike, and almost nothing was retried.
-   The rule that a successor must first be fast for 5 s did not prevent this. A second design was not built. It could return the leadership when the successor's commits are slower than its predecessor's were.
+   The rule that a successor must first be fast for 5 s did not prevent this. [failure-detection.md](failure-detection.md#a-loaded-leader) has the second design.
 2. **The signer machines, from about 12,000/s,** and first the members of the busiest group, each of which has one thread and competes with 140 other signers. At 18,000/s a near machine was 10% idle:
    signers had 76% of its profile and the network tunnel 7%, and a signature's rounds spent 33 ms in run queues, against 8 to 13 ms at 9,000/s. Without the disk, 14,000/s came within 3 ms of the limit.
 3. **The gateways, from about 18,000/s,** where followers miss heartbeats and turn slow. The leader's machine was then 46% idle, and no function had more than 1.3% of its profile:

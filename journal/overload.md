@@ -152,3 +152,34 @@ The leader's task now has a thread of its own, and a slow leader hands over (`fa
 Rejecting is not free. At 12,000/s the gateways used 4.3 cores and the load generator 2.6, and about 5,000 of the 17,000 calls a second were repeated
 long polls. A profile of the gateways is flat: the allocator has 19%, HTTP/2 13% and store look-ups 11%. A shorter admission queue would remove the polls, but
 also refuse bursts that the service can absorb.
+
+## The seconds after a leader's loss
+
+A candidate of 0.2.0 signed 70% of its capacity in the worst 5 s after the leader was killed ([performance-of-0.2.0.md](performance-of-0.2.0.md)). We profiled a smaller cluster:
+900 signers and 1,500 groups on 12 CPUs, 6,000 requests/s for 24 s, and the kill at 16 s. The build was `--release`, and other work used 6 to 13 of the remaining CPUs.
+Each second we read the CPU time of every role and gateway thread, and the metrics of the gateways and coordinators.
+
+| guess | finding |
+| --- | --- |
+| Pending requests are dispatched twice | Wrong. The new leader adopted 1,400 to 2,600 requests and repeated at most one dispatch. |
+| The window starts slowly, or admission starves the leader | Wrong. In the worst run the coordinators signed 2,163/s before the kill and 2,319/s after it, while the client's rate fell from 2,119/s to 1,429/s. |
+| Resent headers occupy the leader | Not seen. The leader threads took 0.14 to 0.2 cores, as before. |
+| The killed gateway's restart | Small: 0.6 cores for two seconds, and then the handshakes. |
+| **Signed results wait inside the API** | A look-up that returned a signature took 1.3 s before the kill, and 5.3 s at the end of that run. |
+
+A look-up builds its response in a job, since the statement may be large, and a fair semaphore limited those jobs. It assigns a free permit to the oldest waiting call, whose HTTP thread
+first has to be scheduled and to run its other tasks. Meanwhile the permit is idle. After the kill, two gateways carry the calls of three. It is the convoy of the read barrier's lock again.
+
+Three alternating runs of each design. Rates after the kill cover 7 s. The look-up's time is the mean of the last 3 s, and includes the wait for the signature.
+
+| design | worst 5 s, signed/s | received/s after the kill | of the coordinators' rate | a signed look-up, s |
+| --- | --- | --- | --- | --- |
+| the semaphore | 1,975; 2,025; 1,918 | 2,272; 2,536; 2,116 | 84%, 101%, 78% | 3.6, 2.7, 6.3 |
+| **workers take jobs from a queue** | 2,001; 2,091; 2,154 | 2,278; 2,884; 2,171 | 98%, 96%, 85% | 1.8, 2.3, 1.9 |
+| a waiting look-up retains a small statement (`experiments/retained-statement`) | 1,996; 2,087; 2,430 | 2,455; 2,959; 2,921 | 92%, 102%, 105% | 2.2, 2.4, 2.5 |
+
+One earlier run of each, in that order, had 1,326, 1,917 and 1,572 in its worst 5 s. Both designs remove the convoy. The queue's gain in the worst 5 s is 6%, which is within the host's drift.
+The retained statement had the higher rates in the series, and the lower one before it. We chose the queue because it removes the cause for finished requests and batches too. The two were not measured together.
+
+**T10 is not shown to be met.** Only one of four runs with the semaphore had a dip as deep as the full topology's, and that topology was not run again. What remains: on one saturated machine,
+the HTTP threads compete with all signers, so a 429 took up to 1.6 s. The leader also changed up to four times in a run besides the kill ([failure-detection.md](failure-detection.md#a-loaded-leader)).
