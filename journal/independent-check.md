@@ -545,7 +545,7 @@ So the waits of tens of seconds after an outage with large payloads did not recu
 
 | finding | evidence | state |
 | --- | --- | --- |
-| A requester that the members decline delays the other requests of its own group. | In each pass, 3 of that group's 56 approved requests waited 1.2 to 3.3 s outside any outage. The likely cause is the group's open circuit, which suspends all its requests. It was not traced. | Open. P9 speaks only of other groups. |
+| A requester that the members decline delays the other requests of its own group. | In each pass, 3 of that group's 56 approved requests waited 1.2 to 3.3 s outside any outage. The likely cause is the group's open circuit, which suspends all its requests. It was not traced. | [Fixed](unapproved-requesters.md) for requests of another requester or format. |
 | A request of 8 MiB can cause an election. | One in the first pass, at 11.6 s, and two in the second, at 23.2 and 88.7 s. Each came within about a second of such a request, with no fault on a gateway. No timed request waited over 1 s for it. The cause was not traced. | Open. |
 | `manifest publish` takes 10 s if the edition removes the gateway that receives the call. | In both passes. The others close their links to it, so it never learns that a majority has the edition, and the command then moves to the next gateway. | `gateways.md` now says to publish through a gateway that stays. |
 
@@ -614,4 +614,49 @@ The seeds include 9270, which guided the fix, so they are no fresh sample.
 | A stalled group's age is the absolute difference of the two times | It affects only when the leader hands over. The cost: a leader whose clock is 40 s or more behind waits 10 s instead of 75 ms before it hands over for a stalled group. Handovers for a leader without coordinators, or for an overdue case, do not use that age. |
 | `leader_whose_clock_is_behind_keeps_its_term_for_the_longest_confirmation` | It fails when the line is reverted. The other handover tests keep their inputs and bounds. |
 | The test of stored releases raises the manifest's `serial` | No assertion changed. The stored clusters now start with a new edition, so this test no longer starts them with an unchanged serial. |
-| `large_request_is_copied_only_to_a_coordinator_without_a_backlog`, since 3fc082f | Weaker: it passes without the `has_byte_backlog` condition. Each group holds 3 MiB at both coordinators, so its byte share alone prevents the copies. `lease_of_a_large_request_allows_for_the_preceding_bytes` still fails without the condition. The earlier form, with three requests of 8 MiB and a paused coordinator, passes on this code and fails without the condition. |
+| `large_request_is_copied_only_to_a_coordinator_without_a_backlog`, since 3fc082f | Weaker: it passes without the `has_byte_backlog` condition. Each group holds 3 MiB at both coordinators, so its byte share alone prevents the copies. `lease_of_a_large_request_allows_for_the_preceding_bytes` still fails without the condition. The earlier form, with three requests of 8 MiB and a paused coordinator, passes on this code and fails without the condition. Fixed in c1bd9ce, which restores that form. |
+
+## The repeat on fa67f28
+
+Six changes of behavior followed 68a72c1. A further model, which had written none of the system, ran the scripted check once on a `release` build of fa67f28, with the same
+schedule, seed, limits and machine sizes. All 80 steps and the restore succeeded. The three checkers found no violation, and no node panicked.
+
+| promise or measure | fa67f28 |
+| --- | --- |
+| P1: signatures; invalid | 140,494; 0 |
+| P2: requests acknowledged to the load generator; lost | 127,102; 0 |
+| P2: requests stored and finished, equal on five gateways | 141,945 |
+| P2, P9: timed requests; late | 120,530; 0 |
+| P3, P4: pairs of a cheater and a group; excluded; honest members accused | 68; 68; 0 |
+| P5: envelopes; reused nonces | 1,698,321; 0 |
+| P6: bans | the equivocator |
+| P7: replies to the load generator; calls of the recording client; violations | 184,195; 103,120; 0 |
+| P8: signed messages, counted per member; unauthorized | 1,339,186; 0 |
+| P8: acknowledged requests of the unapproved requester; signed | 89; 0 |
+| P10: honest envelopes; without an audit record | 1,559,361; 0 |
+| requests of 8 MiB; signed | 33; 33 |
+| restore: requests; bundles; seconds until five gateways were ready | 67,836; 69 of 69; 10.4 |
+| falsifications detected | 37 of 37 |
+| `frostproof-lab simulate`, fresh seeds from 7,000,000; failed | 100,000; 0 |
+| the same with `--isolation` | 200; 0 |
+
+The longest wait was 15.7 s, when all nodes lost power for an outage of 10 s. Outside the outages, only the signer machine with a slow disk caused waits over 1 s, of up to 2.3 s.
+No election followed a large request, but one pass does not close that finding. Publishing the edition that removes the called gateway again took about 10 s.
+
+**The unapproved requester no longer delays its group.** Of the group's 56 approved requests, one was sent while the gateways restarted, and took 1.4 s. The others took at most 394 ms, against 2.8 s on 68a72c1.
+For 53 of those 55, at least three unapproved requests were pending.
+
+No cheater was excluded in the groups with large payloads, so this pass says little about the pacing of large cases. A temporary state-machine test covered that across leader changes.
+It reported three cheaters in a round of 1 MiB, and changed the leader at 52 different times: with the uncommitted proposal lost or kept, and with or without an equivocation right after the change.
+In all 208 runs, only committed cases had been acknowledged. All three cheaters were excluded, or with the equivocation only those whose exclusion was already in the log.
+
+| question about the changes | result |
+| --- | --- |
+| Can a paced proposal keep its part of the window forever (P4)? | No. It is retried until it commits. The store ignores it only after a case, exclusion or ban whose event frees that part. Each term has a new window. |
+| Can a queued exclusion overtake a known equivocation (P6)? | No. The bundle is built in its turn, unless the case is dismissed. Its test fails without that condition. |
+| What does the queue cost (P4)? | Other coordinators learn of a large case later. If the leader changes while it is queued and the reporter crashes too, it is lost, like any uncommitted case. |
+| Can the circuit's exception name a request that is gone, and panic? | No. Every removal also removes its key, and a new authorization first removes the request under the old requester. |
+| Can the new fourth set let one cheater spoil four attempts (P4)? | No. It omits members with three pending or unchecked shares, and does not start after a failure or during a hold. |
+| Can the API's job queue strand a job? | No. A worker finds the queue empty and gives up its slot under one lock. |
+| Can a slow leader stay by claiming load? | For at most 5 s of continuous slowness. In the run, the leaders with delay, a slow disk and packet loss were each replaced within about 1 s. |
+| Did a test become weaker? | No. Both tests of large copies now fail without `has_byte_backlog`, and both new tests of the circuit fail without its exception. |
