@@ -134,3 +134,50 @@ Every run, in order. Time allowed no three alternating pairs, so small differenc
 | `footprint` | MB, idle cores, start in s | 9.9, 0.44, 7.8 | 9.9, 0.37, 7.2 | 9.4, 0.47, 8.5 |
 
 The draws are those of the earlier table, whose figures of 0.1.0 the manual repeats. During the second draw's runs the virtual CPUs waited 265 s for the host, and 7 to 24 s during the others'.
+
+## Alternating runs of the final code
+
+The manual prefers these figures. `fa67f28` adds the changes of [lossy-links.md](lossy-links.md), [unapproved-requesters.md](unapproved-requesters.md),
+[the paced cases](isolation-profiles.md#many-large-cases), [the loaded leader](failure-detection.md#a-loaded-leader) and [the job queue](overload.md#the-seconds-after-a-leaders-loss).
+No run was dropped or repeated, and none broke a promise. The manual's other figures on one machine are from the previous section.
+
+### The reference load and two draws, on a Zen 3
+
+`--seed 47`, rounds 0 to 2, with 0.1.0 before 0.2.0 in each. The first two scenarios ran on `fa67f28`, and the others on `4100d58`, before those changes. The manual has the figures of both releases, except for the last row.
+
+| scenario | seconds of load | first draw: rate; Zipf; RTT | second draw |
+| --- | --- | --- | --- |
+| `wave` | 60 | 169; 1.27; 191 | 611; 0.73; 45 |
+| `intermittent-members` | 60 | 212; 0.9; 150 | 836; 0.88; 88 |
+| `steady` | 25, after 20 | 546; 1.15; 92 | 543; 1.28; 114 |
+| `steady-local` | 25, after 20 | 842; 0.94; 0 | 703; 1.05; 0 |
+| `large-release` | 40 | 168; 0.99; 69 | 704; 1.03; 156 |
+| `many-cheaters` | 20 | 597; 1.1; 72 | 764; 1.26; 188 |
+| `cheaters-in-failover` | 10 | 397; 0.73; 37 | 237; 0.62; 113 |
+| `hub-cheater` | 16 | 613; 1.17; 65 | 158; 1.03; 118 |
+| `many-groups` | 15, after 20 | 243; 0.75; 32 | 413; 1.12; 187 |
+| `single-group` | 15 | none | none |
+
+- In 0.1.0's first runs of `wave` and `intermittent-members`, the virtual CPUs waited 290 s for the host, against 3 to 37 s in the others.
+- `single-group` **misses on this machine:** 2,683 to 2,782 of 4,100 requests/s were signed, against 2,300 to 2,370 for 0.1.0.
+- Without added delay, 0.2.0 is 1 to 4 ms slower at p99 than 0.1.0 in all three pairs.
+
+### Three seeds of the reference load, on a Zen 5
+
+Seeds 51 to 53, with 0.2.0 first, on another virtual machine than the previous section's. Other work may have overlapped the first run.
+
+| scenario | figure | 0.2.0 | 0.1.0 |
+| --- | --- | --- | --- |
+| `zone-loss-wave` | p50 | 90, 89, 90 | 87, 87, 105 |
+| | p99 | **172, 140, 175** | **605, 584, 758** |
+| | p99.9 | 267, 203, 264 | **1,252; 1,260; 1,335** |
+| | cores | 16.6, 15.8, 17.1 | 14.2, 14.0, 14.2 |
+| `overload` | offered/s | 11,703; 10,857; 8,669 | 15,799; 10,072; 13,597 |
+| | signed/s | 5,244; 5,496; 5,112 | **4,517;** 3,307; 4,396 |
+| | the same in the worst 5 s | 5,056; 5,115; 4,646 | **3,593; 1,966; 3,379** |
+
+The worst 5 s of 0.2.0 are 91 to 96% of its own mean, so the verdict does not depend on the low capacity that the search found. But it was offered only 1.7 to 2.2 times that mean, and the earlier run with the dip 2.9 times.
+`slow-machine`, `failover` and `zone-failover` ran once, and `isolation` three times, without 0.1.0.
+
+**The zone-loss wave's p99 is above the 134 ms of `3cda8b5`, and we do not know whether the code or the machine is the cause.** The later shedding of covering sets is a suspect.
+We alternated `4100d58` with `fa67f28` for seeds 54 to 56, and got 592, 593 and 290 ms against 558, 690 and 292 ms. The host took 38% of the CPU time in a sample from those runs, so they decide nothing.
