@@ -181,3 +181,4 @@ The worst 5 s of 0.2.0 are 91 to 96% of its own mean, so the verdict does not de
 
 **The zone-loss wave's p99 is above the 134 ms of `3cda8b5`, and we do not know whether the code or the machine is the cause.** The later shedding of covering sets is a suspect.
 We alternated `4100d58` with `fa67f28` for seeds 54 to 56, and got 592, 593 and 290 ms against 558, 690 and 292 ms. The host took 38% of the CPU time in a sample from those runs, so they decide nothing.
+In the last run of `4100d58`, 2 of the 33 exclusion delays were infinite. The history checker found every observed cheater excluded, and the two were not traced.
