@@ -4,7 +4,7 @@ use curve25519_dalek::{EdwardsPoint, Scalar};
 use rand::{SeedableRng, rngs::StdRng};
 
 use super::Round;
-use crate::{KeyShare, Nonce, NonceGenerator};
+use crate::{KeyShare, Nonce, NonceGenerator, get_backend_name};
 
 const OWN_INDEX: usize = 1;
 const IDENTIFIERS: [u8; 3] = [2, 3, 7];
@@ -112,11 +112,10 @@ fn flipped_bit_yields_the_valid_share_or_none() {
 fn corrupt_point_yields_no_share() {
     let (round, key_share) = create_round([0, 1, 2]);
     let other_point = round.commitments[0][0];
-    let mut corrupt_rounds = [round.clone(), round.clone(), round];
+    let mut corrupt_rounds = [round.clone(), round];
     corrupt_rounds[0].commitments[OWN_INDEX][0] = other_point;
     corrupt_rounds[1].commitments[OWN_INDEX][1] = other_point;
     corrupt_rounds[1].binding_term = None;
-    corrupt_rounds[2].binding_term = Some((OWN_INDEX, other_point));
     for corrupt_round in corrupt_rounds {
         assert!(
             corrupt_round
@@ -124,6 +123,20 @@ fn corrupt_point_yields_no_share() {
                 .is_err()
         );
     }
+}
+
+/// The IFMA backend stores the binding term. The portable one computes it from the binding commitment.
+#[test]
+fn corrupt_source_of_the_binding_term_yields_no_share() {
+    let (mut round, key_share) = create_round([0, 1, 2]);
+    let other_point = round.commitments[0][0];
+    let is_portable = get_backend_name() == "portable";
+    assert_eq!(round.binding_term.is_none(), is_portable);
+    match &mut round.binding_term {
+        Some((_, point)) => *point = other_point,
+        None => round.commitments[OWN_INDEX][1] = other_point,
+    }
+    assert!(round.sign(generate_own_nonce(), &key_share).is_err());
 }
 
 #[test]
