@@ -2,6 +2,7 @@
 
 import json
 import math
+import os
 import ssl
 import time
 from collections.abc import Mapping, Sequence
@@ -13,6 +14,7 @@ from urllib.parse import quote
 
 import httpx
 
+from ._connections import ConnectionPool
 from ._errors import CertificateError, ClientTimeoutError, InvalidResponseError, RejectedError
 from ._failover import CallProfile, Execution
 from ._health import Health
@@ -42,6 +44,12 @@ class Response:
     status: int
     retry_after_seconds: float
     content: bytes
+
+
+@dataclass(frozen=True)
+class _ProcessState:
+    pool: ConnectionPool
+    health: Health
 
 
 def compute_deadline(timeout_seconds: float) -> float:
@@ -81,18 +89,36 @@ class Gateways:
                 raise ValueError("token is empty, or has a character outside printable ASCII")
             headers["Authorization"] = f"Bearer {token}"
         self._response_timeout_seconds = response_timeout_seconds
-        self.health = Health(len(self._urls), self._probe_gateway)
-        self._http = httpx.Client(
+        self._create_http_client = partial(
+            httpx.Client,
             headers=headers,
-            # A probe must not wait for a connection that a silent gateway holds.
-            limits=httpx.Limits(max_connections=None),
             verify=_create_tls_context(ca_file),
             # A proxy would read the token of a call without TLS.
             trust_env=all(url.startswith("https:") for url in self._urls),
         )
+        # An invalid proxy setting raises here, not on the thread of a probe.
+        self._create_http_client().close()
+        self._states: dict[int, _ProcessState] = {}
+        self._is_closed = False
+
+    def _get_state(self) -> _ProcessState:
+        """Return this process's state. A fork copies the parent's sockets and held locks."""
+        process_id = os.getpid()
+        if process_id not in self._states:
+            pool = ConnectionPool(self._create_http_client)
+            health = Health(len(self._urls), self._probe_gateway)
+            self._states.setdefault(process_id, _ProcessState(pool, health))
+            if self._is_closed:
+                pool.close()
+        return self._states[process_id]
+
+    @property
+    def health(self) -> Health:
+        return self._get_state().health
 
     def close(self) -> None:
-        self._http.close()
+        self._is_closed = True
+        self._get_state().pool.close()
 
     def execute_call(self, call: Call, deadline: float) -> Response:
         """Repeat `call` until it succeeds, returns a refused request or fails permanently."""
@@ -134,11 +160,13 @@ class Gateways:
         raise ClientTimeoutError(last_failure)
 
     def _probe_gateway(self, index: int) -> bool:
+        url, timeout = f"{self._urls[index]}/readyz", self._response_timeout_seconds
+        pool = self._get_state().pool
         try:
-            url = f"{self._urls[index]}/readyz"
-            response = self._http.get(url, timeout=self._response_timeout_seconds)
-        # The last two occur when the client is closed meanwhile.
-        except (httpx.RequestError, RuntimeError, OSError):
+            with pool.open_response(index, "GET", url, timeout=timeout) as response:
+                response.read()
+        # The latter occurs when the client is closed meanwhile.
+        except (httpx.RequestError, RuntimeError):
             return False
         # A proxy that does not forward this path answers 4xx, which shows only that it is alive.
         return not response.is_server_error
@@ -158,8 +186,8 @@ class Gateways:
         url = "/".join([self._urls[index], "v1", *map(_encode_path_segment, call.path)])
         headers = {"Content-Type": "application/json"} if body else {}
         content = bytearray()
-        with self._http.stream(
-            call.method, url, params=query, content=body, headers=headers, timeout=timeout
+        with self._get_state().pool.open_response(
+            index, call.method, url, params=query, content=body, headers=headers, timeout=timeout
         ) as response:
             for block in response.iter_bytes():
                 content += block

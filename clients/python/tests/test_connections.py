@@ -1,0 +1,96 @@
+"""A connection belongs to one thread of one process, and ends with its client."""
+
+import multiprocessing
+import socket
+import ssl
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+import trustme
+
+from cluster import TIMEOUT_SECONDS
+from frostproof import Client
+
+
+@pytest.fixture
+def unanswered_call(tmp_path):
+    """A client, the future of its HTTPS call, and the server's end of that call's connection."""
+    authority, context = trustme.CA(), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    authority.issue_cert("127.0.0.1").configure_cert(context)
+    authority.cert_pem.write_to_path(tmp_path / "ca.pem")
+    with ThreadPoolExecutor() as executor, socket.create_server(("127.0.0.1", 0)) as listener:
+        client = Client(
+            f"https://127.0.0.1:{listener.getsockname()[1]}",
+            ca_file=tmp_path / "ca.pem",
+            lookup_timeout_seconds=2 * TIMEOUT_SECONDS,
+            response_timeout_seconds=2 * TIMEOUT_SECONDS,
+        )
+        future = executor.submit(client.get_status)
+        listener.settimeout(TIMEOUT_SECONDS)
+        with client, context.wrap_socket(listener.accept()[0], server_side=True) as connection:
+            connection.settimeout(TIMEOUT_SECONDS)
+            assert connection.recv(2**16).endswith(b"\r\n\r\n")
+            yield client, future, connection
+
+
+def test_closed_client_does_not_touch_the_files_that_are_opened_next(unanswered_call, tmp_path):
+    client, future, connection = unanswered_call
+    path, content = tmp_path / "release", b"release" * 1000
+    path.write_bytes(content)
+    client.close()
+    with ExitStack() as exit_stack:
+        # One of them gets any descriptor that the client has released.
+        files = [exit_stack.enter_context(path.open("r+b")) for _ in range(32)]
+        connection.close()
+        error = future.exception(TIMEOUT_SECONDS)
+        assert [file.read() == content for file in files] == [True] * len(files)
+    assert isinstance(error, RuntimeError)
+
+
+def test_close_ends_the_connection_of_a_call_in_progress(unanswered_call):
+    client, future, connection = unanswered_call
+    client.close()
+    assert connection.recv(1) == b""
+    with pytest.raises(RuntimeError, match="closed"):
+        future.result(TIMEOUT_SECONDS)
+    with pytest.raises(RuntimeError, match="closed"):
+        client.get_status()
+
+
+class ClientPortHandler(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+
+    def do_GET(self):
+        body = b"%d" % self.client_address[1]
+        self.send_response(200)
+        self.send_header("Content-Length", str(len(body)))
+        self.end_headers()
+        self.wfile.write(body)
+
+
+def test_forked_process_does_not_use_the_connections_of_its_parent():
+    context = multiprocessing.get_context("fork")
+    child_ports = context.Queue()
+    with ExitStack() as exit_stack:
+        server = exit_stack.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), ClientPortHandler))
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        exit_stack.callback(server.shutdown)
+        url = f"http://127.0.0.1:{server.server_port}"
+        client = Client(
+            url, lookup_timeout_seconds=TIMEOUT_SECONDS, response_timeout_seconds=TIMEOUT_SECONDS
+        )
+        exit_stack.enter_context(client)
+
+        def call_and_close():
+            with client:
+                child_ports.put(client.get_public_key("group-0"))
+
+        parent_port = client.get_public_key("group-0")
+        child = context.Process(target=call_and_close)
+        child.start()
+        child_port = child_ports.get(timeout=TIMEOUT_SECONDS)
+        child.join()
+        assert child_port not in [parent_port, client.get_public_key("group-0")]
