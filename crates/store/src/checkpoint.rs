@@ -45,7 +45,7 @@ impl BorshSerialize for Checkpoint {
 }
 
 impl Checkpoint {
-    fn decode(mut bytes: &[u8]) -> io::Result<Self> {
+    pub(crate) fn decode(mut bytes: &[u8]) -> io::Result<Self> {
         let (metadata, totals, first_pending_sequence) = BorshDeserialize::deserialize(&mut bytes)?;
         let command_version = match bytes {
             [] => 1,

@@ -12,6 +12,7 @@ mod bulk_load;
 mod checkpoint;
 mod cluster_view;
 mod command;
+mod completeness;
 mod group_binding;
 mod keys;
 mod listing;

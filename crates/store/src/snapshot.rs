@@ -10,6 +10,7 @@ use sha2::{Digest, Sha256};
 use crate::{
     COMMAND_VERSION,
     backend::{DiskView, Generation, Order},
+    completeness::EntryCounter,
     keys::{Key, MAX_KEY_BYTES, get_state_range},
 };
 
@@ -40,19 +41,23 @@ impl SnapshotSource for Snapshot {
 
     fn write_to(&self, writer: &mut dyn Write) -> io::Result<()> {
         let mut writer = BufWriter::with_capacity(BUFFER_BYTES, writer);
-        let mut hasher = Sha256::new();
+        let (mut hasher, mut counter) = (Sha256::new(), EntryCounter::new());
         writer.write_all(&FORMAT_TAGS[self.command_version as usize - 1])?;
         for entry in self.view.clone().into_entries(Order::Ascending) {
             let (key, value) = entry?;
             hash_entry(&mut hasher, &key, &value);
+            counter.add_entry(&key, &value)?;
             (&key[..], &value[..]).serialize(&mut writer)?;
         }
+        // Before the digest, so that no release accepts the stream of an incomplete store.
+        self.view.check_read(counter.verify_totals())?;
         (Vec::<u8>::new(), <[u8; 32]>::from(hasher.finalize())).serialize(&mut writer)?;
         writer.flush()
     }
 }
 
-/// The iterator yields an error if the stream is truncated, out of order or fails its digest.
+/// The iterator yields an error if the stream is truncated, out of order, fails its digest or lacks
+/// records that its totals count.
 fn read_entries(
     reader: &mut dyn Read,
 ) -> io::Result<impl Iterator<Item = io::Result<(Key, Vec<u8>)>>> {
@@ -62,7 +67,7 @@ fn read_entries(
             "it does not start with the tag of a known version",
         ));
     }
-    let mut hasher = Sha256::new();
+    let (mut hasher, mut counter) = (Sha256::new(), EntryCounter::new());
     let state_range = get_state_range();
     let mut previous_key = Key::new();
     let mut read_entry = move || {
@@ -71,6 +76,7 @@ fn read_entries(
             if <[u8; 32]>::deserialize_reader(&mut reader)? != *hasher.finalize_reset() {
                 return Err(create_format_error("its digest does not match its content"));
             }
+            counter.verify_totals()?;
             return Ok(None);
         }
         if key <= previous_key || key.len() > MAX_KEY_BYTES || !state_range.contains(&key) {
@@ -81,6 +87,7 @@ fn read_entries(
         previous_key.clone_from(&key);
         let value = Vec::<u8>::deserialize_reader(&mut reader)?;
         hash_entry(&mut hasher, &key, &value);
+        counter.add_entry(&key, &value)?;
         Ok(Some((key, value)))
     };
     Ok(std::iter::from_fn(move || read_entry().transpose()))

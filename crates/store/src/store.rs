@@ -11,6 +11,7 @@ use crate::{
     apply::Applier,
     backend::Backend,
     checkpoint::{Checkpoint, read_checkpoint},
+    completeness::verify_sample,
     keys::{Table, encode_value},
     transaction::Transaction,
     working_set::WorkingSet,
@@ -150,6 +151,7 @@ impl<B: Backend> Store<B> {
         self.position = index.map(|index| AppliedPosition { index, metadata });
         let mut working_set = WorkingSet::load(&*self.backend, totals, first_pending_sequence)?;
         working_set.command_version = command_version;
+        verify_sample(&*self.backend, &working_set)?;
         *self.reader.lock() = working_set;
         Ok(())
     }

@@ -1,3 +1,5 @@
+mod damaged_files;
+
 use std::{fs, path::Path, sync::Arc};
 
 use frostproof_protocol::*;

@@ -124,6 +124,11 @@ impl Backend for DiskBackend {
 }
 
 impl DiskView {
+    /// Reports the damage if `result` shows any.
+    pub(crate) fn check_read<T>(&self, result: io::Result<T>) -> io::Result<T> {
+        self.damage.check_read(result)
+    }
+
     pub(crate) fn persist(&self) -> io::Result<()> {
         self.generation.write_buffer.flush()?;
         self.generation.engine.persist()

@@ -6,7 +6,7 @@
 
 use std::{
     collections::VecDeque,
-    fs::{self, File},
+    fs::File,
     io, mem,
     ops::{Bound, Range},
     path::Path,
@@ -24,12 +24,14 @@ use itertools::{Either, Itertools};
 use super::{
     Entries, Order, WriteBatch, create_corruption_error,
     id_filter::{IdFilter, is_id_key},
+    index_files::{self, KEYSPACES_DIRECTORY_NAME},
     locator_page::{LocatorPage, get_page_key, is_paged},
     value_log::{ValueDirectory, ValueWriter},
 };
 use crate::keys::{Key, Table, encode_value, get_prefix_range, parse_sequence};
 
 const KEYSPACE_NAME: &str = "state";
+const INDEX_DIRECTORY_NAME: &str = "index";
 const VALUE_DIRECTORY_NAME: &str = "values";
 const BLOCK_CACHE_BYTES: u64 = 256 << 20;
 /// Small, because reads wait while a flushed memtable is freed. Each replica draws its own size, so
@@ -72,8 +74,14 @@ pub(super) struct EngineView {
 }
 
 impl Engine {
+    /// Must precede [`Self::open`] unless `directory` is new. See [`index_files::prepare_database`].
+    pub(super) fn prepare_files(directory: &Path, journal_tail_path: &Path) -> io::Result<()> {
+        index_files::prepare_database(&directory.join(INDEX_DIRECTORY_NAME), journal_tail_path)
+    }
+
     pub(super) fn open(directory: &Path) -> io::Result<Self> {
-        let database = Database::builder(directory.join("index"))
+        let index_directory = directory.join(INDEX_DIRECTORY_NAME);
+        let database = Database::builder(&index_directory)
             .cache_size(BLOCK_CACHE_BYTES)
             .journal_compression(CompressionType::None)
             // The replicated log holds every write until `persist`, so a write needs no system call.
@@ -92,6 +100,7 @@ impl Engine {
             .collect::<io::Result<_>>()?;
         let values = ValueDirectory(directory.join(VALUE_DIRECTORY_NAME));
         let value_writer = ValueWriter::open(values.clone(), segments)?;
+        File::open(index_directory.join(KEYSPACES_DIRECTORY_NAME))?.sync_all()?;
         File::open(directory)?.sync_all()?;
         Ok(Self {
             id_filter: RwLock::new(start_id_filter(&keyspace)?),
@@ -106,10 +115,13 @@ impl Engine {
         })
     }
 
-    /// Returns whether the engine in `directory` has a value segment, without opening it.
-    pub(super) fn has_values(directory: &Path) -> io::Result<bool> {
-        let path = directory.join(VALUE_DIRECTORY_NAME);
-        Ok(fs::exists(&path)? && fs::read_dir(&path)?.next().is_some())
+    /// Returns whether anything was written to the engine in `directory`, without opening it.
+    pub(super) fn has_data(directory: &Path) -> io::Result<bool> {
+        let segments = index_files::list_directory(&directory.join(VALUE_DIRECTORY_NAME))?;
+        Ok(
+            !segments.is_empty()
+                || index_files::has_entries(&directory.join(INDEX_DIRECTORY_NAME))?,
+        )
     }
 
     pub(super) fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>> {

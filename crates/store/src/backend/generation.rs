@@ -12,10 +12,13 @@ use std::{
     },
 };
 
-use super::{create_corruption_error, engine::Engine, version_1, write_buffer::WriteBuffer};
+use super::{
+    create_corruption_error, engine::Engine, index_files, version_1, write_buffer::WriteBuffer,
+};
 use crate::keys::Key;
 
 const CURRENT_FILE_NAME: &str = "CURRENT";
+const JOURNAL_TAIL_FILE_NAME: &str = "journal.tail";
 const FORMAT_TAG: &str = "frostproof-store-v2";
 const VERSION_1_FORMAT_TAG: &str = "frostproof-store-v1";
 const GENERATION_PREFIX: &str = "generation-";
@@ -53,21 +56,31 @@ impl Generation {
     pub(super) fn open_current(directory: &Path) -> io::Result<Self> {
         fs::create_dir_all(directory)?;
         let current = read_current(directory)?;
-        let current_number = current.map(|current| current.number);
-        check_current_exists(directory, current_number)?;
-        remove_other_generations(directory, current_number)?;
-        let generation = match current {
-            Some(Current {
-                number,
-                is_version_1: true,
-            }) => {
+        let tail_path = directory.join(JOURNAL_TAIL_FILE_NAME);
+        let generation = match find_current_generation(directory, current)? {
+            Some((
+                Current {
+                    number,
+                    is_version_1: true,
+                },
+                source,
+            )) => {
+                index_files::prepare_database(&source, &tail_path)?;
+                remove_other_generations(directory, Some(number))?;
                 tracing::info!("converting the store to format version 2");
                 let generation = Self::open(directory, number + 1)?;
-                let source = directory.join(get_generation_name(number));
                 version_1::copy_entries(&source, &generation.engine)?;
                 generation
             }
-            _ => Self::open(directory, current_number.unwrap_or(0))?,
+            Some((Current { number, .. }, path)) => {
+                Engine::prepare_files(&path, &tail_path)?;
+                Self::open(directory, number)?
+            }
+            None => {
+                remove_other_generations(directory, None)?;
+                // `CURRENT` must not name a generation whose creation a crash has interrupted.
+                Self::open(directory, current.map_or(0, |current| current.number + 1))?
+            }
         };
         generation.make_current(directory)?;
         remove_other_generations(directory, Some(generation.number))?;
@@ -146,23 +159,33 @@ fn remove_other_generations(directory: &Path, current_number: Option<u64>) -> io
     (list_other_generations(directory, current_number)?.iter()).try_for_each(fs::remove_dir_all)
 }
 
-/// No crash leaves requests without a current generation. `CURRENT` is then lost or damaged, and
-/// the generation that start-up would remove may be the only copy.
-fn check_current_exists(directory: &Path, current_number: Option<u64>) -> io::Result<()> {
-    let cause = match current_number.map(get_generation_name) {
-        Some(name) if fs::exists(directory.join(&name))? => return Ok(()),
-        Some(name) => format!("{CURRENT_FILE_NAME} names the missing {name}"),
+/// Returns `None` for a new store. No crash leaves data in another generation while the current one
+/// is missing. `CURRENT` is then lost or damaged, and that generation may be the only copy.
+fn find_current_generation(
+    directory: &Path,
+    current: Option<Current>,
+) -> io::Result<Option<(Current, PathBuf)>> {
+    let cause = match current {
+        Some(current) => {
+            let name = get_generation_name(current.number);
+            let path = directory.join(&name);
+            if fs::exists(&path)? {
+                return Ok(Some((current, path)));
+            }
+            format!("{CURRENT_FILE_NAME} names the missing {name}")
+        }
         None => format!("{CURRENT_FILE_NAME} is missing"),
     };
-    for path in list_other_generations(directory, current_number)? {
-        if Engine::has_values(&path)? || version_1::is_generation(&path)? {
+    for path in list_other_generations(directory, None)? {
+        // In format version 1, the generation is the database.
+        if Engine::has_data(&path)? || index_files::has_entries(&path)? {
             let path = path.display();
             return Err(create_corruption_error(format_args!(
                 "{cause}, but {path} holds data"
             )));
         }
     }
-    Ok(())
+    Ok(None)
 }
 
 fn read_current(directory: &Path) -> io::Result<Option<Current>> {

@@ -6,6 +6,8 @@ mod disk;
 mod engine;
 mod generation;
 mod id_filter;
+mod index_files;
+mod index_journal;
 mod locator_page;
 mod memory;
 #[cfg(test)]
@@ -14,7 +16,7 @@ mod value_log;
 mod version_1;
 mod write_buffer;
 
-use std::{io, iter::Rev, ops::Range};
+use std::{io, iter::Rev, ops::Range, path::Path};
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
@@ -67,4 +69,14 @@ pub(crate) fn create_corruption_error(cause: impl std::fmt::Display) -> io::Erro
         io::ErrorKind::InvalidData,
         format!("the gateway store is corrupt: {cause}"),
     )
+}
+
+/// Other errors of the operating system, such as too many open files, may be transient.
+fn convert_file_error(path: &Path, error: io::Error) -> io::Error {
+    match error.kind() {
+        io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof => {
+            create_corruption_error(format_args!("{}: {error}", path.display()))
+        }
+        _ => error,
+    }
 }

@@ -8,7 +8,10 @@ use std::{
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use super::*;
-use crate::keys::{Table, get_state_range};
+use crate::{
+    checkpoint::Checkpoint,
+    keys::{Table, encode_value, get_state_range},
+};
 
 const LARGE_VALUE_BYTES: usize = 1 << 20;
 
@@ -229,12 +232,20 @@ fn version_1_is_converted_whole_after_an_interrupted_conversion() {
         Table::Header,
         Table::Statement,
         Table::Outcome,
+        Table::ByGroup,
         Table::Token,
     ];
-    let expected: Vec<(Key, Bytes)> = (tables.into_iter())
+    let mut checkpoint = Checkpoint::default();
+    checkpoint.totals.accepted_count = 150;
+    checkpoint.totals.signed_count = 150;
+    let records = (tables.into_iter())
         .flat_map(|table| (0..150).map(move |sequence| table.build_sequence_key(sequence)))
-        .map(|key| (key.clone(), key.repeat(3).into()))
-        .collect();
+        .map(|key| (key.clone(), key.repeat(3).into()));
+    let mut expected = vec![(
+        Table::Checkpoint.build_sequence_key(1),
+        encode_value(&checkpoint),
+    )];
+    expected.extend(records);
     {
         let path = directory.path().join("generation-4");
         let database = fjall::Database::builder(path).open().unwrap();
@@ -270,7 +281,11 @@ fn version_1_is_converted_whole_after_an_interrupted_conversion() {
 fn empty_version_1_store_is_converted_and_keeps_later_writes() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("generation-0");
-    drop(fjall::Database::builder(path).open().unwrap());
+    let database = fjall::Database::builder(path).open().unwrap();
+    drop((
+        database.keyspace("state", Default::default).unwrap(),
+        database,
+    ));
     fs::write(directory.path().join("CURRENT"), "frostproof-store-v1 0\n").unwrap();
     let open_backend = || DiskBackend::open(directory.path()).unwrap();
     assert_eq!(read_all(&open_backend()), []);

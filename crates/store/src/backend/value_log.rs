@@ -12,13 +12,13 @@ use std::{
     fs::{self, File},
     io, mem,
     os::unix::fs::FileExt,
-    path::{Path, PathBuf},
+    path::PathBuf,
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use super::create_corruption_error;
+use super::{convert_file_error, create_corruption_error};
 use crate::keys::Key;
 
 /// The unit in which retention frees disk space.
@@ -69,7 +69,7 @@ impl ValueDirectory {
             let mut bytes = vec![0; run.iter().map(|(_, locator)| locator.length as usize).sum()];
             File::open(&path)
                 .and_then(|file| file.read_exact_at(&mut bytes, start.offset.into()))
-                .map_err(|error| convert_read_error(&path, error))?;
+                .map_err(|error| convert_file_error(&path, error))?;
             let mut bytes = Bytes::from(bytes);
             for (key, locator) in run {
                 let mut checksum = bytes.split_to(locator.length as usize);
@@ -108,7 +108,7 @@ impl ValueWriter {
         fs::create_dir_all(&directory.0)?;
         for (&segment, usage) in &segments {
             let path = directory.get_segment_path(segment);
-            let metadata = fs::metadata(&path).map_err(|error| convert_read_error(&path, error))?;
+            let metadata = fs::metadata(&path).map_err(|error| convert_file_error(&path, error))?;
             if metadata.len() < usage.length.into() {
                 return Err(create_corruption_error(format_args!(
                     "{} has {} bytes, expected {}",
@@ -226,14 +226,4 @@ fn compute_checksum(key: &[u8], value: &[u8]) -> [u8; CHECKSUM_BYTES] {
     hasher.update(key);
     hasher.update(value);
     hasher.finalize().to_le_bytes()
-}
-
-/// Other errors of the operating system, such as too many open files, may be transient.
-fn convert_read_error(path: &Path, error: io::Error) -> io::Error {
-    match error.kind() {
-        io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof => {
-            create_corruption_error(format_args!("{}: {error}", path.display()))
-        }
-        _ => error,
-    }
 }

@@ -1,20 +1,22 @@
 //! Reads a store of format version 1, which is one fjall keyspace with all values inline.
 
-use std::{fs, io, path::Path};
+use std::{io, path::Path};
 
 use fjall::{Database, KeyspaceCreateOptions};
 
-use super::engine::{Engine, convert_read_error};
-use crate::keys::Key;
+use super::{
+    Order,
+    engine::{Engine, convert_read_error},
+};
+use crate::{
+    completeness::EntryCounter,
+    keys::{Key, get_state_range},
+};
 
 const KEYSPACE_NAME: &str = "state";
 
-/// fjall's `version` file is at the top of a generation only in this format.
-pub(super) fn is_generation(directory: &Path) -> io::Result<bool> {
-    fs::exists(directory.join("version"))
-}
-
-/// Copies all entries of the generation in `directory` into the empty `target`.
+/// Copies all entries of the generation in `directory` into the empty `target`, and verifies the
+/// copy, since the original is deleted next.
 pub(super) fn copy_entries(directory: &Path, target: &Engine) -> io::Result<()> {
     let database = (Database::builder(directory).open()).map_err(io::Error::other)?;
     let keyspace = database
@@ -23,5 +25,11 @@ pub(super) fn copy_entries(directory: &Path, target: &Engine) -> io::Result<()> 
     target.ingest(keyspace.iter().map(|guard| {
         let (key, value) = guard.into_inner().map_err(convert_read_error)?;
         Ok((Key::from_slice(&key), value.to_vec()))
-    }))
+    }))?;
+    let mut counter = EntryCounter::new();
+    for entry in (target.create_view()).scan(get_state_range(), Order::Ascending) {
+        let (key, value) = entry?;
+        counter.add_entry(&key, &value)?;
+    }
+    counter.verify_totals()
 }
