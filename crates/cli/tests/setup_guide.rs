@@ -12,16 +12,10 @@ use std::{
 };
 
 use frost_ed25519::{Signature, keys::KeyPackage};
-use frostproof::cluster::reserve_ports;
 use frostproof_formats::{DsseEnvelope, build_message};
 use frostproof_protocol::Statement;
 use serde_json::Value;
-use support::{Shell, call_gateway, read_documented_commands, wait_until};
-
-/// The last two are for the move of `gateway-2`.
-const GUIDE_PORTS: [u16; 13] = [
-    7000, 7001, 7002, 7100, 7101, 7102, 7200, 7201, 7202, 7300, 7301, 7103, 7203,
-];
+use support::{Shell, call_gateway, setup_guide::SetupGuide, wait_until};
 
 /// Of three new groups, one lacks a share of `gamma` and one has a wrong one. No signer gets a signal.
 const ADD_GROUPS_SCRIPT: &str = r#"
@@ -94,19 +88,11 @@ echo refused > refused.tgz
 
 #[test]
 fn guide_leads_to_a_signature_and_editions_fail_no_request() {
-    let ports = reserve_ports(GUIDE_PORTS.len()).unwrap();
-    let replace_ports = |script: &str| {
-        let pairs = GUIDE_PORTS.iter().zip(&ports);
-        pairs.fold(script.to_owned(), |script, (old, new)| {
-            script.replace(&format!("127.0.0.1:{old}"), &format!("127.0.0.1:{new}"))
-        })
-    };
-    let read_section =
-        |heading| replace_ports(&read_documented_commands("setup.md", heading).join("\n"));
+    let guide = SetupGuide::reserve_ports();
     let mut shell = Shell::start();
 
-    shell.run(&read_section("First edition"));
-    shell.run(&read_section("Adding a group"));
+    shell.run(&guide.read_section("First edition"));
+    shell.run(&guide.read_section("Adding a group"));
     let package = fs::read(shell.get_directory().join("alpha/packages/left-pad.json"));
     let package: KeyPackage = serde_json::from_slice(&package.unwrap()).unwrap();
     let envelope = fs::read(shell.get_directory().join("left-pad-1.3.0.tgz.dsse.json"));
@@ -117,13 +103,13 @@ fn guide_leads_to_a_signature_and_editions_fail_no_request() {
 
     let token = shell.run(r#"printf %s "$FROSTPROOF_TOKEN""#);
     let mut clients = Vec::new();
-    for port in &ports[..3] {
+    for port in &guide.ports[..3] {
         let url = format!("http://127.0.0.1:{port}");
         wait_until(|| call_gateway(&url, &token, "/readyz", None).0 == 200);
         clients.push(Traffic::start(url, token.clone(), package.clone()));
     }
     clients.iter().for_each(Traffic::wait_for_signatures);
-    shell.run(&read_section("Later editions"));
+    shell.run(&guide.read_section("Later editions"));
     clients.iter().for_each(Traffic::wait_for_signatures);
     let output = shell.run(ADD_GROUPS_SCRIPT);
     for expected in [
@@ -133,7 +119,7 @@ fn guide_leads_to_a_signature_and_editions_fail_no_request() {
         assert!(output.contains(expected), "{output}");
     }
     let body = serde_json::json!({"format": "dsse", "payload_type": "text/plain", "payload": ""});
-    let url = format!("http://127.0.0.1:{}", ports[0]);
+    let url = format!("http://127.0.0.1:{}", guide.ports[0]);
     wait_until(|| {
         let (status, text) = call_gateway(&url, &token, "/v1/groups/is-odd/requests", Some(&body));
         assert!(status >= 400, "{text}");
@@ -143,14 +129,14 @@ fn guide_leads_to_a_signature_and_editions_fail_no_request() {
     clients.iter().for_each(Traffic::wait_for_signatures);
     clients.into_iter().for_each(Traffic::stop);
 
-    shell.run(&replace_ports(MOVE_GATEWAY_SCRIPT));
+    shell.run(&guide.replace_ports(MOVE_GATEWAY_SCRIPT));
     shell.run(RESTRICT_SCRIPT);
     shell.assert_failure(
         "frostproof sign --group is-odd refused.tgz",
         "authorization",
     );
     shell.assert_failure("frostproof sign --group left-pad refused.tgz", "retired");
-    shell.run(&read_section("Ending the trial"));
+    shell.run(&guide.read_section("Ending the trial"));
 
     for (role, node) in [
         ("gateway", "gateway-0"),

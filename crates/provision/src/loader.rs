@@ -90,7 +90,12 @@ pub fn load_node_manifest<T, E: From<Error>>(
     let summary = EditionSummary::new(&manifest);
 
     let record_path = data_directory.join(LOADED_EDITION_FILE_NAME);
-    let recorded: Option<EditionSummary> = read_optional_json(&record_path, MAX_MANIFEST_BYTES)?;
+    let recorded: Option<EditionSummary> =
+        match read_optional_json(&record_path, MAX_MANIFEST_BYTES) {
+            // A reload has the current edition to check against, and replaces a damaged record.
+            Err(_) if update.is_some() => None,
+            result => result?,
+        };
     let current = update.map(|update| EditionSummary::new(&update.current));
     let validated_hashes = match current.as_ref().or(recorded.as_ref()) {
         Some(previous) => {

@@ -1,7 +1,7 @@
 //! The organization's own conditions for signing, on top of those of the manifest.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     num::{NonZeroU16, NonZeroU32},
     path::PathBuf,
 };
@@ -93,9 +93,13 @@ pub enum PolicyVerdict {
 
 impl Policy {
     /// Refuses an unknown name: a misspelled group would silently get the defaults. An approved
-    /// name is known, so a rule blocks no edition that removes its requester, and may precede its group.
+    /// group is known, so its rule may precede its edition.
+    ///
+    /// An unknown requester that the policy `in_force` names too, as at a start, gets only a warning:
+    /// the registry can remove any requester, and its name then allows nothing.
     pub(crate) fn check_names(
         &self,
+        in_force: &Self,
         manifest: &Manifest,
         approvals: &Approvals,
     ) -> anyhow::Result<()> {
@@ -106,15 +110,23 @@ impl Policy {
             );
         }
         let listed = &manifest.get_document().requesters;
-        let all_rules = self.groups.values().chain([&self.default]);
-        for name in all_rules.flat_map(|rules| rules.requesters.iter().flatten()) {
-            ensure!(
-                listed.iter().any(|requester| requester.name == *name)
-                    || approvals.has_requester(name),
-                "policy allows requester {name}, but the manifest has no such requester"
-            );
+        for name in self.list_requesters() {
+            if listed.iter().any(|entry| entry.name == *name) || approvals.has_requester(name) {
+                continue;
+            }
+            let problem =
+                format!("policy allows requester {name}, but the manifest has no such requester");
+            ensure!(in_force.list_requesters().contains(name), problem);
+            tracing::warn!("{problem}");
         }
         Ok(())
+    }
+
+    fn list_requesters(&self) -> BTreeSet<&Name> {
+        let all_rules = self.groups.values().chain([&self.default]);
+        all_rules
+            .flat_map(|rules| rules.requesters.iter().flatten())
+            .collect()
     }
 
     /// Applies the allow lists of `group`.

@@ -1,6 +1,7 @@
 //! What the command's tests share: a shell session, a running cluster and a bare HTTP call.
 #![allow(dead_code)]
 
+pub mod setup_guide;
 #[path = "../../examples/simulate_dkg.rs"]
 mod simulate_dkg;
 

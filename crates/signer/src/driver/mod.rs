@@ -7,11 +7,16 @@ mod clock;
 mod event_loop;
 mod file_watch;
 mod heap;
+mod keyring_loader;
 mod policy_hook;
 mod standby;
 mod storage;
 
-use std::{pin::pin, sync::Arc, time::Instant};
+use std::{
+    pin::pin,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use anyhow::Context;
 use frostproof_distribution::{Reloads, Subscriber};
@@ -19,11 +24,7 @@ use frostproof_node::{
     Dialers, ReloadSignal, VmGeneration, disable_core_dumps, init_logging, lock_data_directory,
     serve_metrics, wait_for_shutdown,
 };
-use frostproof_protocol::{Manifest, PublicKey, get_public_key, wire::MAX_FRAME_BYTES};
-use frostproof_provision::{
-    ManifestUpdate, approvals::Approvals, load_key_shares, load_node_manifest, load_signing_key,
-    reduce_to_extract,
-};
+use frostproof_protocol::{Manifest, get_public_key, wire::MAX_FRAME_BYTES};
 use frostproof_transport::{Identity, LinkOptions};
 use tokio::sync::{mpsc, watch};
 
@@ -31,11 +32,14 @@ use self::{
     bundle_directory::BundleDirectory,
     event_loop::{Environment, EventLoop},
     file_watch::FileWatch,
+    keyring_loader::{KeyringLoader, ReloadCause},
     policy_hook::HookRunner,
     standby::{BlockingCall, run_with_standby},
     storage::Storage,
 };
-use crate::{Config, Hooks, Keyring, Metrics, Policy, Signer, SignerOptions};
+use crate::{Config, Hooks, Metrics, Signer, SignerOptions};
+
+const RELOAD_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 /// Runs a signer until SIGTERM or SIGINT. SIGHUP reloads the manifest, shares, approvals and policy.
 pub fn run(config: Config, hooks: impl Hooks<Signer>) -> anyhow::Result<()> {
@@ -56,10 +60,11 @@ async fn serve(
     let reload_signal = ReloadSignal::install();
     let vm_generation = VmGeneration::open(config.vmclock_device.as_deref())?;
     let mut approvals_watch = FileWatch::new(config.get_approvals_path());
-    let keyring = load_keyring(&config, &config.policy, None)?;
+    let metrics = Metrics::default();
+    let (loader, keyring) =
+        KeyringLoader::load_at_start(config.clone(), metrics.reload_errors.clone())?;
     let manifest = keyring.manifest.clone();
     let operator_key = get_public_key(&keyring.operator_key);
-    let metrics = Metrics::default();
     let storage = Storage::start(
         config.data_dir.clone(),
         operator_key,
@@ -115,7 +120,7 @@ async fn serve(
     let options = LinkOptions {
         max_frame_bytes: MAX_FRAME_BYTES,
         // All signers lose a node at once. Their dials are spread over half of this.
-        min_reconnect_backoff: std::time::Duration::from_millis(500),
+        min_reconnect_backoff: Duration::from_millis(500),
         ..LinkOptions::default()
     };
     let events = event_loop.create_event_sink();
@@ -134,23 +139,25 @@ async fn serve(
     update_dialers(&mut dialers, &manifest);
 
     let apply_reloads = async {
+        let mut loader = loader;
         loop {
-            // An approval changes nothing unless a term waits for it.
-            let awaits_approval = metrics.unapproved_groups.get() > 0;
-            let reload = tokio::select! {
-                reload = reloads.wait_for_reload() => reload,
-                () = approvals_watch.wait_for_change(), if awaits_approval => reloads.start_reload(),
+            let (cause, reload) = tokio::select! {
+                reload = reloads.wait_for_reload() => (ReloadCause::Request, reload),
+                () = approvals_watch.wait_for_change() => (ReloadCause::ApprovalsChange, reloads.start_reload()),
+                () = tokio::time::sleep(RELOAD_RETRY_DELAY), if loader.needs_retry() => {
+                    (ReloadCause::Retry, reloads.start_reload())
+                }
             };
-            let config = config.clone();
-            let load = move || (load_update(&config, &reload.update, &operator_key), reload);
-            let (update, reload) = match tokio::task::spawn_blocking(load).await {
+            let load = move || (loader.load_update(cause, &reload.update), reload, loader);
+            let (update, reload);
+            (update, reload, loader) = match tokio::task::spawn_blocking(load).await {
                 Ok(result) => result,
                 Err(error) => break error,
             };
             metrics.reload_errors.inc_by(update.is_err().into());
-            reload.finish(update.map(|(keyring, policy)| {
+            reload.finish(update.map(|keyring| {
                 let manifest = keyring.manifest.clone();
-                event_loop.apply_reload(keyring, policy);
+                event_loop.apply_reload(keyring, loader.get_policy());
                 update_dialers(&mut dialers, &manifest);
                 manifest
             }));
@@ -172,47 +179,6 @@ async fn serve(
     tokio::task::yield_now().await;
     storage.stop();
     Ok(())
-}
-
-fn load_keyring(
-    config: &Config,
-    policy: &Policy,
-    update: Option<&ManifestUpdate>,
-) -> anyhow::Result<Keyring> {
-    load_node_manifest(&config.manifest, &config.data_dir, update, |manifest| {
-        let approvals = Approvals::load(&config.get_approvals_path())?;
-        policy.check_names(&manifest, &approvals)?;
-        let operator_key = load_signing_key(&config.key_file)?;
-        let shares = load_key_shares(&config.shares_file)?;
-        Keyring::new(manifest, operator_key, &shares, &approvals).with_context(|| {
-            let (manifest, shares_file) = (config.manifest.display(), config.shares_file.display());
-            format!("key_file or shares_file {shares_file} does not match manifest {manifest}")
-        })
-    })
-}
-
-fn load_update(
-    config: &Config,
-    update: &ManifestUpdate,
-    signer_key: &PublicKey,
-) -> anyhow::Result<(Keyring, Policy)> {
-    let policy = match &config.source_path {
-        Some(path) => Config::load(path)?.policy,
-        None => config.policy.clone(),
-    };
-    let mut update = update.clone();
-    // The operator may have installed the whole manifest.
-    if update.delivered.is_some()
-        && let Some(extract) = reduce_to_extract(&update.current, signer_key)
-    {
-        update.current = Arc::new(extract);
-    }
-    let keyring = load_keyring(config, &policy, Some(&update))?;
-    anyhow::ensure!(
-        get_public_key(&keyring.operator_key) == *signer_key,
-        "key_file holds another operator key, which needs a restart"
-    );
-    Ok((keyring, policy))
 }
 
 fn update_dialers([gateway_dialers, coordinator_dialers]: &mut [Dialers; 2], manifest: &Manifest) {

@@ -134,17 +134,51 @@ async fn stops_with_a_corrupt_share() {
 }
 
 #[tokio::test]
-async fn stops_when_the_policy_has_an_unknown_name() {
-    for settings in [
-        "policy.groups.typo.formats = []",
-        "policy.groups.group-0.requesters = ['typo']",
+async fn stops_when_the_policy_has_an_unknown_group() {
+    let mut cluster = Cluster::create("policy.groups.typo.formats = []");
+    cluster.spawn_signer();
+    cluster
+        .wait_for_log("typo, but the manifest has no such")
+        .await;
+    assert!(!cluster.wait_for_exit().await.success());
+}
+
+#[tokio::test]
+async fn unknown_requester_allows_nothing_and_no_reload_adds_one() {
+    let mut cluster = Cluster::start("policy.groups.group-0.requesters = ['removed']").await;
+    cluster
+        .wait_for_log("removed, but the manifest has no such")
+        .await;
+    assert!(matches!(
+        cluster.request_share(0, "a").await,
+        PolicyDecline(_)
+    ));
+
+    cluster.write_config("policy.default.requesters = ['removed', 'typo']");
+    cluster.send_signal(Signal::HUP);
+    let line = cluster.wait_for_log("reload refused").await;
+    assert!(
+        line.contains("typo, but the manifest has no such"),
+        "{line}"
+    );
+    assert!(matches!(cluster.request_share(1, "a").await, Share(_)));
+}
+
+#[tokio::test]
+async fn applies_a_withdrawal_without_a_signal_even_if_another_file_is_invalid() {
+    for invalid_file in [
+        "unused",
+        "signer.toml",
+        "manifest.json",
+        "shares.json",
+        "key.json",
     ] {
-        let mut cluster = Cluster::create(settings);
-        cluster.spawn_signer();
-        cluster
-            .wait_for_log("typo, but the manifest has no such")
-            .await;
-        assert!(!cluster.wait_for_exit().await.success());
+        let mut cluster = Cluster::start("").await;
+        assert!(matches!(cluster.request_share(0, "a").await, Share(_)));
+        fs::write(cluster.get_path(invalid_file), "{").unwrap();
+        fs::remove_file(cluster.get_path("key.approvals.json")).unwrap();
+        cluster.wait_for_log("reloaded").await;
+        assert_eq!(cluster.request_share(0, "a").await, Decline(Unauthorized));
     }
 }
 

@@ -1,0 +1,32 @@
+//! The commands of `docs/setup.md`, with free port numbers.
+
+use frostproof::cluster::reserve_ports;
+
+use super::read_documented_commands;
+
+/// The last two are for the move of `gateway-2`.
+const GUIDE_PORTS: [u16; 13] = [
+    7000, 7001, 7002, 7100, 7101, 7102, 7200, 7201, 7202, 7300, 7301, 7103, 7203,
+];
+
+pub struct SetupGuide {
+    pub ports: Vec<u16>,
+}
+
+impl SetupGuide {
+    pub fn reserve_ports() -> Self {
+        let ports = reserve_ports(GUIDE_PORTS.len()).unwrap();
+        Self { ports }
+    }
+
+    pub fn replace_ports(&self, script: &str) -> String {
+        let pairs = GUIDE_PORTS.iter().zip(&self.ports);
+        pairs.fold(script.to_owned(), |script, (old, new)| {
+            script.replace(&format!("127.0.0.1:{old}"), &format!("127.0.0.1:{new}"))
+        })
+    }
+
+    pub fn read_section(&self, heading: &str) -> String {
+        self.replace_ports(&read_documented_commands("setup.md", heading).join("\n"))
+    }
+}

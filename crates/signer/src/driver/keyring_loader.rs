@@ -1,0 +1,201 @@
+//! Joins an edition with the operator's files, at the start and at each reload.
+//!
+//! A delivered edition and a change of the approvals can each revoke a requester. Neither depends
+//! on any other file: for one that is invalid, the last valid content stays in force.
+
+use std::{collections::HashSet, sync::Arc};
+
+use anyhow::{Context, Result, ensure};
+use frostproof_protocol::{Manifest, SigningKey, get_public_key};
+use frostproof_provision::{
+    ManifestUpdate, SecretShare, approvals::Approvals, load_key_shares, load_node_manifest,
+    load_signing_key, reduce_to_extract,
+};
+use prometheus_client::metrics::counter::Counter;
+
+use crate::{Config, Keyring, Policy};
+
+#[derive(Clone, Copy)]
+pub(super) enum ReloadCause {
+    /// SIGHUP, or a delivered edition.
+    Request,
+    ApprovalsChange,
+    /// See [`KeyringLoader::needs_retry`].
+    Retry,
+}
+
+pub(super) struct KeyringLoader {
+    /// Its `policy` is the one in force.
+    config: Config,
+    operator_key: SigningKey,
+    /// Those that the keyring in force has verified. They match every later edition.
+    shares: Vec<SecretShare>,
+    approvals: Approvals,
+    /// The edition in force, while it cannot be written to `data_dir`.
+    unsaved_edition: Option<Arc<Manifest>>,
+    has_unread_file: bool,
+    errors: Counter,
+}
+
+impl KeyringLoader {
+    pub fn load_at_start(config: Config, errors: Counter) -> Result<(Self, Keyring)> {
+        let mut loader = Self {
+            operator_key: load_signing_key(&config.key_file)?,
+            config,
+            shares: Vec::new(),
+            approvals: Approvals::default(),
+            unsaved_edition: None,
+            has_unread_file: false,
+            errors,
+        };
+        let keyring = loader.load_all_files(loader.get_policy(), None)?;
+        Ok((loader, keyring))
+    }
+
+    pub fn get_policy(&self) -> Policy {
+        self.config.policy.clone()
+    }
+
+    /// Returns whether the shares or the approvals could not be read, or the edition not be saved.
+    pub fn needs_retry(&self) -> bool {
+        self.has_unread_file || self.unsaved_edition.is_some()
+    }
+
+    pub fn load_update(&mut self, cause: ReloadCause, update: &ManifestUpdate) -> Result<Keyring> {
+        match (cause, &update.delivered) {
+            (_, Some(edition)) => self.load_edition(&update.current, edition.clone()),
+            (ReloadCause::Request, None) => self.reload_all_files(update),
+            (ReloadCause::ApprovalsChange, None) => {
+                self.reload_all_files(update).or_else(|error| {
+                    self.report_error(&error, "the manifest and the policy");
+                    self.join_valid_files(update.current.clone())
+                })
+            }
+            (ReloadCause::Retry, None) => self.retry_files(&update.current),
+        }
+    }
+
+    fn reload_all_files(&mut self, update: &ManifestUpdate) -> Result<Keyring> {
+        let policy = match &self.config.source_path {
+            Some(path) => Config::load(path)?.policy,
+            None => self.get_policy(),
+        };
+        ensure!(
+            load_signing_key(&self.config.key_file)? == self.operator_key,
+            "key_file holds another operator key, which needs a restart"
+        );
+        self.load_all_files(policy, Some(update))
+    }
+
+    /// Changes nothing unless every file is valid.
+    fn load_all_files(
+        &mut self,
+        policy: Policy,
+        update: Option<&ManifestUpdate>,
+    ) -> Result<Keyring> {
+        let config = &self.config;
+        let approvals = Approvals::load(&config.get_approvals_path())?;
+        let shares = load_key_shares(&config.shares_file)?;
+        let keyring = load_node_manifest(&config.manifest, &config.data_dir, update, |manifest| {
+            policy.check_names(&config.policy, &manifest, &approvals)?;
+            self.build_keyring(manifest, &shares, &approvals)
+        })?;
+        (self.config.policy, self.approvals) = (policy, approvals);
+        (self.unsaved_edition, self.has_unread_file) = (None, false);
+        self.keep_verified_shares(shares, &keyring);
+        Ok(keyring)
+    }
+
+    /// Fails only if `edition` itself is invalid, or cannot follow `current`.
+    fn load_edition(&mut self, current: &Arc<Manifest>, edition: Arc<Manifest>) -> Result<Keyring> {
+        // The operator may have installed the whole manifest.
+        let extract = reduce_to_extract(current, &get_public_key(&self.operator_key));
+        let update = ManifestUpdate {
+            current: extract.map_or_else(|| current.clone(), Arc::new),
+            delivered: Some(edition),
+        };
+        let (path, data_dir) = (self.config.manifest.clone(), self.config.data_dir.clone());
+        let mut keyring = None;
+        let result = load_node_manifest(path, data_dir, Some(&update), |manifest| {
+            keyring = Some(self.join_valid_files(manifest)?);
+            anyhow::Ok(())
+        });
+        match result {
+            Ok(()) => self.unsaved_edition = None,
+            Err(error) if keyring.is_none() => return Err(error),
+            Err(error) => {
+                self.report_error(&error, "the saved edition");
+                self.unsaved_edition = update.delivered;
+            }
+        }
+        Ok(keyring.expect("the edition was accepted"))
+    }
+
+    /// Fails if nothing has changed, since a reload interrupts the policy hook's processes.
+    fn retry_files(&mut self, current: &Arc<Manifest>) -> Result<Keyring> {
+        let (shares, approvals) = (self.shares.clone(), self.approvals.clone());
+        let keyring = match self.unsaved_edition.clone() {
+            Some(edition) => self.load_edition(current, edition)?,
+            None => self.join_valid_files(current.clone())?,
+        };
+        ensure!(
+            !self.needs_retry() || shares != self.shares || approvals != self.approvals,
+            "shares_file, approvals_file or data_dir is still unusable"
+        );
+        Ok(keyring)
+    }
+
+    /// Reads the approvals and the shares again, each by itself.
+    fn join_valid_files(&mut self, manifest: Arc<Manifest>) -> Result<Keyring> {
+        let approvals = Approvals::load(&self.config.get_approvals_path());
+        self.has_unread_file = approvals.is_err();
+        match approvals {
+            Ok(approvals) => self.approvals = approvals,
+            Err(error) => self.report_error(&error.into(), "the approvals"),
+        }
+        let load_shares = || {
+            let shares = load_key_shares(&self.config.shares_file)?;
+            let keyring = self.build_keyring(manifest.clone(), &shares, &self.approvals)?;
+            anyhow::Ok((shares, keyring))
+        };
+        match load_shares() {
+            Ok((shares, keyring)) => {
+                self.keep_verified_shares(shares, &keyring);
+                Ok(keyring)
+            }
+            Err(error) => {
+                self.report_error(&error, "the shares");
+                self.has_unread_file = true;
+                self.build_keyring(manifest, &self.shares, &self.approvals)
+            }
+        }
+    }
+
+    fn build_keyring(
+        &self,
+        manifest: Arc<Manifest>,
+        shares: &[SecretShare],
+        approvals: &Approvals,
+    ) -> Result<Keyring> {
+        Keyring::new(manifest, self.operator_key.clone(), shares, approvals).with_context(|| {
+            let manifest = self.config.manifest.display();
+            let shares_file = self.config.shares_file.display();
+            format!("key_file or shares_file {shares_file} does not match manifest {manifest}")
+        })
+    }
+
+    fn keep_verified_shares(&mut self, mut shares: Vec<SecretShare>, keyring: &Keyring) {
+        let group_keys: HashSet<_> = (keyring.memberships.values())
+            .filter(|membership| membership.key_share.is_some())
+            .map(|membership| membership.group.descriptor.group_key)
+            .collect();
+        shares.retain(|share| group_keys.contains(&share.group_key));
+        self.shares = shares;
+    }
+
+    fn report_error(&self, error: &anyhow::Error, kept_state: &str) {
+        self.errors.inc();
+        let error = format!("{error:#}");
+        tracing::error!(error, "reload refused in part; keeping {kept_state}");
+    }
+}
