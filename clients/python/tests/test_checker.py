@@ -1,6 +1,7 @@
 """The Python checker against the corpus, and against the Rust checker on variations of it."""
 
 import json
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -11,7 +12,7 @@ from cluster import BINARY, REPOSITORY_DIRECTORY
 from frostproof import read_manifest
 from frostproof.checker import check_files
 from frostproof.checker._curve import BASE_POINT, GROUP_ORDER, IDENTITY
-from frostproof.checker._schema import Signer
+from frostproof.checker._schema import Manifest, Signer
 from frostproof.checker._steps import NotProvenError, _verify_signer
 
 CORPUS_DIRECTORY = REPOSITORY_DIRECTORY / "testdata/evidence"
@@ -76,6 +77,16 @@ def generate_variations(value, path=""):
                 yield description, template_text.replace('"PLACEHOLDER"', text)
 
 
+def add_optional_keys(manifest):
+    manifest["requesters"] += [
+        {"name": cause, "key": BASE_POINT.hex(), "former_gateway": cause}
+        for cause in ["replaced", "stolen"]
+    ]
+    for collection in ["coordinators", "requesters", "signers", "groups"]:
+        manifest[collection][-1]["retired"] = True
+    manifest["groups"][-1]["max_payload_bytes"] = 1024
+
+
 @pytest.mark.parametrize(
     ("bundle_name", "varied_input"),
     [("invalid-share", "bundle"), ("invalid-share", "manifest"), ("equivocation", "bundle")],
@@ -83,6 +94,8 @@ def generate_variations(value, path=""):
 def test_both_checkers_agree_on_each_variation(tmp_path, bundle_name, varied_input):
     files = {"manifest": MANIFEST_FILE, "bundle": CORPUS_DIRECTORY / f"bundles/{bundle_name}.json"}
     document = json.loads(files[varied_input].read_text())
+    if varied_input == "manifest":
+        add_optional_keys(document)
     files[varied_input] = tmp_path / "variation.json"
     disagreements, verdicts = [], set()
     for description, text in generate_variations(document):
@@ -155,3 +168,12 @@ def test_malformed_organization_is_not_proven(organization):
     signer = Signer(name="signer-0", key="0" * 64, organization=organization)
     with pytest.raises(NotProvenError, match="is malformed"):
         _verify_signer(signer)
+
+
+def test_specification_and_python_checker_have_each_manifest_key_of_the_rust_checker():
+    source = (REPOSITORY_DIRECTORY / "crates/protocol/src/manifest/document.rs").read_text()
+    expected_keys = set(re.findall(r"^    pub (\w+):", source, re.MULTILINE))
+    assert "deployment_id" in expected_keys
+    specification = (REPOSITORY_DIRECTORY / "docs/evidence.md").read_text()
+    for text in [specification, json.dumps(Manifest.model_json_schema())]:
+        assert [key for key in expected_keys if f'"{key}"' not in text] == []

@@ -154,6 +154,7 @@ class Coordinator(Principal):
 
 class Requester(Principal):
     retired: bool = False
+    former_gateway: Literal["replaced", "stolen"] | None = None
 
 
 class Enrollment(Model):
