@@ -25,18 +25,19 @@ GROUP_KEY = Ed25519PrivateKey.generate()
 REQUEST = SignRequest("group-0", RawStatement(b"release"))
 
 
-def create_signed_response(signature=None):
+def create_signed_response(signature=None, **fields):
     signature = GROUP_KEY.sign(b"release") if signature is None else signature
     result = {
         "id": "0" * 32,
         "group": "group-0",
+        "idempotency_key": REQUEST.idempotency_key,
         "state": "signed",
         "priority": "normal",
         "accepted_at_unix_ms": 1,
         "deadline_unix_ms": 2,
         "signature": base64.b64encode(signature).decode(),
     }
-    return 200, {}, {"results": [result]}
+    return 200, {}, {"results": [result | fields]}
 
 
 def create_problem(status):
@@ -49,7 +50,7 @@ class ScriptedHandler(BaseHTTPRequestHandler):
         self.end_headers()
 
     def do_POST(self):
-        request_body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+        request_body = json.loads(self.rfile.read(int(self.headers["Content-Length"])) or "null")
         self.server.calls.append((time.monotonic(), request_body))
         status, headers, body = self.server.responses.pop(0)
         self.send_response(status)
@@ -158,3 +159,21 @@ def test_token_is_not_sent_to_a_proxy_without_tls(start_server, monkeypatch):
     monkeypatch.setenv("http_proxy", f"http://127.0.0.1:{proxy.server_port}")
     sign_request(start_server(create_signed_response()))
     assert proxy.calls == []
+
+
+@pytest.mark.parametrize(
+    "fields", [{"group": "group-1"}, {"idempotency_key": "other"}, {"idempotency_key": None}]
+)
+def test_acknowledgement_of_another_request_is_an_error(start_server, fields):
+    server = start_server(create_signed_response(**fields))
+    client = Client(f"http://127.0.0.1:{server.server_port}", response_timeout_seconds=60)
+    with client, pytest.raises(InvalidResponseError):
+        client.submit_request(REQUEST)
+
+
+def test_cancellation_of_another_request_is_an_error(start_server):
+    server = start_server((200, {}, create_signed_response()[2]["results"][0]))
+    url = f"http://127.0.0.1:{server.server_port}"
+    client = Client(url, lookup_timeout_seconds=60, response_timeout_seconds=60)
+    with client, pytest.raises(InvalidResponseError):
+        client.cancel_request("1" * 32)

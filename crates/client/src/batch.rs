@@ -213,7 +213,10 @@ impl Item<'_> {
             return Some(Err(Error::Rejected(problem)));
         }
         let status = match RequestStatus::deserialize(body) {
-            Ok(status) => status,
+            Ok(status) => match status.require_request(self.request) {
+                Ok(status) => status,
+                Err(error) => return Some(Err(error)),
+            },
             Err(error) => return reject_body(error),
         };
         self.last_problem = None;

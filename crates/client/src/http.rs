@@ -11,10 +11,11 @@ use reqwest::{
     redirect,
 };
 use serde::{Serialize, de::DeserializeOwned};
+use serde_json::{Value, json};
 use tokio::time::{Instant, timeout_at};
 
 use crate::{
-    ClientOptions, Error, Problem,
+    ClientOptions, Error, Problem, SignRequest,
     failover::{AttemptOutcome, CallProfile, Failover, MAX_TIMEOUT},
     tls::load_tls_config,
 };
@@ -49,6 +50,7 @@ pub(crate) struct Call {
     body: Bytes,
     wait: Duration,
     profile: CallProfile,
+    is_single_item_batch: bool,
 }
 
 /// A response that is a result: a success, or the 409 of a refused request.
@@ -72,7 +74,15 @@ impl Call {
             headers: HeaderMap::new(),
             body: Bytes::new(),
             wait: Duration::ZERO,
+            is_single_item_batch: false,
         }
+    }
+
+    /// The call's response is the result of the item.
+    pub fn create_single_item_batch(request: &SignRequest) -> Self {
+        let mut call = Self::new(Method::POST, &["batches"]).mark_idempotent();
+        call.is_single_item_batch = true;
+        call.set_body(&json!({"requests": [request]}))
     }
 
     pub fn add_query(mut self, name: &'static str, value: Option<impl ToString>) -> Self {
@@ -120,6 +130,17 @@ impl Call {
 impl Response {
     pub fn parse_body<T: DeserializeOwned>(&self) -> Result<T, Error> {
         parse_json(&self.body).map_err(|error| Error::InvalidResponse(error.to_string()))
+    }
+
+    /// Returns `None` unless this is the response to a batch.
+    fn extract_first_item(&self) -> Option<Self> {
+        let body: Value = self.parse_body().ok()?;
+        let item = &body["results"][0];
+        Some(Self {
+            status: item["status"].as_u64()?.try_into().ok()?,
+            body: item.to_string().into(),
+            ..*self
+        })
     }
 }
 
@@ -273,11 +294,15 @@ impl Gateways {
             .send()
             .await
             .map_err(SendError::Http)?;
-        Ok(Response {
+        let response = Response {
             gateway_index,
             status: response.status().as_u16(),
             retry_after: parse_retry_after(response.headers()),
             body: read_body(response).await?,
+        };
+        Ok(match call.is_single_item_batch {
+            true => response.extract_first_item().unwrap_or(response),
+            false => response,
         })
     }
 }

@@ -83,7 +83,8 @@ impl Client {
     pub async fn get_request(&self, id: &RequestId) -> Result<RequestStatus, Error> {
         self.fetch(&["requests", &id.to_string()])
             .await?
-            .parse_body()
+            .parse_body::<RequestStatus>()?
+            .require_id(id)
     }
 
     /// Refuses the request with the code `cancelled` unless it has finished, and returns its final
@@ -92,7 +93,8 @@ impl Client {
         let call = Call::new(Method::POST, &["requests", &id.to_string(), "cancel"]);
         self.execute_lookup(call.mark_idempotent())
             .await?
-            .parse_body()
+            .parse_body::<RequestStatus>()?
+            .require_id(id)
     }
 
     /// Returns one page, with unverified signatures.

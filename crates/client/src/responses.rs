@@ -7,6 +7,8 @@ use frostproof_protocol::{
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use serde_json::{Map, Value};
 
+use crate::{Error, SignRequest};
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Page<T> {
     pub items: Vec<T>,
@@ -46,6 +48,28 @@ impl RequestStatus {
     /// Returns whether the request existed before the submission that this status answers.
     pub fn is_replayed(&self) -> bool {
         self.other_fields.get("replayed") == Some(&Value::Bool(true))
+    }
+
+    pub(crate) fn require_id(self, id: &RequestId) -> Result<Self, Error> {
+        if self.id != *id {
+            return Err(Error::InvalidResponse(format!(
+                "id is {}, expected {id}",
+                self.id
+            )));
+        }
+        Ok(self)
+    }
+
+    /// Fails if this is the status of another request than `request`.
+    pub(crate) fn require_request(self, request: &SignRequest) -> Result<Self, Error> {
+        let key = self.other_fields.get("idempotency_key");
+        if self.group != request.group || key.is_some_and(|key| *key != request.idempotency_key) {
+            return Err(Error::InvalidResponse(format!(
+                "request {} does not have the group {} and the idempotency key {:?}",
+                self.id, request.group, request.idempotency_key
+            )));
+        }
+        Ok(self)
     }
 }
 

@@ -34,7 +34,8 @@ impl Client {
             .gateways
             .execute(&call, compute_deadline(timeout))
             .await?;
-        Ok(response.parse_body::<RequestStatus>()?.id)
+        let status: RequestStatus = response.parse_body()?;
+        Ok(status.require_request(request)?.id)
     }
 
     /// Submits `request` and waits for its verified signature.
@@ -55,6 +56,7 @@ impl Client {
                 .await)
                 .map_err(|error| error.attach_request_id(acknowledged_id))?;
             let status: RequestStatus = response.parse_body()?;
+            let status = status.require_request(request)?;
             let id = status.id;
             if let Some(result) = verify_result(request, group_key, status, acknowledged_id) {
                 return result;
@@ -71,6 +73,10 @@ impl Client {
 
 fn create_submission(request: &SignRequest) -> Result<Call, Error> {
     validate_statement(&request.statement)?;
+    // HTTP strips the white space around a header's value, which would yield another key.
+    if request.idempotency_key.trim_ascii() != request.idempotency_key {
+        return Ok(Call::create_single_item_batch(request));
+    }
     Call::new(Method::POST, &["groups", &request.group, "requests"])
         .set_body(&request.encode_single_body())
         .mark_idempotent()

@@ -317,3 +317,27 @@ fn invalid_options_name_the_setting() {
     options.ca_file = Some(concat!(env!("CARGO_MANIFEST_DIR"), "/Cargo.toml").into());
     assert!(get_message(options).contains("holds no PEM certificate"));
 }
+
+#[tokio::test]
+async fn response_about_another_request_is_an_error() {
+    let is_invalid = |error| matches!(error, Some(Error::InvalidResponse(_)));
+    for field in ["group", "idempotency_key"] {
+        let (url, _) = start_gateway(move |call, _| {
+            let mut body = create_signed_body(b"a");
+            body[field] = "other".into();
+            create_response(match call.uri.path() {
+                "/v1/batches" => json!({"status": 200, "results": [body]}),
+                _ => body,
+            })
+        })
+        .await;
+        let (client, request) = (create_client(&[&url]), create_request("a"));
+        assert!(is_invalid(client.submit(&request, TIMEOUT).await.err()));
+        assert!(is_invalid(client.sign(&request, TIMEOUT).await.err()));
+        let check_result = |_, result: Result<_, _>| assert!(is_invalid(result.err()));
+        client.sign_batch(&[request], TIMEOUT, check_result).await;
+        let other_id = RequestId([8; 16]);
+        assert!(is_invalid(client.get_request(&other_id).await.err()));
+        assert!(is_invalid(client.cancel_request(&other_id).await.err()));
+    }
+}

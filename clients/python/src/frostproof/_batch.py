@@ -98,7 +98,7 @@ def _exchange_chunk(
 
 def _handle_body(
     item: _Item, body: RequestStatus | Problem, wait_for_result: bool
-) -> RequestStatus | RejectedError | None:
+) -> RequestStatus | FrostproofError | None:
     """Return `None` if `item` needs another call."""
     if isinstance(body, Problem):
         rejection = RejectedError(body.status, body.code, body.detail)
@@ -106,6 +106,9 @@ def _handle_body(
             return rejection
         item.timeout_cause = str(rejection)
         return None
+    expected = item.request.group, item.request.idempotency_key
+    if (actual := (body.group, body.idempotency_key)) != expected:
+        return InvalidResponseError(f"group and idempotency_key are {actual}, expected {expected}")
     if body.state != "pending" or not wait_for_result:
         return body
     item.acknowledged_id = body.id

@@ -5,7 +5,7 @@ from os import PathLike
 from typing import Literal
 
 from ._batch import submit_requests
-from ._errors import FrostproofError, InvalidSignatureError, RefusedError
+from ._errors import FrostproofError, InvalidResponseError, InvalidSignatureError, RefusedError
 from ._gateways import Call, Gateways, compute_deadline
 from ._keys import parse_public_key
 from ._requests import SignedRequest, SignRequest
@@ -141,12 +141,12 @@ class Client:
         return self._execute_call(call).decode(errors="replace")
 
     def get_request(self, request_id: str) -> RequestStatus:
-        return parse_body(RequestStatus, self._fetch_content("requests", request_id))
+        return _parse_request_status(request_id, self._fetch_content("requests", request_id))
 
     def cancel_request(self, request_id: str) -> RequestStatus:
         """Refuse the request as `cancelled` unless it has finished, and return its final state."""
         call = Call("POST", ["requests", request_id, "cancel"], is_idempotent=True)
-        return parse_body(RequestStatus, self._execute_call(call))
+        return _parse_request_status(request_id, self._execute_call(call))
 
     def get_evidence_bundle(self, evidence_id: str) -> bytes:
         return self._fetch_content("evidence", evidence_id)
@@ -223,3 +223,10 @@ class Client:
             cursor = page.next_cursor
             if cursor is None:
                 return
+
+
+def _parse_request_status(request_id: str, content: bytes) -> RequestStatus:
+    status = parse_body(RequestStatus, content)
+    if status.id != request_id.lower():
+        raise InvalidResponseError(f"id is {status.id}, expected {request_id}")
+    return status

@@ -107,3 +107,23 @@ async fn batch_survives_a_paused_and_then_killed_gateway() {
     assert_eq!(signed_ids.len(), 2201);
     assert_eq!(harness.list_request_ids(""), signed_ids);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn spaces_around_an_idempotency_key_are_part_of_it_in_every_call() {
+    let harness = Harness::start_default();
+    let client = Client::new(harness.create_client_options()).unwrap();
+    for key in [" v1", "v1 ", "v1"] {
+        let statement = Statement::Dsse {
+            payload_type: "text/plain".to_owned(),
+            payload: key.into(),
+        };
+        let mut request = SignRequest::new("group-0".parse().unwrap(), statement);
+        request.idempotency_key = key.to_owned();
+        let id = client.submit(&request, TIMEOUT).await.unwrap();
+        assert_eq!(client.sign(&request, TIMEOUT).await.unwrap().id, id);
+        (client.sign_batch(&[request], TIMEOUT, |_, result| {
+            assert_eq!(result.unwrap().id, id)
+        }))
+        .await;
+    }
+}
