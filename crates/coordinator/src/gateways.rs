@@ -26,6 +26,8 @@ pub struct Gateways {
     connected_keys: BTreeSet<PublicKey>,
     /// The key and the term.
     leader: Option<(PublicKey, u64)>,
+    /// The gateways whose announcement was ignored for its term, with all that followed it.
+    ignored_keys: BTreeSet<PublicKey>,
     leader_lost_at: Duration,
     next_status_at: Duration,
     next_report_at: Duration,
@@ -44,6 +46,7 @@ impl Gateways {
             credit,
             connected_keys: BTreeSet::new(),
             leader: None,
+            ignored_keys: BTreeSet::new(),
             leader_lost_at: Duration::ZERO,
             next_status_at: Duration::ZERO,
             next_report_at: Duration::ZERO,
@@ -74,8 +77,12 @@ impl Gateways {
 
     pub fn disconnect_gateway(&mut self, now: Duration, key: PublicKey) {
         self.connected_keys.remove(&key);
+        self.ignored_keys.remove(&key);
         if self.leader.take_if(|leader| leader.0 == key).is_some() {
             self.leader_lost_at = now;
+            // A restore lowers the term, so one of these may lead. It announces itself on each new link.
+            let ignored_keys = std::mem::take(&mut self.ignored_keys);
+            (self.outputs).extend(ignored_keys.into_iter().map(Output::CloseLink));
         }
     }
 
@@ -84,6 +91,9 @@ impl Gateways {
         let is_accepted = self.leader.is_none_or(|leader| term >= leader.1);
         if is_accepted {
             self.leader = Some((key, term));
+            self.ignored_keys.remove(&key);
+        } else {
+            self.ignored_keys.insert(key);
         }
         is_accepted
     }

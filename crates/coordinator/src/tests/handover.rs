@@ -117,3 +117,15 @@ fn heartbeats_tell_every_gateway_whether_any_signer_answers() {
     network.run_for(ms(100));
     assert_ready_count(&mut network, 15);
 }
+
+#[test]
+fn reconnects_to_a_gateway_of_a_lower_term_once_the_leader_is_lost() {
+    let mut network = Network::new(create_single_set_config());
+    network.start();
+    network.broadcast_from_gateway(GatewayToCoordinator::Leader { term: 9 });
+    network.leader_index = 1;
+    network.broadcast_from_gateway(GatewayToCoordinator::Leader { term: 2 });
+    assert_eq!(network.closed_links, []);
+    network.deliver_input(0, Input::Disconnected(network.get_gateway_key(0)));
+    assert_eq!(network.closed_links, [network.get_gateway_key(1)]);
+}

@@ -147,6 +147,8 @@ pub struct Signer {
 
     /// The last term that each connected gateway announced.
     gateway_terms: BTreeMap<PublicKey, u64>,
+    /// The evidence ids of each gateway that announced itself while another had a higher term.
+    deferred_listings: BTreeMap<PublicKey, Vec<Hash>>,
     evidence_sync: EvidenceSync,
     stored_bundles: StoredBundles,
     proof_queue: ProofQueue,
@@ -190,6 +192,7 @@ impl Signer {
             audit_buffer: AuditBuffer::new(),
             is_audit_log_available: true,
             gateway_terms: BTreeMap::new(),
+            deferred_listings: BTreeMap::new(),
             proof_queue: ProofQueue::default(),
             headers: HeaderHistory::default(),
             bans: BTreeMap::new(),
@@ -207,7 +210,7 @@ impl Signer {
     pub fn handle_connect(&mut self, now: Time, peer: PublicKey) {
         self.advance_time(now);
         self.end_link(&peer);
-        self.gateway_terms.remove(&peer);
+        self.remove_gateway(&peer);
         if self.keyring.coordinators.contains_key(&peer) {
             let mut link = CoordinatorLink::new(&self.limits);
             if self.bans.contains_key(&peer) {
@@ -222,7 +225,7 @@ impl Signer {
     pub fn handle_disconnect(&mut self, now: Time, peer: PublicKey) {
         self.advance_time(now);
         self.end_link(&peer);
-        self.gateway_terms.remove(&peer);
+        self.remove_gateway(&peer);
         self.hooks.observe_disconnect(peer);
         self.update_gauges();
     }

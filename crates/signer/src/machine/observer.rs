@@ -23,17 +23,31 @@ impl Signer {
         match message {
             GatewayToSigner::Leader { term, evidence_ids } => {
                 self.gateway_terms.insert(peer, term);
-                if self.get_leader() == Some(peer) {
-                    self.stored_bundles.set_listing(&evidence_ids);
-                    self.evidence_sync.set_listing(evidence_ids);
-                    self.resend_to_leader();
-                }
+                self.deferred_listings.insert(peer, evidence_ids);
+                self.apply_leader_listing();
             }
             GatewayToSigner::Evidence(evidence) => self.handle_proof(Proof::Bundle(evidence)),
             GatewayToSigner::Ping => {
                 self.send_message(peer, Outgoing::Gateway(SignerToGateway::Pong), None)
             }
             GatewayToSigner::Case(case) => self.handle_proof(Proof::Case(case)),
+        }
+    }
+
+    /// A restore lowers the term, so a gateway whose announcement was outranked may be the leader.
+    pub(super) fn remove_gateway(&mut self, peer: &PublicKey) {
+        self.gateway_terms.remove(peer);
+        self.deferred_listings.remove(peer);
+        self.apply_leader_listing();
+    }
+
+    fn apply_leader_listing(&mut self) {
+        if let Some(leader) = self.get_leader()
+            && let Some(evidence_ids) = self.deferred_listings.remove(&leader)
+        {
+            self.stored_bundles.set_listing(&evidence_ids);
+            self.evidence_sync.set_listing(evidence_ids);
+            self.resend_to_leader();
         }
     }
 

@@ -80,3 +80,22 @@ fn bundle_of_a_judged_case_needs_its_accusations_but_no_second_share_verificatio
     assert_eq!(harness.bundles.len(), 1);
     assert_eq!(harness.metrics.share_verifications.get(), 1);
 }
+
+#[test]
+fn returns_a_bundle_to_a_restored_leader_once_the_link_of_a_higher_term_ends() {
+    let mut harness = start_signer();
+    let evidence = announce_exclusion(&mut harness, 1);
+    let evidence_ids = vec![evidence.compute_hash()];
+    harness.send_from_gateway(
+        0,
+        GatewayToSigner::Leader {
+            term: 9,
+            evidence_ids,
+        },
+    );
+    harness.announce_leader(1, 2);
+    assert_eq!(take_returned_bundles(&mut harness), []);
+    (harness.signer).handle_disconnect(harness.now, harness.peers.get_gateway(0));
+    harness.run_until_idle();
+    assert_eq!(take_returned_bundles(&mut harness), [evidence]);
+}
