@@ -128,6 +128,7 @@ impl Blame {
             let content = &case.record.case;
             let judgement = Judgement {
                 manifest: context.manifest.clone(),
+                reader: context.reader.clone(),
                 group,
                 transcript: Transcript {
                     header: content.header,

@@ -1,15 +1,16 @@
 //! Applies B1 to the envelopes of one round, away from the leader's task.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 use frostproof_evidence::{PackageJudge, ProvenInvalid, Verdict, verify_header};
 use frostproof_protocol::{Group, Manifest, PayloadLimit, PublicKey, Transcript};
-use frostproof_store::CaseKey;
+use frostproof_store::{CaseKey, StoreReader};
 
 use super::transcripts::PendingAcknowledgement;
 
 pub(crate) struct Judgement {
     pub(super) manifest: Arc<Manifest>,
+    pub(super) reader: StoreReader,
     pub(super) group: Arc<Group>,
     /// Holds only the envelopes to judge.
     pub(super) transcript: Transcript,
@@ -27,11 +28,20 @@ pub(super) enum Source {
 
 pub(crate) struct JudgementVerdict {
     pub(super) judgement: Judgement,
+    /// Nothing was judged, for a cause that may pass: a missing enrollment or an unreadable store.
+    pub(super) is_deferred: bool,
     pub(super) is_header_valid: bool,
     /// One for each envelope up to the first that is not proven invalid. Going on would let one
     /// charged failure take n judgements from the real cases.
     pub(super) convictions: Vec<ProvenInvalid>,
     pub(super) judged_count: u32,
+}
+
+#[derive(PartialEq)]
+enum Admission {
+    Admitted,
+    Deferred,
+    Rejected,
 }
 
 impl Judgement {
@@ -43,15 +53,12 @@ impl Judgement {
         } = &self.transcript;
         let is_header_valid = verify_header(&self.manifest, header, package).is_ok();
         let (mut convictions, mut judged_count) = (Vec::new(), 0);
-        // Members that cannot receive a bundle would sign nothing after their next start. Every
-        // release supports the default limit.
-        let max_bytes = self
-            .group
-            .max_payload_bytes
-            .max(PayloadLimit::default())
-            .get_frame_bytes();
+        let admission = self.check_admission().unwrap_or_else(|error| {
+            tracing::warn!(%error, "cannot read the store to judge a share");
+            Admission::Deferred
+        });
         if is_header_valid
-            && package.message.len() <= max_bytes
+            && admission == Admission::Admitted
             && let Ok(judge) = PackageJudge::new(&self.group, package)
         {
             for envelope in envelopes {
@@ -64,9 +71,42 @@ impl Judgement {
         }
         JudgementVerdict {
             judgement: self,
+            is_deferred: admission == Admission::Deferred,
             is_header_valid,
             convictions,
             judged_count,
         }
+    }
+
+    fn check_admission(&self) -> io::Result<Admission> {
+        // P3: no checker proves a bundle without the enrollments of the accused and the accusers.
+        if !(self
+            .reader
+            .list_unenrolled_members(&self.manifest, &self.group)?)
+        .is_empty()
+        {
+            Ok(Admission::Deferred)
+        } else if matches!(self.source, Source::StoredCase(_)) || self.is_receivable()? {
+            Ok(Admission::Admitted)
+        } else {
+            Ok(Admission::Rejected)
+        }
+    }
+
+    /// Members that cannot receive a bundle would sign nothing after their next start. They support the
+    /// default limit, the group's limit, and the limit under which the round's request was accepted.
+    fn is_receivable(&self) -> io::Result<bool> {
+        let package = &self.transcript.package;
+        let is_within = |limit: PayloadLimit| package.message.len() <= limit.get_frame_bytes();
+        if is_within(self.group.max_payload_bytes.max(PayloadLimit::default())) {
+            return Ok(true);
+        }
+        let statement = match self.reader.get_request(&package.request_id)? {
+            Some(request) if request.header.group == *self.group.get_id() => {
+                self.reader.get_statement(request.sequence)?
+            }
+            _ => None,
+        };
+        Ok(statement.is_some_and(|statement| is_within(PayloadLimit(statement.get_size_bytes()))))
     }
 }

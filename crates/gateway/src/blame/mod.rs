@@ -220,6 +220,8 @@ impl Blame {
             ..
         } = verdict.judgement;
         match source {
+            // The sender repeats an unacknowledged transcript, and the send timer a stored case.
+            _ if verdict.is_deferred => {}
             Source::StoredCase(key) => {
                 self.convict_stored_case(context, key, verdict.convictions.pop())
             }

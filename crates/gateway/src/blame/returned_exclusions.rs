@@ -7,7 +7,7 @@ use std::{collections::HashSet, sync::Arc};
 use frostproof_evidence::verify_exclusion;
 use frostproof_flow::{Cost, FairQueue, compute_cost};
 use frostproof_protocol::{ExclusionBundle, Manifest, Name, PublicKey};
-use frostproof_store::{Command, MemberKey};
+use frostproof_store::{Command, MemberKey, StoreReader};
 
 use super::Blame;
 use crate::context::Context;
@@ -27,6 +27,7 @@ pub(super) struct ReturnedExclusions {
 
 pub(crate) struct ExclusionCheck {
     manifest: Arc<Manifest>,
+    reader: StoreReader,
     sender: PublicKey,
     accused: MemberKey,
     bundle: Box<ExclusionBundle>,
@@ -36,6 +37,7 @@ pub(crate) struct ExclusionVerdict {
     check: ExclusionCheck,
     /// The group and the accused, if the bundle is valid.
     names: Option<(Name, Name)>,
+    has_enrollments: bool,
 }
 
 impl ExclusionCheck {
@@ -46,7 +48,31 @@ impl ExclusionCheck {
                 let group = exclusion.get_group().get_id().clone();
                 (group, exclusion.get_accused_name().clone())
             });
-        ExclusionVerdict { check: self, names }
+        let has_enrollments = names.is_some() && self.has_enrollments();
+        ExclusionVerdict {
+            check: self,
+            names,
+            has_enrollments,
+        }
+    }
+
+    /// Returns whether the registry can show the enrollments of the accused and the accusers (P3).
+    fn has_enrollments(&self) -> bool {
+        let ExclusionBundle { proof, accusations } = &*self.bundle;
+        let descriptor_hash = &proof.package.descriptor_hash;
+        let find_enrollment = |identifier| {
+            let group = self.manifest.get_group_by_hash(descriptor_hash)?;
+            let (_, member) = group.descriptor.find_member(identifier)?;
+            (self
+                .reader
+                .find_enrollment(&self.manifest, &member.operator_key, descriptor_hash))
+            .ok()?
+        };
+        (accusations
+            .iter()
+            .map(|accusation| &accusation.body.accuser))
+        .chain([&proof.envelope.body.identifier])
+        .all(|identifier| find_enrollment(identifier).is_some())
     }
 }
 
@@ -119,6 +145,7 @@ impl Blame {
         returned.is_checking = true;
         returned.unpolled_check = Some(ExclusionCheck {
             manifest: context.manifest.clone(),
+            reader: context.reader.clone(),
             sender,
             accused,
             bundle,
@@ -140,6 +167,10 @@ impl Blame {
         let Some((group, member)) = verdict.names else {
             return self.budgets.charge(context, check.sender);
         };
+        if !verdict.has_enrollments {
+            // The group accepts no request meanwhile, and the signer repeats the bundle.
+            return tracing::debug!(%group, %member, "a returned exclusion waits for enrollments");
+        }
         tracing::warn!(%group, %member, "a signer returned an exclusion that the store lacks");
         returned.proposed_keys.insert(check.accused);
         context.propose(Command::ImportExclusion {

@@ -93,6 +93,7 @@ impl Blame {
         transcript.envelopes = keyed_envelopes.into_values().collect();
         let judgement = Judgement {
             manifest: context.manifest.clone(),
+            reader: context.reader.clone(),
             group,
             transcript,
             source: Source::Submission {

@@ -15,7 +15,7 @@ const COMMIT_MS: u64 = 10;
 /// A commit and the pause after it.
 const PROPOSAL_INTERVAL_MS: u64 = 4 * COMMIT_MS;
 const LARGE_MESSAGE_BYTES: usize = 1 << 20;
-const REQUEST_LABEL: &str = "a";
+pub const REQUEST_LABEL: &str = "a";
 
 fn create_harness() -> Harness {
     let mut harness = Harness::with_group_count(Store::create_in_memory(), 4);
@@ -29,7 +29,18 @@ fn create_large_round(
     coordinator: &str,
     counter: u64,
 ) -> FixtureRound {
-    let message = vec![0; LARGE_MESSAGE_BYTES];
+    create_request_round(harness, group, coordinator, counter, LARGE_MESSAGE_BYTES)
+}
+
+/// Returns a round of the request that has `REQUEST_LABEL`.
+pub fn create_request_round(
+    harness: &Harness,
+    group: &str,
+    coordinator: &str,
+    counter: u64,
+    message_bytes: usize,
+) -> FixtureRound {
+    let message = vec![0; message_bytes];
     let mut round = harness
         .fixture
         .create_round(group, 0..10, &message, counter);
