@@ -279,10 +279,7 @@ impl<H: Hooks<Coordinator>> Driver<H> {
                 Output::Gateway(key, message) => {
                     self.links.send_message(&key, &EncodedMessage::new(message))
                 }
-                Output::CloseLink(key) => {
-                    tracing::warn!(peer_key = %key, "closing a link with too many unsolicited messages");
-                    self.links.close_link(&key);
-                }
+                Output::CloseLink(key) => self.links.close_link(&key),
                 Output::Event(_) => {}
             }
         }

@@ -19,7 +19,6 @@ pub enum Output {
     /// One message for each of these signers.
     Signers(Vec<PublicKey>, CoordinatorToSigner),
     Gateway(PublicKey, CoordinatorToGateway),
-    /// This signer exceeded its budget of unsolicited messages.
     CloseLink(PublicKey),
     Event(Event),
 }

@@ -64,7 +64,7 @@ impl Metrics {
             ("declines", "Packages that a member declined", &self.declines),
             ("malformed_messages", "Undecodable frames, invalid commitments and unverifiable envelopes", &self.malformed_messages),
             ("invalid_shares", "Shares proven invalid", &self.invalid_shares),
-            ("dropped_share_checks", "Rounds that were forgotten before their shares were checked", &self.dropped_share_checks),
+            ("dropped_share_checks", "Expired packages whose link ended before a share could be checked", &self.dropped_share_checks),
             ("unable_requests", "Dispatches answered as unable or blocked", &self.unable_requests),
         ];
         for (name, help, counter) in counters {

@@ -15,9 +15,9 @@ use crate::{
     signers::{SILENCE_TIMEOUT, Signers, SilenceClass},
 };
 
-/// How long an attempt waits for late shares and for its checks, after its last timeout. Nonces
+/// How long after the last timeout an unanswered package counts against its signer's capacity. Nonces
 /// that a signer has replaced stay valid for as long.
-const RETENTION_TIME: Duration = Duration::from_secs(10);
+const EXPIRY_TIME: Duration = Duration::from_secs(10);
 
 pub struct Slot {
     pub member: MemberIndex,
@@ -71,8 +71,10 @@ pub struct Attempt {
     pub sent_at: Duration,
     pub is_live: bool,
     pub aggregation: Aggregation,
-    /// The members that have neither replied nor disconnected.
+    /// The members that have not replied, disconnected or expired.
     pub pending_mask: u64,
+    /// The members that were pending for `EXPIRY_TIME`. Nothing waits for them, but their shares count.
+    pub expired_mask: u64,
     /// The members that missed their timeout.
     pub late_mask: u64,
     /// The members whose shares have arrived and have no verdict.
@@ -132,7 +134,7 @@ impl Attempt {
         member: MemberIndex,
         envelope: Signed<ShareEnvelope>,
     ) -> bool {
-        assert!(has_member(self.pending_mask, member));
+        assert!(has_member(self.pending_mask | self.expired_mask, member));
         let is_matching = self.prepared.as_ref().is_some_and(|prepared| {
             envelope.body.package_hash == prepared.header.body.package_hash
                 && envelope.body.identifier == prepared.input.get_member(member).identifier
@@ -145,14 +147,14 @@ impl Attempt {
     }
 
     /// Returns the next member's timeout, then the time at which the pending members count as
-    /// stalled, and then the end of the retention.
+    /// stalled, and then their expiry.
     pub(super) fn get_deadline(&self) -> Option<Duration> {
         self.prepared.as_ref()?;
         let iter_timeouts = |mask| self.iter_slots(mask).map(|slot| slot.timeout);
-        let extension = if self.has_recorded_stalls {
-            RETENTION_TIME
-        } else {
-            SILENCE_TIMEOUT
+        let extension = match self.has_recorded_stalls {
+            false => SILENCE_TIMEOUT,
+            true if self.pending_mask == 0 => return None,
+            true => EXPIRY_TIME,
         };
         let timeout = iter_timeouts(self.get_awaited_mask()).min();
         Some(self.sent_at + timeout.or_else(|| Some(iter_timeouts(u64::MAX).max()? + extension))?)

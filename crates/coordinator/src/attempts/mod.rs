@@ -13,8 +13,8 @@ use frostproof_flow::{Cost, Timers, compute_cost};
 pub use self::attempt::{Aggregation, Attempt, Slot};
 use crate::{covering::MAX_SET_COUNT, member_mask::has_member};
 
-/// A package's cost is about its size in memory. Above this, attempts that are not live are
-/// forgotten early. It bounds the queued transcripts too.
+/// A package's cost is about its size in memory. This bounds three sums separately: the attempts that
+/// await overdue replies, the inactive attempts, and the queued checks and transcripts.
 pub const MAX_RETAINED_COST: Cost = 256 << 20;
 
 /// Above this, sending and hashing the statement costs more than all the rest of a round.
@@ -41,6 +41,9 @@ pub struct Attempts {
     by_request: BTreeSet<(u64, u64)>,
     next_round_counter: u64,
     total_cost: Cost,
+    /// Attempts that are kept only for the shares of their expired members. No other field covers them.
+    inactive_attempts: BTreeMap<u64, Box<Attempt>>,
+    inactive_cost: Cost,
     timers: Timers<u64>,
     /// No timer fires before this.
     resume_at: Duration,
@@ -80,14 +83,27 @@ impl Attempts {
     pub fn insert(&mut self, attempt: Attempt) -> u64 {
         let round_counter = self.next_round_counter;
         self.next_round_counter += 1;
-        self.total_cost += attempt.cost;
-        self.by_request
-            .insert((attempt.request_serial, round_counter));
-        self.attempts.insert(round_counter, Box::new(attempt));
+        self.insert_at(round_counter, Box::new(attempt));
         round_counter
     }
 
-    pub fn remove(&mut self, round_counter: u64) -> Box<Attempt> {
+    /// Does nothing unless the attempt is inactive.
+    pub fn reactivate(&mut self, round_counter: u64) {
+        if let Some(attempt) = self.inactive_attempts.remove(&round_counter) {
+            self.inactive_cost -= attempt.cost;
+            self.insert_at(round_counter, attempt);
+        }
+    }
+
+    fn insert_at(&mut self, round_counter: u64, attempt: Box<Attempt>) {
+        self.total_cost += attempt.cost;
+        self.by_request
+            .insert((attempt.request_serial, round_counter));
+        self.attempts.insert(round_counter, attempt);
+    }
+
+    /// An attempt that has expired members becomes inactive.
+    pub fn remove(&mut self, round_counter: u64) {
         let attempt = self
             .attempts
             .remove(&round_counter)
@@ -99,7 +115,14 @@ impl Attempts {
         self.total_cost -= attempt.cost;
         assert_eq!(self.attempts.is_empty(), self.total_cost == 0);
         self.timers.cancel(round_counter);
-        attempt
+        if attempt.expired_mask != 0 {
+            self.inactive_cost += attempt.cost;
+            self.inactive_attempts.insert(round_counter, attempt);
+        }
+    }
+
+    pub fn get_inactive_cost(&self) -> Cost {
+        self.inactive_cost
     }
 
     pub fn iter_round_counters(&self, request_serial: u64) -> impl Iterator<Item = u64> {
@@ -166,12 +189,15 @@ impl Attempts {
         cost + overdue_costs.values().sum::<Cost>() - highest_cost.saturating_sub(max_overdue_cost)
     }
 
-    /// Returns the oldest attempt that is not live, if the attempts take too much memory.
-    pub fn find_evictable(&self) -> Option<u64> {
+    /// Returns the oldest attempt that awaits replies and is not live, if the attempts take too much
+    /// memory. `queued_cost` is that of the attempts which wait for a check.
+    pub fn find_evictable(&self, queued_cost: Cost) -> Option<u64> {
         (self
             .iter()
-            .take_while(|_| self.total_cost > MAX_RETAINED_COST))
-        .find(|(_, attempt)| !attempt.is_live)
+            .take_while(|_| self.total_cost > MAX_RETAINED_COST + queued_cost))
+        .find(|(_, attempt)| {
+            !attempt.is_live && attempt.prepared.is_some() && attempt.pending_mask != 0
+        })
         .map(|(round_counter, _)| round_counter)
     }
 

@@ -2,11 +2,13 @@
 
 use std::{collections::HashMap, time::Duration};
 
-use frostproof_flow::{FairQueue, ROUND_COST};
+use frostproof_flow::{Cost, FairQueue, ROUND_COST};
 use frostproof_node::TokenBucket;
 
 /// With their judgements, this many equations take about a tenth of a core.
 const EQUATIONS_PER_SECOND: f64 = 600.0;
+/// Of this many checks, one goes to each lower urgency that has any, so that no share waits forever.
+const CYCLE_LENGTH: usize = 16;
 
 /// In order of priority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -22,8 +24,13 @@ pub enum Urgency {
 pub struct CheckQueue {
     /// Round counters, by urgency and group index.
     queues: [FairQueue<usize, u64>; 3],
-    /// The urgency and the group index of each queued round.
-    entries: HashMap<u64, (Urgency, usize)>,
+    /// The urgency, the group index and the package's cost of each queued round.
+    entries: HashMap<u64, (Urgency, usize, Cost)>,
+    /// By group index.
+    group_costs: HashMap<usize, Cost>,
+    total_cost: Cost,
+    /// The index of the queue that goes first, if there is such a queue.
+    cycle_index: usize,
     /// One check runs at a time, so that each knows the suspects that the last one found.
     is_running: bool,
     budget: TokenBucket,
@@ -34,6 +41,9 @@ impl Default for CheckQueue {
         Self {
             queues: Default::default(),
             entries: HashMap::new(),
+            group_costs: HashMap::new(),
+            total_cost: 0,
+            cycle_index: 0,
             is_running: false,
             budget: TokenBucket::new(EQUATIONS_PER_SECOND, EQUATIONS_PER_SECOND / 2.0),
         }
@@ -42,22 +52,35 @@ impl Default for CheckQueue {
 
 impl CheckQueue {
     /// Queues the round, unless it is queued with at least this urgency.
-    pub fn push(&mut self, round_counter: u64, group_index: usize, urgency: Urgency) {
+    pub fn push(&mut self, round_counter: u64, group_index: usize, cost: Cost, urgency: Urgency) {
         if self
             .entries
             .get(&round_counter)
             .is_none_or(|entry| urgency < entry.0)
         {
             self.remove(round_counter);
-            self.entries.insert(round_counter, (urgency, group_index));
+            self.entries
+                .insert(round_counter, (urgency, group_index, cost));
+            *self.group_costs.entry(group_index).or_default() += cost;
+            self.total_cost += cost;
             self.queues[urgency as usize].push_sorted(group_index, round_counter, ROUND_COST);
         }
     }
 
     pub fn remove(&mut self, round_counter: u64) {
-        if let Some((urgency, group_index)) = self.entries.remove(&round_counter) {
+        if let Some((urgency, group_index, cost)) = self.entries.remove(&round_counter) {
             self.queues[urgency as usize].remove_sorted(&group_index, &round_counter);
+            *self.group_costs.entry(group_index).or_default() -= cost;
+            self.total_cost -= cost;
         }
+    }
+
+    pub fn get_total_cost(&self) -> Cost {
+        self.total_cost
+    }
+
+    pub fn get_group_cost(&self, group_index: usize) -> Cost {
+        self.group_costs.get(&group_index).copied().unwrap_or(0)
     }
 
     /// Returns when the budget allows the next check. Background checks leave half of the burst.
@@ -78,8 +101,11 @@ impl CheckQueue {
     /// Returns the round to check now. Follow with [`Self::finish_check`].
     pub fn start_check(&mut self, now: Duration) -> Option<u64> {
         self.get_next_timeout().filter(|time| *time <= now)?;
-        let (_, round_counter) = self.queues.iter_mut().find_map(FairQueue::pop)?;
-        assert!(self.entries.remove(&round_counter).is_some());
+        let (_, round_counter) = (self.queues.get_mut(self.cycle_index))
+            .and_then(FairQueue::pop)
+            .or_else(|| self.queues.iter_mut().find_map(FairQueue::pop))?;
+        self.cycle_index = (self.cycle_index + 1) % CYCLE_LENGTH;
+        self.remove(round_counter);
         self.is_running = true;
         Some(round_counter)
     }
@@ -87,5 +113,25 @@ impl CheckQueue {
     pub fn finish_check(&mut self, now: Duration, equation_count: u32) {
         assert!(std::mem::take(&mut self.is_running));
         self.budget.add_tokens(now, -f64::from(equation_count));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn endless_urgent_checks_starve_no_other() {
+        let mut queue = CheckQueue::default();
+        queue.push(0, 0, ROUND_COST, Urgency::Background);
+        queue.push(1, 0, ROUND_COST, Urgency::Evidence);
+        let (mut now, mut round_counters) = (Duration::ZERO, Vec::new());
+        for round_counter in 2..100 {
+            queue.push(round_counter, 1, ROUND_COST, Urgency::Retry);
+            now = now.max(queue.get_next_timeout().unwrap());
+            round_counters.push(queue.start_check(now).unwrap());
+            queue.finish_check(now, 100);
+        }
+        assert!(round_counters.contains(&0) && round_counters.contains(&1));
     }
 }

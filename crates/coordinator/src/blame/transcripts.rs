@@ -5,7 +5,7 @@ use std::{collections::HashMap, time::Duration};
 use frostproof_flow::{Cost, FairQueue, Timers, compute_cost};
 use frostproof_protocol::{Hash, Identifier, MemberIndex, ShareEnvelope, Signed, Transcript};
 
-use crate::{PreparedRound, attempts::MAX_RETAINED_COST, blame::holds::HOLD_TIME};
+use crate::{PreparedRound, blame::holds::HOLD_TIME};
 
 /// With one more transcript of the largest size, this fits the send queue of a link.
 const WINDOW: Cost = 16 << 20;
@@ -40,18 +40,24 @@ impl Transcripts {
     ) {
         self.recent_reports
             .set((prepared.package.descriptor_hash, member), now + HOLD_TIME);
-        // The member of a dropped report stays the last choice of this coordinator.
-        if self.queue.get_total_cost() < MAX_RETAINED_COST {
-            let earlier = self.remove_transcript(prepared.header.body.package_hash);
-            let envelopes = earlier
-                .into_iter()
-                .flat_map(|transcript| transcript.envelopes);
-            self.queue_transcript(Transcript {
-                header: prepared.header,
-                package: prepared.package.clone(),
-                envelopes: envelopes.chain([envelope]).collect(),
-            });
-        }
+        let earlier = self.remove_transcript(prepared.header.body.package_hash);
+        let envelopes = earlier
+            .into_iter()
+            .flat_map(|transcript| transcript.envelopes);
+        self.queue_transcript(Transcript {
+            header: prepared.header,
+            package: prepared.package.clone(),
+            envelopes: envelopes.chain([envelope]).collect(),
+        });
+    }
+
+    /// Returns the cost of the transcripts that wait for the window.
+    pub fn get_total_cost(&self) -> Cost {
+        self.queue.get_total_cost()
+    }
+
+    pub fn get_group_cost(&self, descriptor_hash: &Hash) -> Cost {
+        self.queue.get_owner_cost(descriptor_hash)
     }
 
     /// Returns whether no envelope of the transcript remains unacknowledged.

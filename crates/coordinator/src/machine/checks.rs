@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
+use frostproof_flow::Cost;
+
 use super::Coordinator;
 use crate::{
     Event, Job, Output,
-    attempts::{Aggregation, Attempt},
+    attempts::{Aggregation, Attempt, MAX_RETAINED_COST},
     blame::{Culprit, Findings, ShareCheck, Urgency},
     failure::Failure,
     job::Work,
@@ -42,7 +44,7 @@ impl Coordinator {
         }
         if attempt.unchecked_mask != 0 {
             self.checks
-                .push(round_counter, attempt.group_index, urgency);
+                .push(round_counter, attempt.group_index, attempt.cost, urgency);
         }
     }
 
@@ -51,6 +53,16 @@ impl Coordinator {
         for round_counter in Vec::from_iter(self.attempts.iter_round_counters(request_serial)) {
             self.queue_check(round_counter, Urgency::Retry);
         }
+    }
+
+    /// No check or transcript is dropped. While they take too much memory, a group that holds more than
+    /// an equal part starts no attempt, which bounds them at about twice `MAX_RETAINED_COST`.
+    pub(super) fn has_blame_backlog(&self, group_index: usize) -> bool {
+        let descriptor_hash = &self.groups[group_index].group.descriptor_hash;
+        self.checks.get_total_cost() + self.transcripts.get_total_cost() > MAX_RETAINED_COST
+            && self.checks.get_group_cost(group_index)
+                + self.transcripts.get_group_cost(descriptor_hash)
+                > MAX_RETAINED_COST / self.manifest.get_groups().len() as Cost
     }
 
     pub(super) fn start_check(&mut self, now: Duration) {

@@ -4,6 +4,7 @@
 //! leader to `scheduler`, from the signers to `replies`, and from failed rounds to `checks`.
 
 mod checks;
+mod expired_rounds;
 mod leader;
 mod replies;
 mod scheduler;
@@ -210,9 +211,7 @@ impl Coordinator {
     }
 
     fn start_blame_work(&mut self, now: Duration) {
-        while let Some(round_counter) = self.attempts.find_evictable() {
-            self.expire_attempt(round_counter);
-        }
+        self.limit_unanswered_packages(now);
         self.start_check(now);
         self.send_transcripts(now);
     }

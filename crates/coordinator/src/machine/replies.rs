@@ -67,6 +67,7 @@ impl Coordinator {
         };
         let signer = &mut self.signers[signer_index];
         if unsolicited_bytes.is_some_and(|size_bytes| !signer.try_charge_message(now, size_bytes)) {
+            tracing::warn!(peer_key = %signer.key, "closing a link with too many unsolicited messages");
             self.outputs.push_back(Output::CloseLink(signer.key));
             self.disconnect_signer(now, signer_index);
         }
@@ -77,6 +78,10 @@ impl Coordinator {
             let member = (self.attempts[round_counter].find_pending_member(signer_index))
                 .expect("a link lists only the rounds that await it");
             self.settle_member(now, round_counter, member, Some(Failure::Disconnect));
+        }
+        let expired_rounds = self.signers[signer_index].iter_expired_rounds();
+        for round_counter in Vec::from_iter(expired_rounds.map(|entry| *entry.0)) {
+            self.settle_expired_round(signer_index, round_counter, None);
         }
         self.signers.disconnect_signer(signer_index);
     }
@@ -89,6 +94,12 @@ impl Coordinator {
         round_counter: u64,
         outcome: RoundOutcome,
     ) -> Option<()> {
+        if self
+            .settle_expired_round(signer_index, round_counter, Some(&outcome))
+            .is_some()
+        {
+            return Some(());
+        }
         let attempt = self
             .attempts
             .get_mut(round_counter)
@@ -285,7 +296,7 @@ impl Coordinator {
     }
 
     /// A member that was only a little late is no stall, since no other set would have been faster.
-    fn record_stalls(&mut self, round_counter: u64) {
+    pub(super) fn record_stalls(&mut self, round_counter: u64) {
         let attempt = &mut self.attempts[round_counter];
         let stalled_mask = attempt.pending_mask & attempt.late_mask;
         // So many stalls have a common cause, which covering sets would not hide.
@@ -302,16 +313,9 @@ impl Coordinator {
         }
     }
 
-    pub(super) fn expire_attempt(&mut self, round_counter: u64) {
-        self.metrics
-            .dropped_share_checks
-            .inc_by((self.attempts[round_counter].unchecked_mask != 0).into());
-        self.remove_attempt(round_counter);
-    }
-
     pub(super) fn remove_attempt(&mut self, round_counter: u64) {
         self.record_stalls(round_counter);
-        let attempt = self.attempts.remove(round_counter);
+        let attempt = &self.attempts[round_counter];
         for slot in attempt.iter_slots(attempt.pending_mask) {
             self.signers
                 .release_round(slot.signer_index, round_counter, attempt.cost);
@@ -321,5 +325,6 @@ impl Coordinator {
         }
         self.checks.remove(round_counter);
         self.requests.enqueue(attempt.request_serial);
+        self.attempts.remove(round_counter);
     }
 }

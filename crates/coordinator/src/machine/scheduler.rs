@@ -74,6 +74,7 @@ impl Coordinator {
         }
         if self.is_behind_partition(now, serial, &progress)
             || self.is_explained_by_queueing(now, serial)
+            || self.has_blame_backlog(self.requests[serial].group_index)
         {
             self.requests.start_backoff(now, serial);
             return Ok(());
@@ -388,6 +389,7 @@ impl Coordinator {
             is_live: kind != AttemptKind::Probe,
             aggregation: Aggregation::NotStarted,
             pending_mask: mask,
+            expired_mask: 0,
             late_mask: 0,
             unchecked_mask: 0,
             has_culprit: false,

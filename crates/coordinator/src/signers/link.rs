@@ -1,6 +1,9 @@
 //! The state that ends with a signer's connection.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use frostproof_flow::{Cost, ROUND_COST, SizeClass};
 
@@ -29,6 +32,8 @@ pub struct Link {
     pub silent_at: Option<Duration>,
     pub last_message_at: Duration,
     pub last_share_at: Duration,
+    /// The cost of each attempt in which this signer is an expired member, by round counter.
+    pub expired_rounds: BTreeMap<u64, Cost>,
     /// The round counters of the attempts that await this signer's reply.
     pending_rounds: BTreeSet<u64>,
     pending_cost: Cost,

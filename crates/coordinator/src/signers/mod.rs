@@ -105,6 +105,10 @@ impl Signers {
         }
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = &Signer> {
+        self.signers.iter()
+    }
+
     pub fn find_index(&self, key: &PublicKey) -> Option<usize> {
         self.indices.get(key).copied()
     }

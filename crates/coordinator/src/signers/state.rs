@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
+use frostproof_flow::Cost;
 use frostproof_node::TokenBucket;
 use frostproof_protocol::{PublicKey, wire::MAX_POOL_SIZE};
 
@@ -39,7 +40,7 @@ impl Signer {
             link: None,
             last_failure: None,
             is_cheater: false,
-            // After a long stall, a signer answers a whole pool's worth of forgotten attempts.
+            // After a long stall, a signer sends many obsolete pongs and offers at once.
             unsolicited_budget: TokenBucket::new(
                 UNSOLICITED_KIB_PER_SECOND,
                 2.0 * MAX_POOL_SIZE as f64,
@@ -76,6 +77,11 @@ impl Signer {
             .flat_map(Link::get_pending_rounds)
             .copied()
             .collect()
+    }
+
+    /// Returns the round counter and the cost of each attempt in which it is an expired member.
+    pub fn iter_expired_rounds(&self) -> impl Iterator<Item = (&u64, &Cost)> {
+        self.link.iter().flat_map(|link| &link.expired_rounds)
     }
 
     pub fn get_health(&self, now: Duration) -> Health {

@@ -10,6 +10,7 @@ mod loss_model;
 mod lossy_stream;
 mod network;
 mod random_faults;
+mod retention;
 mod saturation;
 mod scripted_signer;
 mod stragglers;
