@@ -53,15 +53,19 @@ impl<Key: Copy + Ord> CircuitBreaker<Key> {
         self.is_open |= is_confirmed && self.failed_item_count >= OPENING_FAILURE_COUNT;
     }
 
-    /// Closes the circuit. If it was open or the item `was_suspended`, releases two items, so that
-    /// their number doubles with each round trip. They are the successors of `key`, or else its
-    /// predecessors, since neighbors are the most likely to succeed too.
+    /// Closes the circuit. If it was open or the item `was_suspended`, releases its neighbors.
     pub fn record_success(&mut self, key: Key, was_suspended: bool) -> [Option<Key>; 2] {
         self.failed_item_count = 0;
         if !std::mem::take(&mut self.is_open) && !was_suspended {
             return [None; 2];
         }
         self.probe_count = 0;
+        self.release_neighbors(key)
+    }
+
+    /// Releases two items, so that their number doubles with each round trip. They are the successors
+    /// of `key`, or else its predecessors, since neighbors are the most likely to end as it did.
+    pub fn release_neighbors(&mut self, key: Key) -> [Option<Key>; 2] {
         std::array::from_fn(|_| {
             let released = *(self.suspended.range(key..).next()).or(self.suspended.last())?;
             self.remove_item(released);

@@ -245,18 +245,17 @@ impl Gateway {
                 .handle_declines(context, index, request_id, &declines),
             CoordinatorToGateway::Unable { request_id } => {
                 self.dispatcher
-                    .handle_blocked(context, index, request_id, u64::MAX, &[])
+                    .handle_blocked(context, index, request_id, u64::MAX)
             }
             CoordinatorToGateway::Blocked {
                 request_id,
                 offline_mask,
                 declined_mask,
-                declines,
                 ..
             } => {
                 let mask = offline_mask | declined_mask;
                 self.dispatcher
-                    .handle_blocked(context, index, request_id, mask, &declines);
+                    .handle_blocked(context, index, request_id, mask);
             }
             CoordinatorToGateway::Transcript(transcript) => {
                 self.blame.submit_transcript(context, sender, *transcript)

@@ -339,7 +339,7 @@ impl Dispatcher {
         let group = &mut self.groups[pending.group_index];
         self.queue.remove_sorted(&pending.get_lane(), &pending.key);
         group.breaker.remove_item(pending.key);
-        group.tried_terms.remove_request(&pending);
+        let successor = group.tried_terms.remove_request(&pending);
         self.hedges.remove(pending.group_index, &request_id);
         self.timers.cancel(Timer::Request(request_id));
         self.refusals.remove_deadline(&pending.request.header);
@@ -355,5 +355,14 @@ impl Dispatcher {
         }
         group.remove_request(pending.was_suspended);
         self.has_new_credit = true;
+        if let Some(key) = successor {
+            self.resume_request(context, key.id);
+        }
+    }
+
+    fn resume_request(&mut self, context: &Context, id: RequestId) {
+        if self.requests[&id].stage == Stage::Suspended {
+            self.set_stage(context, id, Stage::Queued { is_probe: false });
+        }
     }
 }

@@ -98,7 +98,7 @@ impl Dispatcher {
     pub(super) fn refuse_if_unsignable(&mut self, context: &mut Context, id: RequestId) {
         let pending = &self.requests[&id];
         if let Some(group) = &self.groups[pending.group_index].entry
-            && let Some(result) = find_refusal(context, group, &pending.declines)
+            && let Some(result) = find_refusal(context, group, &[])
         {
             self.refuse_request(context, id, result);
         }
@@ -127,7 +127,16 @@ impl Dispatcher {
     ) {
         let now = context.now.monotonic;
         while let Some(&(expired_at, id)) = self.groups[group_index].expired_requests.front() {
-            if self.requests.contains_key(&id) {
+            let header = self
+                .requests
+                .get(&id)
+                .map(|pending| &pending.request.header);
+            if let Some(header) =
+                header.filter(|header| context.now.unix_ms < header.deadline_unix_ms)
+            {
+                // The wall clock has returned from a jump.
+                self.refusals.add_deadline(header);
+            } else if header.is_some() {
                 let group = &self.groups[group_index];
                 let has_untried = (self.coordinators.iter_responsive())
                     .any(|(index, _)| group.get_share(index).last_tried_at < Some(expired_at));
@@ -167,7 +176,7 @@ impl Dispatcher {
 }
 
 /// Returns the refusal if exclusions and signed declines leave fewer than t members (S3).
-fn find_refusal(
+pub(super) fn find_refusal(
     context: &Context,
     group: &Group,
     declines: &[(MemberIndex, PolicyReason)],

@@ -35,7 +35,6 @@ pub(super) struct PendingRequest {
     pub was_suspended: bool,
     /// A coordinator may retain it with the authorization that signers no longer honour.
     pub is_reauthorized: bool,
-    pub declines: Vec<(MemberIndex, PolicyReason)>,
 }
 
 /// What the next dispatch waits for. Earlier dispatches may succeed in any stage.
@@ -114,7 +113,6 @@ impl PendingRequest {
             has_failed: false,
             was_suspended: false,
             is_reauthorized: false,
-            declines: Vec::new(),
         }
     }
 
@@ -254,14 +252,15 @@ impl PendingRequest {
         (self.dispatches.iter_mut()).find(|record| record.coordinator_index == index)
     }
 
-    /// Keeps the declines that verify, and stops at the first that does not.
-    pub(super) fn add_declines(
-        &mut self,
+    /// Returns the declines that verify, up to the first that does not.
+    pub(super) fn verify_declines(
+        &self,
         group: &Group,
         declines: &[(MemberIndex, Signed<PolicyDecline>)],
-    ) {
+    ) -> Vec<(MemberIndex, PolicyReason)> {
+        let mut verified = Vec::new();
         for (index, decline) in declines {
-            if self.declines.iter().any(|(known, _)| known == index) {
+            if verified.iter().any(|(known, _)| known == index) {
                 continue;
             }
             let is_valid = decline.body.descriptor_hash == group.descriptor_hash
@@ -271,9 +270,10 @@ impl PendingRequest {
                 && (group.descriptor.members.get(usize::from(*index)))
                     .is_some_and(|member| decline.verify(&member.operator_key).is_ok());
             if !is_valid {
-                return;
+                break;
             }
-            self.declines.push((*index, decline.body.reason));
+            verified.push((*index, decline.body.reason));
         }
+        verified
     }
 }

@@ -12,6 +12,7 @@ use frostproof_store::{Request, RequestResult};
 
 use super::{
     CoordinatorIndex, DispatchState, Dispatcher, Stage, Timer, groups::compute_transfer_time,
+    refusals::find_refusal,
 };
 use crate::context::Context;
 
@@ -143,13 +144,12 @@ impl Dispatcher {
                 .advance(Timer::Probe(group_index), next_probe_at);
         }
         for key in released_keys.into_iter().flatten().chain(waiting_keys) {
-            if self.requests[&key.id].stage == Stage::Suspended {
-                self.set_stage(context, key.id, Stage::Queued { is_probe: false });
-            }
+            self.resume_request(context, key.id);
         }
     }
 
-    /// The coordinator has given the request up.
+    /// The coordinator has given the request up. Only the declines of this one report count, since a
+    /// member may have changed its policy after an earlier one.
     pub(crate) fn handle_declines(
         &mut self,
         context: &mut Context,
@@ -162,8 +162,21 @@ impl Dispatcher {
             && let Some(group) = &self.groups[pending.group_index].entry
             && pending.take_expected_answer(index)
         {
-            pending.add_declines(group, declines);
-            self.fail_dispatch(context, id, index, DispatchState::Closed);
+            let declines = pending.verify_declines(group, declines);
+            let Some(result) = find_refusal(context, group, &declines) else {
+                return self.fail_dispatch(context, id, index, DispatchState::Closed);
+            };
+            let (group_index, key, was_suspended) =
+                (pending.group_index, pending.key, pending.was_suspended);
+            self.refuse_request(context, id, result);
+            // A refusal is no failure of the group. It does not show that t members work either,
+            // so the circuit stays as it is, and the backlog moves as probes.
+            if was_suspended {
+                let released_keys = self.groups[group_index].breaker.release_neighbors(key);
+                for key in released_keys.into_iter().flatten() {
+                    self.set_stage(context, key.id, Stage::Queued { is_probe: true });
+                }
+            }
         }
     }
 
@@ -175,7 +188,6 @@ impl Dispatcher {
         index: CoordinatorIndex,
         id: RequestId,
         unavailable_mask: u64,
-        declines: &[(MemberIndex, Signed<PolicyDecline>)],
     ) {
         self.coordinators[index].last_answer_at = Some(context.now.monotonic);
         if !self.coordinators[index].request_ids.contains(&id) {
@@ -187,7 +199,6 @@ impl Dispatcher {
             && (pending.find_dispatch(index))
                 .is_some_and(|record| record.get_state() == DispatchState::Active)
         {
-            pending.add_declines(group, declines);
             let unusable_mask =
                 unavailable_mask | context.get_excluded_mask(&group.descriptor_hash);
             let state = match unusable_mask.count_ones() as usize

@@ -47,12 +47,26 @@ impl TriedTerms {
         self.states.insert(get_terms(pending), TermsState::Failed);
     }
 
-    pub(super) fn remove_request(&mut self, pending: &PendingRequest) {
-        if let Some(TermsState::Probing { waiting_keys, .. }) =
-            self.states.get_mut(&get_terms(pending))
-        {
-            waiting_keys.remove(&pending.key);
+    /// If `pending` was the probe of its terms, returns the waiting request that takes its place.
+    pub(super) fn remove_request(&mut self, pending: &PendingRequest) -> Option<RequestKey> {
+        let terms = get_terms(pending);
+        let TermsState::Probing {
+            probe_key,
+            waiting_keys,
+        } = self.states.get_mut(&terms)?
+        else {
+            return None;
+        };
+        waiting_keys.remove(&pending.key);
+        if *probe_key != pending.key {
+            return None;
         }
+        let successor = waiting_keys.pop_first();
+        match successor {
+            Some(key) => *probe_key = key,
+            None => drop(self.states.remove(&terms)),
+        }
+        successor
     }
 
     /// Returns the requests that the circuit has suspended although their terms have not failed.

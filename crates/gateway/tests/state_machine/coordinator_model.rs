@@ -1,7 +1,8 @@
 //! Coordinators that answer each dispatch as a test's function says, after a delay.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
+use frostproof_evidence::fixture::derive_member_key;
 use frostproof_protocol::{wire::*, *};
 
 use crate::harness::Harness;
@@ -13,6 +14,7 @@ pub enum Reply {
     Sign { latency_ms: u64 },
     SixMembersDecline,
     SixMembersAreSilent,
+    SixMembersDeclineByPolicy,
 }
 
 pub const SIGN: Reply = Reply::Sign {
@@ -37,7 +39,7 @@ impl CoordinatorModel {
                 let reply = choose_reply(dispatch.0, &dispatch.1);
                 let delay = Duration::from_millis(match reply {
                     Reply::Sign { latency_ms } => latency_ms,
-                    Reply::SixMembersDecline | Reply::SixMembersAreSilent => 2 * ROUND_TRIP_MS,
+                    _ => 2 * ROUND_TRIP_MS,
                 });
                 self.dispatch_count += 1;
                 self.replies.insert(
@@ -54,6 +56,10 @@ impl CoordinatorModel {
                     harness.return_signature(&dispatch);
                     continue;
                 }
+                if reply == Reply::SixMembersDeclineByPolicy {
+                    report_policy_declines(harness, &dispatch, 0..6);
+                    continue;
+                }
                 let get_mask = |expected| if reply == expected { 0b11_1111 } else { 0 };
                 let message = CoordinatorToGateway::Blocked {
                     request_id: dispatch.1.request_id,
@@ -67,4 +73,34 @@ impl CoordinatorModel {
             }
         }
     }
+}
+
+pub fn report_policy_declines(
+    harness: &mut Harness,
+    (coordinator, dispatch): &(PublicKey, Dispatch),
+    members: Range<u8>,
+) {
+    let body = PolicyDecline {
+        descriptor_hash: dispatch.descriptor_hash,
+        statement_hash: dispatch.statement.compute_hash(),
+        requester_key: dispatch.authorization.requester_key,
+        request_id: dispatch.request_id,
+        reason: PolicyReason::RequesterNotAllowed,
+    };
+    let group = harness
+        .manifest
+        .get_group_by_hash(&body.descriptor_hash)
+        .unwrap();
+    let declines = members.map(|index| {
+        let identifier = &group.descriptor.members[usize::from(index)].identifier;
+        (
+            index,
+            Signed::sign(body, &derive_member_key(group, identifier)),
+        )
+    });
+    let message = CoordinatorToGateway::PolicyDeclined {
+        request_id: dispatch.request_id,
+        declines: declines.collect(),
+    };
+    harness.send_as_coordinator(*coordinator, message);
 }

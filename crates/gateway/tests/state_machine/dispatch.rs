@@ -4,7 +4,10 @@ use frostproof_evidence::fixture::derive_member_key;
 use frostproof_protocol::{wire::*, *};
 use frostproof_store::{RefusalCode, RequestResult};
 
-use crate::harness::{Harness, NO_DEADLINE, get_node_key};
+use crate::{
+    coordinator_model::{CoordinatorModel, Reply, SIGN, report_policy_declines},
+    harness::{Harness, NO_DEADLINE, get_node_key},
+};
 
 fn get_refusal_code(harness: &Harness, id: RequestId) -> Option<RefusalCode> {
     match harness.get_result(id)? {
@@ -290,6 +293,10 @@ fn policy_refusal_needs_six_verified_declines() {
             declines,
         },
     );
+    let complete_declines = |last_body| {
+        let declines = (0..5).map(|index| (index, sign_decline(index, body)));
+        Vec::from_iter(declines.chain([(5, sign_decline(5, last_body))]))
+    };
     let other_bodies = [
         PolicyDecline {
             statement_hash: Hash([0; 32]),
@@ -306,7 +313,7 @@ fn policy_refusal_needs_six_verified_declines() {
     ];
     for other_body in other_bodies {
         let (sender, _) = harness.dispatches.pop_back().unwrap();
-        let declines = vec![(5, sign_decline(5, other_body))];
+        let declines = complete_declines(other_body);
         harness.send_as_coordinator(
             sender,
             CoordinatorToGateway::PolicyDeclined {
@@ -319,7 +326,7 @@ fn policy_refusal_needs_six_verified_declines() {
     }
 
     let (last, _) = harness.dispatches.pop_back().unwrap();
-    let declines = vec![(5, sign_decline(5, body))];
+    let declines = complete_declines(body);
     harness.send_as_coordinator(
         last,
         CoordinatorToGateway::PolicyDeclined {
@@ -358,4 +365,50 @@ fn late_verdict_finishes_a_request_that_has_moved_and_the_first_verdict_wins() {
         .gateway
         .handle_verdict(harness.get_now(), second_verdict);
     assert_eq!(harness.gateway.poll_output(), None);
+}
+
+#[test]
+fn declines_of_an_earlier_dispatch_refuse_nothing() {
+    let mut harness = Harness::new();
+    let id = harness.submit_request("group-1", "a", NO_DEADLINE);
+    for members in [0..5, 5..10] {
+        let dispatch = harness.dispatches.pop_front().unwrap();
+        report_policy_declines(&mut harness, &dispatch, members);
+    }
+    assert_eq!(harness.get_result(id), None);
+}
+
+#[test]
+fn policy_refusals_delay_no_other_request_of_their_group() {
+    for outage_ms in [0, 3000] {
+        let (mut harness, mut model) = (Harness::new(), CoordinatorModel::default());
+        let ids = (0..2000)
+            .map(|index| harness.submit_request("group-1", &index.to_string(), NO_DEADLINE));
+        let allowed_ids = Vec::from_iter(Vec::from_iter(ids).into_iter().skip(9).step_by(10));
+        model.run(&mut harness, outage_ms, |_, _| Reply::SixMembersDecline);
+        model.run(&mut harness, 5000, |_, dispatch| {
+            match allowed_ids.contains(&dispatch.request_id) {
+                true => SIGN,
+                false => Reply::SixMembersDeclineByPolicy,
+            }
+        });
+        let totals = harness.reader.get_totals();
+        assert_eq!((totals.signed_count, totals.refused_count), (200, 1800));
+    }
+}
+
+#[test]
+fn clock_that_returns_from_a_jump_refuses_nothing_before_its_deadline() {
+    let (mut harness, mut model) = (Harness::new(), CoordinatorModel::default());
+    let id = harness.submit_request("group-1", "a", 20_000);
+    for (offset_ms, duration_ms) in [(3_600_000, 3000), (0, 16_000)] {
+        harness.wall_clock_offset_ms = offset_ms;
+        model.run(&mut harness, duration_ms, |_, _| Reply::SixMembersDecline);
+    }
+    assert_eq!(get_refusal_code(&harness, id), None);
+    model.run(&mut harness, 7000, |_, _| Reply::SixMembersDecline);
+    assert_eq!(
+        get_refusal_code(&harness, id),
+        Some(RefusalCode::DeadlineExceeded)
+    );
 }

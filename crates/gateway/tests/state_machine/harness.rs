@@ -22,6 +22,7 @@ pub struct Harness {
     pub dispatches: VecDeque<(PublicKey, Dispatch)>,
     pub outputs: Vec<Output>,
     pub elapsed: Duration,
+    pub wall_clock_offset_ms: u64,
     /// Applies to the gateway's own proposals.
     pub commit_delay: Duration,
     /// Each with the time of its commit.
@@ -79,6 +80,7 @@ impl Harness {
             dispatches: VecDeque::new(),
             outputs: Vec::new(),
             elapsed: Duration::ZERO,
+            wall_clock_offset_ms: 0,
             commit_delay: Duration::ZERO,
             uncommitted_commands: VecDeque::new(),
             priority: Priority::Normal,
@@ -100,7 +102,7 @@ impl Harness {
     pub fn get_now(&self) -> Now {
         Now {
             monotonic: self.elapsed,
-            unix_ms: self.elapsed.as_millis() as u64,
+            unix_ms: self.elapsed.as_millis() as u64 + self.wall_clock_offset_ms,
         }
     }
 
