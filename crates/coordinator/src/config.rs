@@ -115,6 +115,7 @@ impl SchedulingConfig {
             request_count: self.max_pending_requests as u32,
             size_bytes: self.max_pending_bytes as u64,
         }
+        .raise_to_minimum()
     }
 
     pub(crate) fn get_min_timeout_margin(&self) -> Duration {

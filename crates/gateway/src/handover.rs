@@ -1,4 +1,5 @@
-//! Finds a follower that reaches a coordinator or a member which the leader needs and lacks (P2).
+//! Finds a follower that has a later edition, or reaches a coordinator or a member which the leader
+//! needs and lacks (P2).
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
@@ -14,6 +15,8 @@ pub const REACHABILITY_INTERVAL: Duration = Duration::from_millis(25);
 const CONFIRMATION_TIME: Duration = REACHABILITY_INTERVAL.saturating_mul(3);
 /// A stall that earlier handovers did not end causes them ever more rarely, down to this interval.
 const MAX_CONFIRMATION_TIME: Duration = Duration::from_secs(10);
+/// Each publication puts some follower ahead, until the leader has loaded the edition too.
+const EDITION_TIMEOUT: Duration = Duration::from_secs(5);
 /// A pong counts for two intervals.
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -46,6 +49,8 @@ pub(crate) struct Handover {
     /// Grows while some follower reaches a peer that a stall needs, and otherwise shrinks, so that
     /// one late heartbeat does not restart a confirmation.
     confirmed_time: Duration,
+    /// The leader's serial, and the time since which a follower has had a higher one.
+    outdated_since: Option<(u64, Duration)>,
 }
 
 struct LinkProbe {
@@ -142,6 +147,24 @@ impl Handover {
         &self.own
     }
 
+    /// A leader with an earlier edition lacks groups, signers and revocations.
+    fn select_later_edition(
+        &mut self,
+        context: &Context,
+        reports: &[(usize, Reachability)],
+    ) -> Option<usize> {
+        let (own, now) = (&self.own, context.now.monotonic);
+        let previous = self.outdated_since.take();
+        let (index, report) = (reports.iter())
+            .filter(|(_, report)| report.manifest_serial > own.manifest_serial)
+            .max_by_key(|(_, report)| (!report.coordinators.is_empty(), report.manifest_serial))?;
+        let since = (previous.filter(|(serial, _)| *serial == own.manifest_serial))
+            .map_or(now, |(_, since)| since);
+        self.outdated_since = Some((own.manifest_serial, since));
+        let can_sign = own.coordinators.is_empty() || !report.coordinators.is_empty();
+        (can_sign && now >= since + EDITION_TIMEOUT).then_some(*index)
+    }
+
     /// Takes the first candidate after `own_index`, cyclically. A gateway that reaches all the needed
     /// peers is a candidate of every other, so successive handovers cannot pass it.
     pub(crate) fn select_successor<'a>(
@@ -151,6 +174,9 @@ impl Handover {
         mut reports: Vec<(usize, Reachability)>,
         stalls: impl Iterator<Item = Stall<'a>>,
     ) -> Option<usize> {
+        if let Some(index) = self.select_later_edition(context, &reports) {
+            return Some(index);
+        }
         let own = &self.own;
         reports.retain(|(_, report)| report.has_other_coordinator(own) || report.has_further_links);
         let (mut candidates, mut confirmation_time) = (Vec::new(), MAX_CONFIRMATION_TIME);

@@ -129,15 +129,16 @@ fn reports_unable_for_a_full_queue_an_unknown_group_and_its_own_ban() {
         ..create_single_set_config()
     });
     network.start();
-    network.submit_requests(0, 3);
+    // The leader assumes a credit of at least 32 requests.
+    network.submit_requests(0, 33);
     network.run_for(ms(1000));
     assert_eq!(
         (count_unable_messages(&network), network.signed_count),
-        (1, 2)
+        (1, 32)
     );
 
-    network.requests[2].dispatch.descriptor_hash = Hash([0; 32]);
-    network.dispatch_request(0, 2);
+    network.requests[32].dispatch.descriptor_hash = Hash([0; 32]);
+    network.dispatch_request(0, 32);
     assert_eq!(count_unable_messages(&network), 2);
 
     let coordinator_key = get_public_key(network.coordinators[0].get_signing_key());

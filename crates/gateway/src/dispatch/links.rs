@@ -125,6 +125,7 @@ impl Dispatcher {
             && state.window.get_free_count() > 0
             && self.requests.get(&id).is_some_and(|pending| {
                 !pending.is_reauthorized
+                    && self.groups[pending.group_index].entry.is_some()
                     && pending
                         .find_dispatch(index)
                         .is_none_or(|record| !record.has_failed)

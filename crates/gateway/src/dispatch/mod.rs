@@ -260,7 +260,7 @@ impl Dispatcher {
         // A large request shares the coordinator's uplink with all that were dispatched before it.
         let preceding_bytes = match pending.get_size_class() {
             SizeClass::Small => 0,
-            SizeClass::Large => self.coordinators[index].window.used.size_bytes,
+            SizeClass::Large => self.coordinators[index].window.get_held_bytes(),
         };
         let lease = (self.groups).get_timeout(
             pending.group_index,
@@ -272,7 +272,8 @@ impl Dispatcher {
             false => 2_u32.saturating_pow(pending.dispatch_count),
         };
         group.get_share_mut(index).last_sent_at = Some(now);
-        pending.record_dispatch(index, now, lease.max(FULL_TIMEOUT), is_timed);
+        let is_probe = pending.is_probe_of_stall(group);
+        pending.record_dispatch(index, now, lease.max(FULL_TIMEOUT), is_timed, is_probe);
         pending.set_dispatch_state(index, DispatchState::Active, &mut self.coordinators, group);
         self.coordinators.record_dispatch(index);
         let stage = Stage::Running {

@@ -64,6 +64,7 @@ pub(super) struct DispatchRecord {
     pub is_answer_expected: bool,
     /// An earlier leader sent it.
     pub is_adopted: bool,
+    is_probe: bool,
     /// False if it was closed only because the link ended.
     pub has_failed: bool,
 }
@@ -73,7 +74,7 @@ pub(super) enum DispatchState {
     Active,
     /// The coordinator waits for silent members. That takes its memory, but no processing.
     Blocked,
-    /// The lease has ended and the credit is returned, but the coordinator may go on.
+    /// The lease has ended and the group's share is returned, but the coordinator may go on.
     Lapsed,
     Closed,
 }
@@ -83,18 +84,29 @@ impl DispatchState {
         matches!(self, Self::Active | Self::Blocked)
     }
 
-    /// Returns the charges to the coordinator's window and to the group's share of it.
-    fn compute_loads(self, size_bytes: usize) -> [Load; 2] {
-        [self == Self::Active, self.holds_credit()].map(|is_counted| Load {
-            request_count: is_counted.into(),
-            size_bytes: if self.holds_credit() { size_bytes } else { 0 },
-        })
+    pub(super) fn is_parked(self) -> bool {
+        matches!(self, Self::Blocked | Self::Lapsed)
     }
 }
 
 impl DispatchRecord {
     pub(super) fn get_state(&self) -> DispatchState {
         self.state
+    }
+
+    /// Returns the charges to the coordinator's active, parked and probing loads, and to the group's share.
+    fn compute_loads(&self, size_bytes: usize) -> [Load; 4] {
+        let is_active = self.state == DispatchState::Active;
+        [
+            is_active,
+            self.state.is_parked(),
+            is_active && self.is_probe,
+            self.state.holds_credit(),
+        ]
+        .map(|is_counted| Load {
+            request_count: is_counted.into(),
+            size_bytes: size_bytes * usize::from(is_counted),
+        })
     }
 }
 
@@ -131,6 +143,11 @@ impl PendingRequest {
     /// A retry or a large request says more about its group than about a coordinator.
     pub(super) fn is_representative(&self) -> bool {
         self.dispatch_count == 0 && !self.was_suspended && self.get_size_class() == SizeClass::Small
+    }
+
+    /// Returns whether the next dispatch probes a group that has not signed since its last failure.
+    pub(super) fn is_probe_of_stall(&self, group: &GroupState) -> bool {
+        self.stage == Stage::Queued { is_probe: true } && group.working_coordinator.is_none()
     }
 
     pub(super) fn get_lane(&self) -> Lane {
@@ -176,6 +193,7 @@ impl PendingRequest {
         now: Duration,
         lease: Duration,
         is_timed: bool,
+        is_probe: bool,
     ) {
         let is_previous =
             |record: &mut DispatchRecord| record.coordinator_index == coordinator_index;
@@ -198,6 +216,7 @@ impl PendingRequest {
             timed_from,
             is_answer_expected: true,
             is_adopted: !is_timed,
+            is_probe,
             has_failed: false,
         });
         self.dispatch_count = self.dispatch_count.saturating_add(1);
@@ -215,17 +234,25 @@ impl PendingRequest {
         let record = self
             .find_dispatch_mut(index)
             .expect("the dispatch is recorded");
+        let previous_loads = record.compute_loads(size_bytes);
         let previous = std::mem::replace(&mut record.state, state);
-        let [previous_loads, loads] =
-            [previous, state].map(|state| state.compute_loads(size_bytes));
+        let loads = record.compute_loads(size_bytes);
         group.has_lapsed_dispatch &= previous != DispatchState::Lapsed;
         group.has_lapsed_dispatch |= state == DispatchState::Lapsed;
         let (coordinator, share) = (&mut coordinators[index], group.get_share_mut(index));
-        coordinator
-            .window
-            .used
-            .replace_part(previous_loads[0], loads[0]);
-        share.load.replace_part(previous_loads[1], loads[1]);
+        let window = &mut coordinator.window;
+        let totals = [
+            &mut window.used,
+            &mut window.parked,
+            &mut window.probing,
+            &mut share.load,
+        ];
+        for (total, (previous, next)) in totals
+            .into_iter()
+            .zip(previous_loads.into_iter().zip(loads))
+        {
+            total.replace_part(previous, next);
+        }
         match state {
             DispatchState::Active => drop(coordinator.request_ids.insert(id)),
             DispatchState::Blocked => record.timed_from = None,

@@ -81,25 +81,30 @@ impl Dispatcher {
                     .try_add(pending.group_index, id, in_flight_count)
     }
 
-    /// Moves a dispatch to `state`, and counts the failure against its group.
+    /// Moves a dispatch to `state`, or closes it if its coordinator has no room to keep it, and counts
+    /// the failure against its group.
     pub(super) fn fail_dispatch(
         &mut self,
         context: &mut Context,
         request_id: RequestId,
         index: CoordinatorIndex,
-        state: DispatchState,
+        mut state: DispatchState,
     ) {
         self.rate_coordinator(context, request_id, index, true);
         let pending = self
             .requests
             .get_mut(&request_id)
             .expect("the request is pending");
-        let group_index = pending.group_index;
+        let (group_index, size_bytes) = (pending.group_index, pending.get_size_bytes());
         let group = &mut self.groups[group_index];
         let record = pending
             .find_dispatch_mut(index)
             .expect("the dispatch is recorded");
         record.has_failed = true;
+        if !record.get_state().is_parked() && !self.coordinators[index].window.can_park(size_bytes)
+        {
+            state = DispatchState::Closed;
+        }
         let tried_at = match record.get_state() {
             // It has been retrying all along.
             DispatchState::Blocked => context.now.monotonic,

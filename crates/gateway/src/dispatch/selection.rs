@@ -32,6 +32,7 @@ pub(super) fn select_coordinator(
     let has_room = |index: &CoordinatorIndex| {
         let window = &coordinators[*index].window;
         window.has_room(group.get_share(*index).load, size_bytes, priority)
+            && (!pending.is_probe_of_stall(group) || window.has_room_for_probe(size_bytes))
             && !(is_large_copy && window.has_byte_backlog())
     };
     // A retry that waits blocks its group, so it does not wait for a demoted coordinator.
@@ -53,10 +54,21 @@ pub(super) fn select_coordinator(
 
     let selected = if pending.was_suspended {
         // The group's probes rotate through all coordinators, since any may be the only one that
-        // reaches its members (P2, S3).
+        // reaches its members (P2, S3). While the group signs, its history says nothing about this
+        // request, which then follows its own.
+        let get_sent_at = |index| pending.find_dispatch(index).map(|record| record.sent_at);
+        let latest_index = pending
+            .dispatches
+            .last()
+            .map(|record| record.coordinator_index);
         available.filter(has_room).min_by_key(|index| {
-            let is_working = group.working_coordinator == Some(*index);
-            (!is_working, group.get_share(*index).last_sent_at)
+            let is_working =
+                group.working_coordinator == Some(*index) && latest_index != Some(*index);
+            (
+                !is_working,
+                group.working_coordinator.and(get_sent_at(*index)),
+                group.get_share(*index).last_sent_at,
+            )
         })
     } else {
         let get_tier = |index: CoordinatorIndex| {

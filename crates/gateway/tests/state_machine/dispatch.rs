@@ -412,3 +412,28 @@ fn clock_that_returns_from_a_jump_refuses_nothing_before_its_deadline() {
         Some(RefusalCode::DeadlineExceeded)
     );
 }
+
+#[test]
+fn probes_reach_every_coordinator_while_their_group_has_other_traffic() {
+    let (mut harness, mut model) = (Harness::new(), CoordinatorModel::default());
+    let distant = harness.coordinators[1];
+    let mut submit_traffic = |harness: &mut Harness, prefix: &str, id, distant_reply| {
+        for index in 0..200 {
+            harness.submit_request("group-1", &format!("{prefix}-{index}"), NO_DEADLINE);
+            model.run(harness, 50, |key, dispatch| {
+                match (Some(dispatch.request_id) == id, key == distant) {
+                    (true, true) => distant_reply,
+                    (true, false) => Reply::SixMembersDecline,
+                    (false, true) => Reply::Sign { latency_ms: 200 },
+                    (false, false) => SIGN,
+                }
+            });
+        }
+    };
+    submit_traffic(&mut harness, "before", None, SIGN);
+    assert_eq!(harness.metrics.coordinator_demotions.get(), 1);
+    let id = harness.submit_request("group-1", "a", NO_DEADLINE);
+    submit_traffic(&mut harness, "during", Some(id), Reply::SixMembersDecline);
+    submit_traffic(&mut harness, "after", Some(id), SIGN);
+    assert!(harness.get_result(id).is_some());
+}

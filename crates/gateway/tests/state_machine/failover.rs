@@ -94,7 +94,8 @@ fn dispatches_stay_within_the_granted_credit() {
     for index in 0..1000 {
         harness.submit_request("group-1", &index.to_string(), NO_DEADLINE);
     }
-    assert_eq!(harness.dispatches.len(), 2 * 200_usize.div_ceil(3));
+    // One request of each credit is left for a trial.
+    assert_eq!(harness.dispatches.len(), 2 * (199 / 3));
 }
 
 /// T16, for a delay of every result and for the delays of packet loss, also where latencies vary.

@@ -1,9 +1,12 @@
 //! Handovers to a follower that reaches members or coordinators which the leader lacks.
 
-use std::{ops::Range, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use frostproof_gateway::{REACHABILITY_INTERVAL, Reachability};
-use frostproof_protocol::wire::{CoordinatorToGateway, SignerToGateway};
+use frostproof_protocol::{
+    Manifest,
+    wire::{CoordinatorToGateway, SignerToGateway},
+};
 
 use crate::{
     coordinator_model::{CoordinatorModel, Reply},
@@ -173,4 +176,19 @@ fn handover_is_urgent_after_a_second_without_a_signature() {
         compare_reports(&mut leader, Vec::new());
         assert_eq!(leader.gateway.is_signing(), expected);
     }
+}
+
+#[test]
+fn leader_with_an_earlier_edition_hands_over_once_a_publication_would_have_arrived() {
+    let (mut leader, mut follower) = (Harness::new(), Harness::new());
+    follower.start_standby();
+    let mut document = follower.manifest.get_document().clone();
+    document.serial += 1;
+    (follower.gateway).handle_manifest(Arc::new(Manifest::new(document).unwrap()));
+    let report = (follower.gateway.update_reachability(leader.get_now())).clone();
+    let successor = (0..400).find_map(|_| {
+        leader.advance_clock(INTERVAL_MS);
+        (leader.gateway).select_successor(leader.get_now(), 0, vec![(2, report.clone())])
+    });
+    assert_eq!((successor, leader.elapsed.as_secs()), (Some(2), 5));
 }

@@ -1,13 +1,14 @@
 //! A group's failures and bytes cost only that group (P9).
 
-use std::sync::Arc;
+use std::{collections::HashMap, sync::Arc};
 
+use frostproof_gateway::Output;
 use frostproof_protocol::{wire::*, *};
 use frostproof_store::{RefusalCode, RequestResult};
 
 use crate::{
     coordinator_model::{CoordinatorModel, ROUND_TRIP_MS, Reply, SIGN},
-    harness::{Harness, NO_DEADLINE},
+    harness::{Harness, NO_DEADLINE, get_node_key},
 };
 
 fn submit_backlog(
@@ -290,4 +291,59 @@ fn backfill_gets_one_dispatch_for_sixteen_of_another_group() {
         (9..=11).contains(&backfill_count),
         "{backfill_count} of 170"
     );
+}
+
+#[test]
+fn many_stalled_groups_stay_within_the_credit_and_leave_some_to_another() {
+    for (group_count, request_count, padding_bytes) in [(1200, 6, 0), (40, 1, 7 << 20)] {
+        let mut harness = Harness::new();
+        let mut document = harness.manifest.get_document().clone();
+        let names = Vec::from_iter((0..group_count).map(|index| format!("stalled-{index}")));
+        for name in &names {
+            let mut group = document.groups[1].clone();
+            (group.id, group.group_key) = (name.parse().unwrap(), get_node_key(name));
+            document.groups.push(group);
+        }
+        harness.manifest = Arc::new(Manifest::new(document).unwrap());
+        harness.gateway.handle_manifest(harness.manifest.clone());
+        harness.padding_bytes = padding_bytes;
+        for name in &names {
+            submit_backlog(&mut harness, name, request_count, NO_DEADLINE);
+        }
+        let healthy_hash = harness
+            .manifest
+            .get_group("group-1")
+            .unwrap()
+            .descriptor_hash;
+        let mut model = CoordinatorModel::default();
+        let mut held_sizes = HashMap::<PublicKey, HashMap<RequestId, usize>>::new();
+        for time_ms in 0..30_000 {
+            if time_ms >= 15_000 && time_ms % 3000 == 0 {
+                let id = harness.submit_request("group-1", &time_ms.to_string(), NO_DEADLINE);
+                assert!(
+                    harness
+                        .dispatches
+                        .iter()
+                        .any(|(_, dispatch)| dispatch.request_id == id)
+                );
+            }
+            for output in harness.outputs.drain(..) {
+                if let Output::SendToCoordinator(key, GatewayToCoordinator::Cancel { request_id }) =
+                    output
+                {
+                    held_sizes.entry(key).or_default().remove(&request_id);
+                }
+            }
+            model.run(&mut harness, 1, |key, dispatch| {
+                if dispatch.descriptor_hash == healthy_hash {
+                    return SIGN;
+                }
+                let sizes = held_sizes.entry(key).or_default();
+                sizes.insert(dispatch.request_id, dispatch.statement.get_size_bytes());
+                assert!(sizes.len() < 1024 && sizes.values().sum::<usize>() < 64 << 20);
+                Reply::SixMembersAreSilent
+            });
+        }
+        assert_eq!(harness.reader.get_totals().signed_count, 5);
+    }
 }

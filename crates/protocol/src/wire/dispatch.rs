@@ -127,6 +127,16 @@ pub struct Credit {
     pub size_bytes: u64,
 }
 
+impl Credit {
+    /// Both ends apply this, so that no grant makes a request wait forever.
+    pub fn raise_to_minimum(self) -> Self {
+        Self {
+            request_count: self.request_count.max(32),
+            size_bytes: self.size_bytes.max(4 * crate::MAX_PAYLOAD_BYTES as u64),
+        }
+    }
+}
+
 /// A coordinator's unverified account of one attempt, for display only. Bit i of each mask is
 /// member index i.
 #[derive(

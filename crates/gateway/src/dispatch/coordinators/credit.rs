@@ -45,7 +45,12 @@ pub(in crate::dispatch) struct CreditWindow {
     granted: Load,
     /// This coordinator's part of the total window.
     pub max_request_count: usize,
+    /// The active dispatches.
     pub used: Load,
+    /// The dispatches that have failed, and that the coordinator keeps for members that may be slow.
+    pub parked: Load,
+    /// The part of `used` that probes stalled groups.
+    pub probing: Load,
 }
 
 impl Default for CreditWindow {
@@ -54,35 +59,67 @@ impl Default for CreditWindow {
             granted: INITIAL_CREDIT,
             max_request_count: usize::MAX,
             used: Load::default(),
+            parked: Load::default(),
+            probing: Load::default(),
         }
     }
 }
 
 impl CreditWindow {
-    /// The lower bounds keep a coordinator from making a request wait for it forever.
     pub fn set_credit(&mut self, credit: Credit) {
-        let size_bytes = credit.size_bytes.min(MAX_CREDIT_BYTES as u64) as usize;
+        let credit = credit.raise_to_minimum();
         self.granted = Load {
-            request_count: (credit.request_count as usize).max(2 * TURN_SIZE),
-            size_bytes: size_bytes.max(4 * MAX_PAYLOAD_BYTES),
+            request_count: credit.request_count as usize,
+            size_bytes: credit.size_bytes.min(MAX_CREDIT_BYTES as u64) as usize,
         };
     }
 
-    pub fn get_free_count(&self) -> usize {
-        self.granted
+    /// Returns the limit of `used`. One request of the credit is left for a trial.
+    fn get_max_active_count(&self) -> usize {
+        (self
+            .granted
             .request_count
-            .min(self.max_request_count)
+            .saturating_sub(self.parked.request_count + 1))
+        .min(self.max_request_count)
+    }
+
+    pub fn get_free_count(&self) -> usize {
+        self.get_max_active_count()
             .saturating_sub(self.used.request_count)
+    }
+
+    pub fn get_held_bytes(&self) -> usize {
+        self.used.size_bytes + self.parked.size_bytes
+    }
+
+    /// Parked dispatches get a quarter of the credit, so that no number of stalled groups takes it all.
+    pub fn can_park(&self, size_bytes: usize) -> bool {
+        let max_bytes = match SizeClass::from_size_bytes(size_bytes) {
+            SizeClass::Small => self.granted.size_bytes / 3,
+            SizeClass::Large => self.granted.size_bytes / 4,
+        };
+        self.parked.request_count < self.granted.request_count / 4
+            && self.parked.size_bytes + size_bytes / 2 <= max_bytes
+    }
+
+    /// For the same reason, probes get half of the active requests, and large ones an eighth of the bytes.
+    pub fn has_room_for_probe(&self, size_bytes: usize) -> bool {
+        self.probing.request_count < self.get_max_active_count().saturating_sub(TURN_SIZE) / 2
+            && (SizeClass::from_size_bytes(size_bytes) == SizeClass::Small
+                || self.probing.size_bytes < self.granted.size_bytes / 8)
     }
 
     /// Returns whether the coordinator needs about a second or more to send what it holds.
     pub fn has_byte_backlog(&self) -> bool {
-        self.used.size_bytes >= MAX_PAYLOAD_BYTES
+        self.get_held_bytes() >= MAX_PAYLOAD_BYTES
     }
 
     /// Returns whether a group that holds `share` here may add a request.
     pub fn has_room(&self, share: Load, size_bytes: usize, priority: Priority) -> bool {
-        let free_bytes = self.granted.size_bytes.saturating_sub(self.used.size_bytes);
+        let free_bytes = self
+            .granted
+            .size_bytes
+            .saturating_sub(self.get_held_bytes());
         let divisor = match priority {
             Priority::Normal => 1,
             Priority::Backfill => BACKFILL_SHARE_DIVISOR,
@@ -92,9 +129,14 @@ impl CreditWindow {
             SizeClass::Small => free_bytes,
             SizeClass::Large if share.size_bytes >= free_bytes / BYTE_SHARE_DIVISOR / divisor => 0,
             SizeClass::Large => {
-                subtract_reserve(self.granted.size_bytes).saturating_sub(self.used.size_bytes)
+                subtract_reserve(self.granted.size_bytes).saturating_sub(self.get_held_bytes())
             }
         };
-        share.request_count < max_count.max(TURN_SIZE) && size_bytes <= usable_bytes / 2
+        // Each large request needs room for the largest, which smaller ones would otherwise keep passing.
+        let needed_bytes = match SizeClass::from_size_bytes(size_bytes) {
+            SizeClass::Small => size_bytes,
+            SizeClass::Large => MAX_PAYLOAD_BYTES,
+        };
+        share.request_count < max_count.max(TURN_SIZE) && needed_bytes <= usable_bytes / 2
     }
 }
