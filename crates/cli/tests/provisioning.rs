@@ -235,3 +235,85 @@ fn file_of_frost_client_yields_the_same_shares_as_json_packages() {
         );
     }
 }
+
+#[test]
+fn retired_group_is_accepted_only_with_a_share_and_consent_or_again() {
+    let mut shell = import_group();
+    shell.run("sed -i 's/id = \"g\",/& retired = true,/' plan.toml");
+    shell.run(&format!("{BUILD} --draft"));
+    let delete_shares = r#"echo '{"version": 1, "shares": []}' > s0/shares.json"#;
+    let output = shell.run(&format!(
+        "cp -p s0/shares.json .; {delete_shares}; enroll s0"
+    ));
+    assert!(output.contains("Enrolled in 0 group(s)"), "{output}");
+
+    let output = shell.run("cp shares.json s0; enroll s0");
+    assert!(output.contains("Any 10 of these members"), "{output}");
+    assert!(output.contains("Enrolled in 1 group(s)"), "{output}");
+    for lost_file in ["enrolled/s0.json", "s0/node.approvals.json"] {
+        let output = shell.run(&format!("{delete_shares}; rm {lost_file}; enroll s0"));
+        assert!(output.contains("Enrolled in 1 group(s)"), "{output}");
+    }
+}
+
+#[test]
+fn edition_that_redefines_a_group_does_not_replace_its_approval() {
+    let mut shell = import_group();
+    shell.run(&format!(
+        r#"{BUILD} --draft; enroll s0; cp s0/node.approvals.json before.json
+sed -i s/s3.example/renamed/ plan.toml; {BUILD} --draft; cd s0
+printf '%s = "%s"\n' manifest manifest.json key_file node.key shares_file shares.json data_dir data > config.toml"#
+    ));
+    let output = shell.run("frostproof manifest approve --config config.toml --manifest ../edition/signers/s0.json --yes");
+    assert!(output.contains("g is NOT approved"), "{output}");
+    shell.assert_failure(
+        "frostproof manifest enroll ../edition/signers/s0.json --organization s0.example --yes",
+        "another id, threshold or member list",
+    );
+    shell.run("cmp node.approvals.json ../before.json");
+}
+
+#[test]
+fn concurrent_imports_keep_every_share() {
+    let mut shell = Shell::start();
+    for index in 0..16 {
+        shell.run(&format!("simulate_dkg g{index} 2 packages-{index} x y"));
+    }
+    shell.run("frostproof keys generate; for source in packages-*; do frostproof keys import $source & done; wait");
+    assert_eq!(shell.run("grep -c group_key shares.json"), "16\n");
+    assert_eq!(shell.run("grep -c group_key public-shares.json"), "16\n");
+}
+
+#[test]
+fn import_keeps_the_public_shares_of_another_operator() {
+    let mut shell = Shell::start();
+    shell.run("simulate_dkg g 2 a b c\nfrostproof keys generate; frostproof keys import a");
+    shell.run("frostproof keys generate --key-file b.key; cp public-shares.json before.json");
+    shell.assert_failure(
+        "frostproof keys import b --key-file b.key --shares-file b.json",
+        "operator_key",
+    );
+    shell.run("cmp public-shares.json before.json; test ! -e b.json");
+}
+
+#[test]
+fn import_keeps_the_link_owner_and_mode_of_the_shares_file() {
+    let mut shell = Shell::start();
+    shell.run("simulate_dkg g 2 first x y\nsimulate_dkg h 2 second x y");
+    // Without privileges the owner stays, and the group is the user's last one.
+    shell.run(
+        r#"umask 077; frostproof keys generate; frostproof keys import first
+mkdir volume; mv shares.json volume; ln -s volume/shares.json .
+chgrp "$(id -G | sed 's/.* //')" shares.json; chmod 440 shares.json
+if [ "$(id -u)" = 0 ]; then chown 65534 shares.json; fi"#,
+    );
+    let print_metadata = "stat -c '%F %u %g %a' shares.json volume/shares.json";
+    let expected = shell.run(print_metadata);
+    shell.run("frostproof keys import second");
+    assert_eq!(shell.run(print_metadata), expected);
+    assert_eq!(shell.run("grep -c group_key volume/shares.json"), "2\n");
+    assert_eq!(shell.run("stat -c %a public-shares.json"), "644\n");
+
+    shell.run("mv volume unmounted");
+    shell.assert_failure("frostproof keys import second", "shares.json: No such file");
+}

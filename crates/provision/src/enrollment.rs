@@ -3,7 +3,8 @@
 use std::collections::{HashMap, HashSet};
 
 use frostproof_protocol::{
-    Enrollment, Group, Manifest, Name, PublicKey, Signed, SignerEntry, SigningKey, get_public_key,
+    Enrollment, Group, Hash, Manifest, Name, PublicKey, Signed, SignerEntry, SigningKey,
+    get_public_key,
 };
 use serde::{Deserialize, Serialize};
 
@@ -122,14 +123,18 @@ pub fn check_own_shares<'a>(
 
 /// Accepts every group of `manifest`, which must be validated, that lists `key` as a member,
 /// apart from `skipped_groups`.
+///
+/// A retired group without a share is accepted only again: if `accepted_hashes`, or the signer's
+/// enrollment in `manifest`, has its descriptor. Nothing else shows that the signer is its member.
 pub fn create_enrollment(
     manifest: &Manifest,
     organization: &str,
     key: &SigningKey,
     shares: &[SecretShare],
     skipped_groups: &[Name],
+    mut accepted_hashes: HashSet<Hash>,
 ) -> Result<EnrollmentFile> {
-    let (signer, groups) =
+    let (signer, mut groups) =
         check_own_shares(manifest, &get_public_key(key), shares, skipped_groups)?;
     ensure!(
         signer.organization == organization,
@@ -137,6 +142,17 @@ pub fn create_enrollment(
         "organization is {:?}, expected {organization:?}",
         signer.organization
     );
+    accepted_hashes.extend(
+        signer
+            .enrollment
+            .iter()
+            .flat_map(|listed| &listed.body.descriptor_hashes),
+    );
+    let group_keys: HashSet<_> = shares.iter().map(|share| share.group_key).collect();
+    groups.retain(|group| {
+        group_keys.contains(&group.descriptor.group_key)
+            || accepted_hashes.contains(&group.descriptor_hash)
+    });
     Ok(EnrollmentFile {
         version: FILE_VERSION,
         enrollment: sign_enrollment(signer, &groups, key),

@@ -1,9 +1,10 @@
-//! Size-limited reads and atomic, durable writes.
+//! Size-limited reads and atomic, durable writes, and locks around both.
 
 use std::{
-    fs::{File, Permissions},
+    collections::BTreeSet,
+    fs::{File, Metadata, Permissions},
     io::{self, Read, Write},
-    os::unix::fs::{MetadataExt, PermissionsExt},
+    os::unix::fs::{MetadataExt, PermissionsExt, fchown},
     path::{Path, PathBuf},
 };
 
@@ -26,6 +27,15 @@ pub enum Access {
     Public,
     /// Created with mode 0600, refused when others have access, and never quoted in an error.
     Secret,
+}
+
+impl Access {
+    fn get_mode(self) -> u32 {
+        match self {
+            Self::Public => 0o644,
+            Self::Secret => 0o600,
+        }
+    }
 }
 
 /// Reads the file at `path`, unless it is longer than `max_bytes`.
@@ -137,9 +147,63 @@ pub(crate) fn parse_file<T: DeserializeOwned>(
     })
 }
 
-/// Writes indented JSON with [`replace_file`].
+/// Writes indented JSON as [`replace_file`] does, but so that whoever could read the file still can:
+/// it follows a symbolic link, and keeps the owner, the group and the mode.
 pub fn write_json(path: &Path, access: Access, value: &impl Serialize) -> Result<()> {
-    replace_file(path, access, &encode_json(value))
+    let (target, previous) = resolve_file(path).with_path(path)?;
+    write_atomically(
+        &target,
+        access,
+        &encode_json(value),
+        |file| set_access(file, access, previous.as_ref()),
+        |file| file.persist(&target),
+    )
+    .with_path(path)
+}
+
+/// Returns the path without symbolic links and the metadata, if the file exists. A dangling link
+/// is an error: its volume may not be mounted.
+fn resolve_file(path: &Path) -> io::Result<(PathBuf, Option<Metadata>)> {
+    if !path.is_symlink() && !path.try_exists()? {
+        return Ok((path.to_owned(), None));
+    }
+    Ok((path.canonicalize()?, Some(path.metadata()?)))
+}
+
+/// Ignores the umask, since a node may run as another user than the command that writes its files.
+fn set_access(file: &File, access: Access, previous: Option<&Metadata>) -> io::Result<()> {
+    let mode = previous
+        .map(|metadata| metadata.mode() & 0o777)
+        .filter(|mode| access == Access::Public || is_private_mode(*mode, false, true))
+        .unwrap_or(access.get_mode());
+    if let Some((uid, gid)) = previous.map(|metadata| (metadata.uid(), metadata.gid()))
+        && let Err(error) = fchown(file, Some(uid), Some(gid))
+        && mode & 0o444 != 0o444
+    {
+        return Err(io::Error::other(format!(
+            "cannot keep the owner {uid} and the group {gid}: {error}"
+        )));
+    }
+    file.set_permissions(Permissions::from_mode(mode))
+}
+
+/// Waits for an exclusive lock on the directories of `paths`, which ends with the returned files.
+///
+/// A command holds it from reading a file to replacing it. A lock on the file would not survive the rename.
+pub fn lock_directories(paths: &[&Path]) -> Result<Vec<File>> {
+    // Sorted, so that two commands cannot deadlock.
+    let mut directories = BTreeSet::new();
+    for path in paths {
+        let directory =
+            resolve_file(path).and_then(|(target, _)| create_parent(&target)?.canonicalize());
+        directories.insert(directory.with_path(path)?);
+    }
+    let lock_directory = |path: PathBuf| {
+        let directory = File::open(&path).with_path(&path)?;
+        directory.lock().with_path(&path)?;
+        Ok(directory)
+    };
+    directories.into_iter().map(lock_directory).collect()
 }
 
 pub(crate) fn encode_json(value: &impl Serialize) -> Zeroizing<Vec<u8>> {
@@ -150,34 +214,44 @@ pub(crate) fn encode_json(value: &impl Serialize) -> Zeroizing<Vec<u8>> {
 
 /// Creates or replaces the file. After a crash it has either its old or its new content.
 pub fn replace_file(path: &Path, access: Access, bytes: &[u8]) -> Result<()> {
-    write_atomically(path, access, bytes, |file| file.persist(path)).with_path(path)
+    write_atomically(path, access, bytes, |_| Ok(()), |file| file.persist(path)).with_path(path)
 }
 
 /// Like [`replace_file`], but fails if the file exists.
 pub fn create_file(path: &Path, access: Access, bytes: &[u8]) -> Result<()> {
-    write_atomically(path, access, bytes, |file| file.persist_noclobber(path)).with_path(path)
+    write_atomically(
+        path,
+        access,
+        bytes,
+        |file| set_access(file, access, None),
+        |file| file.persist_noclobber(path),
+    )
+    .with_path(path)
 }
 
 fn write_atomically(
     path: &Path,
     access: Access,
     bytes: &[u8],
+    prepare: impl FnOnce(&File) -> io::Result<()>,
     rename: impl FnOnce(tempfile::NamedTempFile) -> Result<File, tempfile::PersistError>,
 ) -> io::Result<()> {
-    let path = std::path::absolute(path)?;
-    let directory = path.parent().unwrap_or(&path);
-    std::fs::create_dir_all(directory)?;
-    let mode = match access {
-        Access::Public => 0o644,
-        Access::Secret => 0o600,
-    };
+    let directory = create_parent(path)?;
     let mut file = tempfile::Builder::new()
-        .permissions(Permissions::from_mode(mode))
-        .tempfile_in(directory)?;
+        .permissions(Permissions::from_mode(access.get_mode()))
+        .tempfile_in(&directory)?;
     file.write_all(bytes)?;
+    prepare(file.as_file())?;
     file.as_file().sync_all()?;
     rename(file)?;
     File::open(directory)?.sync_all()
+}
+
+fn create_parent(path: &Path) -> io::Result<PathBuf> {
+    let mut directory = std::path::absolute(path)?;
+    directory.pop();
+    std::fs::create_dir_all(&directory)?;
+    Ok(directory)
 }
 
 /// Returns the sorted paths of the `*.json` files in `directory`, leaving out hidden files.

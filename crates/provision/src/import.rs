@@ -144,6 +144,7 @@ impl ImportedPackage {
 /// Adds the secret share of each of `packages` to `shares_file`.
 ///
 /// Nothing is written unless every package can be added, and no share already in the file is changed.
+/// The caller holds the lock of [`crate::files::lock_directories`].
 pub fn import_key_packages(
     packages: &[ImportedPackage],
     operator_key: PublicKey,

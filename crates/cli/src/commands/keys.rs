@@ -5,13 +5,13 @@ use std::{
     process::ExitCode,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use frostproof_formats::compute_key_id;
 use frostproof_protocol::{Name, PublicKey, SigningKey, get_public_key};
 use frostproof_provision::{
     ImportedPackage, PublicShares,
     edition::read_submission,
-    files::{Access, write_json},
+    files::{Access, lock_directories, write_json},
     import_key_packages, load_signing_key, save_signing_key,
 };
 use serde::{Serialize, de::DeserializeOwned};
@@ -96,15 +96,20 @@ impl Command {
                 } else {
                     read_credentials(&source, &groups)?
                 };
+                let lock = lock_directories(&[&secrets.shares_file, &output])?;
+                let earlier = read_earlier_output::<PublicShares>(&output)?;
+                if let Some(earlier) = &earlier {
+                    (earlier.check_origin(&operator_key))
+                        .with_context(|| format!("--output {}", output.display()))?;
+                }
                 let mut public_shares =
                     import_key_packages(&packages, operator_key, &secrets.shares_file)?;
                 let share_count = public_shares.shares.len();
-                if let Ok(earlier) = read_submission::<PublicShares>(&output)
-                    && earlier.operator_key == operator_key
-                {
+                if let Some(earlier) = earlier {
                     public_shares.add_earlier_shares(earlier);
                 }
                 write_public_output(&output, &public_shares)?;
+                drop(lock);
                 let next_step = if online {
                     call_gateways(&connection, Some(&key), async |client| {
                         client.upload_public_shares(&public_shares).await
@@ -130,10 +135,17 @@ fn print_public_key(key: &SigningKey) {
 
 /// Replaces only a file of the same kind, so that a mistyped `--output` cannot destroy a secret.
 pub fn write_public_output<T: Serialize + DeserializeOwned>(path: &Path, value: &T) -> Result<()> {
+    read_earlier_output::<T>(path)?;
+    Ok(write_json(path, Access::Public, value)?)
+}
+
+pub fn read_earlier_output<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
+    // The cause could quote a secret.
+    let earlier = read_submission(path).ok();
     ensure!(
-        !path.exists() || read_submission::<T>(path).is_ok(),
+        earlier.is_some() || !path.exists(),
         "--output {} exists and is not an earlier output of this command",
         path.display()
     );
-    Ok(write_json(path, Access::Public, value)?)
+    Ok(earlier)
 }

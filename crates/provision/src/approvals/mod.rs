@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 pub use self::review::Review;
 use crate::{
     Result,
-    files::{Access, FILE_VERSION, read_optional_json, write_json},
+    files::{Access, FILE_VERSION, lock_directories, read_optional_json, write_json},
 };
 
 const MAX_APPROVALS_BYTES: u64 = 256 << 20;
@@ -87,6 +87,16 @@ impl Approvals {
         write_json(path, Access::Public, self)
     }
 
+    /// Applies `reviews` to the file's present content, so that no other command's change is undone.
+    pub fn update_file(path: &Path, reviews: Vec<Review>) -> Result<()> {
+        let _lock = lock_directories(&[path])?;
+        let mut approvals = Self::load(path)?;
+        for review in reviews {
+            approvals.apply_review(review);
+        }
+        approvals.save(path)
+    }
+
     /// Approves all terms of `manifest` unseen, for a deployment whose keys one dealer holds.
     pub fn approve_all(manifest: &Manifest, operator_key: &PublicKey) -> Self {
         let mut approvals = Self::default();
@@ -150,6 +160,12 @@ impl Approvals {
             terms,
         };
         self.groups.insert(group.descriptor.group_key, approval);
+    }
+
+    pub fn list_descriptor_hashes(&self) -> impl Iterator<Item = Hash> {
+        self.groups
+            .values()
+            .map(|approval| approval.descriptor_hash)
     }
 
     pub fn has_group(&self, id: &Name) -> bool {

@@ -39,7 +39,7 @@ impl Arguments {
         (manifest.get_signer(&operator_key))
             .with_context(|| format!("the manifest lists no signer with the key {operator_key}"))?;
         let path = config.get_approvals_path();
-        let mut approvals = Approvals::load(&path)?;
+        let approvals = Approvals::load(&path)?;
 
         let mut reviews = approvals.review_terms(&manifest, &operator_key);
         for id in &self.groups {
@@ -50,21 +50,31 @@ impl Arguments {
         }
         reviews
             .retain(|review| self.groups.is_empty() || self.groups.contains(review.group.get_id()));
+        let mut has_omitted_group = false;
         if self.manifest.is_some() {
+            // A group key has one approval, which the running edition may need.
+            for review in reviews.extract_if(.., |review| review.is_redefined) {
+                has_omitted_group = true;
+                println!(
+                    "Group {} is NOT approved: you approved its key under another id, threshold or member list.",
+                    review.group.get_id()
+                );
+            }
             for review in &mut reviews {
                 review.withdrawn = Terms::default();
             }
         }
-        let changes = self.consent.show_changes(reviews);
+        let changes = self.consent.show_changes(reviews, false);
         if changes.is_empty() {
+            let qualifier = if has_omitted_group { "other " } else { "" };
             println!(
-                "The terms of serial {} are already approved.",
+                "The {qualifier}terms of serial {} are already approved.",
                 manifest.get_document().serial
             );
             return Ok(());
         }
-        self.consent.confirm_changes(changes, &mut approvals)?;
-        approvals.save(&path)?;
+        self.consent.confirm_changes(&changes)?;
+        Approvals::update_file(&path, changes)?;
         println!(
             "Wrote {}. A running signer reads it by itself.",
             path.display()

@@ -5,7 +5,7 @@ use std::io::{self, IsTerminal, Write};
 use anyhow::{Result, ensure};
 use frostproof_formats::compute_key_id;
 use frostproof_protocol::Format;
-use frostproof_provision::approvals::{Approvals, Requester, Review};
+use frostproof_provision::approvals::{Requester, Review};
 
 #[derive(clap::Args)]
 pub struct Consent {
@@ -23,18 +23,19 @@ impl Consent {
         !self.yes && !io::stdin().is_terminal()
     }
 
-    /// Prints and returns those of `reviews` that would change the approvals.
-    pub fn show_changes(&self, mut reviews: Vec<Review>) -> Vec<Review> {
+    /// Prints and returns those of `reviews` that would change the approvals. An enrollment also
+    /// accepts a new group that has no terms, such as a retired one.
+    pub fn show_changes(&self, mut reviews: Vec<Review>, is_enrolling: bool) -> Vec<Review> {
         if self.registry_gateways {
             reviews.iter_mut().for_each(Review::add_registry_gateways);
         }
-        reviews.retain(Review::has_changes);
+        reviews.retain(|review| review.has_changes() || is_enrolling && review.is_new_group);
         reviews.iter().for_each(print_review);
         reviews
     }
 
-    /// Applies `changes` to `approvals`, or fails if the operator does not confirm them.
-    pub fn confirm_changes(&self, changes: Vec<Review>, approvals: &mut Approvals) -> Result<()> {
+    /// Fails if the operator does not confirm `changes`.
+    pub fn confirm_changes(&self, changes: &[Review]) -> Result<()> {
         if !self.yes && !changes.is_empty() {
             print!("Apply these changes to {} group(s)? [y/N] ", changes.len());
             io::stdout().flush()?;
@@ -44,9 +45,6 @@ impl Consent {
                 ["y", "yes"].contains(&&*answer.trim().to_lowercase()),
                 "nothing was approved; answer yes, or pass --yes"
             );
-        }
-        for review in changes {
-            approvals.apply_review(review);
         }
         Ok(())
     }
@@ -74,6 +72,9 @@ pub fn print_review(review: &Review) {
                 member.organization
             );
         }
+    }
+    if review.group.retired {
+        println!("  The group is retired. A later edition can undo that.");
     }
     for format in &review.added.formats {
         let remark = match format {

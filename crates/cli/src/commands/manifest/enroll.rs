@@ -1,15 +1,16 @@
 //! `frostproof manifest enroll`.
 
-use std::path::PathBuf;
+use std::{collections::HashSet, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use frostproof_protocol::{
-    Manifest, Name, PublicKey, SigningKey, get_public_key, json::parse_json,
+    Enrollment, Hash, Manifest, Name, PublicKey, SigningKey, get_public_key, json::parse_json,
 };
 use frostproof_provision::{
+    EnrollmentFile,
     approvals::{Approvals, Terms},
     check_manifest_update, create_enrollment,
-    files::{Access, create_file},
+    files::{Access, create_file, lock_directories},
     load_key_shares, load_manifest, load_signing_key,
     publication::{RegistryKeys, SignedManifest},
     read_manifest, reduce_to_extract, save_manifest, validate_manifest,
@@ -19,7 +20,7 @@ use super::consent::Consent;
 use crate::{
     client_commands::connection::Connection,
     commands::{
-        keys::{SignerSecrets, write_public_output},
+        keys::{SignerSecrets, read_earlier_output, write_public_output},
         online::call_gateways,
     },
 };
@@ -66,19 +67,21 @@ impl Arguments {
             true => self.fetch_extract(&key)?,
             false => load_manifest(&self.manifest)?,
         };
+        let approvals = Approvals::load(&self.get_approvals_path())?;
         let file = create_enrollment(
             &manifest,
             &self.organization,
             &key,
             &shares,
             &self.skipped_groups,
+            self.list_accepted_hashes(&approvals, &get_public_key(&key))?,
         )
         .with_context(|| self.manifest.display().to_string())?;
-        self.approve_terms(&manifest, &get_public_key(&key))?;
+        self.approve_terms(&manifest, &approvals, &file.enrollment.body)?;
 
         let group_count = file.enrollment.body.descriptor_hashes.len();
         if self.online {
-            save_manifest(&self.manifest, manifest.get_document())?;
+            self.install_extract(&manifest, &key)?;
             call_gateways(&self.connection, Some(&key), async |client| {
                 client.upload_enrollment(&file.enrollment).await
             })?;
@@ -117,58 +120,97 @@ impl Arguments {
         let extract: SignedManifest = parse_json(&json).context("the gateway's extract")?;
         let (manifest, _) = extract.verify(&registry_keys, Some(get_public_key(key)))?;
         validate_manifest(&manifest)?;
+        self.check_installed_file(&manifest, key)?;
+        Ok(manifest)
+    }
+
+    fn install_extract(&self, manifest: &Manifest, key: &SigningKey) -> Result<()> {
+        let _lock = lock_directories(&[&self.manifest])?;
+        // The file may have been replaced during the prompt.
+        self.check_installed_file(manifest, key)?;
+        Ok(save_manifest(&self.manifest, manifest.get_document())?)
+    }
+
+    fn check_installed_file(&self, manifest: &Manifest, key: &SigningKey) -> Result<()> {
         if self.manifest.exists() {
             let installed = read_manifest(&self.manifest)?;
             let installed =
                 reduce_to_extract(&installed, &get_public_key(key)).unwrap_or(installed);
-            check_manifest_update(&installed, &manifest).with_context(|| {
+            check_manifest_update(&installed, manifest).with_context(|| {
                 format!(
                     "the published extract cannot replace {}",
                     self.manifest.display()
                 )
             })?;
         }
-        Ok(manifest)
+        Ok(())
     }
 
-    fn approve_terms(&self, manifest: &Manifest, operator_key: &PublicKey) -> Result<()> {
-        let path = (self.approvals_file.clone())
-            .unwrap_or_else(|| Approvals::get_default_path(&self.secrets.key_file));
-        let mut approvals = Approvals::load(&path)?;
-        let mut reviews = approvals.review_terms(manifest, operator_key);
+    fn get_approvals_path(&self) -> PathBuf {
+        (self.approvals_file.clone())
+            .unwrap_or_else(|| Approvals::get_default_path(&self.secrets.key_file))
+    }
+
+    /// Returns the descriptors that the operator has approved or enrolled in before.
+    fn list_accepted_hashes(
+        &self,
+        approvals: &Approvals,
+        operator_key: &PublicKey,
+    ) -> Result<HashSet<Hash>> {
+        let earlier = read_earlier_output::<EnrollmentFile>(&self.output)?;
+        Ok((earlier.into_iter())
+            .filter(|file| file.enrollment.verify(operator_key).is_ok())
+            .flat_map(|file| file.enrollment.body.descriptor_hashes)
+            .chain(approvals.list_descriptor_hashes())
+            .collect())
+    }
+
+    fn approve_terms(
+        &self,
+        manifest: &Manifest,
+        approvals: &Approvals,
+        enrollment: &Enrollment,
+    ) -> Result<()> {
+        let path = self.get_approvals_path();
+        let mut reviews = approvals.review_terms(manifest, &enrollment.operator_key);
         for id in &self.skipped_groups {
             ensure!(
                 manifest.get_group(id).is_some(),
                 "--skip-group is {id}, but the manifest has no such group"
             );
         }
-        reviews.retain(|review| !self.skipped_groups.contains(review.group.get_id()));
+        let enrolled_hashes: HashSet<_> = enrollment.descriptor_hashes.iter().collect();
+        reviews.retain(|review| enrolled_hashes.contains(&review.group.descriptor_hash));
         // The signer may still run an earlier edition, which needs its approvals.
         for review in &mut reviews {
             review.withdrawn = Terms::default();
+            ensure!(
+                !review.is_redefined,
+                "you approved the key of group {} under another id, threshold or member list; if no edition with that definition was installed, delete its entry from {}",
+                review.group.get_id(),
+                path.display()
+            );
         }
-        let changes = self.consent.show_changes(reviews);
+        let mut changes = self.consent.show_changes(reviews, true);
         // With --online, nobody has read the extract yet.
         if self.consent.is_unattended() && !self.online {
             // Naming a file accepts its new groups, but not a change to any other. A signer that
             // enrolled with 0.1.0 has no approvals that would tell the two apart.
             let has_unrecorded_groups = self.output.exists() && !path.exists();
-            for review in changes {
-                if review.is_new_group && !has_unrecorded_groups {
-                    approvals.apply_review(review);
-                } else {
-                    let id = review.group.get_id();
-                    println!(
-                        "The change to {id} is NOT approved: pass --yes, or run `manifest approve`."
-                    );
-                }
+            for review in
+                changes.extract_if(.., |review| !review.is_new_group || has_unrecorded_groups)
+            {
+                let id = review.group.get_id();
+                println!(
+                    "The change to {id} is NOT approved: pass --yes, or run `manifest approve`."
+                );
             }
             if has_unrecorded_groups {
                 return Ok(());
             }
         } else {
-            self.consent.confirm_changes(changes, &mut approvals)?;
+            self.consent.confirm_changes(&changes)?;
         }
-        Ok(approvals.save(&path)?)
+        Ok(Approvals::update_file(&path, changes)?)
     }
 }

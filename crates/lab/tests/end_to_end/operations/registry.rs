@@ -137,7 +137,14 @@ pub async fn enroll_signer(cluster: &TestCluster, node: &Node) -> Result<()> {
     let signer = manifest
         .get_signer(&operator_key)
         .context("the signer is not listed")?;
-    let file = create_enrollment(&manifest, &signer.organization, &key, &shares, &[])?;
+    let file = create_enrollment(
+        &manifest,
+        &signer.organization,
+        &key,
+        &shares,
+        &[],
+        Default::default(),
+    )?;
     Ok(client.upload_enrollment(&file.enrollment).await?)
 }
 
