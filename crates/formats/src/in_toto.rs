@@ -18,8 +18,6 @@ struct InTotoStatement {
     #[serde(rename = "_type")]
     statement_type: String,
     subject: Vec<Subject>,
-    #[serde(flatten)]
-    other_fields: BTreeMap<String, IgnoredAny>,
 }
 
 #[derive(Deserialize)]
@@ -29,8 +27,15 @@ pub(crate) struct Subject {
     pub name: String,
     #[serde(default)]
     pub digest: Map<String, Value>,
-    #[serde(flatten)]
-    other_fields: BTreeMap<String, IgnoredAny>,
+}
+
+/// The keys of an object, whose values are skipped. `#[serde(flatten)]` would decode the values, and
+/// fail on a lone surrogate, deep nesting or a number beyond `f64`.
+type Keys = BTreeMap<String, IgnoredAny>;
+
+#[derive(Deserialize)]
+struct SubjectKeys {
+    subject: Vec<Keys>,
 }
 
 /// The output depends only on the arguments, so a rerun yields the same statement.
@@ -55,21 +60,18 @@ pub(crate) fn parse_subjects(payload_type: &str, payload: &[u8]) -> Option<Vec<S
     if !is_in_toto_payload_type(payload_type) {
         return None;
     }
-    let statement: InTotoStatement = serde_json::from_slice(payload).ok()?;
+    let text = str::from_utf8(payload).ok()?;
+    let statement: InTotoStatement = serde_json::from_str(text).ok()?;
     if ![STATEMENT_TYPE, PREVIOUS_STATEMENT_TYPE].contains(&&*statement.statement_type) {
         return None;
     }
     // Go's encoding/json matches keys without regard to case, so a Go verifier would read "Name"
     // as the name that a member's policy never saw. Serde already rejects an exact repetition.
-    let has_alias = |fields: &BTreeMap<String, IgnoredAny>, key: &str| {
-        fields
-            .keys()
-            .any(|field| field.chars().flat_map(char::to_uppercase).eq(key.chars()))
+    let has_alias = |keys: &Keys, name: &str| {
+        (keys.keys()).any(|key| key != name && key.to_uppercase() == name.to_uppercase())
     };
-    let is_ambiguous = has_alias(&statement.other_fields, "SUBJECT")
-        || statement
-            .subject
-            .iter()
-            .any(|subject| has_alias(&subject.other_fields, "NAME"));
+    let subject_keys: SubjectKeys = serde_json::from_str(text).ok()?;
+    let is_ambiguous = has_alias(&serde_json::from_str(text).ok()?, "subject")
+        || (subject_keys.subject.iter()).any(|keys| has_alias(keys, "name"));
     (!is_ambiguous).then_some(statement.subject)
 }

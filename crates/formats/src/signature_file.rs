@@ -134,12 +134,34 @@ pub fn encode_signature_file(
     }
 }
 
+/// Returns whether `bytes` start like a signature file that has the extension of `format`. Any
+/// signer may have made it, and it may be invalid.
+pub fn is_signature_file(bytes: &[u8], format: Format) -> bool {
+    let text = trim_text(bytes);
+    match format {
+        Format::Dsse => {
+            text.starts_with(br#"{"payloadType""#) || parse_json::<DsseEnvelope>(text).is_ok()
+        }
+        Format::Sshsig | Format::Raw => {
+            bytes.len() == size_of::<Signature>() || text.starts_with(ARMOR_HEADER)
+        }
+        // "SIGNATURE" or "SIGNED MESSAGE".
+        Format::Openpgp => text.starts_with(b"-----BEGIN PGP SIGN"),
+        Format::Minisign => text.starts_with(minisign::UNTRUSTED_PREFIX.as_bytes()),
+    }
+}
+
+pub(crate) fn trim_text(bytes: &[u8]) -> &[u8] {
+    let text = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes);
+    text.trim_ascii()
+}
+
 /// A parsed signature file that is not yet verified.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct SignatureFile(Content);
+pub struct SignatureFile(pub(crate) Content);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-enum Content {
+pub(crate) enum Content {
     Dsse(DsseEnvelope),
     Sshsig(ArmoredSignature),
     Raw(Signature),
@@ -156,8 +178,7 @@ impl SignatureFile {
         if let Ok(signature) = bytes.try_into() {
             return Ok(Self(Content::Raw(Signature(signature))));
         }
-        let text = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes);
-        let text = text.trim_ascii();
+        let text = trim_text(bytes);
         if text.starts_with(ARMOR_HEADER) {
             let signature = ArmoredSignature::parse(text).map_err(SignatureFileError::Sshsig)?;
             Ok(Self(Content::Sshsig(signature)))
@@ -190,11 +211,6 @@ impl SignatureFile {
             Content::Openpgp(_) => Format::Openpgp,
             Content::Minisign(_) => Format::Minisign,
         }
-    }
-
-    /// Returns whether this is an OpenPGP file that contains the signed text.
-    pub fn is_cleartext(&self) -> bool {
-        matches!(&self.0, Content::Openpgp(signature) if signature.cleartext.is_some())
     }
 
     /// Succeeds if `group_key` signed `content`: under `file_name` for `dsse`, in `namespace` for `sshsig`.

@@ -32,6 +32,11 @@ impl Subject {
             || self.has_file_name() && get_last_component(&self.name) == file_name
     }
 
+    fn list_algorithms(&self) -> Vec<HashAlgorithm> {
+        let digests = self.parse_digests().unwrap_or_default();
+        digests.iter().map(|(algorithm, _)| *algorithm).collect()
+    }
+
     /// Returns the digests of supported algorithms, of which there must be one.
     fn parse_digests(&self) -> Result<Vec<(HashAlgorithm, Vec<u8>)>, SignatureFileError> {
         let mut digests = Vec::new();
@@ -78,9 +83,15 @@ pub(crate) fn match_subjects(
         subjects.retain(|subject| !subject.has_file_name());
         NameCheck::Skipped
     };
+    if let Some(required) = content.get_required_algorithm() {
+        let is_checkable = |subject: &Subject| subject.list_algorithms() == [required];
+        if subjects.iter().any(is_checkable) {
+            subjects.retain(is_checkable);
+        }
+    }
+    let signed_algorithms = Vec::from_iter(subjects.iter().flat_map(Subject::list_algorithms));
     let mut algorithms = HashAlgorithm::ALL.to_vec();
-    algorithms
-        .retain(|entry| (subjects.iter()).any(|subject| subject.digest.contains_key(entry.name)));
+    algorithms.retain(|algorithm| signed_algorithms.contains(algorithm));
     let file_digests = if algorithms.is_empty() {
         Vec::new()
     } else {

@@ -1,6 +1,6 @@
 //! A file to sign or verify, or the digest that stands for it.
 
-use std::{fs::File, io, path::Path, str::FromStr, time::SystemTime};
+use std::{fs::File, io, mem, path::Path, str::FromStr, time::SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -38,13 +38,15 @@ impl FromStr for GivenDigest {
     }
 }
 
-/// Remembers its last digests, so that replacing an outdated signature reads the file once.
+/// Is opened at most once, since a pipe would be empty the second time. Remembers its digests.
 pub struct InputFile<'a> {
     path: &'a Path,
     /// If set, the file is not opened.
     given_digest: Option<&'a GivenDigest>,
     algorithms: Vec<HashAlgorithm>,
+    /// One for each of `algorithms`, or none before the file is read.
     digests: Vec<Bytes>,
+    is_consumed: bool,
 }
 
 impl<'a> InputFile<'a> {
@@ -57,7 +59,26 @@ impl<'a> InputFile<'a> {
             given_digest,
             algorithms,
             digests,
+            is_consumed: false,
         }
+    }
+
+    /// Makes the one pass over the file compute this digest too.
+    pub fn include_algorithm(&mut self, algorithm: HashAlgorithm) {
+        if self.digests.is_empty() && !self.algorithms.contains(&algorithm) {
+            self.algorithms.push(algorithm);
+        }
+    }
+
+    fn find_digests(&self, algorithms: &[HashAlgorithm]) -> Option<Vec<Bytes>> {
+        let find_digest = |algorithm| {
+            let index = self
+                .algorithms
+                .iter()
+                .position(|known| known == algorithm)?;
+            self.digests.get(index).cloned()
+        };
+        algorithms.iter().map(find_digest).collect()
     }
 
     /// Returns the name that a DSSE statement records.
@@ -75,8 +96,10 @@ impl<'a> InputFile<'a> {
         Ok(age.as_secs().try_into()?)
     }
 
-    fn open(&self) -> io::Result<File> {
+    fn open(&mut self) -> io::Result<File> {
+        let was_consumed = mem::replace(&mut self.is_consumed, true);
         match self.given_digest {
+            None if was_consumed => Err(io::Error::other("the file was already read")),
             None => File::open(self.path),
             Some(given) => Err(io::Error::other(format!(
                 "the signature needs more than the {} digest that --digest gives",
@@ -88,11 +111,15 @@ impl<'a> InputFile<'a> {
 
 impl FileContent for &mut InputFile<'_> {
     fn compute_digests(self, algorithms: &[HashAlgorithm]) -> io::Result<Vec<Bytes>> {
-        if self.algorithms != algorithms {
-            self.digests = self.open()?.compute_digests(algorithms)?;
-            self.algorithms = algorithms.to_vec();
+        if let Some(digests) = self.find_digests(algorithms) {
+            return Ok(digests);
         }
-        Ok(self.digests.clone())
+        let file = self.open()?;
+        for &algorithm in algorithms {
+            self.include_algorithm(algorithm);
+        }
+        self.digests = file.compute_digests(&self.algorithms)?;
+        Ok((self.find_digests(algorithms)).expect("each algorithm was included"))
     }
 
     fn read_payload(self) -> io::Result<Bytes> {

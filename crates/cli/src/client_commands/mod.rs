@@ -4,6 +4,7 @@ mod cancel;
 pub(crate) mod connection;
 mod evidence;
 mod exclusions;
+mod file_selection;
 mod group_key;
 mod groups;
 mod input_file;

@@ -37,6 +37,11 @@ pub fn print_text(text: &str) -> Result<()> {
     }
 }
 
+/// Writes one line to standard error. Unlike `eprintln!`, it does not panic if that fails.
+pub fn print_diagnostic(line: &str) {
+    let _ = io::stderr().write_all((escape_control_characters(line) + "\n").as_bytes());
+}
+
 /// Aligns the columns under `headings`. Control characters in the cells are escaped.
 pub fn format_table<const N: usize>(
     headings: [&str; N],

@@ -9,8 +9,9 @@ use std::{
 use anyhow::Result;
 use frostproof_client::{Client, Error, SignRequest, SignedRequest};
 use frostproof_formats::{
-    FILE_NAMESPACE, HashAlgorithm, NameCheck, OPENPGP_KEY_UNIX_SECONDS, create_next_statement,
-    create_openpgp_statement, create_statement, encode_signature_file,
+    ExistingSignature, FILE_NAMESPACE, HashAlgorithm, OPENPGP_KEY_UNIX_SECONDS,
+    create_next_statement, create_openpgp_statement, create_statement, encode_signature_file,
+    validate_statement,
 };
 use frostproof_protocol::{
     Canonical, Format, Hash, Name, Priority, PublicKey, SigningKey, Statement,
@@ -23,6 +24,7 @@ use tokio::task::JoinSet;
 
 use super::{
     connection::Connection,
+    file_selection::{SelectedFile, select_files},
     group_key::KeyPin,
     input_file::{GivenDigest, InputFile},
     output::OutputOptions,
@@ -101,8 +103,11 @@ impl Arguments {
             .pinned_keys
             .extend(pinned.key.map(|key| (self.group.clone(), key)));
         let client = Client::new(options)?;
-        let paths = select_signed_files(&self.files);
-        let mut reports: Vec<_> = paths.iter().map(|path| FileReport::new(path)).collect();
+        let files = select_files(&self.files, Some(self.format));
+        let mut reports: Vec<_> = files
+            .iter()
+            .map(|file| FileReport::new(file.path))
+            .collect();
         match client.get_group_key(&self.group).await {
             Ok(key) => {
                 let requester = pinned
@@ -112,7 +117,7 @@ impl Arguments {
                 self.sign_files(
                     &client,
                     &GroupContext { key, requester },
-                    &paths,
+                    &files,
                     &mut reports,
                 )
                 .await;
@@ -121,10 +126,10 @@ impl Arguments {
                 .iter_mut()
                 .for_each(|report| report.record_error(&error)),
         }
-        for (report, path) in reports.iter_mut().zip(paths) {
+        for (report, file) in reports.iter_mut().zip(files) {
             if report.is_signed() {
                 report.signature_file = Some(
-                    build_signature_path(path, self.format)
+                    build_signature_path(file.path, self.format)
                         .display()
                         .to_string(),
                 );
@@ -173,12 +178,14 @@ impl Arguments {
         &self,
         client: &Client,
         group: &GroupContext,
-        paths: &[&Path],
+        files: &[SelectedFile<'_>],
         reports: &mut [FileReport],
     ) {
-        let progress = create_progress_bar("reading", paths.len());
-        let prepared = map_in_parallel(paths, 1, |path| {
-            let request = self.prepare_request(path, group);
+        let progress = create_progress_bar("reading", files.len());
+        let prepared = map_in_parallel(files, 1, |file| {
+            let request = file
+                .check_conflict()
+                .and_then(|()| self.prepare_request(file.path, group));
             progress.inc(1);
             request
         });
@@ -198,7 +205,7 @@ impl Arguments {
         let progress = create_progress_bar("signing", requests.len());
         let (started_at, timeout) = (Instant::now(), self.connection.get_signing_timeout());
         let mut writes = JoinSet::new();
-        let mut retry_counts = vec![0; paths.len()];
+        let mut retry_counts = vec![0; files.len()];
         while !requests.is_empty() {
             for (request, &file_index) in requests.iter_mut().zip(&file_indexes) {
                 request.idempotency_key = derive_idempotency_key(request, retry_counts[file_index]);
@@ -215,7 +222,8 @@ impl Arguments {
                 let (file_index, request) = (file_indexes[index], &requests[index]);
                 let (report, retry_count) =
                     (&mut reports[file_index], &mut retry_counts[file_index]);
-                let file_name = paths[file_index]
+                let file_name = files[file_index]
+                    .path
                     .file_name()
                     .unwrap_or_default()
                     .to_string_lossy();
@@ -229,7 +237,7 @@ impl Arguments {
                 match result {
                     Ok(signed) => {
                         report.request_id = Some(signed.id);
-                        let path = build_signature_path(paths[file_index], self.format);
+                        let path = build_signature_path(files[file_index].path, self.format);
                         let bytes = encode_signature_file(
                             &request.statement,
                             &signed.group_key,
@@ -267,18 +275,20 @@ impl Arguments {
         progress.finish_and_clear();
     }
 
-    /// Returns `None` if the file already has a valid signature file.
+    /// Returns `None` if the signature file already holds the signature that the request would get.
     fn prepare_request(&self, path: &Path, group: &GroupContext) -> Result<Option<SignRequest>> {
         let signature_path = build_signature_path(path, self.format);
         let namespace = self.namespace.as_deref().unwrap_or(FILE_NAMESPACE);
         let mut file = InputFile::new(path, self.digest.as_ref());
         let file_name = file.get_name()?;
-        if let Ok(existing) = read_signature_file(&signature_path, &[self.format])
-            && existing.is_cleartext() == self.cleartext
-            && let Ok(name_check) = existing.verify(&group.key, file_name, namespace, &mut file)
-            && name_check != NameCheck::Skipped
+        let existing = read_signature_bytes(&signature_path)
+            .ok()
+            .and_then(ExistingSignature::parse);
+        if let Some(algorithm) = existing
+            .as_ref()
+            .and_then(ExistingSignature::get_hash_algorithm)
         {
-            return Ok(None);
+            file.include_algorithm(algorithm);
         }
         let statement = if self.format == Format::Openpgp {
             // Not the current time, so that a rerun yields the same statement.
@@ -293,6 +303,16 @@ impl Arguments {
         } else {
             create_statement(self.format, file_name, namespace, &mut file)?
         };
+        validate_statement(&statement)?;
+        if let Some(existing) = existing
+            && let Some(bytes) =
+                existing.encode_verified(statement.clone(), &group.key, file_name, &mut file)
+        {
+            if bytes != existing.get_bytes() {
+                write_signature_file(&signature_path, &bytes)?;
+            }
+            return Ok(None);
+        }
         Ok(Some(self.create_request(statement, group)))
     }
 

@@ -1,7 +1,6 @@
 //! The signature file beside a signed file.
 
 use std::{
-    collections::HashSet,
     fs::Permissions,
     io::Write,
     os::unix::fs::PermissionsExt,
@@ -26,26 +25,14 @@ pub fn build_signature_path(path: &Path, format: Format) -> PathBuf {
     path.with_added_extension(get_signature_extension(format))
 }
 
-/// Drops repeated paths and the signature files of other paths, which `dist/*` matches in a rerun.
-pub fn select_signed_files(paths: &[PathBuf]) -> Vec<&Path> {
-    // A path with no file name, such as `..`, takes no extension and would drop itself.
-    let mut dropped: HashSet<PathBuf> = (paths.iter())
-        .filter(|path| path.file_name().is_some())
-        .flat_map(|path| DETECTED_FORMATS.map(|format| build_signature_path(path, format)))
-        .collect();
-    (paths.iter().map(PathBuf::as_path))
-        .filter(|path| dropped.insert(path.to_path_buf()))
-        .collect()
+pub fn read_signature_bytes(signature_path: &Path) -> Result<Vec<u8>> {
+    let max_bytes = MAX_SIGNATURE_FILE_BYTES as u64;
+    Ok(read_file(signature_path, Access::Public, max_bytes)?)
 }
 
 /// The signature must have one of `formats`.
 pub fn read_signature_file(signature_path: &Path, formats: &[Format]) -> Result<SignatureFile> {
-    let bytes = read_file(
-        signature_path,
-        Access::Public,
-        MAX_SIGNATURE_FILE_BYTES as u64,
-    )?;
-    let signature = SignatureFile::parse(&bytes)?;
+    let signature = SignatureFile::parse(&read_signature_bytes(signature_path)?)?;
     let format = signature.get_format();
     ensure!(
         formats.contains(&format),

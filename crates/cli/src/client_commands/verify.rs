@@ -14,6 +14,7 @@ use serde::Serialize;
 
 use super::{
     connection::Connection,
+    file_selection::select_files,
     group_key::KeyPin,
     input_file::{GivenDigest, InputFile},
     output::OutputOptions,
@@ -84,10 +85,12 @@ impl Arguments {
             }
         };
         let key_id = compute_key_id(&group_key);
-        let reports = map_in_parallel(&select_signed_files(&self.files), 1, |path| {
-            let result = self.verify_path(path, &group_key);
+        let reports = map_in_parallel(&select_files(&self.files, None), 1, |file| {
+            let result = file
+                .check_conflict()
+                .and_then(|()| self.verify_path(file.path, &group_key));
             FileReport {
-                file: path.display().to_string(),
+                file: file.path.display().to_string(),
                 verified: result.is_ok(),
                 name_checked: matches!(result, Ok(NameCheck::Matched)),
                 detail: match result {

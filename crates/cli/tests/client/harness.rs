@@ -8,6 +8,7 @@ use std::{
 
 use frostproof::cluster::{Cluster, ClusterOptions, NodeRole, Supervisor};
 use frostproof_client::ClientOptions;
+use frostproof_protocol::Format;
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -31,6 +32,10 @@ pub struct CommandOutput {
 impl Harness {
     pub fn start_default() -> Self {
         Self::start_with(|_| {})
+    }
+
+    pub fn start_with_formats(formats: &[Format]) -> Self {
+        Self::start_with(|options| options.dealer.formats = formats.to_vec())
     }
 
     pub fn start_with(configure: impl FnOnce(&mut ClusterOptions)) -> Self {

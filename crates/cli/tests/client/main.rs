@@ -1,8 +1,10 @@
 //! The client library and the client commands, against clusters of real processes.
 
+mod arguments;
 mod audit;
 mod cancellation;
 mod evidence;
+mod existing_signatures;
 mod formats;
 mod harness;
 mod library;

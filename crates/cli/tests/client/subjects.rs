@@ -64,11 +64,22 @@ const SHA256: &str = DIGESTS[0].1;
 
 /// Returns the output of `verify`, as an error if the exit status is 1.
 fn verify_content(content: &str, subjects: Value) -> Result<String, String> {
+    verify_attestation(content, subjects, "{}", &[])
+}
+
+fn verify_attestation(
+    content: &str,
+    subjects: Value,
+    predicate: &str,
+    options: &[&str],
+) -> Result<String, String> {
     let directory = tempfile::tempdir().unwrap();
-    let payload = json!({"_type": "https://in-toto.io/Statement/v1", "subject": subjects});
+    let payload = format!(
+        r#"{{"_type":"https://in-toto.io/Statement/v1","subject":{subjects},"predicate":{predicate}}}"#
+    );
     let statement = Statement::Dsse {
         payload_type: IN_TOTO_PAYLOAD_TYPE.to_owned(),
-        payload: payload.to_string().into(),
+        payload: payload.into(),
     };
     let key = SigningKey::from_bytes(&[7; 32]);
     let public_key = get_public_key(&key);
@@ -84,6 +95,7 @@ fn verify_content(content: &str, subjects: Value) -> Result<String, String> {
             "--signature=envelope",
             FILE_NAME,
         ])
+        .args(options)
         .current_dir(&directory)
         .output()
         .unwrap();
@@ -179,4 +191,31 @@ fn subject_with_the_name_takes_precedence() {
     };
     verify_beside("x86/widget-1.0.jar").unwrap();
     verify_beside("_").unwrap_err();
+}
+
+#[test]
+fn predicate_is_not_decoded() {
+    let nested = "[".repeat(200) + &"]".repeat(200);
+    for predicate in [r#""caf\udce9""#, "1e999", &nested] {
+        let subjects = json!([{"name": FILE_NAME, "digest": {"sha256": SHA256}}]);
+        verify_attestation("abc", subjects, predicate, &[]).unwrap();
+    }
+}
+
+#[test]
+fn given_digest_must_cover_one_subject_only() {
+    let verify_digest = |subjects| {
+        verify_attestation(
+            "",
+            subjects,
+            "{}",
+            &["--digest", &format!("sha256:{SHA256}")],
+        )
+    };
+    let with_both = json!({"digest": {"sha256": SHA256, "sha512": DIGESTS[1].1}});
+    verify_digest(json!([with_both, {"digest": {"sha256": SHA256}}])).unwrap();
+    assert_contains(
+        &verify_digest(json!([with_both])).unwrap_err(),
+        "needs more than",
+    );
 }

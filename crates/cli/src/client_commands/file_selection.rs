@@ -1,0 +1,112 @@
+//! Which of the FILE arguments `sign` and `verify` read.
+
+use std::{
+    collections::{HashMap, HashSet},
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Result, bail};
+use frostproof_formats::is_signature_file;
+use frostproof_protocol::Format;
+
+use super::{output::print_diagnostic, signature_path::*};
+
+pub struct SelectedFile<'a> {
+    pub path: &'a Path,
+    /// Why another argument keeps this one from being signed or verified.
+    conflict: Option<String>,
+}
+
+impl SelectedFile<'_> {
+    pub fn check_conflict(&self) -> Result<()> {
+        match &self.conflict {
+            Some(conflict) => bail!("{conflict}"),
+            None => Ok(()),
+        }
+    }
+}
+
+/// Drops repeated paths and the signature files of other paths, which `dist/*` matches in a rerun,
+/// and names the latter on standard error. `written_format` is the format that the command writes.
+pub fn select_files(paths: &[PathBuf], written_format: Option<Format>) -> Vec<SelectedFile<'_>> {
+    let mut indexes = HashMap::new();
+    let mut files = Vec::new();
+    for path in paths {
+        indexes.entry(resolve_directory(path)).or_insert_with(|| {
+            files.push(SelectedFile {
+                path,
+                conflict: None,
+            });
+            files.len() - 1
+        });
+    }
+
+    let mut signed_paths = HashMap::new();
+    // A path with no file name, such as `..`, takes no extension and would drop itself.
+    for (path, &index) in indexes
+        .iter()
+        .filter(|(path, _)| path.file_name().is_some())
+    {
+        for format in DETECTED_FORMATS {
+            let signature_path = build_signature_path(path, format);
+            let Some(&signature_index) = indexes.get(&signature_path) else {
+                continue;
+            };
+            let is_written = written_format
+                .is_some_and(|written| build_signature_path(path, written) == signature_path);
+            if is_skipped(&signature_path, format, is_written) {
+                signed_paths.insert(signature_index, files[index].path);
+            } else if is_written {
+                files[index].conflict = Some(format!(
+                    "its signature would replace the argument {}, which is not a signature file",
+                    files[signature_index].path.display()
+                ));
+            }
+        }
+    }
+
+    let (mut selected, mut stream_ids) = (Vec::new(), HashSet::new());
+    for (index, mut file) in files.into_iter().enumerate() {
+        if let Some(signed_path) = signed_paths.get(&index) {
+            let (path, signed_path) = (file.path.display(), signed_path.display());
+            print_diagnostic(&format!(
+                "skipped: {path}: a signature file of {signed_path}"
+            ));
+            continue;
+        }
+        if let Ok(metadata) = file.path.metadata()
+            && !(metadata.is_file() || metadata.is_dir())
+            && !stream_ids.insert((metadata.dev(), metadata.ino()))
+        {
+            file.conflict = Some("an earlier argument reads the same pipe or device".to_owned());
+        }
+        selected.push(file);
+    }
+    selected
+}
+
+/// Gives all spellings of a directory entry one path. An unreadable directory is reported later.
+fn resolve_directory(path: &Path) -> PathBuf {
+    let resolve = || {
+        let directory = Path::new(".").join(path.parent()?).canonicalize().ok()?;
+        Some(directory.join(path.file_name()?))
+    };
+    resolve().unwrap_or_else(|| path.to_owned())
+}
+
+/// `path` has the name of another argument's signature file in `format`.
+fn is_skipped(path: &Path, format: Format, is_written: bool) -> bool {
+    // Reading a pipe would consume it.
+    let Some(Ok(bytes)) = path.is_file().then(|| read_signature_bytes(path)) else {
+        return is_written && !path.exists();
+    };
+    if is_written {
+        // A power loss leaves a new signature file empty or zeroed.
+        return is_signature_file(&bytes, format) || bytes.iter().all(|&byte| byte == 0);
+    }
+    // Replacing a signed file with a signature must not exempt it from verification.
+    let is_signed =
+        (DETECTED_FORMATS.iter()).any(|&format| build_signature_path(path, format).exists());
+    !is_signed && is_signature_file(&bytes, format)
+}

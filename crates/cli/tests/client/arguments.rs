@@ -1,0 +1,97 @@
+//! Which arguments `sign` and `verify` skip, and how often they read the others.
+
+use std::{fs, io::Write, os::unix::fs::symlink, process::Stdio};
+
+use frostproof_protocol::{Format, Hash};
+
+use crate::harness::*;
+
+const ARMORED_KEY: &str = "-----BEGIN PGP PUBLIC KEY BLOCK-----\n\nkey\n";
+
+#[test]
+fn file_that_is_only_named_like_a_signature_is_signed_and_verified() {
+    let harness = Harness::start_with_formats(&[Format::Dsse, Format::Openpgp]);
+    let write_file = |name, content| fs::write(harness.get_path(name), content).unwrap();
+    write_file("KEYS", "binary key");
+    write_file("KEYS.asc", ARMORED_KEY);
+    let output = harness.run_command("sign --group group-0 KEYS KEYS.asc", 0);
+    assert_eq!(output.stdout, "KEYS.dsse.json\nKEYS.asc.dsse.json\n");
+    let verify = "verify --group group-0 KEYS KEYS.asc KEYS.asc.dsse.json KEYS.dsse.json";
+    assert_eq!(harness.run_command(verify, 0).stdout.lines().count(), 2);
+
+    let output = harness.run_command("sign --group group-0 --format openpgp KEYS KEYS.asc", 1);
+    assert_contains(&output.stderr, "would replace the argument KEYS.asc");
+    assert_eq!(
+        fs::read(harness.get_path("KEYS.asc")).unwrap(),
+        ARMORED_KEY.as_bytes()
+    );
+
+    for content in ["another key", "-----BEGIN PGP SIGNATURE-----\n"] {
+        write_file("KEYS.asc", content);
+        assert_contains(&harness.run_command(verify, 1).stdout, "KEYS.asc: FAILED");
+    }
+}
+
+#[test]
+fn signature_file_is_skipped_in_any_spelling_and_the_output_says_so() {
+    let harness = Harness::start_default();
+    harness.write_files("package", 1);
+    harness.run_command("sign --group group-0 --format sshsig package-0", 0);
+    for command in ["sign", "verify"] {
+        let files = "./package-0 package-0 package-0.sig cluster/../package-0.dsse.json";
+        let output = harness.run_command(&format!("{command} --group group-0 {files}"), 0);
+        assert_eq!(output.stdout.lines().count(), 1);
+        assert_contains(&output.stderr, "skipped: package-0.sig");
+    }
+}
+
+fn run_with_piped_input(harness: &Harness, arguments: &str, input: &str) -> Option<i32> {
+    let mut command = harness.create_command(arguments);
+    let mut process = command
+        .stdin(Stdio::piped())
+        .stdout(Stdio::null())
+        .spawn()
+        .unwrap();
+    (process.stdin.take().unwrap().write_all(input.as_bytes())).unwrap();
+    process.wait().unwrap().code()
+}
+
+#[test]
+fn piped_input_replaces_an_outdated_signature() {
+    for formats in [
+        &[Format::Dsse, Format::Sshsig, Format::Openpgp][..],
+        &[Format::Raw],
+    ] {
+        let harness = Harness::start_with_formats(formats);
+        for format in formats {
+            symlink("/dev/stdin", harness.get_path(&format.to_string())).unwrap();
+            let run_command = |command: &str, input| {
+                let arguments = format!("{command} --group group-0 --format {format} {format}");
+                assert_eq!(
+                    run_with_piped_input(&harness, &arguments, input),
+                    Some(0),
+                    "{arguments}"
+                );
+            };
+            let digest = Hash([0; 32]);
+            match format {
+                Format::Dsse => run_command(&format!("sign --digest sha512:{digest}{digest}"), ""),
+                Format::Sshsig => run_command(&format!("sign --digest sha256:{digest}"), ""),
+                _ => run_command("sign", "version 1"),
+            }
+            run_command("sign", "version 2");
+            run_command("verify", "version 2");
+        }
+    }
+}
+
+#[test]
+fn second_name_of_a_pipe_is_not_signed() {
+    let harness = Harness::start_default();
+    for name in ["first", "second"] {
+        symlink("/dev/stdin", harness.get_path(name)).unwrap();
+    }
+    let status = run_with_piped_input(&harness, "sign --group group-0 first second", "content");
+    assert_eq!(status, Some(1));
+    assert!(!harness.get_path("second.dsse.json").exists());
+}

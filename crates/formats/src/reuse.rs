@@ -1,0 +1,117 @@
+//! Whether an existing signature file makes a new request unnecessary.
+
+use frostproof_protocol::{OpenpgpStatement, PublicKey, Signature, Statement, verify_signature};
+use serde_json::{Value, json};
+
+use crate::{
+    FileContent, HashAlgorithm, SignatureFile, build_dsse_envelope, build_message,
+    create_next_statement, encode_signature_file,
+    signature_file::{Content, trim_text},
+};
+
+/// A signature file of unknown origin, which is not yet verified.
+pub struct ExistingSignature {
+    bytes: Vec<u8>,
+    content: Content,
+}
+
+impl ExistingSignature {
+    pub fn parse(bytes: Vec<u8>) -> Option<Self> {
+        let content = SignatureFile::parse(&bytes).ok()?.0;
+        Some(Self { bytes, content })
+    }
+
+    pub fn get_bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    /// Returns the algorithm of the digest that [`Self::encode_verified`] takes from the content.
+    pub fn get_hash_algorithm(&self) -> Option<HashAlgorithm> {
+        match &self.content {
+            Content::Sshsig(parsed) => Some(parsed.hash_algorithm.into()),
+            _ => None,
+        }
+    }
+
+    /// Returns the file in the encoding that stock verifiers read, if `group_key` signed `statement`
+    /// in it. Only an SSH signature's hash algorithm and an OpenPGP signature's creation time may
+    /// differ. `file_name` and `content` are those of `statement`.
+    pub fn encode_verified(
+        &self,
+        mut statement: Statement,
+        group_key: &PublicKey,
+        file_name: &str,
+        content: impl FileContent,
+    ) -> Option<Vec<u8>> {
+        let is_valid = |statement: &Statement, signature: &Signature| {
+            verify_signature(group_key, &build_message(statement), signature).is_ok()
+        };
+        let signature = match (&self.content, &mut statement) {
+            (
+                Content::Dsse(envelope),
+                Statement::Dsse {
+                    payload_type,
+                    payload,
+                },
+            ) if envelope.payload_type == *payload_type && envelope.payload == *payload => {
+                let (index, signature) = (envelope.signatures.iter().enumerate())
+                    .filter_map(|(index, entry)| {
+                        Some((index, Signature(entry.sig[..].try_into().ok()?)))
+                    })
+                    .find(|(_, signature)| is_valid(&statement, signature))?;
+                let expected = build_dsse_envelope(
+                    &envelope.payload_type,
+                    &envelope.payload,
+                    group_key,
+                    &signature,
+                );
+                return self.update_envelope(index, &json!(expected));
+            }
+            (
+                Content::Sshsig(parsed),
+                Statement::Sshsig {
+                    hash_algorithm,
+                    digest,
+                    ..
+                },
+            ) => {
+                *hash_algorithm = parsed.hash_algorithm;
+                *digest = content.compute_digest(parsed.hash_algorithm.into()).ok()?;
+                parsed.signature
+            }
+            (
+                Content::Openpgp(parsed),
+                Statement::Openpgp(
+                    OpenpgpStatement::Detached(document) | OpenpgpStatement::Cleartext(document),
+                ),
+            ) => {
+                document.created_unix_seconds = parsed.created_unix_seconds;
+                parsed.signature
+            }
+            (Content::Minisign(parsed), Statement::Minisign(_)) => {
+                if !is_valid(&statement, &parsed.file_signature) {
+                    return None;
+                }
+                statement = create_next_statement(&statement, &parsed.file_signature, file_name)?;
+                parsed.comment_signature
+            }
+            (Content::Raw(signature), Statement::Raw { .. }) => *signature,
+            _ => return None,
+        };
+        is_valid(&statement, &signature)
+            .then(|| encode_signature_file(&statement, group_key, &signature))
+    }
+
+    /// Takes the payload and the signature at `index` from `expected`, and keeps other parties'
+    /// signatures and fields.
+    fn update_envelope(&self, index: usize, expected: &Value) -> Option<Vec<u8>> {
+        let mut envelope: Value = serde_json::from_slice(trim_text(&self.bytes)).ok()?;
+        *envelope.get_mut("payload")? = expected["payload"].clone();
+        let entry = envelope.get_mut("signatures")?.get_mut(index)?;
+        (entry.as_object_mut()?).extend(expected["signatures"][0].as_object()?.clone());
+        Some(match serde_json::from_slice::<Value>(&self.bytes) {
+            Ok(original) if original == envelope => self.bytes.clone(),
+            _ => format!("{envelope}\n").into(),
+        })
+    }
+}
