@@ -4,7 +4,6 @@
 
 use std::{sync::Arc, time::Duration};
 
-use frostproof_node::get_unix_ms;
 use frostproof_protocol::RequestId;
 use frostproof_store::Outcome;
 use futures::{FutureExt, future::join_all};
@@ -47,7 +46,7 @@ impl Api {
                     &manifest,
                     reader,
                     &self.authorizer,
-                    get_unix_ms(),
+                    self.context.clock.get_event_unix_ms(),
                     &mut rand::rng(),
                 )
             });

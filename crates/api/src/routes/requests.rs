@@ -7,7 +7,6 @@ use axum::{
     extract::State,
     response::{IntoResponse, Response},
 };
-use frostproof_node::get_unix_ms;
 use frostproof_protocol::RequestId;
 use frostproof_store::{
     Command, Outcome, RefusalCode, RequestFilter, RequestResult, RequestStatus,
@@ -114,7 +113,7 @@ pub(super) async fn cancel_request(
             detail: format!("token {} cancelled the request", caller.token.id),
         };
         let outcome = Outcome {
-            finished_at_unix_ms: get_unix_ms(),
+            finished_at_unix_ms: api.context.clock.get_event_unix_ms(),
             result,
         };
         api.propose_command(

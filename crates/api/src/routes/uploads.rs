@@ -173,7 +173,7 @@ fn create_public_shares_command(
     upload
         .check_origin(&signer.key)
         .map_err(Problem::from_malformed)?;
-    let received_at_unix_ms = get_unix_ms();
+    let received_at_unix_ms = api.context.clock.get_event_unix_ms();
     if let Some((stored, next_upload_unix_ms)) = load_public_shares(api, &signer.key)? {
         upload.add_earlier_shares(stored.clone());
         if upload == stored {

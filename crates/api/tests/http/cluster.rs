@@ -379,6 +379,7 @@ impl Cluster {
             registry: Arc::new(registry),
             cluster_view: self.cluster_view.subscribe(),
             data_dir: data_dir.into(),
+            clock: Arc::default(),
             extra_routes: Default::default(),
         };
         let server = serve(config, context).await?;

@@ -3,7 +3,7 @@
 use std::{pin::pin, sync::Arc, time::Duration};
 
 use frostproof_distribution::Publisher;
-use frostproof_node::{Actions, EncodedMessage, LinkTable, PeerEvent, get_unix_ms};
+use frostproof_node::{Actions, ClusterClock, EncodedMessage, LinkTable, PeerEvent, get_unix_ms};
 use frostproof_protocol::{
     Manifest, PublicKey, SigningKey,
     wire::{GatewayToSigner, decode_message, encode_message},
@@ -20,6 +20,7 @@ use tokio::{
 };
 
 use super::{
+    clock_exchange::ClockSender,
     documents::DocumentSender,
     link_events::LinkEvents,
     term::{Term, receive_verdicts},
@@ -38,6 +39,7 @@ pub(super) struct DriverInputs<H> {
     pub(super) manifest: watch::Receiver<Arc<Manifest>>,
     pub(super) cluster_view: watch::Sender<Arc<ClusterView>>,
     pub(super) documents: Arc<DocumentSender>,
+    pub(super) clock: Arc<ClusterClock>,
     pub(super) retention: Option<Duration>,
     pub(super) metrics: Metrics,
     pub(super) hooks: H,
@@ -52,6 +54,8 @@ pub(super) struct LeaderDriver<H> {
     store_events: UnboundedReceiver<StoreEvent>,
     term: Option<Term>,
     view_publisher: ViewPublisher,
+    clock_sender: ClockSender,
+    is_retention_paused: bool,
 }
 
 impl<H> DriverInputs<H> {
@@ -98,6 +102,8 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
             gateway,
             store_events,
             term: None,
+            clock_sender: ClockSender::default(),
+            is_retention_paused: false,
         }
     }
 
@@ -132,6 +138,9 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
                 _ = ticker.tick() => self.handle_tick(),
                 _ = reachability_ticker.tick() => self.compare_reachability(),
                 () = link_events.receive_events(&mut events) => {
+                    for event in &events {
+                        self.clock_sender.handle_link_event(event, &self.inputs.manifest.borrow());
+                    }
                     (events.drain(..).filter_map(|event| publisher.filter_event(event)))
                         .for_each(|event| self.handle_link_event(event));
                 }
@@ -226,21 +235,26 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
     }
 
     fn handle_tick(&mut self) {
-        let totals = self.inputs.reader.get_totals();
-        if let Some(retention) = self
-            .inputs
-            .retention
-            .filter(|_| totals.pruned_count < totals.accepted_count)
-        {
-            let finished_before_unix_ms =
-                get_unix_ms().saturating_sub(retention.as_millis() as u64);
-            let command = Command::Prune {
-                finished_before_unix_ms,
-            };
-            if let Some(term) = &mut self.term {
-                term.queue_command(&command);
+        self.clock_sender.send_time();
+        let (Some(retention), Some(term)) = (self.inputs.retention, &mut self.term) else {
+            return;
+        };
+        let (unix_ms, totals) = (
+            self.inputs.clock.get_confirmed_unix_ms(),
+            self.inputs.reader.get_totals(),
+        );
+        match unix_ms {
+            Some(unix_ms) if totals.pruned_count < totals.accepted_count => {
+                term.queue_command(&Command::Prune {
+                    finished_before_unix_ms: unix_ms.saturating_sub(retention.as_millis() as u64),
+                });
             }
+            None if !self.is_retention_paused => {
+                tracing::warn!("retention is paused until the time is confirmed");
+            }
+            _ => {}
         }
+        self.is_retention_paused = unix_ms.is_none();
     }
 
     fn drain_store_events(&mut self) {
@@ -336,7 +350,13 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
                         self.inputs.documents.queue_document(link, document);
                     }
                 }
-                Output::Propose(command) => term.queue_command(&command),
+                Output::Propose(mut command) => {
+                    // The state machine knows only this gateway's clock.
+                    if let Command::Finish { outcome, .. } = &mut *command {
+                        outcome.finished_at_unix_ms = self.inputs.clock.get_event_unix_ms();
+                    }
+                    term.queue_command(&command);
+                }
                 Output::Disconnect(peer) => self.links.close_link(&peer),
             }
         }

@@ -1,6 +1,7 @@
 //! The gateway process: starts the store, the replica, the links and the HTTP API.
 
 mod backup;
+mod clock_exchange;
 mod command_version;
 mod documents;
 mod leadership;
@@ -18,8 +19,8 @@ use anyhow::Context;
 use frostproof_api::{ApiContext, ApiMetrics, HttpConfig};
 use frostproof_distribution::{Publisher, Reloads};
 use frostproof_node::{
-    ReloadSignal, disable_core_dumps, init_logging, lock_data_directory, raise_open_file_limit,
-    serve_metrics, wait_for_shutdown,
+    ClusterClock, ReloadSignal, disable_core_dumps, init_logging, lock_data_directory,
+    raise_open_file_limit, serve_metrics, wait_for_shutdown,
 };
 use frostproof_protocol::{Manifest, PublicKey, wire::MAX_FRAME_BYTES};
 use frostproof_provision::{load_node_manifest, load_signing_key};
@@ -87,11 +88,13 @@ async fn serve(
     let manifest = watch::Sender::new(load_initial_manifest(&config, &node_key)?);
     let mut reloads = Reloads::new(reload_signal, &config.key_file, manifest.clone());
     let publisher = Publisher::open(reloads.get_installer(), &config.data_dir);
+    let clock = Arc::new(ClusterClock::default());
     tokio::spawn(subscription::subscribe_to_gateways(
         publisher.clone(),
         node_key.clone(),
         hooks.get_connector(),
         manifest.subscribe(),
+        clock.clone(),
     ));
     let replica_config = tokio::select! {
         () = &mut shutdown => return Ok(()),
@@ -177,6 +180,7 @@ async fn serve(
         metrics: api_metrics,
         cluster_view: cluster_view.subscribe(),
         data_dir: config.data_dir.clone(),
+        clock: clock.clone(),
         extra_routes: frostproof_console::build_router(),
     };
     let http_config = HttpConfig {
@@ -192,6 +196,7 @@ async fn serve(
         reader,
         manifest: manifest.subscribe(),
         cluster_view,
+        clock,
         retention: config
             .retention_days
             .map(|days| Duration::from_hours(24) * days.get()),

@@ -1,9 +1,15 @@
 //! Jumps of the wall clock.
 
+use std::fs;
+
 use frostproof::cluster::NodeRole;
-use frostproof_lab::load::Workload;
+use frostproof_lab::{
+    harness::{WAIT_TIMEOUT, wait_until},
+    load::Workload,
+};
 
 use super::cluster::FaultCluster;
+use crate::{operations::is_request_stored, support::create_request};
 
 const HOUR_S: i64 = 3600;
 
@@ -43,4 +49,65 @@ async fn clock_of_the_leader_jumps_past_every_deadline() {
     }
     cluster.expect_progress().await.unwrap();
     cluster.check_each_gateway().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn retention_follows_the_clocks_of_a_majority() {
+    let cluster = FaultCluster::start().await;
+    let set_day = |names: &[String], day: i64| {
+        for name in names {
+            cluster.set_clock_offset(name, day * 24 * HOUR_S).unwrap();
+        }
+    };
+    let sign_request = async || {
+        let request = create_request("group-0", "payload");
+        cluster
+            .client
+            .sign(&request, WAIT_TIMEOUT)
+            .await
+            .unwrap()
+            .id
+    };
+    let wait_for_deletion = async |id| {
+        let is_deleted = async || Ok((!is_request_stored(&cluster.client, id).await).then_some(()));
+        wait_until("the request is deleted", is_deleted)
+            .await
+            .unwrap();
+    };
+    let expired = sign_request().await;
+    let gateways = cluster.list_gateways().await.unwrap();
+    for name in &gateways {
+        let path = &cluster.cluster.get_node(name).unwrap().config;
+        let config = fs::read_to_string(path).unwrap();
+        fs::write(path, format!("retention_days = 30\n{config}")).unwrap();
+    }
+    set_day(&gateways, 20);
+    cluster.restart_nodes(&gateways).await.unwrap();
+    let mut retained = vec![sign_request().await];
+
+    let gateways = cluster.list_gateways().await.unwrap();
+    let (leader, followers) = gateways.split_at(1);
+    set_day(leader, -400);
+    let has_compared_clocks = async || {
+        let log = cluster.read_log(&leader[0])?;
+        let (_, log) = log.rsplit_once("gateway started").unwrap_or_default();
+        let has_warning = |name| log.contains(&format!("the clock of {name} differs"));
+        Ok(followers.iter().all(has_warning).then_some(()))
+    };
+    wait_until("the leader has compared the clocks", has_compared_clocks)
+        .await
+        .unwrap();
+    retained.push(sign_request().await);
+    set_day(leader, 400);
+    retained.push(sign_request().await);
+
+    set_day(followers, 31);
+    wait_for_deletion(&expired).await;
+    for id in &retained {
+        assert!(is_request_stored(&cluster.client, id).await);
+    }
+    set_day(followers, 51);
+    for id in &retained {
+        wait_for_deletion(id).await;
+    }
 }

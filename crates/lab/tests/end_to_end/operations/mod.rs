@@ -16,6 +16,7 @@ use frostproof_client::Error;
 use frostproof_lab::harness::WAIT_TIMEOUT;
 use serde_json::{Value, json};
 
+pub use self::procedures::is_request_stored;
 use crate::support::{TestCluster, create_request, get_repository_path, run_command};
 
 /// Returns the behaviors of `cheater_count` members that send invalid shares in `group`.

@@ -1,0 +1,264 @@
+//! The wall time according to a majority of the gateways. A deletion cannot be undone, so neither
+//! its cutoff nor a stored time that is compared with the cutoff may depend on one clock.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Mutex, MutexGuard},
+    time::Instant,
+};
+
+use frostproof_protocol::PublicKey;
+
+use crate::get_unix_ms;
+
+/// Clocks that differ by less agree.
+const TOLERANCE_MS: u64 = 60_000;
+/// An older reading of a peer permits no deletion, since that clock may have been corrected.
+const MAX_READING_AGE_MS: i64 = 5_000;
+/// Without peers, time synchronization gets this long to correct the clock of the start.
+const START_CONFIRMATION_MS: i64 = 600_000;
+/// Without peers, a later step of the clock must hold for this long.
+const STEP_CONFIRMATION_MS: i64 = 3_600_000;
+
+pub struct ClusterClock {
+    started_at: Instant,
+    readings: Mutex<Readings>,
+}
+
+/// One reading of a wall clock, at a time of this process's monotonic clock.
+#[derive(Clone, Copy)]
+struct Reading {
+    monotonic_ms: i64,
+    unix_ms: u64,
+}
+
+struct Readings {
+    /// The last reading of each other gateway's clock.
+    peers: BTreeMap<PublicKey, Option<Reading>>,
+    own: Reading,
+    /// The first own reading after the start or the last step.
+    last_step: Reading,
+    /// Without peers, the monotonic clock is the second clock. It continues this reading.
+    reference: Reading,
+}
+
+impl Default for ClusterClock {
+    fn default() -> Self {
+        Self {
+            started_at: Instant::now(),
+            readings: Mutex::new(Readings::new(get_unix_ms())),
+        }
+    }
+}
+
+impl ClusterClock {
+    pub fn set_peers(&self, keys: impl Iterator<Item = PublicKey>) {
+        let peers = &mut self.update_readings().peers;
+        *peers = (keys.map(|key| (key, peers.remove(&key).flatten()))).collect();
+    }
+
+    /// Returns whether the peer's clock agrees with the own one.
+    pub fn record_peer_time(&self, key: &PublicKey, unix_ms: u64) -> bool {
+        self.update_readings().record_peer_time(key, unix_ms)
+    }
+
+    /// Returns the time to store with an event that happens now. It is the own clock's unless the
+    /// peers contradict that, and the later one where no majority decides.
+    pub fn get_event_unix_ms(&self) -> u64 {
+        self.update_readings().get_event_unix_ms()
+    }
+
+    /// Returns a time that has passed on a majority of the clocks, or `None` if too few are known.
+    pub fn get_confirmed_unix_ms(&self) -> Option<u64> {
+        self.update_readings().get_confirmed_unix_ms()
+    }
+
+    fn update_readings(&self) -> MutexGuard<'_, Readings> {
+        let mut readings = self.readings.lock().expect("lock is not poisoned");
+        readings.record_own_reading(Reading {
+            monotonic_ms: self.started_at.elapsed().as_millis() as i64,
+            unix_ms: get_unix_ms(),
+        });
+        readings
+    }
+}
+
+impl Reading {
+    fn get_age_ms(self, now: Self) -> i64 {
+        now.monotonic_ms - self.monotonic_ms
+    }
+
+    fn extrapolate_unix_ms(self, now: Self) -> u64 {
+        self.unix_ms.saturating_add_signed(self.get_age_ms(now))
+    }
+
+    fn agrees_with(self, unix_ms: u64) -> bool {
+        self.unix_ms.abs_diff(unix_ms) < TOLERANCE_MS
+    }
+}
+
+impl Readings {
+    fn new(unix_ms: u64) -> Self {
+        let own = Reading {
+            monotonic_ms: 0,
+            unix_ms,
+        };
+        Self {
+            peers: BTreeMap::new(),
+            own,
+            last_step: own,
+            reference: own,
+        }
+    }
+
+    fn record_own_reading(&mut self, own: Reading) {
+        self.own = own;
+        if !own.agrees_with(self.last_step.extrapolate_unix_ms(own)) {
+            self.last_step = own;
+        } else if self.last_step.get_age_ms(own) >= STEP_CONFIRMATION_MS {
+            self.reference = own;
+        }
+    }
+
+    fn record_peer_time(&mut self, key: &PublicKey, unix_ms: u64) -> bool {
+        if let Some(reading) = self.peers.get_mut(key) {
+            *reading = Some(Reading {
+                unix_ms,
+                ..self.own
+            });
+        }
+        self.own.agrees_with(unix_ms)
+    }
+
+    fn get_event_unix_ms(&self) -> u64 {
+        let times = self.list_times(i64::MAX);
+        let unix_ms = times[self.get_majority_count().min(times.len()) - 1];
+        match self.own.agrees_with(unix_ms) {
+            true => self.own.unix_ms,
+            false => unix_ms,
+        }
+    }
+
+    fn get_confirmed_unix_ms(&self) -> Option<u64> {
+        if self.peers.is_empty() && self.own.monotonic_ms < START_CONFIRMATION_MS {
+            return None;
+        }
+        let times = self.list_times(MAX_READING_AGE_MS);
+        let unix_ms = times[times.len().checked_sub(self.get_majority_count())?];
+        // The time of an event can be early by this much.
+        Some(unix_ms.saturating_sub(TOLERANCE_MS))
+    }
+
+    fn get_majority_count(&self) -> usize {
+        let clock_count = 1 + self.peers.len().max(1);
+        clock_count / 2 + 1
+    }
+
+    /// Returns the current time of each known clock, in ascending order.
+    fn list_times(&self, max_age_ms: i64) -> Vec<u64> {
+        let mut times: Vec<_> = (self.peers.values().flatten())
+            .filter(|reading| reading.get_age_ms(self.own) <= max_age_ms)
+            .chain(self.peers.is_empty().then_some(&self.reference))
+            .chain([&self.own])
+            .map(|reading| reading.extrapolate_unix_ms(self.own))
+            .collect();
+        times.sort_unstable();
+        times
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const START_UNIX_MS: u64 = 1_800_000_000_000;
+    const WRONG_TIMES: [u64; 2] = [0, 2 * START_UNIX_MS];
+
+    fn create_readings(own_unix_ms: u64, peer_times: &[Option<u64>]) -> Readings {
+        let mut readings = Readings::new(own_unix_ms);
+        for (index, unix_ms) in (0..).zip(peer_times) {
+            let key = PublicKey([index; 32]);
+            readings.peers.insert(key, None);
+            if let Some(unix_ms) = unix_ms {
+                readings.record_peer_time(&key, *unix_ms);
+            }
+        }
+        readings
+    }
+
+    /// `start_unix_ms` is what the wall clock, as it is set now, would have shown at the start.
+    fn advance_clock(readings: &mut Readings, monotonic_ms: i64, start_unix_ms: u64) -> u64 {
+        let unix_ms = start_unix_ms + monotonic_ms as u64;
+        readings.record_own_reading(Reading {
+            monotonic_ms,
+            unix_ms,
+        });
+        unix_ms
+    }
+
+    fn assert_nothing_expires_early(readings: &Readings) {
+        let true_unix_ms = START_UNIX_MS + readings.own.monotonic_ms as u64;
+        assert!(readings.get_event_unix_ms() >= true_unix_ms);
+        assert!(readings.get_confirmed_unix_ms() <= Some(true_unix_ms));
+    }
+
+    #[test]
+    fn one_wrong_clock_of_three_has_no_effect() {
+        for wrong_unix_ms in WRONG_TIMES {
+            for [own, peer] in [
+                [wrong_unix_ms, START_UNIX_MS],
+                [START_UNIX_MS, wrong_unix_ms],
+            ] {
+                let readings = create_readings(own, &[Some(peer), Some(START_UNIX_MS)]);
+                assert_eq!(readings.get_event_unix_ms(), START_UNIX_MS);
+                assert_eq!(
+                    readings.get_confirmed_unix_ms(),
+                    Some(START_UNIX_MS - TOLERANCE_MS)
+                );
+                assert_nothing_expires_early(&create_readings(own, &[Some(peer), None]));
+            }
+        }
+    }
+
+    #[test]
+    fn no_time_is_confirmed_without_recent_readings_of_a_majority() {
+        let readings = create_readings(START_UNIX_MS, &[None, None]);
+        assert_eq!(readings.get_confirmed_unix_ms(), None);
+        let mut readings = create_readings(START_UNIX_MS, &[Some(START_UNIX_MS), None]);
+        advance_clock(&mut readings, MAX_READING_AGE_MS + 1, START_UNIX_MS);
+        assert_eq!(readings.get_confirmed_unix_ms(), None);
+    }
+
+    #[test]
+    fn single_gateway_follows_a_step_only_after_it_has_held() {
+        for stepped_unix_ms in WRONG_TIMES {
+            let mut readings = create_readings(START_UNIX_MS, &[]);
+            let step_ms = 2 * STEP_CONFIRMATION_MS;
+            for elapsed_ms in [0, STEP_CONFIRMATION_MS - 1] {
+                advance_clock(&mut readings, step_ms + elapsed_ms, stepped_unix_ms);
+                assert_nothing_expires_early(&readings);
+            }
+            let unix_ms = advance_clock(
+                &mut readings,
+                step_ms + STEP_CONFIRMATION_MS,
+                stepped_unix_ms,
+            );
+            assert_eq!(readings.get_event_unix_ms(), unix_ms);
+            assert_eq!(
+                readings.get_confirmed_unix_ms(),
+                Some(unix_ms - TOLERANCE_MS)
+            );
+        }
+    }
+
+    #[test]
+    fn single_gateway_waits_for_the_correction_of_its_initial_clock() {
+        for wrong_unix_ms in WRONG_TIMES {
+            let mut readings = create_readings(wrong_unix_ms, &[]);
+            advance_clock(&mut readings, START_CONFIRMATION_MS - 1, wrong_unix_ms);
+            assert_eq!(readings.get_confirmed_unix_ms(), None);
+            advance_clock(&mut readings, START_CONFIRMATION_MS, START_UNIX_MS);
+            assert_nothing_expires_early(&readings);
+        }
+    }
+}
