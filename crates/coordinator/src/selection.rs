@@ -73,6 +73,7 @@ pub struct Candidates {
 }
 
 impl Candidates {
+    #[expect(clippy::too_many_arguments)]
     pub fn collect(
         now: Duration,
         group: &GroupState,
@@ -80,10 +81,11 @@ impl Candidates {
         request: &Request,
         progress: &Progress,
         has_backlog: bool,
+        omitted_mask: u64,
         rng: &mut impl Rng,
     ) -> Self {
         let (margin, threshold) = (signers.get_timeout_margin(), group.get_threshold());
-        let barred_mask = group.excluded_mask | request.since_dispatch.policy_declined_mask;
+        let barred_mask = group.excluded_mask | omitted_mask;
         let failed_mask = request.since_dispatch.failed_mask | progress.overdue_mask;
         let describe_member = |(member, signer_index): (MemberIndex, usize)| {
             let signer = &signers[signer_index];

@@ -4,6 +4,7 @@
 //! leader to `scheduler`, from the signers to `replies`, and from failed rounds to `checks`.
 
 mod checks;
+mod declines;
 mod expired_rounds;
 mod leader;
 mod replies;

@@ -128,7 +128,7 @@ impl Coordinator {
             RoundOutcome::Share(_) => Some(Failure::MalformedEnvelope),
             RoundOutcome::PolicyDecline(decline) => {
                 if let Some(request) = request {
-                    request.add_policy_decline(member, &signer.key, *decline);
+                    request.add_policy_decline(now, member, &signer.key, *decline);
                 }
                 Some(Failure::PolicyDecline)
             }

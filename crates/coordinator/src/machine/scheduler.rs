@@ -3,10 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use frostproof_flow::Cost;
-use frostproof_protocol::{
-    Priority, RoundId,
-    wire::{CoordinatorToGateway, CoordinatorToSigner},
-};
+use frostproof_protocol::{Priority, RoundId, wire::CoordinatorToSigner};
 
 use super::Coordinator;
 use crate::{
@@ -42,6 +39,9 @@ impl Coordinator {
         while self.can_start_attempt()
             && let Some(serial) = self.requests.peek_next()
         {
+            if self.is_declined_by_policy(serial, 0) {
+                self.requests[serial].remove_old_policy_declines(now);
+            }
             match self.serve_request(now, serial) {
                 Ok(()) => {
                     self.requests.pop_next();
@@ -98,6 +98,16 @@ impl Coordinator {
         let request = &self.requests[serial];
         let is_backoff_over = request.is_backoff_over(now);
         if (usable_mask.count_ones() as usize) < candidates.threshold {
+            if !progress.is_awaiting_reply
+                && self.try_ask_remaining_members(
+                    now,
+                    serial,
+                    usable_mask & capacity_mask,
+                    &progress,
+                )
+            {
+                return Ok(());
+            }
             // Members that are only late get one backoff, since a dispatch elsewhere adds to their load.
             let may_recover =
                 (usable_mask | progress.overdue_mask).count_ones() as usize >= candidates.threshold;
@@ -308,6 +318,17 @@ impl Coordinator {
         serial: u64,
         progress: &Progress,
     ) -> Candidates {
+        let omitted_mask = self.requests[serial].since_dispatch.policy_declined_mask;
+        self.collect_candidates_except(now, serial, progress, omitted_mask)
+    }
+
+    pub(super) fn collect_candidates_except(
+        &mut self,
+        now: Duration,
+        serial: u64,
+        progress: &Progress,
+        omitted_mask: u64,
+    ) -> Candidates {
         let request = &self.requests[serial];
         let has_backlog = self.requests.has_backlog(request.group_index);
         Candidates::collect(
@@ -317,6 +338,7 @@ impl Coordinator {
             request,
             progress,
             has_backlog,
+            omitted_mask,
             &mut self.rng,
         )
     }
@@ -333,7 +355,7 @@ impl Coordinator {
     }
 
     /// Every member of `mask` must be a candidate with capacity.
-    fn start_attempt(
+    pub(super) fn start_attempt(
         &mut self,
         now: Duration,
         serial: u64,
@@ -469,7 +491,7 @@ impl Coordinator {
     }
 
     fn report_blocked_request(&mut self, serial: u64, usable_mask: u64) {
-        if self.is_declined_by_policy(serial)
+        if self.is_declined_by_policy(serial, 0)
             || std::mem::replace(
                 &mut self.requests[serial].since_dispatch.has_reported_blocked,
                 true,
@@ -488,31 +510,5 @@ impl Coordinator {
         self.metrics.unable_requests.inc();
         self.gateways
             .send_to_leader(request.build_blocked_message(offline_mask, unusable_mask));
-    }
-
-    /// Returns whether signed policy declines and exclusions leave fewer than t members.
-    fn is_declined_by_policy(&self, serial: u64) -> bool {
-        let request = &self.requests[serial];
-        let group = &self.groups[request.group_index];
-        let declined_mask = build_mask(request.policy_declines.iter().map(|entry| entry.0));
-        declined_mask != 0
-            && (declined_mask | group.excluded_mask).count_ones() as usize
-                > group.group.descriptor.get_fault_tolerance()
-    }
-
-    fn report_policy_declines(&mut self, serial: u64) {
-        if self.is_declined_by_policy(serial)
-            && let Some(request) = self.requests.remove(serial)
-        {
-            let (request_id, mut declines) = (request.dispatch.request_id, request.policy_declines);
-            declines.retain(|(member, _)| {
-                !has_member(self.groups[request.group_index].excluded_mask, *member)
-            });
-            self.gateways
-                .send_to_leader(CoordinatorToGateway::PolicyDeclined {
-                    request_id,
-                    declines,
-                });
-        }
     }
 }

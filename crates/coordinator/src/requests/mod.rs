@@ -1,5 +1,6 @@
 //! The dispatched requests, and the one fair queue in which first attempts and retries wait.
 
+mod policy_declines;
 mod request;
 
 use std::{

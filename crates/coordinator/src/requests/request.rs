@@ -8,6 +8,7 @@ use frostproof_protocol::{
     wire::{AttemptSummary, CoordinatorToGateway, Dispatch, MAX_ATTEMPT_SUMMARY_COUNT},
 };
 
+use super::policy_declines::PolicyDeclines;
 use crate::{
     AttemptKind,
     failure::Failure,
@@ -20,8 +21,7 @@ pub struct Request {
     /// Probes are not counted.
     pub attempt_count: u32,
     pub summaries: Vec<AttemptSummary>,
-    /// The verified ones. Each stays until its member sends a share.
-    pub policy_declines: Vec<(MemberIndex, Signed<PolicyDecline>)>,
+    pub policy_declines: PolicyDeclines,
     pub answered_mask: u64,
     pub since_dispatch: SinceDispatch,
     /// Each member's failure count and last failure.
@@ -43,7 +43,7 @@ pub struct SinceDispatch {
     pub has_reported_blocked: bool,
     /// The members that have failed, and have not recovered.
     pub failed_mask: u64,
-    /// These are not selected at all.
+    /// These are selected only to fill a set that asks other members for their declines.
     pub policy_declined_mask: u64,
 }
 
@@ -54,7 +54,7 @@ impl Request {
             group_index,
             attempt_count: 0,
             summaries: Vec::new(),
-            policy_declines: Vec::new(),
+            policy_declines: PolicyDeclines::default(),
             answered_mask: 0,
             since_dispatch: SinceDispatch::default(),
             failures: BTreeMap::new(),
@@ -124,7 +124,7 @@ impl Request {
             *count = count.saturating_sub(1);
         }
         self.since_dispatch.failed_mask &= !(1 << member) | self.distrusted_mask;
-        self.policy_declines.retain(|entry| entry.0 != member);
+        self.policy_declines.record_share(member);
         if let Some(summary) = self.summaries.get_mut(summary_index) {
             summary.silent_mask &= !(1 << member);
         }
@@ -136,6 +136,9 @@ impl Request {
         let to_mask = |holds: bool| u64::from(holds) << member;
         let invalid_mask = to_mask(failure == Failure::InvalidShare);
         let declined_mask = to_mask(is_decline(failure));
+        if !matches!(failure, Failure::PolicyDecline | Failure::Timeout) {
+            self.policy_declines.end_confirmation(member);
+        }
         self.since_dispatch.failed_mask |= 1 << member;
         self.since_dispatch.policy_declined_mask |= to_mask(failure == Failure::PolicyDecline);
         self.distrusted_mask |= invalid_mask
@@ -154,13 +157,13 @@ impl Request {
     /// Keeps `decline` for the gateway, if it verifies.
     pub fn add_policy_decline(
         &mut self,
+        now: Duration,
         member: MemberIndex,
         operator_key: &PublicKey,
         decline: Signed<PolicyDecline>,
     ) {
         let (dispatch, body) = (&self.dispatch, &decline.body);
-        if self.policy_declines.iter().all(|entry| entry.0 != member)
-            && body.descriptor_hash == dispatch.descriptor_hash
+        if body.descriptor_hash == dispatch.descriptor_hash
             && body.requester_key == dispatch.authorization.requester_key
             && body.request_id == dispatch.request_id
             && body.statement_hash
@@ -169,8 +172,16 @@ impl Request {
                     .get_or_init(|| dispatch.statement.compute_hash())
             && decline.verify(operator_key).is_ok()
         {
-            self.policy_declines.push((member, decline));
+            self.policy_declines.add_decline(now, member, decline);
         }
+    }
+
+    /// Treats the members whose declines are old as if they had not been asked.
+    pub fn remove_old_policy_declines(&mut self, now: Duration) {
+        let mask = self.policy_declines.remove_old_declines(now);
+        self.answered_mask &= !mask;
+        self.since_dispatch.policy_declined_mask &= !mask;
+        self.since_dispatch.failed_mask &= !mask | self.distrusted_mask;
     }
 
     /// `unusable_mask` has the connected members that no attempt could select.
@@ -189,7 +200,7 @@ impl Request {
             offline_mask,
             declined_mask,
             silent_mask: unusable_mask & !declined_mask,
-            declines: self.policy_declines.clone(),
+            declines: self.policy_declines.list_declines(),
             decline_reasons: declines
                 .filter_map(|(member, failure)| match failure {
                     Failure::Decline(reason) => Some((member, reason)),

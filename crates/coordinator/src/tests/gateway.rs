@@ -5,7 +5,10 @@ use std::sync::Arc;
 use frostproof_dealer::{DealerOptions, Deployment};
 use frostproof_protocol::{
     Hash, Manifest, get_public_key,
-    wire::{CoordinatorToGateway, DeclineReason, GatewayToCoordinator},
+    wire::{
+        CoordinatorToGateway, DeclineReason, GatewayToCoordinator, RoundOutcome,
+        SignerToCoordinator,
+    },
 };
 
 use super::{
@@ -189,4 +192,56 @@ fn repeated_dispatch_asks_a_member_that_declined_by_policy_again() {
     network.set_behavior(5..6, Behavior::Honest);
     network.dispatch_request(0, 0);
     network.wait_until_signed();
+}
+
+fn has_reported_policy_declines(network: &Network) -> bool {
+    (network.gateway_messages.iter())
+        .any(|message| matches!(message, CoordinatorToGateway::PolicyDeclined { .. }))
+}
+
+#[test]
+fn old_policy_decline_counts_only_if_its_member_repeats_it() {
+    for (behavior, is_refused) in [(Behavior::Honest, false), (Behavior::PolicyDecline, true)] {
+        let mut network = Network::new(create_single_set_config());
+        network.set_behavior(0..5, Behavior::PolicyDecline);
+        network.set_behavior(5..6, Behavior::Decline);
+        network.start();
+        network.submit_requests(0, 1);
+        network.run_for(ms(3000));
+        network.set_behavior(0..1, behavior);
+        network.set_behavior(5..6, Behavior::PolicyDecline);
+        network.run_for(ms(3000));
+        assert_eq!(has_reported_policy_declines(&network), is_refused);
+        assert_eq!(network.signed_count, usize::from(!is_refused));
+    }
+}
+
+#[test]
+fn one_dispatch_collects_six_policy_declines_while_other_members_are_offline() {
+    let mut network = Network::new(create_single_set_config());
+    network.set_behavior(0..6, Behavior::PolicyDecline);
+    network.set_round_trip(0..6, ms(150));
+    network.start();
+    for signer_index in 12..15 {
+        network.deliver_input(0, Input::Disconnected(network.get_signer_key(signer_index)));
+    }
+    network.submit_requests(0, 1);
+    network.run_for(ms(10));
+    // These arrive together and leave nine usable members, of which two have not been asked.
+    for signer_index in 6..9 {
+        let reply = SignerToCoordinator::Reply {
+            round_counter: 0,
+            outcome: RoundOutcome::Decline(DeclineReason::RateLimited),
+            replacement: None,
+        };
+        network.deliver_input(
+            0,
+            Input::Signer(network.get_signer_key(signer_index), reply),
+        );
+    }
+    network.run_for(ms(1000));
+    assert!(matches!(
+        network.gateway_messages[..],
+        [CoordinatorToGateway::PolicyDeclined { .. }]
+    ));
 }

@@ -1,0 +1,22 @@
+# A withdrawn policy decline refused a request
+
+**Found by** an independent model's check of the documented limits.
+
+**Symptom.** A member declined a pending request, corrected its policy and signed a share. When another member declined later, the request
+was refused for good, although t members allowed it.
+
+**Cause.** The leader added up all declines that it had ever seen for the request. A coordinator also kept a decline until that member's next
+share, and did not ask it again.
+
+**Fix.** The leader keeps no declines: one report must hold enough. When a coordinator has enough, it first asks again each member whose
+decline is over a second old. If fewer than t members are usable, it still asks the remaining ones whose answers could complete the
+refusal, which the leader's sum used to cover.
+
+An expiry time at the leader was the first idea. It fails because a policy can change within any such time, and a `Blocked` report does not tell
+a member that signed from one that was not asked.
+
+**Cost.** At most one more round trip for a refusal whose declines arrive over a second apart.
+
+**Tests.** `declines_of_an_earlier_dispatch_refuse_nothing`, `old_policy_decline_counts_only_if_its_member_repeats_it` and
+`one_dispatch_collects_six_policy_declines_while_other_members_are_offline`. `policy_refusal_needs_six_verified_declines` relied on the sum.
+Each of its reports now has five valid declines beside the faulty one.
