@@ -124,10 +124,15 @@ fn verify_log(log: &LogOptions, expected_hash: Option<Hash>) -> Result<()> {
 }
 
 fn format_summary(summary: &LogSummary) -> String {
-    let mut text = format!(
+    let text = format!(
         "The hash chain is intact.\nrecords: {}\nsegments: {}\nlast hash: {}\n",
         summary.record_count, summary.segment_count, summary.head_hash
     );
+    text + &format_notes(summary)
+}
+
+fn format_notes(summary: &LogSummary) -> String {
+    let mut text = String::new();
     if let Some(hash) = summary.continues_from {
         text += &format!("note: earlier segments are absent; their last hash must be {hash}\n");
     }
@@ -144,7 +149,7 @@ fn format_summary(summary: &LogSummary) -> String {
 fn search_log(log: &LogOptions, filter: &Filter, limit: usize) -> Result<()> {
     let mut entries = VecDeque::new();
     let mut omitted_count = 0_u64;
-    read_log(&log.data_dir.join(AUDIT_DIRECTORY), |entry| {
+    let summary = read_log(&log.data_dir.join(AUDIT_DIRECTORY), |entry| {
         if filter.matches(&entry.record) {
             entries.push_back(entry);
         }
@@ -153,6 +158,7 @@ fn search_log(log: &LogOptions, filter: &Filter, limit: usize) -> Result<()> {
             omitted_count += 1;
         }
     })?;
+    eprint!("{}", format_notes(&summary));
     if omitted_count > 0 {
         eprintln!("note: --limit {limit} omits {omitted_count} earlier matches");
     }

@@ -22,7 +22,9 @@ pub enum AuditError {
     Empty(PathBuf),
     #[error("{path} has version {version}, but this release reads version {AUDIT_LOG_VERSION}")]
     Version { path: PathBuf, version: u32 },
-    #[error("{path}, line {line}: the hash does not match; a line was changed, added or removed")]
+    #[error(
+        "{path}, line {line}: the hash does not match; a line was damaged, changed, added or removed"
+    )]
     Modified { path: PathBuf, line: usize },
     #[error("{path}, line {line}: malformed record: {cause}")]
     Malformed {

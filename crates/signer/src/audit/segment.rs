@@ -6,7 +6,7 @@ use std::{
 };
 
 use frostproof_protocol::Hash;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use super::Record;
@@ -17,6 +17,7 @@ pub(super) const PADDING: u8 = b' ';
 pub(super) const INITIAL_HASH: Hash = Hash([0; 32]);
 const LINE_PREFIX: &str = r#"{"hash":""#;
 const RECORD_PREFIX: &str = r#"","record":"#;
+const SYNCED_COUNT_PREFIX: &str = r#","synced_line_count":"#;
 const HASH_DIGIT_COUNT: usize = 64;
 const TYPICAL_LINE_BYTES: usize = 1024;
 /// A disk writes a sector completely or not at all.
@@ -45,8 +46,24 @@ fn compute_chain_hash(previous_hash: &Hash, record_json: &[u8]) -> Hash {
     Hash(hasher.chain_update(record_json).finalize().into())
 }
 
-/// Appends the line of `record` to `output`, and returns its hash.
-pub(super) fn encode_line(previous_hash: &Hash, record: &Record, output: &mut Vec<u8>) -> Hash {
+/// Appends the line of `record` to `output`, and returns its hash. The segment's first
+/// `synced_line_count` lines are durable.
+pub(super) fn encode_line(
+    previous_hash: &Hash,
+    record: &Record,
+    synced_line_count: usize,
+    output: &mut Vec<u8>,
+) -> Hash {
+    #[derive(Serialize)]
+    struct StoredRecord<'a> {
+        #[serde(flatten)]
+        record: &'a Record,
+        synced_line_count: usize,
+    }
+    let record = &StoredRecord {
+        record,
+        synced_line_count,
+    };
     output.reserve(TYPICAL_LINE_BYTES);
     output.extend_from_slice(LINE_PREFIX.as_bytes());
     let hash_range = output.len()..output.len() + HASH_DIGIT_COUNT;
@@ -71,6 +88,13 @@ fn split_line(line: &[u8]) -> Option<(Hash, &str)> {
     Some((hash.parse().ok()?, json))
 }
 
+/// Needs only the end of `line`. Releases up to 0.2.0 wrote no such field.
+fn parse_synced_line_count(line: &[u8]) -> Option<usize> {
+    let line = String::from_utf8_lossy(line);
+    let (_, rest) = line.rsplit_once(SYNCED_COUNT_PREFIX)?;
+    rest.split_once('}')?.0.parse().ok()
+}
+
 /// The fields of the first record that every version keeps.
 #[derive(Deserialize)]
 pub(super) struct SegmentHeader {
@@ -81,12 +105,11 @@ pub(super) struct SegmentHeader {
 /// What follows the last line whose hash verifies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Tail {
+    /// Or lines that were written during the scan.
     Padding,
     /// A write that a crash interrupted: the next line is incomplete or has an unwritten sector.
-    Torn {
-        byte_count: usize,
-    },
-    /// A complete line that does not verify. No crash leaves one.
+    Torn { byte_count: usize },
+    /// A complete line that does not verify, or any damaged line that was synced. No crash leaves one.
     Modified,
 }
 
@@ -101,7 +124,7 @@ pub(super) struct SegmentScanner<R> {
     pub verified_bytes: u64,
 }
 
-impl<R: io::BufRead> SegmentScanner<R> {
+impl<R: io::BufRead + io::Seek> SegmentScanner<R> {
     /// Longer than any record, and than any run of padding.
     const MAX_LINE_BYTES: u64 = 4 << 20;
 
@@ -118,9 +141,7 @@ impl<R: io::BufRead> SegmentScanner<R> {
 
     /// Returns the JSON of the next record, or `None` at the tail.
     pub fn read_record(&mut self) -> io::Result<Option<&str>> {
-        self.line.clear();
-        let mut reader = io::Read::take(&mut self.reader, Self::MAX_LINE_BYTES);
-        io::BufRead::read_until(&mut reader, b'\n', &mut self.line)?;
+        self.read_line()?;
         let Some((hash, json)) = split_line(&self.line) else {
             return Ok(None);
         };
@@ -140,8 +161,30 @@ impl<R: io::BufRead> SegmentScanner<R> {
         Ok(Some(json))
     }
 
+    fn read_line(&mut self) -> io::Result<()> {
+        self.line.clear();
+        let mut reader = io::Read::take(&mut self.reader, Self::MAX_LINE_BYTES);
+        io::BufRead::read_until(&mut reader, b'\n', &mut self.line).map(drop)
+    }
+
     /// Call after [`SegmentScanner::read_record`] has returned `None`.
     pub fn classify_tail(&mut self) -> io::Result<Tail> {
+        let tail = self.read_tail()?;
+        // A running signer may have written this line after it was read, and later ones before they were.
+        self.reader.seek(io::SeekFrom::Start(self.verified_bytes))?;
+        self.read_line()?;
+        Ok(match split_line(&self.line) {
+            Some((hash, json))
+                if self.line_count > 0
+                    && hash == compute_chain_hash(&self.head_hash, json.as_bytes()) =>
+            {
+                Tail::Padding
+            }
+            _ => tail,
+        })
+    }
+
+    fn read_tail(&mut self) -> io::Result<Tail> {
         // A file that was being extended during a crash can end in zeros.
         let is_padding = |byte: &u8| matches!(*byte, PADDING | 0);
         let line = &self.line;
@@ -153,8 +196,12 @@ impl<R: io::BufRead> SegmentScanner<R> {
             return Ok(Tail::Modified);
         }
         let mut byte_count = 0;
-        for byte in io::Read::bytes(io::Read::chain(line.as_slice(), &mut self.reader)) {
-            byte_count += usize::from(!is_padding(&byte?));
+        while !self.line.is_empty() {
+            if parse_synced_line_count(&self.line).is_some_and(|count| count > self.line_count) {
+                return Ok(Tail::Modified);
+            }
+            byte_count += self.line.iter().filter(|byte| !is_padding(byte)).count();
+            self.read_line()?;
         }
         Ok(match byte_count {
             0 => Tail::Padding,

@@ -9,7 +9,7 @@ fn open_log(directory: &Path) -> LogWriter {
     LogWriter::open(directory, PublicKey([1; 32]), 0).unwrap()
 }
 
-fn append_counts(writer: &mut LogWriter, counts: impl IntoIterator<Item = u64>) {
+fn create_records(counts: impl IntoIterator<Item = u64>) -> Vec<Record> {
     let create_record = |count| Record {
         unix_ms: 5,
         event: Event::Repeated {
@@ -19,8 +19,22 @@ fn append_counts(writer: &mut LogWriter, counts: impl IntoIterator<Item = u64>) 
             count,
         },
     };
-    let records: Vec<_> = counts.into_iter().map(create_record).collect();
-    writer.append_records(&records).unwrap();
+    counts.into_iter().map(create_record).collect()
+}
+
+fn encode_segment_header(version: u32, previous_hash: Hash) -> Vec<u8> {
+    let event = Event::Segment {
+        version,
+        operator_key: PublicKey([1; 32]),
+        previous_hash,
+    };
+    let mut bytes = Vec::new();
+    segment::encode_line(&previous_hash, &Record { unix_ms: 0, event }, 0, &mut bytes);
+    bytes
+}
+
+fn append_counts(writer: &mut LogWriter, counts: impl IntoIterator<Item = u64>) {
+    writer.append_records(&create_records(counts)).unwrap();
     writer.reserve_space(0).unwrap();
 }
 
@@ -99,6 +113,64 @@ fn recovers_from_a_write_torn_at_any_sector() {
 }
 
 #[test]
+fn lost_sector_before_a_later_write_is_damage_also_after_a_restart() {
+    let (directory, text) = create_log(10);
+    let (write_start, write_end) = (text.find('\n').unwrap() + 1, text.trim_end().len());
+    append_counts(&mut open_log(directory.path()), 10..20);
+    let original = fs::read(get_segment_path(directory.path(), 1)).unwrap();
+    let sectors = (0..write_end)
+        .step_by(512)
+        .map(|start| start.max(write_start)..start + 512);
+    for lost_range in sectors.chain(std::iter::once(write_start..write_start + 1)) {
+        for padding in [b' ', 0] {
+            let (directory, _) = create_log(0);
+            let mut bytes = original.clone();
+            bytes[lost_range.clone()].fill(padding);
+            overwrite_segment(&directory, bytes);
+            for _ in 0..2 {
+                let result = read_counts(directory.path());
+                assert!(
+                    matches!(result, Err(AuditError::Modified { .. })),
+                    "{lost_range:?}: {result:?}"
+                );
+                append_counts(&mut open_log(directory.path()), [99]);
+            }
+        }
+    }
+}
+
+#[test]
+fn writes_during_a_read_are_neither_torn_nor_damage() {
+    let (directory, _) = create_log(1);
+    let mut writer = open_log(directory.path());
+    // The reader has buffered the padding that these writes replace.
+    let summary = read_log(directory.path(), |_| append_counts(&mut writer, 0..50)).unwrap();
+    assert_eq!((summary.record_count, summary.torn_tails), (2, vec![]));
+}
+
+#[test]
+fn error_after_the_next_segment_was_created_leaves_no_gap() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut writer = open_log(directory.path());
+    let next_path = get_segment_path(directory.path(), 2);
+    fs::create_dir(&next_path).unwrap();
+    while writer.reserve_space(0).is_ok() {
+        writer.append_records(&create_records(0..10_000)).unwrap();
+    }
+    // The segment that an error after the rename leaves.
+    fs::remove_dir(&next_path).unwrap();
+    let head_hash = read_counts(directory.path()).unwrap().1.head_hash;
+    fs::write(
+        next_path,
+        encode_segment_header(AUDIT_LOG_VERSION, head_hash),
+    )
+    .unwrap();
+
+    writer.append_records(&create_records([99])).unwrap();
+    assert_eq!(read_counts(directory.path()).unwrap().0.last(), Some(&99));
+}
+
+#[test]
 fn detects_changed_removed_and_reordered_lines_also_after_a_restart() {
     let changes: [fn(&mut Vec<String>); 3] = [
         |lines| lines[2] = lines[2].replace("group-0", "group-1"),
@@ -159,14 +231,7 @@ fn chains_segments_and_detects_a_missing_one() {
 #[test]
 fn refuses_a_later_version() {
     let (directory, _) = create_log(0);
-    let event = Event::Segment {
-        version: 2,
-        operator_key: PublicKey([1; 32]),
-        previous_hash: Hash([0; 32]),
-    };
-    let mut bytes = Vec::new();
-    segment::encode_line(&Hash([0; 32]), &Record { unix_ms: 0, event }, &mut bytes);
-    overwrite_segment(&directory, bytes);
+    overwrite_segment(&directory, encode_segment_header(2, Hash([0; 32])));
     assert!(matches!(
         read_counts(directory.path()),
         Err(AuditError::Version { version: 2, .. })

@@ -37,7 +37,10 @@ pub(crate) struct LogWriter {
     head_hash: Hash,
     /// The end of the last synced record.
     cursor: Cursor,
+    line_count: usize,
     allocated_bytes: u64,
+    /// The next segment may exist, and continue from `head_hash`.
+    is_sealed: bool,
 }
 
 impl LogWriter {
@@ -57,6 +60,7 @@ impl LogWriter {
         while scanner.read_record()?.is_some() {}
         let tail = scanner.classify_tail()?;
         let (head_hash, written_bytes) = (scanner.head_hash, scanner.verified_bytes);
+        let line_count = scanner.line_count;
         let version = scanner.header.map(|header| header.version);
         if let Some(version) = version.filter(|version| *version != AUDIT_LOG_VERSION) {
             return Err(io::Error::other(format!(
@@ -76,6 +80,8 @@ impl LogWriter {
                     file,
                     head_hash,
                     cursor,
+                    line_count,
+                    is_sealed: false,
                 });
             }
             Tail::Torn { byte_count } => {
@@ -97,19 +103,23 @@ impl LogWriter {
     /// Writes and syncs `records`. After an error, call it again with at least the same records:
     /// they are written again at the same offset, because a failed sync may have dropped them.
     pub fn append_records(&mut self, records: &[Record]) -> io::Result<()> {
-        if records.is_empty() {
+        let Some(first_record) = records.first() else {
             return Ok(());
+        };
+        if self.is_sealed {
+            self.start_next_segment(first_record.unix_ms)?;
         }
         let (mut head_hash, mut cursor) = (self.head_hash, Cow::Borrowed(&self.cursor));
         for chunk in records.chunks(RECORDS_PER_WRITE) {
             let mut bytes = Vec::new();
             for record in chunk {
-                head_hash = encode_line(&head_hash, record, &mut bytes);
+                head_hash = encode_line(&head_hash, record, self.line_count, &mut bytes);
             }
             cursor = Cow::Owned(self.file.write_bytes(&cursor, &bytes)?);
         }
         self.file.sync_data()?;
         (self.head_hash, self.cursor) = (head_hash, cursor.into_owned());
+        self.line_count += records.len();
         self.allocated_bytes = self.allocated_bytes.max(self.cursor.offset);
         Ok(())
     }
@@ -128,10 +138,7 @@ impl LogWriter {
             return Ok(());
         }
         if self.cursor.offset >= MAX_SEGMENT_BYTES {
-            let (directory, index) = (&self.directory, self.segment_index + 1);
-            *self =
-                Self::create_segment(directory, self.operator_key, index, self.head_hash, unix_ms)?;
-            return Ok(());
+            return self.start_next_segment(unix_ms);
         }
         let end_offset = self.allocated_bytes + self.get_extension_bytes();
         let padding = vec![PADDING; MIN_PREALLOCATED_BYTES as usize];
@@ -142,6 +149,13 @@ impl LogWriter {
         }
         self.file.sync_data()?;
         self.allocated_bytes = end_offset;
+        Ok(())
+    }
+
+    fn start_next_segment(&mut self, unix_ms: u64) -> io::Result<()> {
+        self.is_sealed = true;
+        let (directory, index) = (&self.directory, self.segment_index + 1);
+        *self = Self::create_segment(directory, self.operator_key, index, self.head_hash, unix_ms)?;
         Ok(())
     }
 
@@ -158,7 +172,7 @@ impl LogWriter {
             previous_hash,
         };
         let mut bytes = Vec::new();
-        let head_hash = encode_line(&previous_hash, &Record { unix_ms, event }, &mut bytes);
+        let head_hash = encode_line(&previous_hash, &Record { unix_ms, event }, 0, &mut bytes);
         let written_bytes = bytes.len() as u64;
         bytes.resize(MIN_PREALLOCATED_BYTES as usize, PADDING);
         let path = get_segment_path(directory, segment_index);
@@ -172,6 +186,8 @@ impl LogWriter {
             file,
             head_hash,
             cursor,
+            line_count: 1,
+            is_sealed: false,
             allocated_bytes: MIN_PREALLOCATED_BYTES,
         })
     }
