@@ -1,13 +1,19 @@
 //! One HTTP call, sent to the gateways that [`Failover`] selects until its deadline.
 
-use std::{collections::BTreeSet, error::Error as _, io, iter, sync::Mutex, time::Duration};
+use std::{
+    collections::BTreeSet,
+    error::Error as _,
+    io, iter,
+    sync::Mutex,
+    time::{Duration, SystemTime},
+};
 
 use bytes::Bytes;
 use frostproof_protocol::json::parse_json;
 use futures::FutureExt;
 use reqwest::{
     Method, Url,
-    header::{AUTHORIZATION, CONTENT_TYPE, HeaderMap, HeaderValue, RETRY_AFTER},
+    header::{AUTHORIZATION, CONTENT_TYPE, DATE, HeaderMap, HeaderValue, RETRY_AFTER},
     redirect,
 };
 use serde::{Serialize, de::DeserializeOwned};
@@ -58,6 +64,8 @@ pub(crate) struct Response {
     pub gateway_index: usize,
     pub status: u16,
     pub retry_after: Option<Duration>,
+    pub sent_at: Instant,
+    pub date: Option<SystemTime>,
     pub body: Bytes,
 }
 
@@ -287,6 +295,7 @@ impl Gateways {
         if !call.query.is_empty() {
             url.query_pairs_mut().extend_pairs(&call.query);
         }
+        let sent_at = Instant::now();
         let response = (self.http.request(call.method.clone(), url))
             .headers(call.headers.clone())
             .body(call.body.clone())
@@ -298,6 +307,9 @@ impl Gateways {
             gateway_index,
             status: response.status().as_u16(),
             retry_after: parse_retry_after(response.headers()),
+            sent_at,
+            date: (response.headers().get(DATE))
+                .and_then(|value| httpdate::parse_http_date(value.to_str().ok()?).ok()),
             body: read_body(response).await?,
         };
         Ok(match call.is_single_item_batch {

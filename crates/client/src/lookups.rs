@@ -1,5 +1,7 @@
 //! The calls that read state or manage tokens.
 
+use std::time::{Duration, SystemTime};
+
 use bytes::Bytes;
 use frostproof_formats::parse_public_key;
 use frostproof_protocol::{Hash, Name, PublicKey, RequestId};
@@ -14,6 +16,7 @@ use crate::{
     http::{Call, Response, compute_deadline},
 };
 
+const DATE_HEADER_RESOLUTION: Duration = Duration::from_secs(1);
 const PAGE_SIZE: usize = 1000;
 /// The bound on the pages of one listing, should a gateway never end it.
 const MAX_PAGE_COUNT: usize = 100_000;
@@ -41,6 +44,14 @@ pub enum TokenScope {
 pub struct TokenLimits {
     pub is_read_only: bool,
     pub expires_in_seconds: Option<u32>,
+}
+
+#[derive(Clone, Debug)]
+pub struct StoredRequest {
+    pub status: RequestStatus,
+    /// The earliest time on this machine's clock at which the request can have finished. `None` if it
+    /// is pending, or if the gateways' clocks put that time in the future.
+    pub earliest_finished_at: Option<std::time::Instant>,
 }
 
 impl Client {
@@ -85,6 +96,36 @@ impl Client {
             .await?
             .parse_body::<RequestStatus>()?
             .require_id(id)
+    }
+
+    /// As [`Client::get_request`], but returns `None` if no request has `id`.
+    pub async fn find_request(
+        &self,
+        id: &RequestId,
+        timeout: Duration,
+    ) -> Result<Option<StoredRequest>, Error> {
+        let call = Call::new(Method::GET, &["requests", &id.to_string()]);
+        let deadline = compute_deadline(timeout);
+        let mut response = match self.gateways.execute(&call, deadline).await {
+            Err(Error::Rejected(problem)) if problem.status == 404 => return Ok(None),
+            result => result?,
+        };
+        // The duration of the call adds to the uncertainty of a refusal's time.
+        if response.status == 409 && response.sent_at.elapsed() > DATE_HEADER_RESOLUTION {
+            response = self.gateways.execute(&call, deadline).await?;
+        }
+        let status = response.parse_body::<RequestStatus>()?.require_id(id)?;
+        let earliest_finished_at = response.date.and_then(|date| {
+            let finished_unix_ms = status.other_fields.get("finished_at_unix_ms")?.as_u64()?;
+            let unix_time = date.duration_since(SystemTime::UNIX_EPOCH).ok()?;
+            let max_age = (unix_time + DATE_HEADER_RESOLUTION)
+                .checked_sub(Duration::from_millis(finished_unix_ms))?;
+            response.sent_at.into_std().checked_sub(max_age)
+        });
+        Ok(Some(StoredRequest {
+            status,
+            earliest_finished_at,
+        }))
     }
 
     /// Refuses the request with the code `cancelled` unless it has finished, and returns its final

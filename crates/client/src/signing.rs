@@ -21,6 +21,19 @@ pub struct SignedRequest {
     pub attempt_count: u32,
 }
 
+impl SignedRequest {
+    /// Verifies the result that [`Client::wait_for_request`] returned for `request`.
+    pub fn verify(
+        request: &SignRequest,
+        group_key: PublicKey,
+        status: RequestStatus,
+    ) -> Result<Self, Error> {
+        let id = status.id;
+        verify_result(request, group_key, status, Some(id))
+            .unwrap_or_else(|| Err(Error::create_pending_timeout(id)))
+    }
+}
+
 impl Client {
     /// Submits `request` and returns once it is acknowledged. [`Client::sign`] with the same
     /// request collects the signature.
@@ -45,29 +58,58 @@ impl Client {
         timeout: Duration,
     ) -> Result<SignedRequest, Error> {
         let deadline = compute_deadline(timeout);
-        let mut call = create_submission(request)?;
+        let call = create_submission(request)?;
         let group_key = self.fetch_group_key(&request.group, deadline).await?;
-        let mut acknowledged_id = None;
-        loop {
-            let next_poll_at = Instant::now() + MIN_POLL_INTERVAL;
-            let response = (self
-                .gateways
-                .execute(&call.set_wait_until(deadline), deadline)
-                .await)
-                .map_err(|error| error.attach_request_id(acknowledged_id))?;
-            let status: RequestStatus = response.parse_body()?;
-            let status = status.require_request(request)?;
-            let id = status.id;
-            if let Some(result) = verify_result(request, group_key, status, acknowledged_id) {
-                return result;
-            }
-            if next_poll_at.max(Instant::now()) >= deadline {
-                return Err(Error::create_pending_timeout(id));
-            }
-            sleep_until(next_poll_at).await;
-            acknowledged_id = Some(id);
-            call = Call::new(Method::GET, &["requests", &id.to_string()]).set_repeated_poll(true);
+        let response = self
+            .gateways
+            .execute(&call.set_wait_until(deadline), deadline)
+            .await?;
+        let status = response
+            .parse_body::<RequestStatus>()?
+            .require_request(request)?;
+        let id = status.id;
+        if let Some(result) = verify_result(request, group_key, status, None) {
+            return result;
         }
+        let timeout = deadline.saturating_duration_since(Instant::now());
+        SignedRequest::verify(
+            request,
+            group_key,
+            self.wait_for_request(&id, timeout).await?,
+        )
+    }
+
+    /// Waits until the acknowledged request `id` is signed or refused. Its signature is unverified.
+    pub async fn wait_for_request(
+        &self,
+        id: &RequestId,
+        timeout: Duration,
+    ) -> Result<RequestStatus, Error> {
+        let deadline = compute_deadline(timeout);
+        while Instant::now() < deadline {
+            let next_poll_at = Instant::now() + MIN_POLL_INTERVAL;
+            let status = self.poll_request(id, deadline, deadline).await?;
+            if status.state != RequestState::Pending {
+                return Ok(status);
+            }
+            sleep_until(next_poll_at.min(deadline)).await;
+        }
+        Err(Error::create_pending_timeout(*id))
+    }
+
+    /// Makes one long poll that ends before `wait_deadline`.
+    pub(crate) async fn poll_request(
+        &self,
+        id: &RequestId,
+        wait_deadline: Instant,
+        deadline: Instant,
+    ) -> Result<RequestStatus, Error> {
+        let call = Call::new(Method::GET, &["requests", &id.to_string()])
+            .set_repeated_poll(true)
+            .set_wait_until(wait_deadline);
+        let response = (self.gateways.execute(&call, deadline).await)
+            .map_err(|error| error.attach_request_id(Some(*id)))?;
+        response.parse_body::<RequestStatus>()?.require_id(id)
     }
 }
 

@@ -33,6 +33,13 @@ impl ExistingSignature {
         }
     }
 
+    pub fn get_created_unix_seconds(&self) -> Option<u32> {
+        match &self.content {
+            Content::Openpgp(parsed) => Some(parsed.created_unix_seconds),
+            _ => None,
+        }
+    }
+
     /// Returns the file in the encoding that stock verifiers read, if `group_key` signed `statement`
     /// in it. Only an SSH signature's hash algorithm and an OpenPGP signature's creation time may
     /// differ. `file_name` and `content` are those of `statement`.

@@ -1,6 +1,7 @@
 //! Which of the FILE arguments `sign` and `verify` read.
 
 use std::{
+    borrow::Cow,
     collections::{HashMap, HashSet},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
@@ -19,6 +20,10 @@ pub struct SelectedFile<'a> {
 }
 
 impl SelectedFile<'_> {
+    pub fn get_name(&self) -> Cow<'_, str> {
+        self.path.file_name().unwrap_or_default().to_string_lossy()
+    }
+
     pub fn check_conflict(&self) -> Result<()> {
         match &self.conflict {
             Some(conflict) => bail!("{conflict}"),

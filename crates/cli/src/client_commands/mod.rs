@@ -10,6 +10,7 @@ mod groups;
 mod input_file;
 pub(crate) mod output;
 mod public_key;
+mod reattachment;
 mod requests;
 mod sign;
 mod sign_report;

@@ -1,6 +1,7 @@
 //! `frostproof sign`.
 
 use std::{
+    cell::RefCell,
     path::{Path, PathBuf},
     process::ExitCode,
     time::Instant,
@@ -13,12 +14,9 @@ use frostproof_formats::{
     create_next_statement, create_openpgp_statement, create_statement, encode_signature_file,
     validate_statement,
 };
-use frostproof_protocol::{
-    Canonical, Format, Hash, Name, Priority, PublicKey, SigningKey, Statement,
-};
+use frostproof_protocol::{Format, Hash, Name, Priority, PublicKey, SigningKey, Statement};
 use frostproof_provision::{load_signing_key, map_in_parallel};
-use frostproof_store::derive_request_id;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
 use tokio::task::JoinSet;
 
@@ -28,12 +26,11 @@ use super::{
     group_key::KeyPin,
     input_file::{GivenDigest, InputFile},
     output::OutputOptions,
+    reattachment::{Run, Step},
     sign_report::{FileReport, FileState, print_reports},
     signature_path::*,
 };
 
-/// How often `--retry-refused` can replace the request of one statement, over all runs.
-const MAX_RETRY_COUNT: u32 = 100;
 const MAX_CONCURRENT_LOOKUPS: usize = 32;
 
 #[derive(clap::Args)]
@@ -87,8 +84,17 @@ struct GroupContext {
     requester: Option<(Hash, SigningKey)>,
 }
 
+/// A request that a file needs.
+struct Job {
+    file_index: usize,
+    request: SignRequest,
+    /// `None` until the request has its idempotency key.
+    step: Option<Step>,
+}
+
 impl Arguments {
     pub async fn run(self) -> Result<ExitCode> {
+        let started_at = Instant::now();
         if let Some(message) = self.find_usage_error() {
             clap::Error::raw(clap::error::ErrorKind::ArgumentConflict, message + "\n").exit();
         }
@@ -119,6 +125,7 @@ impl Arguments {
                     &GroupContext { key, requester },
                     &files,
                     &mut reports,
+                    started_at,
                 )
                 .await;
             }
@@ -180,6 +187,7 @@ impl Arguments {
         group: &GroupContext,
         files: &[SelectedFile<'_>],
         reports: &mut [FileReport],
+        started_at: Instant,
     ) {
         let progress = create_progress_bar("reading", files.len());
         let prepared = map_in_parallel(files, 1, |file| {
@@ -190,81 +198,76 @@ impl Arguments {
             request
         });
         progress.finish_and_clear();
-        let (mut file_indexes, mut requests) = (Vec::new(), Vec::new());
+        let mut jobs = Vec::new();
         for (file_index, request) in prepared.into_iter().enumerate() {
             match request {
-                Ok(Some(request)) => {
-                    file_indexes.push(file_index);
-                    requests.push(request);
-                }
+                Ok(Some(request)) => jobs.push(Job {
+                    file_index,
+                    request,
+                    step: None,
+                }),
                 Ok(None) => reports[file_index].state = FileState::AlreadySigned,
                 Err(error) => reports[file_index].record_failure(&error),
             }
         }
 
-        let progress = create_progress_bar("signing", requests.len());
-        let (started_at, timeout) = (Instant::now(), self.connection.get_signing_timeout());
+        let progress = create_progress_bar("signing", jobs.len());
+        let run = Run {
+            client,
+            retry_refused: self.retry_refused,
+            started_at,
+            signing_started_at: Instant::now(),
+            signing_timeout: self.connection.get_signing_timeout(),
+        };
         let mut writes = JoinSet::new();
-        let mut retry_counts = vec![0; files.len()];
-        while !requests.is_empty() {
-            for (request, &file_index) in requests.iter_mut().zip(&file_indexes) {
-                request.idempotency_key = derive_idempotency_key(request, retry_counts[file_index]);
-            }
-            // After a failed look-up nothing is replaced, and the submission reports the cause.
-            let is_replaceable = match self.retry_refused {
-                true => find_stored_requests(client, &requests)
-                    .await
-                    .unwrap_or_default(),
-                false => Vec::new(),
-            };
-            let mut next_requests = Vec::new();
-            let handle_result = |index: usize, result: Result<SignedRequest, Error>| {
-                let (file_index, request) = (file_indexes[index], &requests[index]);
-                let (report, retry_count) =
-                    (&mut reports[file_index], &mut retry_counts[file_index]);
-                let file_name = files[file_index]
-                    .path
-                    .file_name()
-                    .unwrap_or_default()
-                    .to_string_lossy();
-                if let Ok(signed) = &result
-                    && let Some(statement) =
-                        create_next_statement(&request.statement, &signed.signature, &file_name)
-                {
-                    *retry_count = 0;
-                    return next_requests.push((file_index, self.create_request(statement, group)));
-                }
-                match result {
-                    Ok(signed) => {
-                        report.request_id = Some(signed.id);
-                        let path = build_signature_path(files[file_index].path, self.format);
-                        let bytes = encode_signature_file(
-                            &request.statement,
-                            &signed.group_key,
-                            &signed.signature,
-                        );
-                        // Creating a file costs as much as verifying its signature, so the two overlap.
-                        writes.spawn_blocking(move || {
-                            (file_index, write_signature_file(&path, &bytes))
+        while !jobs.is_empty() {
+            let mut next_jobs = Vec::new();
+            let handle_result =
+                |file_index: usize, request: &SignRequest, result: Result<SignedRequest, Error>| {
+                    let (report, file_name) =
+                        (&mut reports[file_index], files[file_index].get_name());
+                    if let Ok(signed) = &result
+                        && let Some(statement) =
+                            create_next_statement(&request.statement, &signed.signature, &file_name)
+                    {
+                        let request = self.create_request(statement, group);
+                        return next_jobs.push(Job {
+                            file_index,
+                            request,
+                            step: None,
                         });
                     }
-                    // A refusal during this run is final, so one run adds one request at most.
-                    Err(Error::Refused { .. })
-                        if is_replaceable.get(index) == Some(&true)
-                            && *retry_count < MAX_RETRY_COUNT =>
-                    {
-                        *retry_count += 1;
-                        return next_requests.push((file_index, request.clone()));
+                    match result {
+                        Ok(signed) => {
+                            report.request_id = Some(signed.id);
+                            let path = build_signature_path(files[file_index].path, self.format);
+                            let bytes = encode_signature_file(
+                                &request.statement,
+                                &signed.group_key,
+                                &signed.signature,
+                            );
+                            // Creating a file costs as much as verifying its signature, so the two overlap.
+                            writes.spawn_blocking(move || {
+                                (file_index, write_signature_file(&path, &bytes))
+                            });
+                        }
+                        // A concurrent submission of this file had another creation time.
+                        Err(Error::Rejected(problem))
+                            if self.format == Format::Openpgp
+                                && problem.code == "idempotency_key_reused" =>
+                        {
+                            return next_jobs.push(Job {
+                                file_index,
+                                request: request.clone(),
+                                step: Some(Step::Reattach),
+                            });
+                        }
+                        Err(error) => report.record_error(&error),
                     }
-                    Err(error) => report.record_error(&error),
-                }
-                progress.inc(1);
-            };
-            let remaining_timeout = timeout.saturating_sub(started_at.elapsed());
-            client
-                .sign_batch(&requests, remaining_timeout, handle_result)
-                .await;
-            (file_indexes, requests) = next_requests.into_iter().unzip();
+                    progress.inc(1);
+                };
+            execute_jobs(&run, files, jobs, handle_result).await;
+            jobs = next_jobs;
         }
         for (file_index, result) in writes.join_all().await {
             match result {
@@ -334,30 +337,53 @@ impl Arguments {
     }
 }
 
-/// Returns for each request whether its idempotency key is already stored. `is_replayed` cannot tell
-/// that: a hedge or a retry of the first submission is a replay too.
-async fn find_stored_requests(
-    client: &Client,
-    requests: &[SignRequest],
-) -> Result<Vec<bool>, Error> {
-    let is_stored = async |request: &SignRequest| {
-        let id = derive_request_id(&request.group, &request.idempotency_key);
-        match client.get_request(&id).await {
-            Ok(_) => Ok(true),
-            Err(Error::Rejected(problem)) if problem.status == 404 => Ok(false),
-            Err(error) => Err(error),
-        }
+/// Calls `on_result` once for each of `jobs`, with its file index and its final request.
+async fn execute_jobs(
+    run: &Run<'_>,
+    files: &[SelectedFile<'_>],
+    jobs: Vec<Job>,
+    on_result: impl FnMut(usize, &SignRequest, Result<SignedRequest, Error>),
+) {
+    let on_result = RefCell::new(on_result);
+    let assign_key = async |mut job: Job| {
+        let step = match job.step {
+            Some(step) => Ok(step),
+            None => {
+                run.assign_key(&mut job.request, &files[job.file_index].get_name())
+                    .await
+            }
+        };
+        (job, step)
     };
-    let lookups = stream::iter(requests).map(is_stored);
-    lookups.buffered(MAX_CONCURRENT_LOOKUPS).try_collect().await
-}
+    let mut keyed_jobs = stream::iter(jobs)
+        .map(assign_key)
+        .buffered(MAX_CONCURRENT_LOOKUPS);
+    let (mut file_indexes, mut requests, mut stored_jobs) = (Vec::new(), Vec::new(), Vec::new());
+    while let Some((job, step)) = keyed_jobs.next().await {
+        match step {
+            Ok(Step::Submit) => {
+                file_indexes.push(job.file_index);
+                requests.push(job.request);
+            }
+            Ok(Step::Reattach) => stored_jobs.push(job),
+            Ok(Step::Signed(signed)) => {
+                on_result.borrow_mut()(job.file_index, &job.request, Ok(signed))
+            }
+            Err(error) => on_result.borrow_mut()(job.file_index, &job.request, Err(error)),
+        }
+    }
 
-/// Depends on neither the machine nor the directory, so that a rerun anywhere reattaches. A change
-/// to this derivation makes a rerun with a newer release of frostproof submit duplicates.
-fn derive_idempotency_key(request: &SignRequest, retry_count: u32) -> String {
-    let release = request.release.as_deref().unwrap_or_default();
-    let input = [&request.statement.compute_hash().0, release.as_bytes()].concat();
-    format!("sign-{}-{retry_count}", Hash::digest(&input))
+    let batch = run
+        .client
+        .sign_batch(&requests, run.get_remaining_timeout(), |index, result| {
+            on_result.borrow_mut()(file_indexes[index], &requests[index], result);
+        });
+    let reattachments =
+        stream::iter(stored_jobs).for_each_concurrent(MAX_CONCURRENT_LOOKUPS, async |mut job| {
+            let result = run.reattach_request(&mut job.request).await;
+            on_result.borrow_mut()(job.file_index, &job.request, result);
+        });
+    tokio::join!(batch, reattachments);
 }
 
 /// The bar is drawn on standard error, and only if that is a terminal.

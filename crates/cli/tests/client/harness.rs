@@ -101,6 +101,14 @@ impl Harness {
 
     /// `arguments` are separated by spaces.
     pub fn create_command(&self, arguments: &str) -> Command {
+        let mut command = self.create_command_without_timeout(arguments);
+        if !arguments.contains("--timeout-seconds") {
+            command.arg(format!("--timeout-seconds={}", TIMEOUT.as_secs()));
+        }
+        command
+    }
+
+    pub fn create_command_without_timeout(&self, arguments: &str) -> Command {
         let mut command = Command::new(PROGRAM);
         command
             .args(arguments.split(' '))
@@ -109,9 +117,6 @@ impl Harness {
             .env("FROSTPROOF_TOKEN", &self.token)
             .env_remove("FROSTPROOF_CA_FILE")
             .stdin(Stdio::null());
-        if !arguments.contains("--timeout-seconds") {
-            command.arg(format!("--timeout-seconds={}", TIMEOUT.as_secs()));
-        }
         command
     }
 

@@ -9,6 +9,7 @@ mod formats;
 mod harness;
 mod library;
 mod lookups;
+mod reruns;
 mod signing;
 mod subjects;
 #[path = "../support/mod.rs"]

@@ -216,7 +216,7 @@ fn refusal_is_final_until_retry_refused_submits_one_new_request() {
 }
 
 /// Closes `output` at the first bytes that `is_forwarded` rejects.
-fn relay_bytes(
+pub fn relay_bytes(
     mut input: TcpStream,
     mut output: TcpStream,
     is_forwarded: impl Fn(&[u8]) -> bool + Send + 'static,

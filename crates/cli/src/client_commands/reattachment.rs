@@ -1,0 +1,142 @@
+//! The idempotency keys of `frostproof sign`, by which a run attaches to earlier runs' requests.
+
+use std::time::{Duration, Instant};
+
+use frostproof_client::{
+    Client, Error, RequestState, RequestStatus, SignRequest, SignedRequest, StoredRequest,
+};
+use frostproof_formats::ExistingSignature;
+use frostproof_protocol::{Canonical, Hash, OpenpgpStatement, Statement};
+use frostproof_store::derive_request_id;
+
+/// How often `--retry-refused` can replace the request of one statement, over all runs.
+const MAX_RETRY_COUNT: u32 = 100;
+
+/// How a request gets its result.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Step {
+    Submit,
+    /// An `openpgp` request is pending under the key, possibly with another creation time.
+    Reattach,
+    /// Such a request is already signed.
+    Signed(SignedRequest),
+}
+
+/// One execution of `frostproof sign`.
+pub struct Run<'a> {
+    pub client: &'a Client,
+    pub retry_refused: bool,
+    /// The start of the command, before any file was read.
+    pub started_at: Instant,
+    pub signing_started_at: Instant,
+    pub signing_timeout: Duration,
+}
+
+impl Run<'_> {
+    pub fn get_remaining_timeout(&self) -> Duration {
+        (self.signing_timeout).saturating_sub(self.signing_started_at.elapsed())
+    }
+
+    /// Sets the idempotency key. With `retry_refused`, skips each key that was refused before this run.
+    pub async fn assign_key(
+        &self,
+        request: &mut SignRequest,
+        file_name: &str,
+    ) -> Result<Step, Error> {
+        let release = request.release.clone().unwrap_or_default();
+        let mut key_hash = compute_key_hash(&request.statement, &release);
+        request.idempotency_key = format_key(key_hash, 0);
+        let mut undated_statement = request.statement.clone();
+        let is_dated = set_creation_time(&mut undated_statement, 0);
+        if !is_dated && !self.retry_refused {
+            return Ok(Step::Submit);
+        }
+        // The creation time differs between runs, but the keys of release 0.2.0 cover it.
+        if is_dated && self.find_request(request).await?.is_none() {
+            key_hash = compute_key_hash(&undated_statement, &format!("{file_name}/{release}"));
+        }
+        let mut retry_count = 0;
+        let status = loop {
+            request.idempotency_key = format_key(key_hash, retry_count);
+            let Some(stored) = self.find_request(request).await? else {
+                return Ok(Step::Submit);
+            };
+            let is_replaced = self.retry_refused && self.was_refused_before_run(&stored);
+            if !is_replaced || retry_count == MAX_RETRY_COUNT {
+                break stored.status;
+            }
+            retry_count += 1;
+        };
+        match status.state {
+            _ if !is_dated => Ok(Step::Submit),
+            RequestState::Pending => Ok(Step::Reattach),
+            _ => self.adopt_result(request, status).await.map(Step::Signed),
+        }
+    }
+
+    pub async fn reattach_request(
+        &self,
+        request: &mut SignRequest,
+    ) -> Result<SignedRequest, Error> {
+        let id = derive_request_id(&request.group, &request.idempotency_key);
+        let status = self
+            .client
+            .wait_for_request(&id, self.get_remaining_timeout())
+            .await?;
+        self.adopt_result(request, status).await
+    }
+
+    /// Gives `request` the creation time of the stored signature, and verifies that signature.
+    async fn adopt_result(
+        &self,
+        request: &mut SignRequest,
+        status: RequestStatus,
+    ) -> Result<SignedRequest, Error> {
+        let created_unix_seconds = (status.other_fields.get("signature_file")).and_then(|text| {
+            ExistingSignature::parse(text.as_str()?.into())?.get_created_unix_seconds()
+        });
+        if let Some(unix_seconds) = created_unix_seconds {
+            set_creation_time(&mut request.statement, unix_seconds);
+        }
+        SignedRequest::verify(
+            request,
+            self.client.get_group_key(&request.group).await?,
+            status,
+        )
+    }
+
+    async fn find_request(&self, request: &SignRequest) -> Result<Option<StoredRequest>, Error> {
+        let id = derive_request_id(&request.group, &request.idempotency_key);
+        self.client
+            .find_request(&id, self.get_remaining_timeout())
+            .await
+    }
+
+    /// Reading large files or an outage can delay the look-up beyond a cancellation.
+    fn was_refused_before_run(&self, stored: &StoredRequest) -> bool {
+        matches!(stored.status.state, RequestState::Refused { .. })
+            && (stored.earliest_finished_at).is_none_or(|time| time < self.started_at)
+    }
+}
+
+/// Depends on neither the machine nor the directory, so that a rerun anywhere reattaches. A change
+/// to this derivation makes a rerun with a newer release of frostproof submit duplicates.
+fn compute_key_hash(statement: &Statement, label: &str) -> Hash {
+    Hash::digest(&[&statement.compute_hash().0, label.as_bytes()].concat())
+}
+
+fn format_key(key_hash: Hash, retry_count: u32) -> String {
+    format!("sign-{key_hash}-{retry_count}")
+}
+
+/// Returns whether `statement` has a creation time.
+fn set_creation_time(statement: &mut Statement, unix_seconds: u32) -> bool {
+    let Statement::Openpgp(
+        OpenpgpStatement::Detached(document) | OpenpgpStatement::Cleartext(document),
+    ) = statement
+    else {
+        return false;
+    };
+    document.created_unix_seconds = unix_seconds;
+    true
+}

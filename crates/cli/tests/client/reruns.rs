@@ -1,0 +1,154 @@
+//! Which stored request a rerun of `sign` attaches to, and when it replaces a refused one.
+
+use std::{
+    fs::{self, File},
+    io,
+    net::{TcpListener, TcpStream},
+    process::{Child, Stdio},
+    sync::mpsc::{self, Receiver},
+    thread,
+    time::{Duration, SystemTime},
+};
+
+use frostproof_client::{Client, SignRequest, Statement};
+use frostproof_formats::create_openpgp_statement;
+use frostproof_protocol::{Canonical, Format, Hash};
+
+use crate::{harness::*, signing::relay_bytes};
+
+const SIGN: &str = "sign --group group-0 --manifest cluster/manifest.json --release v1 package-0";
+const MODIFIED_UNIX_SECONDS: u32 = 1_700_000_000;
+
+/// Forwards the connections of `listener` to a gateway. The channel gets a message for each POST.
+fn start_proxy(harness: &Harness, listener: TcpListener) -> Receiver<()> {
+    let address = harness.cluster.gateway_urls[0].replace("http://", "");
+    let (sender, receiver) = mpsc::channel();
+    thread::spawn(move || -> io::Result<()> {
+        loop {
+            let (client, gateway) = (listener.accept()?.0, TcpStream::connect(&address)?);
+            let sender = sender.clone();
+            relay_bytes(client.try_clone()?, gateway.try_clone()?, move |bytes| {
+                if bytes.starts_with(b"POST") {
+                    let _ = sender.send(());
+                }
+                true
+            });
+            relay_bytes(gateway, client, |_| true);
+        }
+    });
+    receiver
+}
+
+/// Starts `sign --retry-refused` with the returned listener as its only gateway.
+fn start_retry(harness: &Harness) -> (Child, TcpListener) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    let mut command = harness
+        .create_command_without_timeout(&format!("{SIGN} --retry-refused --url http://{address}"));
+    (command.stdout(Stdio::null()).spawn().unwrap(), listener)
+}
+
+/// Stops the signers, and leaves the request of `arguments` pending.
+fn submit_pending_request(harness: &mut Harness, arguments: &str) {
+    harness.kill_signers();
+    let mut process = harness.create_command(arguments).spawn().unwrap();
+    wait_until(|| harness.list_request_ids("--state pending").len() == 1);
+    process.kill().unwrap();
+    process.wait().unwrap();
+}
+
+fn start_with_pending_request() -> Harness {
+    let mut harness = Harness::start_default();
+    harness.write_files("package", 1);
+    submit_pending_request(&mut harness, SIGN);
+    harness
+}
+
+#[test]
+fn cancellation_ends_a_waiting_retry() {
+    let mut harness = start_with_pending_request();
+    let (mut retry, listener) = start_retry(&harness);
+    start_proxy(&harness, listener)
+        .recv_timeout(TIMEOUT)
+        .unwrap();
+    harness.run_command("cancel --release v1", 0);
+    harness.restart_signers();
+    assert_eq!(retry.wait().unwrap().code(), Some(3));
+    assert_eq!(harness.list_request_ids("").len(), 1);
+}
+
+#[test]
+fn after_an_outage_only_a_retry_that_began_after_the_cancellation_replaces_the_request() {
+    let mut harness = start_with_pending_request();
+    let (mut earlier_retry, earlier_listener) = start_retry(&harness);
+    earlier_listener.accept().unwrap();
+    // The time of a refusal is known to within one second plus the duration of a look-up.
+    thread::sleep(Duration::from_secs(10));
+    harness.run_command("cancel --release v1", 0);
+    let (mut later_retry, later_listener) = start_retry(&harness);
+    later_listener.accept().unwrap();
+    harness.restart_signers();
+    // The outage outlasts the timeout of a look-up command.
+    thread::sleep(Duration::from_secs(16));
+
+    start_proxy(&harness, later_listener);
+    let later_status = later_retry.wait().unwrap().code();
+    start_proxy(&harness, earlier_listener);
+    let earlier_status = earlier_retry.wait().unwrap().code();
+    assert_eq!((earlier_status, later_status), (Some(3), Some(0)));
+}
+
+fn set_modified_time(harness: &Harness, unix_seconds: u32) {
+    let file = File::open(harness.get_path("package-0")).unwrap();
+    let time = SystemTime::UNIX_EPOCH + Duration::from_secs(unix_seconds.into());
+    file.set_modified(time).unwrap();
+}
+
+#[test]
+fn openpgp_rerun_reattaches_whatever_the_modification_time() {
+    let mut harness = Harness::start_with_formats(&[Format::Openpgp]);
+    harness.write_files("package", 1);
+    let command = format!("{SIGN} --format openpgp");
+    let retry_command = format!("{command} --retry-refused");
+    set_modified_time(&harness, MODIFIED_UNIX_SECONDS);
+    submit_pending_request(&mut harness, &command);
+    harness.run_command("cancel --release v1", 0);
+    submit_pending_request(&mut harness, &retry_command);
+    harness.restart_signers();
+    for unix_seconds in [MODIFIED_UNIX_SECONDS + 1, u32::MAX] {
+        set_modified_time(&harness, unix_seconds);
+        assert_contains(&harness.run_command(&command, 3).stderr, "cancelled");
+        harness.run_command(&retry_command, 0);
+        harness.run_command("verify --group group-0 package-0", 0);
+        fs::remove_file(harness.get_path("package-0.asc")).unwrap();
+    }
+    assert_eq!(harness.list_request_ids("").len(), 2);
+
+    // Both submissions have one key, and the second finds another creation time stored.
+    fs::write(harness.get_path("cluster/package-0"), "package-0").unwrap();
+    set_modified_time(&harness, MODIFIED_UNIX_SECONDS);
+    for command in ["sign", "verify"] {
+        harness.run_command(
+            &format!("{command} --group group-0 --format openpgp package-0 cluster/package-0"),
+            0,
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn openpgp_rerun_reattaches_to_a_request_of_release_0_2_0() {
+    let harness = Harness::start_with_formats(&[Format::Openpgp]);
+    let content = harness.write_files("package", 1);
+    set_modified_time(&harness, MODIFIED_UNIX_SECONDS);
+    let statement = create_openpgp_statement(false, MODIFIED_UNIX_SECONDS, content.as_bytes());
+    let mut request = SignRequest::new(
+        "group-0".parse().unwrap(),
+        Statement::Openpgp(statement.unwrap()),
+    );
+    let key_input = [&request.statement.compute_hash().0[..], b"v1"].concat();
+    request.idempotency_key = format!("sign-{}-0", Hash::digest(&key_input));
+    let client = Client::new(harness.create_client_options()).unwrap();
+    client.submit(&request, TIMEOUT).await.unwrap();
+    harness.run_command(&format!("{SIGN} --format openpgp"), 0);
+    assert_eq!(harness.list_request_ids("").len(), 1);
+}
