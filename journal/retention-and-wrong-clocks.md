@@ -10,7 +10,7 @@ stopped all further deletion.
 
 **Fix.** Each gateway sends its wall time every second on the links that carry editions between gateways, where 0.2.0 drops unknown frames. The
 cutoff is a time that a majority of recent readings has passed. A stored time is the own clock's unless the majority differs by a minute; without a majority
-it is the latest known. That covers outcomes, cancellations, acceptance times with their deadlines, and uploads, whose future time locked a signer out.
+it is the latest known. That covers outcomes, cancellations, and acceptance times with their deadlines.
 A single gateway uses its monotonic clock as the second one. No command changes.
 
 **Not chosen.** The monotonic clock alone, in every cluster: it cannot detect a clock that is wrong from the boot, and it delays retention after each

@@ -2,8 +2,17 @@
 
 mod support;
 
+use std::{
+    fs,
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+    process::Command,
+};
+
+use frostproof::cluster::Signal;
 use frostproof_protocol::Format;
-use support::{Shell, TIMEOUT, start_cluster};
+use rustix::process::{Pid, kill_process};
+use support::{PROGRAM, Shell, TIMEOUT, start_cluster, wait_until};
 
 #[test]
 fn backup_is_restored_and_each_command_says_what_it_did() {
@@ -31,7 +40,7 @@ fn backup_is_restored_and_each_command_says_what_it_did() {
 
     for node in gateways {
         supervisor.kill_node(&node.name).unwrap();
-        std::fs::remove_dir_all(&node.data_dir).unwrap();
+        fs::remove_dir_all(&node.data_dir).unwrap();
     }
     shell.assert_failure(
         "frostproof gateway recover-token --config $config",
@@ -71,7 +80,7 @@ fn gateway_with_an_unlisted_key_exits_and_names_the_manual_step() {
     let mut supervisor = start_cluster(&mut shell, &[Format::Dsse]);
     let node = supervisor.get_cluster().nodes[0].clone();
     supervisor.kill_node(&node.name).unwrap();
-    std::fs::remove_file(&node.key_file).unwrap();
+    fs::remove_file(&node.key_file).unwrap();
     shell.run(&format!(
         "frostproof keys generate --key-file {}",
         node.key_file.display()
@@ -80,4 +89,75 @@ fn gateway_with_an_unlisted_key_exits_and_names_the_manual_step() {
         &format!("frostproof gateway --config {}", node.config.display()),
         "or install it by hand",
     );
+}
+
+fn list_directory(directory: &Path) -> Vec<PathBuf> {
+    let entries = fs::read_dir(directory).unwrap();
+    entries.map(|entry| entry.unwrap().path()).collect()
+}
+
+fn find_staging_directory(parent: &Path) -> Option<PathBuf> {
+    (list_directory(parent).into_iter()).find(|path| path.join("lock").exists())
+}
+
+/// Sends `signal` once `command` has written to the empty `directory`, and returns what remains.
+fn interrupt_command(command: &mut Command, directory: &Path, signal: Signal) -> Vec<PathBuf> {
+    let mut child = command.spawn().unwrap();
+    wait_until(|| {
+        if child.try_wait().unwrap().is_some() {
+            child = command.spawn().unwrap();
+        }
+        find_staging_directory(directory).is_some()
+    });
+    kill_process(Pid::from_child(&child), signal).unwrap();
+    child.wait().unwrap();
+    let paths = list_directory(directory);
+    for path in &paths {
+        assert_eq!(
+            fs::metadata(path).unwrap().permissions().mode() & 0o777,
+            0o700
+        );
+    }
+    paths
+}
+
+#[test]
+fn interrupted_backup_and_restore_leave_no_readable_or_lasting_files() {
+    let mut shell = Shell::start();
+    let mut supervisor = start_cluster(&mut shell, &[Format::Dsse]);
+    let node = supervisor.get_cluster().nodes[0].clone();
+    shell.run("mkdir backups; mkfifo blocked");
+    let directory = shell.get_directory().join("backups");
+    let backup_path = directory.join("backup");
+    let create_command = |name: &str, option: &str, path: &Path| {
+        let mut command = Command::new(PROGRAM);
+        command.args(["gateway", name, option]).arg(path);
+        command.arg("--config").arg(&node.config);
+        command
+    };
+
+    let mut backup = create_command("backup", "--output", &backup_path);
+    supervisor.send_signal(&node.name, Signal::STOP).unwrap();
+    assert!(interrupt_command(&mut backup, &directory, Signal::TERM).is_empty());
+    interrupt_command(&mut backup, &directory, Signal::KILL);
+    supervisor.send_signal(&node.name, Signal::CONT).unwrap();
+    wait_until(|| backup.status().unwrap().success());
+    assert_eq!(list_directory(&directory), [backup_path.as_path()]);
+
+    supervisor.kill_node(&node.name).unwrap();
+    fs::remove_dir_all(&node.data_dir).unwrap();
+    fs::create_dir(&node.data_dir).unwrap();
+    let mut restore = create_command("restore", "--from", &shell.get_directory().join("blocked"));
+    let mut child = restore.spawn().unwrap();
+    wait_until(|| find_staging_directory(&node.data_dir).is_some());
+    child.kill().unwrap();
+    child.wait().unwrap();
+    let staging = find_staging_directory(&node.data_dir);
+    assert!(
+        create_command("restore", "--from", &backup_path)
+            .status()
+            .unwrap()
+            .success()
+    );
+    assert!(!staging.unwrap().exists());
 }

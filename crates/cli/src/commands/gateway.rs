@@ -2,8 +2,9 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use frostproof_gateway::{self as gateway, BackupSummary, Config};
+use frostproof_node::wait_for_shutdown;
 use jiff::Timestamp;
 
 use super::node::NodeArguments;
@@ -68,7 +69,11 @@ impl GatewayCommand {
                 eprintln!("Created the cluster. Store this admin token: it is shown only once.");
             }
             Self::Backup { node, output } => {
-                let result = gateway::write_backup(&Config::load(node.config)?, &output).await;
+                let config = Config::load(node.config)?;
+                let result = tokio::select! {
+                    () = wait_for_shutdown() => Err(anyhow!("interrupted by a signal")),
+                    result = gateway::write_backup(&config, &output) => result,
+                };
                 let content = describe_backup(&result.context("cannot write the backup")?)?;
                 eprintln!("Wrote and verified {}: {content}.", output.display());
             }

@@ -2,8 +2,9 @@
 
 use std::{
     fs::{self, File},
-    io,
+    io::{self, Read},
     path::Path,
+    sync::{Arc, Weak},
 };
 
 use anyhow::{Context, ensure};
@@ -12,11 +13,12 @@ use frostproof_node::lock_data_directory;
 use frostproof_provision::load_signing_key;
 use frostproof_replication::{SnapshotSink, SnapshotSource, StateMachine};
 use frostproof_store::{COMMAND_VERSION, Command, Store, StoreReader};
-use tempfile::{NamedTempFile, TempDir};
+use tempfile::NamedTempFile;
 
 use super::{
     operator::connect_to_gateway,
     setup::{LOG_DIRECTORY_NAME, STATE_DIRECTORY_NAME, load_replica_config},
+    staging::StagingDirectory,
 };
 use crate::Config;
 
@@ -39,7 +41,8 @@ impl BackupSummary {
 }
 
 /// Writes everything that was acknowledged before the call to the new file `output_path`. The file
-/// appears only after it has been restored into a temporary store.
+/// appears only after it has been restored into a temporary store. Dropping the future removes the
+/// temporary files, at the latest when the runtime shuts down.
 pub async fn write_backup(config: &Config, output_path: &Path) -> anyhow::Result<BackupSummary> {
     ensure!(
         !output_path.try_exists()?,
@@ -47,25 +50,48 @@ pub async fn write_backup(config: &Config, output_path: &Path) -> anyhow::Result
         output_path.display()
     );
     let directory = std::path::absolute(output_path)?.with_file_name("");
-    let mut file = NamedTempFile::new_in(&directory)?;
+    let staging = StagingDirectory::create_in(&directory)?;
+    let file = NamedTempFile::new_in(staging.get_path())?;
     let client = connect_to_gateway(config).await?;
     let expected_index = client.write_snapshot(file.reopen()?).await?;
-    file.as_file().sync_all()?;
 
-    let store_directory = TempDir::new_in(&directory)?;
-    let store = install_backup(file.as_file_mut(), store_directory.path())
-        .context("the trial restore failed")?;
-    let index = store.get_applied_position()?.map(|position| position.index);
-    ensure!(
-        index == Some(expected_index),
-        "the trial restore ends at log index {index:?}, expected {expected_index}"
-    );
-    file.persist_noclobber(output_path)?;
-    File::open(&directory)?.sync_all()?;
-    Ok(BackupSummary::read(&store.get_reader())?)
+    let (caller, output_path) = (Arc::new(()), output_path.to_owned());
+    let mut reader = CancellableReader {
+        file: file.reopen()?,
+        caller: Arc::downgrade(&caller),
+    };
+    let verify_backup = move || {
+        let store =
+            install_backup(&mut reader, staging.get_path()).context("the trial restore failed")?;
+        let index = store.get_applied_position()?.map(|position| position.index);
+        ensure!(
+            index == Some(expected_index),
+            "the trial restore ends at log index {index:?}, expected {expected_index}"
+        );
+        file.as_file().sync_all()?;
+        file.persist_noclobber(output_path)?;
+        File::open(&directory)?.sync_all()?;
+        Ok(BackupSummary::read(&store.get_reader())?)
+    };
+    tokio::task::spawn_blocking(verify_backup).await?
 }
 
-fn install_backup(file: &mut File, store_directory: &Path) -> io::Result<Store> {
+/// Fails once `caller` is dropped.
+struct CancellableReader {
+    file: File,
+    caller: Weak<()>,
+}
+
+impl Read for CancellableReader {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        match self.caller.strong_count() {
+            0 => Err(io::Error::other("the backup was cancelled")),
+            _ => self.file.read(buffer),
+        }
+    }
+}
+
+fn install_backup(file: &mut dyn Read, store_directory: &Path) -> io::Result<Store> {
     let mut store = Store::open(store_directory)?;
     let mut sink = store.create_snapshot_sink()?;
     sink.read_from(file)?;
@@ -92,11 +118,11 @@ pub async fn restore_backup(
     }
     let (_, mut replica_config) =
         load_replica_config(config, &load_signing_key(&config.key_file)?)?;
-    let staging = TempDir::with_prefix_in("restore-", data_dir)?;
-    let [state_directory, log_directory] = names.map(|name| staging.path().join(name));
+    let staging = StagingDirectory::create_in(data_dir)?;
+    let [state_directory, log_directory] = names.map(|name| staging.get_path().join(name));
     let store = if source.is_dir() {
         for name in names {
-            copy_directory(&source.join(name), &staging.path().join(name))
+            copy_directory(&source.join(name), &staging.get_path().join(name))
                 .with_context(|| format!("cannot copy its directory {name}"))?;
         }
         let mut store = Store::open(&state_directory)?;
@@ -128,7 +154,7 @@ pub async fn restore_backup(
     // Closes the store.
     drop(reader);
     for name in names {
-        fs::rename(staging.path().join(name), data_dir.join(name))?;
+        fs::rename(staging.get_path().join(name), data_dir.join(name))?;
         File::open(data_dir)?.sync_all()?;
     }
     Ok((admin_token, summary))

@@ -8,6 +8,7 @@ mod leadership;
 mod link_events;
 mod operator;
 mod setup;
+mod staging;
 mod state_metrics;
 mod subscription;
 mod term;
@@ -56,6 +57,7 @@ pub fn run(config: Config, hooks: impl Hooks<Gateway>) -> anyhow::Result<()> {
     disable_core_dumps().context("cannot disable core dumps")?;
     raise_open_file_limit().context("cannot raise the open file limit")?;
     let _lock = lock_data_directory(&config.data_dir)?;
+    staging::remove_abandoned_directories(&config.data_dir)?;
     let default_worker_threads =
         std::thread::available_parallelism()?.min(MAX_DEFAULT_WORKER_THREADS);
     let thread_count = config
