@@ -161,3 +161,21 @@ fn interrupted_backup_and_restore_leave_no_readable_or_lasting_files() {
     );
     assert!(!staging.unwrap().exists());
 }
+
+#[test]
+fn init_refuses_a_store_without_its_log() {
+    let mut shell = Shell::start();
+    let mut supervisor = start_cluster(&mut shell, &[Format::Dsse]);
+    let node = supervisor.get_cluster().nodes[0].clone();
+    shell.run(&format!("config={}", node.config.display()));
+    shell.run("frostproof gateway backup --config $config --output backup");
+    supervisor.kill_node(&node.name).unwrap();
+    fs::remove_dir_all(&node.data_dir).unwrap();
+    shell.run("frostproof gateway restore --config $config --from backup");
+    fs::remove_dir_all(node.data_dir.join("log")).unwrap();
+    shell.assert_failure(
+        "frostproof gateway init --config $config",
+        "holds the data of a cluster",
+    );
+    assert!(!node.data_dir.join("log").exists());
+}

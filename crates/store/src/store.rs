@@ -9,7 +9,7 @@ use crate::{
     COMMAND_VERSION, Command, DiskBackend, IncomingSnapshot, MemoryBackend, Response, Snapshot,
     StoreReader,
     apply::Applier,
-    backend::Backend,
+    backend::{Backend, Generation},
     checkpoint::{Checkpoint, read_checkpoint},
     completeness::verify_sample,
     keys::{Table, encode_value},
@@ -27,6 +27,11 @@ pub struct Store<B = DiskBackend> {
 impl Store<DiskBackend> {
     pub fn open(directory: &Path) -> io::Result<Self> {
         Self::load(DiskBackend::open(directory)?)
+    }
+
+    /// Returns whether `directory` has a store that is not empty. Changes nothing.
+    pub fn has_data(directory: &Path) -> io::Result<bool> {
+        Ok(directory.try_exists()? && Generation::find_data(directory)?.is_some())
     }
 
     /// Returns a future that ends when any read finds damaged data. The process should then exit.

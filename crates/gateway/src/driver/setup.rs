@@ -9,9 +9,7 @@ use frostproof_node::lock_data_directory;
 use frostproof_protocol::{FormerGateway, Hash, Manifest, Role, SigningKey, get_public_key};
 use frostproof_provision::{load_node_manifest, load_signing_key};
 use frostproof_replication::{Peer, Replica, ReplicaConfig, ReplicaSettings};
-#[cfg(feature = "bulk-load")]
-use frostproof_store::Store;
-use frostproof_store::{COMMAND_VERSION, Command};
+use frostproof_store::{COMMAND_VERSION, Command, Store};
 use tokio::{
     sync::watch,
     time::{Instant, timeout_at},
@@ -33,6 +31,13 @@ pub fn initialize(config: Config) -> anyhow::Result<String> {
 
 pub fn initialize_with_token(config: Config, admin_token: &str) -> anyhow::Result<()> {
     let _lock = lock_data_directory(&config.data_dir)?;
+    let state_directory = config.data_dir.join(STATE_DIRECTORY_NAME);
+    if Store::has_data(&state_directory)? {
+        bail!(
+            "{} is not empty: it holds the data of a cluster",
+            state_directory.display()
+        );
+    }
     let node_key = load_signing_key(&config.key_file)?;
     let (_, replica_config) = load_replica_config(&config, &node_key)?;
     frostproof_replication::initialize(

@@ -52,6 +52,17 @@ impl Generation {
         self.engine.ingest(entries)
     }
 
+    /// Returns the path of a generation to which anything was written, without opening it.
+    pub(crate) fn find_data(directory: &Path) -> io::Result<Option<PathBuf>> {
+        for path in list_other_generations(directory, None)? {
+            // In format version 1, the generation is the database.
+            if Engine::has_data(&path)? || index_files::has_entries(&path)? {
+                return Ok(Some(path));
+            }
+        }
+        Ok(None)
+    }
+
     /// Opens the generation that `CURRENT` names, or creates the first, and removes all others.
     pub(super) fn open_current(directory: &Path) -> io::Result<Self> {
         fs::create_dir_all(directory)?;
@@ -176,16 +187,13 @@ fn find_current_generation(
         }
         None => format!("{CURRENT_FILE_NAME} is missing"),
     };
-    for path in list_other_generations(directory, None)? {
-        // In format version 1, the generation is the database.
-        if Engine::has_data(&path)? || index_files::has_entries(&path)? {
-            let path = path.display();
-            return Err(create_corruption_error(format_args!(
-                "{cause}, but {path} holds data"
-            )));
-        }
+    match Generation::find_data(directory)? {
+        Some(path) => Err(create_corruption_error(format_args!(
+            "{cause}, but {} holds data",
+            path.display()
+        ))),
+        None => Ok(None),
     }
-    Ok(None)
 }
 
 fn read_current(directory: &Path) -> io::Result<Option<Current>> {
