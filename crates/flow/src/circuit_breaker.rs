@@ -1,6 +1,10 @@
 //! A circuit breaker that holds an owner's failing items, and releases them as successes allow.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    f64::consts::{GOLDEN_RATIO, SQRT_2},
+    time::Duration,
+};
 
 /// Fewer failing items may fail for reasons of their own.
 const OPENING_FAILURE_COUNT: u32 = 3;
@@ -10,30 +14,36 @@ const BACKOFF_DOUBLING_COUNT: u64 = 3;
 
 /// Smaller keys are older. The caller suspends each item that has failed everywhere, and every item
 /// while the circuit is open. It calls [`Self::take_probe`] after each [`Self::get_backoff`].
-pub struct CircuitBreaker<Key> {
+///
+/// Items of one class probably fail for the same cause, so the classes get equal parts of the probes.
+pub struct CircuitBreaker<Key, Class = ()> {
     is_open: bool,
     /// The items whose first failure came after the last success.
     failed_item_count: u32,
-    suspended: BTreeSet<Key>,
-    /// The newest suspended item, unless it has been tried.
-    untried_key: Option<Key>,
+    /// No entry is empty.
+    suspended: BTreeMap<Class, SuspendedItems<Key>>,
     /// Since the last release.
     probe_count: u64,
 }
 
-impl<Key> Default for CircuitBreaker<Key> {
+struct SuspendedItems<Key> {
+    keys: BTreeSet<Key>,
+    /// The newest item, unless it has been tried.
+    untried_key: Option<Key>,
+}
+
+impl<Key, Class> Default for CircuitBreaker<Key, Class> {
     fn default() -> Self {
         Self {
             is_open: false,
             failed_item_count: 0,
-            suspended: BTreeSet::new(),
-            untried_key: None,
+            suspended: BTreeMap::new(),
             probe_count: 0,
         }
     }
 }
 
-impl<Key: Copy + Ord> CircuitBreaker<Key> {
+impl<Key: Copy + Ord, Class: Ord> CircuitBreaker<Key, Class> {
     pub fn is_open(&self) -> bool {
         self.is_open
     }
@@ -54,46 +64,62 @@ impl<Key: Copy + Ord> CircuitBreaker<Key> {
     }
 
     /// Closes the circuit. If it was open or the item `was_suspended`, releases its neighbors.
-    pub fn record_success(&mut self, key: Key, was_suspended: bool) -> [Option<Key>; 2] {
+    pub fn record_success(
+        &mut self,
+        key: Key,
+        class: &Class,
+        was_suspended: bool,
+    ) -> [Option<Key>; 2] {
         self.failed_item_count = 0;
         if !std::mem::take(&mut self.is_open) && !was_suspended {
             return [None; 2];
         }
         self.probe_count = 0;
-        self.release_neighbors(key)
+        self.release_neighbors(key, class)
     }
 
     /// Releases two items, so that their number doubles with each round trip. They are the successors
-    /// of `key`, or else its predecessors, since neighbors are the most likely to end as it did.
-    pub fn release_neighbors(&mut self, key: Key) -> [Option<Key>; 2] {
+    /// of `key` in its class, or else its predecessors, since neighbors are the most likely to end as it did.
+    pub fn release_neighbors(&mut self, key: Key, class: &Class) -> [Option<Key>; 2] {
         std::array::from_fn(|_| {
-            let released = *(self.suspended.range(key..).next()).or(self.suspended.last())?;
+            let items = (self.suspended.get(class)).or(self.suspended.values().next())?;
+            let released = *(items.keys.range(key..).next()).or(items.keys.last())?;
             self.remove_item(released);
             Some(released)
         })
     }
 
-    pub fn suspend_item(&mut self, key: Key, is_tried: bool) {
-        self.suspended.insert(key);
-        self.untried_key = self.untried_key.max((!is_tried).then_some(key));
+    pub fn suspend_item(&mut self, key: Key, class: Class, is_tried: bool) {
+        let items = self.suspended.entry(class).or_insert(SuspendedItems {
+            keys: BTreeSet::new(),
+            untried_key: None,
+        });
+        items.keys.insert(key);
+        items.untried_key = items.untried_key.max((!is_tried).then_some(key));
     }
 
     pub fn remove_item(&mut self, key: Key) {
-        self.suspended.remove(&key);
-        self.untried_key.take_if(|untried| *untried == key);
+        self.suspended.retain(|_, items| {
+            items.keys.remove(&key);
+            items.untried_key.take_if(|untried| *untried == key);
+            !items.keys.is_empty()
+        });
     }
 
     /// Removes and returns the item to try next. That is the oldest, except in half of the probes at
     /// the longest backoff, so that items that always fail hold up no others.
     pub fn take_probe(&mut self) -> Option<Key> {
         self.probe_count += 1;
-        // Multiples of the golden ratio cover all items, in step with no rotation of the caller's.
-        let fraction = (self.probe_count as f64 * std::f64::consts::GOLDEN_RATIO).fract();
+        // Multiples of irrational numbers cover all classes and items, in step with no rotation of the caller's.
+        let [class_fraction, fraction] =
+            [SQRT_2, GOLDEN_RATIO].map(|factor| (self.probe_count as f64 * factor).fract());
+        let items = (self.suspended.values())
+            .nth((class_fraction * self.suspended.len() as f64) as usize)?;
         let key = if self.probe_count < BACKOFF_DOUBLING_COUNT || fraction < 0.5 {
-            self.suspended.first().copied()
+            items.keys.first().copied()
         } else {
-            let index = ((2.0 * fraction - 1.0) * self.suspended.len() as f64) as usize;
-            (self.untried_key).or_else(|| self.suspended.iter().nth(index).copied())
+            let index = ((2.0 * fraction - 1.0) * items.keys.len() as f64) as usize;
+            (items.untried_key).or_else(|| items.keys.iter().nth(index).copied())
         };
         key.inspect(|key| self.remove_item(*key))
     }
@@ -117,21 +143,21 @@ mod tests {
     #[test]
     fn success_of_a_suspended_item_releases_its_neighbors() {
         let mut breaker = CircuitBreaker::default();
-        (0..10).for_each(|key| breaker.suspend_item(key, true));
-        assert_eq!(breaker.record_success(20, false), [None; 2]);
+        (0..10).for_each(|key| breaker.suspend_item(key, (), true));
+        assert_eq!(breaker.record_success(20, &(), false), [None; 2]);
         assert_eq!(breaker.take_probe(), Some(0));
-        assert_eq!(breaker.record_success(0, true), [Some(1), Some(2)]);
-        assert_eq!(breaker.record_success(10, true), [Some(9), Some(8)]);
+        assert_eq!(breaker.record_success(0, &(), true), [Some(1), Some(2)]);
+        assert_eq!(breaker.record_success(10, &(), true), [Some(9), Some(8)]);
     }
 
     #[test]
     fn probes_favor_the_oldest_and_bring_each_item_to_each_server() {
         const SERVER_COUNT: usize = 6;
         let mut breaker = CircuitBreaker::default();
-        (0..12).for_each(|key| breaker.suspend_item(key, key != 11));
+        (0..12).for_each(|key| breaker.suspend_item(key, (), key != 11));
         let keys = Vec::from_iter((0..600).map(|_| {
             let key = breaker.take_probe().unwrap();
-            breaker.suspend_item(key, true);
+            breaker.suspend_item(key, (), true);
             key
         }));
         assert_eq!(keys[..4], [0, 0, 11, 0]);

@@ -1,7 +1,7 @@
 //! What the coordinators say about signers, and the view that the leader builds from it. None of it
 //! is verified, so it is for display only.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use frostproof_protocol::{
     MAX_MEMBER_COUNT, MemberIndex, Name, PublicKey,
@@ -15,7 +15,9 @@ use crate::{StalledGroup, context::Context, dispatch::Dispatcher};
 /// Keeps the view, which goes to each follower every second, under about 1 MiB.
 const MAX_STALLED_GROUP_COUNT: usize = 1024;
 /// A group that signs at least this often is slow, and not stalled.
-const MIN_STALL_MS: u64 = 5000;
+const MIN_STALL_TIME: Duration = Duration::from_secs(5);
+/// The link of a stopped process stays open, but its heartbeats end.
+const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(crate) struct Reports {
@@ -32,7 +34,7 @@ struct CoordinatorReport {
 
 struct FailureReport {
     sender: PublicKey,
-    unix_ms: u64,
+    received_at: Duration,
     masks: [(OutageKind, u64); 3],
     decline_reasons: Vec<(MemberIndex, DeclineReason)>,
 }
@@ -71,7 +73,7 @@ impl Reports {
                 };
                 let report = FailureReport {
                     sender,
-                    unix_ms: context.now.unix_ms,
+                    received_at: context.now.monotonic,
                     masks: [
                         (OutageKind::Offline, *offline_mask),
                         (OutageKind::Declining, *declined_mask),
@@ -97,6 +99,10 @@ impl Reports {
     /// Each outage in the result begins now, or with the stall of its group.
     pub(crate) fn create_view(&self, context: &Context, dispatcher: &Dispatcher) -> ClusterView {
         let manifest = &context.manifest;
+        let is_heard = |key: &PublicKey| {
+            (dispatcher.get_coordinator_silence(context.now.monotonic, key))
+                .is_some_and(|silence| silence < HEARTBEAT_TIMEOUT)
+        };
         let offline_signers = (manifest.get_document().signers.iter())
             .filter(|entry| !entry.retired && !context.connected_signers.contains(&entry.key))
             .map(|entry| {
@@ -106,7 +112,11 @@ impl Reports {
                 )
             });
         let stalled_groups = (dispatcher.list_stalled_groups())
-            .filter(|stalled| context.now.unix_ms >= stalled.since_unix_ms + MIN_STALL_MS)
+            .filter(|stalled| {
+                self.failures
+                    .get(&stalled.group)
+                    .is_some_and(|report| is_heard(&report.sender))
+            })
             .filter_map(|stalled| {
                 Some((stalled.group.clone(), self.list_outages(context, &stalled)?))
             });
@@ -122,11 +132,11 @@ impl Reports {
             .iter()
             .filter(|entry| !entry.retired)
         {
-            let report = self.coordinators.get(&entry.key);
+            let report = (self.coordinators.get(&entry.key)).filter(|_| is_heard(&entry.key));
             let (outstanding_request_count, latency) = dispatcher.get_coordinator_load(&entry.key);
             view.coordinators.push(CoordinatorView {
                 name: entry.name.clone(),
-                is_connected: context.connected_coordinators.contains(&entry.key),
+                is_connected: is_heard(&entry.key),
                 is_banned: context.banned_coordinators.contains(&entry.key),
                 ready_signer_count: report.map_or(0, |report| report.ready_signer_count),
                 outstanding_request_count: outstanding_request_count as u32,
@@ -146,14 +156,18 @@ impl Reports {
         view
     }
 
-    /// Omits the members that have no link to this gateway, and returns `None` if none remains.
+    /// Omits the members that have no link to this gateway, and returns `None` if none remains or
+    /// the stall is short.
     fn list_outages(
         &self,
         context: &Context,
         stalled: &StalledGroup,
     ) -> Option<BTreeMap<Name, Outage>> {
+        let (failed_at, preceding_wait) = stalled.first_failure?;
+        let stall_time = context.now.monotonic.saturating_sub(failed_at) + preceding_wait;
         let report = (self.failures.get(&stalled.group))
-            .filter(|report| report.unix_ms >= stalled.since_unix_ms)?;
+            .filter(|report| stall_time >= MIN_STALL_TIME && report.received_at >= failed_at)?;
+        let since_unix_ms = (context.now.unix_ms).saturating_sub(stall_time.as_millis() as u64);
         let group = context.manifest.get_group(&stalled.group)?;
         let outages = (group.descriptor.iter_members())
             .filter(|(_, member)| context.connected_signers.contains(&member.operator_key))
@@ -174,7 +188,7 @@ impl Reports {
                 let outage = Outage {
                     state,
                     reason,
-                    since_unix_ms: stalled.since_unix_ms,
+                    since_unix_ms,
                 };
                 Some((group.member_names[usize::from(index)].clone(), outage))
             });

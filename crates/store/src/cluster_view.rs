@@ -1,6 +1,6 @@
 //! What the gateway leader currently observes. It is for display only and is never stored.
 
-use std::{collections::BTreeMap, fmt};
+use std::{collections::BTreeMap, fmt, sync::LazyLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use frostproof_protocol::{Group, Name};
@@ -27,8 +27,9 @@ pub struct ClusterView {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, BorshSerialize, BorshDeserialize)]
 pub struct Outage {
     pub state: OutageKind,
-    /// What a declining member answers.
+    /// What a declining member answers, or `retired`.
     pub reason: Option<String>,
+    /// Zero if it is not known.
     pub since_unix_ms: u64,
 }
 
@@ -90,6 +91,24 @@ impl ClusterView {
 
 impl GroupAvailability<'_> {
     pub fn get_outage(&self, member: &Name) -> Option<&Outage> {
+        let index = self
+            .group
+            .member_names
+            .iter()
+            .position(|name| name == member)?;
+        self.get_outage_by_index(index)
+    }
+
+    fn get_outage_by_index(&self, index: usize) -> Option<&Outage> {
+        static RETIREMENT: LazyLock<Outage> = LazyLock::new(|| Outage {
+            state: OutageKind::Offline,
+            reason: Some("retired".to_owned()),
+            since_unix_ms: 0,
+        });
+        if self.group.retired_member_mask >> index & 1 == 1 {
+            return Some(&RETIREMENT);
+        }
+        let member = &self.group.member_names[index];
         (self.view.offline_signers.get(member)).or_else(|| {
             self.view
                 .stalled_groups
@@ -141,7 +160,7 @@ impl GroupAvailability<'_> {
     fn iter_members(&self) -> impl Iterator<Item = (&Name, Option<&Outage>)> {
         (self.group.member_names.iter().enumerate())
             .filter(|(index, _)| self.excluded_mask >> index & 1 == 0)
-            .map(|(_, name)| (name, self.get_outage(name)))
+            .map(|(index, name)| (name, self.get_outage_by_index(index)))
     }
 }
 

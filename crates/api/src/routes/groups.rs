@@ -49,9 +49,9 @@ struct MemberView {
     excluded: bool,
     /// `active`, `excluded`, `offline`, `declining` or `silent`.
     state: &'static str,
-    /// What a declining member answers.
+    /// What a declining member answers, or `retired`.
     reason: Option<String>,
-    /// When `state` began. Null for `active`.
+    /// When `state` began. Null for an active or retired member.
     since_unix_ms: Option<u64>,
 }
 
@@ -92,7 +92,7 @@ impl GroupView {
                         (None, Some(outage)) => (
                             outage.state.into(),
                             outage.reason.clone(),
-                            Some(outage.since_unix_ms),
+                            Some(outage.since_unix_ms).filter(|time| *time > 0),
                         ),
                         (None, None) => ("active", None, None),
                     };

@@ -1,4 +1,4 @@
-//! Pending requests that the key of a former gateway authorized, which signers no longer honour.
+//! Pending requests that a retired key authorized, which signers no longer honour.
 //!
 //! A new authorization is not stored, since each leader makes its own.
 
@@ -13,19 +13,26 @@ use crate::context::Context;
 impl Dispatcher {
     /// Called after a change of the manifest.
     pub(crate) fn check_authorizations(&mut self, context: &mut Context) {
-        let requesters = &context.manifest.get_document().requesters;
-        if requesters
-            .iter()
-            .any(|entry| entry.former_gateway.is_some())
-        {
-            for key in BTreeSet::from_iter(self.requests.values().map(|pending| pending.key)) {
-                self.check_authorization(context, key.id);
-            }
+        let requesters = context.manifest.get_document().requesters.iter();
+        let retired_keys = BTreeSet::from_iter(
+            requesters
+                .filter(|entry| entry.retired || entry.former_gateway.is_some())
+                .map(|entry| entry.key),
+        );
+        if !self.is_leading || retired_keys.is_empty() {
+            return;
+        }
+        let requests = self.requests.values().filter(|pending| {
+            pending.is_reauthorized
+                || retired_keys.contains(&pending.request.header.authorization.requester_key)
+        });
+        for key in BTreeSet::from_iter(requests.map(|pending| pending.key)) {
+            self.check_authorization(context, key.id);
         }
     }
 
     pub(super) fn check_authorization(&mut self, context: &mut Context, id: RequestId) {
-        let Some(pending) = self.requests.get(&id) else {
+        let Some(pending) = self.requests.get(&id).filter(|_| self.is_leading) else {
             return;
         };
         let header = &pending.request.header;
@@ -52,6 +59,18 @@ impl Dispatcher {
                     code: RefusalCode::AuthorizationRevoked,
                     detail: format!(
                         "the gateway key {key}, which authorized it, was stolen; submit it again with a new idempotency key"
+                    ),
+                };
+                self.refuse_request(context, id, result);
+            }
+            None if context.reader.get_command_version() >= 2
+                && (context.manifest.get_document().requesters.iter())
+                    .any(|entry| entry.retired && entry.key == key) =>
+            {
+                let result = RequestResult::Refused {
+                    code: RefusalCode::AuthorizationRevoked,
+                    detail: format!(
+                        "the requester key {key}, which authorized it, is retired; submit it again with a new idempotency key"
                     ),
                 };
                 self.refuse_request(context, id, result);

@@ -1,7 +1,7 @@
 //! What the gateway knows of each group: its latency, its circuit and its share of each coordinator.
 
 use std::{
-    collections::{HashMap, VecDeque},
+    collections::{BTreeMap, HashMap, VecDeque},
     ops::{Index, IndexMut, Range},
     sync::Arc,
     time::Duration,
@@ -9,14 +9,15 @@ use std::{
 
 use frostproof_flow::{CircuitBreaker, LatencyEstimator};
 use frostproof_frost::SignatureVerifier;
-use frostproof_protocol::{Group, Manifest, Name, RequestId};
+use frostproof_protocol::{Group, Manifest, Name, Priority, RequestId};
 
 use super::{
     MIN_MARGIN,
-    coordinators::{CoordinatorIndex, Coordinators, Load},
+    coordinators::{BACKFILL_SHARE_DIVISOR, CoordinatorIndex, Coordinators, Load},
     request::RequestKey,
-    terms::TriedTerms,
+    terms::{Terms, TriedTerms},
 };
+use crate::Now;
 
 /// Assumed until a request has been signed: a round trip between continents.
 const INITIAL_LATENCY: Duration = Duration::from_millis(100);
@@ -44,8 +45,10 @@ pub(super) struct GroupState {
     /// The pending requests that are or were suspended.
     pub stalled_request_count: usize,
     pub has_lapsed_dispatch: bool,
-    pub breaker: CircuitBreaker<RequestKey>,
+    pub breaker: CircuitBreaker<RequestKey, Terms>,
     pub tried_terms: TriedTerms,
+    /// Like `Share::last_tried_at`, for each requester and format at any coordinator.
+    pub terms_tried_at: BTreeMap<Terms, Duration>,
     /// The coordinator of the last signature, unless it has failed since.
     pub working_coordinator: Option<CoordinatorIndex>,
     /// Requests past their deadline, each with the time at which this leader noticed. Some may be finished.
@@ -53,6 +56,9 @@ pub(super) struct GroupState {
     /// Reuse makes a check 3 times faster.
     pub verifier: Option<Arc<SignatureVerifier>>,
     failing_since_unix_ms: Option<u64>,
+    /// The time of the first failure since the last signature, and how long its request had then waited for one.
+    first_failure: Option<(Duration, Duration)>,
+    pub last_signed_at: Option<Duration>,
     shares: Vec<Share>,
     latency: LatencyEstimator,
 }
@@ -60,7 +66,9 @@ pub(super) struct GroupState {
 /// One group at one coordinator.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Share {
+    /// Its bytes are only those of large requests.
     pub load: Load,
+    pub backfill_load: Load,
     pub last_sent_at: Option<Duration>,
     /// The coordinator has failed a request that it tried at or after this time (S3).
     pub last_tried_at: Option<Duration>,
@@ -73,12 +81,29 @@ pub(super) struct Share {
     pub is_sample_rated: bool,
 }
 
+impl Share {
+    /// Returns the load that limits a request of `priority`. Backfill keeps a part of its limit
+    /// however much the group's other requests hold.
+    pub(super) fn get_limiting_load(&self, priority: Priority) -> Load {
+        let scale = |total: usize, own: usize| match priority {
+            Priority::Normal => total,
+            Priority::Backfill => total.min(BACKFILL_SHARE_DIVISOR * own),
+        };
+        Load {
+            request_count: scale(self.load.request_count, self.backfill_load.request_count),
+            size_bytes: scale(self.load.size_bytes, self.backfill_load.size_bytes),
+        }
+    }
+}
+
 /// A group with requests that no coordinator gets signed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StalledGroup {
     pub group: Name,
     /// The acceptance of the first request that failed, so a change of leader does not reset it.
     pub since_unix_ms: u64,
+    /// The time of the first failure since the group's last signature, and the wait before it.
+    pub(crate) first_failure: Option<(Duration, Duration)>,
     /// False if all new requests are still dispatched at once.
     pub is_circuit_open: bool,
 }
@@ -98,11 +123,14 @@ impl Groups {
                 stalled_request_count: 0,
                 breaker: CircuitBreaker::default(),
                 tried_terms: TriedTerms::default(),
+                terms_tried_at: BTreeMap::new(),
                 has_lapsed_dispatch: false,
                 working_coordinator: None,
                 expired_requests: VecDeque::new(),
                 verifier: None,
                 failing_since_unix_ms: None,
+                first_failure: None,
+                last_signed_at: None,
                 shares: Vec::new(),
                 latency: LatencyEstimator::default(),
             });
@@ -187,6 +215,7 @@ impl GroupState {
 
     pub(super) fn record_failure(
         &mut self,
+        now: Now,
         coordinators: &Coordinators,
         index: CoordinatorIndex,
         is_first_of_request: bool,
@@ -195,6 +224,10 @@ impl GroupState {
         self.get_share_mut(index).is_failing = true;
         self.failing_since_unix_ms
             .get_or_insert(accepted_at_unix_ms);
+        let age = Duration::from_millis(now.unix_ms.saturating_sub(accepted_at_unix_ms));
+        let wait =
+            (self.last_signed_at).map_or(age, |time| age.min(now.monotonic.saturating_sub(time)));
+        self.first_failure.get_or_insert((now.monotonic, wait));
         let is_confirmed =
             (coordinators.iter_responsive()).all(|(index, _)| self.get_share(index).is_failing);
         (self.breaker).record_failure(is_first_of_request, is_confirmed);
@@ -203,6 +236,7 @@ impl GroupState {
     pub(super) fn clear_failures(&mut self) {
         (self.shares.iter_mut()).for_each(|share| share.is_failing = false);
         self.tried_terms = TriedTerms::default();
+        self.first_failure = None;
         if self.stalled_request_count == 0 {
             self.failing_since_unix_ms = None;
         }
@@ -227,6 +261,7 @@ impl GroupState {
         Some(StalledGroup {
             since_unix_ms: self.failing_since_unix_ms.filter(|_| is_stalled)?,
             group: self.name.clone(),
+            first_failure: self.first_failure,
             is_circuit_open: self.breaker.is_open(),
         })
     }

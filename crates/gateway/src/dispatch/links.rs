@@ -18,6 +18,7 @@ const REQUESTS_PER_ADOPTION_INTERVAL: usize = 256;
 
 impl Dispatcher {
     pub(crate) fn start_term(&mut self, context: &Context) {
+        self.coordinators.term_started_at = context.now.monotonic;
         self.coordinators.last_progress_at = context.now.monotonic;
         let interval_count = self.requests.len().div_ceil(REQUESTS_PER_ADOPTION_INTERVAL) as u32;
         if interval_count > 0 {
@@ -177,6 +178,18 @@ impl Dispatcher {
 
     pub(crate) fn has_recent_progress(&self, now: Duration) -> bool {
         now < self.coordinators.last_progress_at + MAX_SILENCE_TIMEOUT
+    }
+
+    /// Returns `None` unless the coordinator is connected.
+    pub(crate) fn get_coordinator_silence(
+        &self,
+        now: Duration,
+        key: &PublicKey,
+    ) -> Option<Duration> {
+        Some(
+            self.coordinators
+                .get_silence(self.coordinators.find_connected(key)?, now),
+        )
     }
 
     /// Returns the outstanding request count and the median latency of a coordinator.

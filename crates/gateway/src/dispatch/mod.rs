@@ -41,6 +41,7 @@ use self::{
     refusals::Refusals,
     request::{DispatchState, PendingRequest, RequestKey, Stage},
     selection::{Selection, select_coordinator},
+    terms::get_terms,
 };
 use crate::context::Context;
 
@@ -70,6 +71,8 @@ enum Timer {
 }
 
 pub(crate) struct Dispatcher {
+    /// A standby neither refuses nor authorizes, since its edition may be corrected before it leads.
+    is_leading: bool,
     requests: HashMap<RequestId, PendingRequest>,
     groups: Groups,
     coordinators: Coordinators,
@@ -88,6 +91,7 @@ pub(crate) struct Dispatcher {
 impl Dispatcher {
     pub(crate) fn new() -> Self {
         Self {
+            is_leading: false,
             requests: HashMap::new(),
             groups: Groups::default(),
             coordinators: Coordinators::default(),
@@ -176,6 +180,10 @@ impl Dispatcher {
 
     /// Proposes refusals, and dispatches at most one batch, so that the driver can send it at once.
     pub(crate) fn dispatch_requests(&mut self, context: &mut Context) {
+        if !std::mem::replace(&mut self.is_leading, true) {
+            self.check_authorizations(context);
+            self.handle_manifest(context);
+        }
         self.refusals.propose_refusals(context);
         if self.is_awaiting_retained() {
             return;
@@ -305,7 +313,7 @@ impl Dispatcher {
                 group.stalled_request_count += usize::from(!pending.was_suspended);
                 pending.was_suspended = true;
                 self.hedges.remove(pending.group_index, &id);
-                breaker.suspend_item(pending.key, pending.dispatch_count > 0);
+                breaker.suspend_item(pending.key, get_terms(pending), pending.dispatch_count > 0);
                 let timer = Timer::Probe(pending.group_index);
                 if !self.timers.contains(&timer) {
                     self.timers

@@ -9,7 +9,7 @@ use frostproof_flow::{FairQueue, ROUND_COST};
 use frostproof_protocol::{Group, MemberIndex, Name, PolicyReason, RequestId};
 use frostproof_store::{RefusalCode, RequestHeader, RequestResult};
 
-use super::{Dispatcher, FULL_TIMEOUT, GroupIndex, MAX_BATCH_SIZE, Timer};
+use super::{Dispatcher, FULL_TIMEOUT, GroupIndex, MAX_BATCH_SIZE, Timer, terms::get_terms};
 use crate::{Now, context::Context};
 
 #[derive(Default)]
@@ -81,7 +81,8 @@ impl Dispatcher {
     }
 
     fn refuse_if_group_unsignable(&mut self, context: &mut Context, index: GroupIndex) {
-        if self.groups[index].request_count > 0
+        if self.is_leading
+            && self.groups[index].request_count > 0
             && let Some(group) = &self.groups[index].entry
             && let Some(result) = find_refusal(context, group, &[])
         {
@@ -97,7 +98,8 @@ impl Dispatcher {
 
     pub(super) fn refuse_if_unsignable(&mut self, context: &mut Context, id: RequestId) {
         let pending = &self.requests[&id];
-        if let Some(group) = &self.groups[pending.group_index].entry
+        if self.is_leading
+            && let Some(group) = &self.groups[pending.group_index].entry
             && let Some(result) = find_refusal(context, group, &[])
         {
             self.refuse_request(context, id, result);
@@ -119,7 +121,7 @@ impl Dispatcher {
     }
 
     /// Refuses the requests that expired a full timeout ago, if every responsive coordinator has
-    /// since tried and failed a request of their group.
+    /// since tried and failed a request of their group, and some coordinator one of their requester and format.
     pub(super) fn refuse_expired_requests(
         &mut self,
         context: &mut Context,
@@ -138,8 +140,13 @@ impl Dispatcher {
                 self.refusals.add_deadline(header);
             } else if header.is_some() {
                 let group = &self.groups[group_index];
-                let has_untried = (self.coordinators.iter_responsive())
-                    .any(|(index, _)| group.get_share(index).last_tried_at < Some(expired_at));
+                let terms_tried_at = group
+                    .terms_tried_at
+                    .get(&get_terms(&self.requests[&id]))
+                    .copied();
+                let has_untried = (self.coordinators.iter_responsive()).any(|(index, _)| {
+                    group.get_share(index).last_tried_at.min(terms_tried_at) < Some(expired_at)
+                });
                 if now < expired_at + FULL_TIMEOUT {
                     return self
                         .timers

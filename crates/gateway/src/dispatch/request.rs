@@ -3,7 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use frostproof_flow::SizeClass;
-use frostproof_protocol::{Group, MemberIndex, PolicyDecline, PolicyReason, RequestId, Signed};
+use frostproof_protocol::{
+    Group, MemberIndex, PolicyDecline, PolicyReason, Priority, RequestId, Signed,
+};
 use frostproof_store::Request;
 
 use super::{
@@ -94,19 +96,26 @@ impl DispatchRecord {
         self.state
     }
 
-    /// Returns the charges to the coordinator's active, parked and probing loads, and to the group's share.
-    fn compute_loads(&self, size_bytes: usize) -> [Load; 4] {
-        let is_active = self.state == DispatchState::Active;
-        [
-            is_active,
-            self.state.is_parked(),
-            is_active && self.is_probe,
-            self.state.holds_credit(),
-        ]
-        .map(|is_counted| Load {
+    /// Returns the charges to the coordinator's active, parked and probing loads, and to the group's
+    /// share and its backfill part.
+    fn compute_loads(&self, size_bytes: usize, priority: Priority) -> [Load; 5] {
+        let create_load = |is_counted: bool, size_bytes: usize| Load {
             request_count: is_counted.into(),
             size_bytes: size_bytes * usize::from(is_counted),
-        })
+        };
+        let (is_active, holds_credit) = (
+            self.state == DispatchState::Active,
+            self.state.holds_credit(),
+        );
+        let is_large = SizeClass::from_size_bytes(size_bytes) == SizeClass::Large;
+        let large_bytes = size_bytes * usize::from(is_large);
+        [
+            create_load(is_active, size_bytes),
+            create_load(self.state.is_parked(), size_bytes),
+            create_load(is_active && self.is_probe, size_bytes),
+            create_load(holds_credit, large_bytes),
+            create_load(holds_credit && priority == Priority::Backfill, large_bytes),
+        ]
     }
 }
 
@@ -231,12 +240,13 @@ impl PendingRequest {
         group: &mut GroupState,
     ) {
         let (id, size_bytes) = (self.key.id, self.get_size_bytes());
+        let priority = self.request.header.priority;
         let record = self
             .find_dispatch_mut(index)
             .expect("the dispatch is recorded");
-        let previous_loads = record.compute_loads(size_bytes);
+        let previous_loads = record.compute_loads(size_bytes, priority);
         let previous = std::mem::replace(&mut record.state, state);
-        let loads = record.compute_loads(size_bytes);
+        let loads = record.compute_loads(size_bytes, priority);
         group.has_lapsed_dispatch &= previous != DispatchState::Lapsed;
         group.has_lapsed_dispatch |= state == DispatchState::Lapsed;
         let (coordinator, share) = (&mut coordinators[index], group.get_share_mut(index));
@@ -246,6 +256,7 @@ impl PendingRequest {
             &mut window.parked,
             &mut window.probing,
             &mut share.load,
+            &mut share.backfill_load,
         ];
         for (total, (previous, next)) in totals
             .into_iter()

@@ -12,7 +12,7 @@ use frostproof_store::{Request, RequestResult};
 
 use super::{
     CoordinatorIndex, DispatchState, Dispatcher, Stage, Timer, groups::compute_transfer_time,
-    refusals::find_refusal,
+    refusals::find_refusal, terms::get_terms,
 };
 use crate::context::Context;
 
@@ -108,6 +108,7 @@ impl Dispatcher {
         }
         let (group_index, key, was_suspended) =
             (pending.group_index, pending.key, pending.was_suspended);
+        let terms = get_terms(pending);
         if let Some(timed_from) = pending
             .find_dispatch(index)
             .and_then(|record| record.timed_from)
@@ -135,7 +136,8 @@ impl Dispatcher {
 
         let group = &mut self.groups[group_index];
         group.working_coordinator = Some(index);
-        let released_keys = group.breaker.record_success(key, was_suspended);
+        group.last_signed_at = Some(context.now.monotonic);
+        let released_keys = group.breaker.record_success(key, &terms, was_suspended);
         let waiting_keys = group.tried_terms.list_waiting_keys();
         group.clear_failures();
         if released_keys[0].is_some() {
@@ -168,11 +170,14 @@ impl Dispatcher {
             };
             let (group_index, key, was_suspended) =
                 (pending.group_index, pending.key, pending.was_suspended);
+            let terms = get_terms(pending);
             self.refuse_request(context, id, result);
             // A refusal is no failure of the group. It does not show that t members work either,
             // so the circuit stays as it is, and the backlog moves as probes.
             if was_suspended {
-                let released_keys = self.groups[group_index].breaker.release_neighbors(key);
+                let released_keys = self.groups[group_index]
+                    .breaker
+                    .release_neighbors(key, &terms);
                 for key in released_keys.into_iter().flatten() {
                     self.set_stage(context, key.id, Stage::Queued { is_probe: true });
                 }

@@ -5,6 +5,7 @@ use frostproof_protocol::{Priority, RequestId, wire::GatewayToCoordinator};
 
 use super::{
     CoordinatorIndex, DispatchState, Dispatcher, FULL_TIMEOUT, GroupIndex, Stage, TURN_SIZE, Timer,
+    terms::get_terms,
 };
 use crate::context::Context;
 
@@ -112,9 +113,12 @@ impl Dispatcher {
         };
         let share = group.get_share_mut(index);
         share.last_tried_at = share.last_tried_at.max(Some(tried_at));
+        let terms_tried_at = group.terms_tried_at.entry(get_terms(pending)).or_default();
+        *terms_tried_at = tried_at.max(*terms_tried_at);
         let is_first = !std::mem::replace(&mut pending.has_failed, true);
         group.tried_terms.record_failure(pending);
         group.record_failure(
+            context.now,
             &self.coordinators,
             index,
             is_first,

@@ -31,8 +31,11 @@ pub(super) fn select_coordinator(
     let is_large_copy = pending.get_size_class() == SizeClass::Large && pending.holds_credit();
     let has_room = |index: &CoordinatorIndex| {
         let window = &coordinators[*index].window;
-        window.has_room(group.get_share(*index).load, size_bytes, priority)
-            && (!pending.is_probe_of_stall(group) || window.has_room_for_probe(size_bytes))
+        window.has_room(
+            group.get_share(*index).get_limiting_load(priority),
+            size_bytes,
+            priority,
+        ) && (!pending.is_probe_of_stall(group) || window.has_room_for_probe(size_bytes))
             && !(is_large_copy && window.has_byte_backlog())
     };
     // A retry that waits blocks its group, so it does not wait for a demoted coordinator.

@@ -9,7 +9,7 @@ use frostproof_protocol::{Format, PublicKey};
 use super::request::{PendingRequest, RequestKey};
 
 /// A requester's key and a format.
-type Terms = (PublicKey, Format);
+pub(super) type Terms = (PublicKey, Format);
 
 enum TermsState {
     /// Only `probe_key` passes the open circuit, so a backlog costs one probe.
@@ -79,7 +79,7 @@ impl TriedTerms {
     }
 }
 
-fn get_terms(pending: &PendingRequest) -> Terms {
+pub(super) fn get_terms(pending: &PendingRequest) -> Terms {
     let request = &pending.request;
     (
         request.header.authorization.requester_key,

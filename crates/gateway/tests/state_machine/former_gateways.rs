@@ -105,15 +105,10 @@ fn assert_authorizations_revoked(harness: &Harness, ids: [RequestId; 2]) {
 }
 
 #[test]
-fn requests_of_a_retired_client_key_are_not_authorized_again() {
-    let (harness, _) = retire_key(None);
-    let keys = Vec::from_iter(
-        harness
-            .dispatches
-            .iter()
-            .map(|(_, dispatch)| dispatch.authorization.requester_key),
-    );
-    assert_eq!(keys, [PublicKey([0; 32])]);
+fn requests_of_a_retired_client_key_are_refused() {
+    let (harness, ids) = retire_key(None);
+    assert!(harness.dispatches.is_empty());
+    assert_authorizations_revoked(&harness, ids);
 }
 
 #[test]

@@ -347,3 +347,50 @@ fn many_stalled_groups_stay_within_the_credit_and_leave_some_to_another() {
         assert_eq!(harness.reader.get_totals().signed_count, 5);
     }
 }
+
+#[test]
+fn request_that_failed_in_an_outage_resumes_beside_a_backlog_of_an_unapproved_format() {
+    let (mut harness, mut model) = (Harness::new(), CoordinatorModel::default());
+    submit_backlog(&mut harness, "group-1", 1000, NO_DEADLINE);
+    model.run(&mut harness, 3000, |_, _| Reply::SixMembersDecline);
+    harness.is_dsse = true;
+    harness.submit_request("group-1", "approved", 8000);
+    model.run(&mut harness, 5000, |_, _| Reply::SixMembersDecline);
+    model.run(&mut harness, 4000, |_, dispatch| {
+        match dispatch.statement.get_format() {
+            Format::Dsse => SIGN,
+            _ => Reply::SixMembersDecline,
+        }
+    });
+    assert_eq!(harness.reader.get_totals().signed_count, 1);
+}
+
+#[test]
+fn backfill_and_large_requests_do_not_wait_for_the_whole_backlog_of_their_group() {
+    for (priority, padding_bytes) in [(Priority::Backfill, 0), (Priority::Normal, 1 << 20)] {
+        let (mut harness, mut model) = (Harness::new(), CoordinatorModel::default());
+        harness.padding_bytes = 12_000;
+        submit_backlog(&mut harness, "group-1", 5000, NO_DEADLINE);
+        (harness.priority, harness.padding_bytes) = (priority, padding_bytes);
+        let id = harness.submit_request("group-1", "later", NO_DEADLINE);
+        model.run(&mut harness, 3 * ROUND_TRIP_MS, |_, _| SIGN);
+        assert!(harness.get_result(id).is_some(), "{priority:?}");
+    }
+}
+
+#[test]
+fn new_leader_refuses_by_its_current_edition() {
+    for is_corrected in [false, true] {
+        let mut harness = Harness::new();
+        let id = harness.submit_request("group-1", "a", NO_DEADLINE);
+        harness.start_standby();
+        let mut document = harness.manifest.get_document().clone();
+        document.groups[1].retired = true;
+        (harness.gateway).handle_manifest(Arc::new(Manifest::new(document).unwrap()));
+        if is_corrected {
+            harness.gateway.handle_manifest(harness.manifest.clone());
+        }
+        harness.start_term();
+        assert_eq!(harness.get_result(id).is_none(), is_corrected);
+    }
+}

@@ -2,6 +2,7 @@
 
 mod blame;
 mod case_admission;
+mod cluster_view;
 mod coordinator_model;
 mod dispatch;
 mod failover;

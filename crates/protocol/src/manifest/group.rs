@@ -14,6 +14,8 @@ pub struct Group {
     pub descriptor_hash: Hash,
     /// The signer name of each member, by member index.
     pub member_names: Vec<Name>,
+    /// Bit i is set if the signer of member index i is retired.
+    pub retired_member_mask: u64,
     pub formats: Vec<Format>,
     pub max_payload_bytes: PayloadLimit,
     /// The keys of the group's requesters that are not retired.
@@ -64,6 +66,7 @@ impl Group {
         let mut organizations = HashSet::with_capacity(sorted_entries.len());
         let mut members: Vec<Member> = Vec::with_capacity(sorted_entries.len());
         let mut member_names = Vec::with_capacity(sorted_entries.len());
+        let mut retired_member_mask = 0;
         for member in sorted_entries {
             let signer = signers
                 .get(&member.signer)
@@ -80,6 +83,7 @@ impl Group {
             {
                 return Err(format!("identifier {} is repeated", member.identifier));
             }
+            retired_member_mask |= u64::from(signer.retired) << members.len();
             member_names.push(signer.name.clone());
             members.push(Member {
                 identifier: member.identifier,
@@ -110,6 +114,7 @@ impl Group {
             descriptor_hash: descriptor.compute_hash(),
             descriptor,
             member_names,
+            retired_member_mask,
             formats: entry.formats.clone(),
             max_payload_bytes: entry.max_payload_bytes,
             requester_keys,

@@ -16,7 +16,7 @@ const INITIAL_CREDIT: Load = Load {
 /// gets only this fraction of the free bytes, which delay the other groups on each link that they cross.
 const BYTE_SHARE_DIVISOR: usize = 32;
 /// Backfill leaves most of its group's share to the other requests.
-const BACKFILL_SHARE_DIVISOR: usize = 4;
+pub(in crate::dispatch) const BACKFILL_SHARE_DIVISOR: usize = 4;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(in crate::dispatch) struct Load {

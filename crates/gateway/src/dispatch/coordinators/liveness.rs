@@ -31,7 +31,7 @@ pub(super) struct Liveness {
     /// Their spread grows with the network's jitter and with the load of either machine.
     heartbeat_gaps: LatencyEstimator<32>,
     last_heartbeat_at: Duration,
-    last_message_at: Duration,
+    pub last_message_at: Duration,
     /// The reading of the [`SilenceClock`] at the last message.
     last_message_reading: Duration,
     /// The reading at which the longest recent silence, other than an outage, will be forgotten.

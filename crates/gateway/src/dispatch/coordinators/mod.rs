@@ -22,7 +22,7 @@ use self::{
     total_window::TotalWindow,
 };
 pub(super) use self::{
-    credit::Load,
+    credit::{BACKFILL_SHARE_DIVISOR, Load},
     liveness::{HEARTBEAT_INTERVAL, MAX_SILENCE_TIMEOUT},
 };
 use super::{MAX_BATCH_SIZE, MIN_MARGIN, trials::Trial};
@@ -38,6 +38,7 @@ pub(super) struct Coordinators {
     dispatch_count: u64,
     /// The time of the last valid signature, or else of the term's start.
     pub last_progress_at: Duration,
+    pub term_started_at: Duration,
     /// Whether any coordinator was heard since the leader last compared the gateways' reachability.
     pub has_new_message: bool,
 }
@@ -162,6 +163,14 @@ impl Coordinators {
             state.liveness.is_heard(now, min_timeout)
                 && state.last_ignored_at <= state.last_answer_at
         })
+    }
+
+    /// Counts only this term, since a coordinator of version 0.1 sends heartbeats only to the leader.
+    pub(super) fn get_silence(&self, index: CoordinatorIndex, now: Duration) -> Duration {
+        now.saturating_sub(
+            self.term_started_at
+                .max(self.states[index].liveness.last_message_at),
+        )
     }
 
     pub(super) fn record_signature(&mut self, now: Duration) {

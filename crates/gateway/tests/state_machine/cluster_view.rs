@@ -1,0 +1,69 @@
+//! What the leader reports about groups and coordinators.
+
+use std::sync::Arc;
+
+use frostproof_protocol::Manifest;
+
+use crate::{
+    coordinator_model::{CoordinatorModel, Reply, SIGN},
+    harness::{Harness, NO_DEADLINE},
+};
+
+fn find_obstacle(harness: &mut Harness) -> Option<&'static str> {
+    let view = harness.gateway.create_cluster_view(harness.get_now());
+    let group = harness.manifest.get_group("group-1").unwrap();
+    Some(
+        view.get_availability(group, &harness.reader)
+            .find_obstacle()?
+            .0,
+    )
+}
+
+#[test]
+fn retired_members_are_not_spare() {
+    let mut harness = Harness::new();
+    let mut document = harness.manifest.get_document().clone();
+    (document.signers[..7].iter_mut()).for_each(|signer| signer.retired = true);
+    harness.manifest = Arc::new(Manifest::new(document).unwrap());
+    harness.change_leader();
+    assert_eq!(find_obstacle(&mut harness), Some("members_unavailable"));
+}
+
+#[test]
+fn stall_shows_after_five_seconds_whatever_clock_accepted_its_request() {
+    for accepted_at_unix_ms in [0, 3_600_000] {
+        let (mut harness, mut model) = (Harness::new(), CoordinatorModel::default());
+        harness.accepted_at_unix_ms = accepted_at_unix_ms;
+        harness.submit_request("group-1", "a", NO_DEADLINE);
+        for (duration_ms, expected) in [(4000, None), (2000, Some("members_unavailable"))] {
+            model.run(&mut harness, duration_ms, |_, _| Reply::SixMembersDecline);
+            assert_eq!(find_obstacle(&mut harness), expected);
+        }
+    }
+}
+
+#[test]
+fn group_that_signs_beside_a_failing_request_can_sign() {
+    let (mut harness, mut model) = (Harness::new(), CoordinatorModel::default());
+    let id = harness.submit_request("group-1", "a", NO_DEADLINE);
+    for index in 0..10 {
+        harness.submit_request("group-1", &index.to_string(), NO_DEADLINE);
+        model.run(&mut harness, 1000, |_, dispatch| {
+            match dispatch.request_id == id {
+                true => Reply::SixMembersDecline,
+                false => SIGN,
+            }
+        });
+        assert_eq!(find_obstacle(&mut harness), None);
+    }
+}
+
+#[test]
+fn stopped_coordinators_are_not_connected_and_blame_no_member() {
+    let (mut harness, mut model) = (Harness::new(), CoordinatorModel::default());
+    harness.submit_request("group-1", "a", NO_DEADLINE);
+    model.run(&mut harness, 1000, |_, _| Reply::SixMembersAreSilent);
+    harness.elapsed *= 7;
+    harness.process_outputs();
+    assert_eq!(find_obstacle(&mut harness), Some("no_coordinator"));
+}
