@@ -34,4 +34,4 @@ pub use statement::{
     MAX_COMMENT_BYTES, MAX_LABEL_BYTES, StatementError, build_message, create_next_statement,
     create_openpgp_statement, create_statement, get_subject_names, validate_statement,
 };
-pub use subject::{NameCheck, get_last_component};
+pub use subject::{NameCheck, get_last_component, is_file_name};

@@ -17,19 +17,9 @@ pub enum NameCheck {
 }
 
 impl Subject {
-    fn has_file_name(&self) -> bool {
-        let is_uri = self.name.split_once(':').is_some_and(|(scheme, rest)| {
-            let is_scheme_byte = |byte: u8| byte.is_ascii_alphanumeric() || b"+-.".contains(&byte);
-            // One letter is a Windows drive.
-            let is_scheme = scheme.len() > 1 && scheme.bytes().all(is_scheme_byte);
-            is_scheme && rest.starts_with("//") || OPAQUE_URI_SCHEMES.contains(&scheme)
-        });
-        !is_uri && !["", "_"].contains(&&*self.name)
-    }
-
     fn matches_file_name(&self, file_name: &str) -> bool {
         self.name == file_name
-            || self.has_file_name() && get_last_component(&self.name) == file_name
+            || is_file_name(&self.name) && get_last_component(&self.name) == file_name
     }
 
     fn list_algorithms(&self) -> Vec<HashAlgorithm> {
@@ -80,7 +70,7 @@ pub(crate) fn match_subjects(
         subjects.retain(is_named);
         NameCheck::Matched
     } else {
-        subjects.retain(|subject| !subject.has_file_name());
+        subjects.retain(|subject| !is_file_name(&subject.name));
         NameCheck::Skipped
     };
     if let Some(required) = content.get_required_algorithm() {
@@ -121,4 +111,15 @@ pub(crate) fn match_subjects(
 /// Returns the part of a subject's `name` that is compared with a file's name.
 pub fn get_last_component(name: &str) -> &str {
     name.rsplit(['/', '\\']).next().unwrap_or(name)
+}
+
+/// Returns false for a subject `name` that is empty, `_` or a URI. It can match a file of any name.
+pub fn is_file_name(name: &str) -> bool {
+    let is_uri = name.split_once(':').is_some_and(|(scheme, rest)| {
+        let is_scheme_byte = |byte: u8| byte.is_ascii_alphanumeric() || b"+-.".contains(&byte);
+        // One letter is a Windows drive.
+        let is_scheme = scheme.len() > 1 && scheme.bytes().all(is_scheme_byte);
+        is_scheme && rest.starts_with("//") || OPAQUE_URI_SCHEMES.contains(&scheme)
+    });
+    !is_uri && !["", "_"].contains(&name)
 }

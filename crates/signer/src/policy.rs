@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::ensure;
-use frostproof_formats::get_last_component;
+use frostproof_formats::{get_last_component, is_file_name};
 use frostproof_node::deserialize_path;
 use frostproof_protocol::{
     Format, Hash, Manifest, Name, PolicyReason, PublicKey, RequestId, Statement,
@@ -146,15 +146,8 @@ impl Policy {
             return Err(PolicyReason::FormatNotAllowed);
         }
         if let Some(patterns) = self.find_rule(group, |rules| &rules.name_patterns) {
-            let patterns: Vec<_> = (patterns.iter())
-                .map(|text| [text.as_str(), get_last_component(text)].map(WildMatch::new))
-                .collect();
-            // A verifier accepts `allowed-1/other.tgz` for the file `other.tgz`.
-            let is_allowed = |name: &String| {
-                (patterns.iter()).any(|[whole, last]| {
-                    whole.matches(name) && last.matches(get_last_component(name))
-                })
-            };
+            let patterns = Vec::from_iter(patterns.iter().map(|text| NamePattern::new(text)));
+            let is_allowed = |name: &String| patterns.iter().any(|pattern| pattern.matches(name));
             // A statement without names would otherwise pass every pattern.
             if names.is_empty() || !names.iter().all(is_allowed) {
                 return Err(PolicyReason::NameNotAllowed);
@@ -171,5 +164,31 @@ impl Policy {
         (self.groups.get(group))
             .and_then(|rules| select(rules).as_deref())
             .or(select(&self.default).as_deref())
+    }
+}
+
+/// Allows a subject name only if it also allows the files that a verifier accepts under that name.
+struct NamePattern {
+    whole: WildMatch,
+    /// A verifier accepts `allowed-1/other.tgz` for the file `other.tgz`.
+    last_component: WildMatch,
+    /// The pattern is a URI itself, or does not restrict the file's name.
+    allows_any_file: bool,
+}
+
+impl NamePattern {
+    fn new(text: &str) -> Self {
+        let last_component = get_last_component(text);
+        Self {
+            whole: WildMatch::new(text),
+            last_component: WildMatch::new(last_component),
+            allows_any_file: !is_file_name(text) || last_component == "*",
+        }
+    }
+
+    fn matches(&self, name: &str) -> bool {
+        self.whole.matches(name)
+            && self.last_component.matches(get_last_component(name))
+            && (self.allows_any_file || is_file_name(name))
     }
 }

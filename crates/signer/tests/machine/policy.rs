@@ -100,8 +100,9 @@ fn group_rule_replaces_only_the_same_default_rule() {
 
 #[test]
 fn requires_every_name_to_match_and_at_least_one_name() {
-    let mut harness =
-        start_with_policy("default.name_patterns = ['left-pad-*.tgz', 'is-od?', '*.jar']");
+    let mut harness = start_with_policy(
+        "default.name_patterns = ['left-pad-*.tgz', 'is-od?', '*.jar', 'pkg:npm/a@1.*', '?']",
+    );
     let mut request_subjects = |subjects: &str| {
         let statement = Statement::Dsse {
             payload_type: "application/vnd.in-toto+json".to_owned(),
@@ -113,12 +114,16 @@ fn requires_every_name_to_match_and_at_least_one_name() {
         request_statement(&mut harness, 0, statement)
     };
     expect_share(&request_subjects(
-        r#"{"name":"left-pad-1.3.0.tgz"},{"name":"is-odd"},{"name":"a/b.jar"}"#,
+        r#"{"name":"left-pad-1.3.0.tgz"},{"name":"is-odd"},{"name":"a/b.jar"},{"name":"pkg:npm/a@1.2"}"#,
     ));
     for subjects in [
         r#"{"name":"is-odd"},{"name":"other"}"#,
         r#"{"name":"left-pad-1.tgz.exe"}"#,
         r#"{"name":"left-pad-1/other.tgz"}"#,
+        // A verifier accepts these for a file of any name.
+        r#"{"name":"left-pad-://left-pad-1.tgz"}"#,
+        r#"{"name":"urn:b.jar"}"#,
+        r#"{"name":"_"}"#,
         r#"{"name":"is-odd"},{}"#,
         "",
         "not JSON",
