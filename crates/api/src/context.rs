@@ -1,6 +1,7 @@
 //! The state that all handlers share.
 
 use std::{
+    collections::HashMap,
     path::PathBuf,
     sync::{Arc, Mutex},
     time::Duration,
@@ -9,7 +10,7 @@ use std::{
 use axum::Router;
 use bytes::Bytes;
 use frostproof_distribution::Publisher;
-use frostproof_protocol::{Group, Manifest, Name, RequestId, SigningKey};
+use frostproof_protocol::{Group, Manifest, Name, PublicKey, RequestId, SigningKey};
 use frostproof_store::{ClusterView, Command, RequestStatus, Response, StoreReader};
 use prometheus_client::registry::Registry;
 use tokio::{sync::watch, time::Instant};
@@ -61,7 +62,8 @@ pub(crate) struct Api {
     pub max_job_count: usize,
     job_queue: Arc<JobQueue>,
     /// Uploads commit one at a time, so each is checked against its signer's previous one.
-    pub upload_lock: tokio::sync::Mutex<()>,
+    /// Holds the earliest time of each signer's next upload of public shares.
+    pub upload_lock: tokio::sync::Mutex<HashMap<PublicKey, Instant>>,
     pub barrier: Arc<ReadBarrier>,
     pub isolation: Arc<IsolationMonitor>,
     pub call_budget: Arc<MemoryBudget>,

@@ -24,6 +24,7 @@ mod problem;
 mod request_body;
 mod request_view;
 mod response_meter;
+mod returned_enrollments;
 mod routes;
 mod server;
 mod threads;

@@ -101,6 +101,8 @@ impl ApiServer {
         let listener = BoundedListener::new(listener, max_connections, AUTHENTICATION_GRACE_PERIOD);
 
         let shutdown = api.shutdown.clone();
+        let enrollments = crate::returned_enrollments::commit_returned_enrollments(api.clone());
+        tokio::spawn(shutdown.clone().run_until_cancelled_owned(enrollments));
         let server = Arc::new(Server {
             tls,
             service: TowerToHyperService::new(crate::routes::build_router(api.clone())),

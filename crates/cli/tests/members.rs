@@ -2,7 +2,12 @@
 
 mod support;
 
-use support::{Shell, setup_guide::SetupGuide};
+use std::{sync::Barrier, thread};
+
+use frostproof_node::get_unix_ms;
+use frostproof_provision::{create_signer_token, load_signing_key};
+use serde_json::{Value, json};
+use support::{Shell, call_gateway, setup_guide::SetupGuide, wait_until};
 
 /// `wait_for_serial` fails once a signer has refused a reload.
 const FUNCTIONS_SCRIPT: &str = r#"
@@ -61,5 +66,66 @@ mkdir gamma/data/delivered-manifest.json",
 until grep -s '"serial": 3' gamma/data/loaded-edition.json; do sleep 0.1; done
 kill "$(cat gamma/pid)"; wait "$(cat gamma/pid)"
 echo text > file; FROSTPROOF_URL=${FROSTPROOF_URL%%,*} frostproof sign --group left-pad file"#,
+    );
+}
+
+#[test]
+fn concurrent_uploads_through_different_gateways_keep_every_share() {
+    const ROUND_COUNT: usize = 5;
+    let mut shell = start_deployment();
+    let urls = shell.run("printf %s $FROSTPROOF_URL");
+    let urls = Vec::from_iter(urls.split(','));
+    let key = load_signing_key(shell.get_directory().join("alpha/node.key")).unwrap();
+    let template: Value = serde_json::from_str(&shell.run("cat alpha/public-shares.json")).unwrap();
+    let barrier = Barrier::new(urls.len());
+    let upload_share = |url: &str, group_id: String| {
+        let (mut body, token) = (template.clone(), create_signer_token(&key, get_unix_ms()));
+        body["shares"] = json!({group_id: template["shares"]["left-pad"]});
+        barrier.wait();
+        wait_until(|| call_gateway(url, &token, "/v1/signer/public-shares", Some(&body)).0 == 204);
+    };
+    for round in 0..ROUND_COUNT {
+        thread::scope(|scope| {
+            for (index, url) in urls.iter().enumerate() {
+                scope.spawn(move || upload_share(url, format!("new-{round}-{index}")));
+            }
+        });
+    }
+    let token = shell.run("printf %s $FROSTPROOF_TOKEN");
+    wait_until(|| {
+        let (status, text) = call_gateway(urls[0], &token, "/v1/uploads", None);
+        let is_complete = text.matches("\"new-").count() == ROUND_COUNT * urls.len();
+        assert!(status != 200 || is_complete, "{text}");
+        is_complete
+    });
+}
+
+#[test]
+fn signers_return_the_enrollments_that_a_restore_has_lost() {
+    let mut shell = start_deployment();
+    shell.run(
+        r#"frostproof gateway backup --config gateway-0/config.toml --output backup
+simulate_dkg is-odd 2 alpha/second beta/second gamma/second
+for signer in alpha beta gamma; do (cd $signer && frostproof keys import second --online); done
+printf '[[groups]]\nid = "is-odd"\nmembers = ["alpha", "beta", "gamma"]\n' >> registry/registry.toml
+publish 3; wait_for_serial 3
+for signer in alpha beta gamma; do
+  (cd $signer && frostproof manifest enroll --online --organization $signer.example --yes)
+done
+for node in gateway-?; do
+  kill -KILL "$(cat $node/pid)"; wait "$(cat $node/pid)" || true
+  rm -r $node/data; cp registry/edition-3/manifest.json $node
+done
+FROSTPROOF_TOKEN=$(frostproof gateway restore --config gateway-0/config.toml --from backup)
+for node in gateway-?; do start gateway $node; done
+echo text > file; frostproof sign --group is-odd file"#,
+    );
+}
+
+#[test]
+fn edition_that_adds_no_group_is_built_without_the_gateways_enrollments() {
+    start_deployment().run(
+        "sed -i 's/^serial = .*/serial = 3/' registry/registry.toml
+frostproof manifest build registry/registry.toml --previous registry/edition-2/manifest.json --output-directory next",
     );
 }

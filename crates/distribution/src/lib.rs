@@ -3,7 +3,8 @@
 //! Each gateway's [`Publisher`] offers its edition on the links that nodes already keep to it. Each
 //! node's [`Subscriber`] verifies an offer under the pinned registry key, fetches what it lacks, and
 //! passes the edition to its driver as one of the [`Reloads`]. Gateways subscribe to each other, so
-//! signed editions need no log entry. No state machine sees any of this traffic.
+//! signed editions need no log entry. No state machine sees any of this traffic. In the other
+//! direction, a signer sends its uploaded enrollment.
 //!
 //! This crate depends on no role.
 

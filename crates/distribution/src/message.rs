@@ -2,7 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use frostproof_protocol::wire::{decode_message, encode_message};
+use frostproof_protocol::{
+    Enrollment, Signed,
+    wire::{decode_message, encode_message},
+};
 use frostproof_provision::publication::PartSignature;
 use frostproof_transport::{Link, LinkVersion};
 
@@ -15,6 +18,9 @@ pub(crate) enum ToPublisher {
     Loaded { serial: u64 },
     /// Asks for the sender's part of the newest edition, as the JSON of a `SignedManifest`.
     Fetch,
+    /// A signer's last uploaded enrollment, which a restore may have lost. Sent when a link of
+    /// version 3 starts.
+    Enrollment(Box<Signed<Enrollment>>),
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::Result;
 use bytes::Bytes;
-use frostproof_protocol::{PublicKey, Role, json::parse_json};
+use frostproof_protocol::{Enrollment, PublicKey, Role, Signed, json::parse_json};
 use frostproof_provision::publication::{RegistryKeys, Signatures, SignedManifest};
 use frostproof_transport::{Link, LinkEvent, LinkId};
 use tokio::{
@@ -29,6 +29,8 @@ use crate::{
 const CHUNK_BYTES: usize = 32 << 10;
 /// Bounds the work that one node can cause by fetching again and again.
 const MIN_TRANSFER_INTERVAL: Duration = Duration::from_secs(1);
+/// More than an upload has room for.
+const MAX_ENROLLED_GROUP_COUNT: usize = 1 << 16;
 
 pub struct Publisher {
     pub(crate) installer: Installer,
@@ -44,6 +46,7 @@ pub struct Publisher {
 struct State {
     publication: Option<Arc<Publication>>,
     peers: BTreeMap<LinkId, Peer>,
+    enrollments: HashMap<PublicKey, Signed<Enrollment>>,
 }
 
 struct Peer {
@@ -84,6 +87,7 @@ impl Publisher {
             state: Mutex::new(State {
                 publication: publication.map(Arc::new),
                 peers: BTreeMap::new(),
+                enrollments: HashMap::new(),
             }),
             publishing: sync::Mutex::default(),
             encoding: Semaphore::new(1),
@@ -143,6 +147,11 @@ impl Publisher {
             .collect()
     }
 
+    /// Returns the unverified enrollments that signers have sent since the last call, by operator key.
+    pub fn take_enrollments(&self) -> HashMap<PublicKey, Signed<Enrollment>> {
+        std::mem::take(&mut self.lock_state().enrollments)
+    }
+
     /// Returns the published part of the node with `key`, as the JSON of a [`SignedManifest`].
     pub async fn encode_part(&self, key: PublicKey) -> Option<Bytes> {
         // A gateway reports an edition as loaded just before it is ready to encode it.
@@ -190,6 +199,14 @@ impl Publisher {
                     && let Some(publication) = &state.publication
                 {
                     peer.send_offer(publication);
+                }
+            }
+            ToPublisher::Enrollment(enrollment) => {
+                let key = PublicKey(peer.link.get_peer_key());
+                if enrollment.body.operator_key == key
+                    && enrollment.body.descriptor_hashes.len() <= MAX_ENROLLED_GROUP_COUNT
+                {
+                    state.enrollments.insert(key, *enrollment);
                 }
             }
             ToPublisher::Fetch => {

@@ -10,8 +10,11 @@ use std::{
 
 use anyhow::{Context, Result};
 use frostproof_protocol::{Manifest, ManifestDocument, PublicKey, json::parse_json};
-use frostproof_provision::publication::{ContentDigest, RegistryKeys, SignedManifest};
-use frostproof_transport::{Link, LinkEvent, LinkId};
+use frostproof_provision::{
+    EnrollmentFile,
+    publication::{ContentDigest, RegistryKeys, SignedManifest},
+};
+use frostproof_transport::{Link, LinkEvent, LinkId, LinkVersion};
 use tokio::{
     sync::{Notify, oneshot},
     task::spawn_blocking,
@@ -105,6 +108,7 @@ impl Subscriber {
                     let mut state = self.lock_state();
                     state.links.insert(link.get_id(), link.clone());
                     self.report_serial(link);
+                    self.send_enrollment(link.clone());
                 }
             }
             LinkEvent::Disconnected(link_id) => {
@@ -128,6 +132,18 @@ impl Subscriber {
     fn report_serial(&self, link: &Link) {
         let serial = self.installer.get_serial();
         send_message(link, &ToPublisher::Loaded { serial });
+    }
+
+    fn send_enrollment(&self, link: Link) {
+        if !matches!(self.recipient, Recipient::Signer(_)) || link.get_version() < LinkVersion::V3 {
+            return;
+        }
+        let path = self.installer.enrollment_path.clone();
+        spawn_blocking(move || match EnrollmentFile::load(&path) {
+            Ok(Some(file)) => send_message(&link, &ToPublisher::Enrollment(file.enrollment.into())),
+            Ok(None) => {}
+            Err(error) => tracing::warn!(%error, "cannot read the uploaded enrollment"),
+        });
     }
 
     fn handle_message(&self, link_id: LinkId, message: ToSubscriber) {

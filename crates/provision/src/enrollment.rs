@@ -1,6 +1,9 @@
 //! A signer's signed acceptance of its groups' descriptors.
 
-use std::collections::{HashMap, HashSet};
+use std::{
+    collections::{HashMap, HashSet},
+    path::{Path, PathBuf},
+};
 
 use frostproof_protocol::{
     Enrollment, Group, Hash, Manifest, Name, PublicKey, Signed, SignerEntry, SigningKey,
@@ -11,8 +14,10 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Error, Result, SecretShare,
     error::{check_all, ensure, summarize_names},
-    files::FILE_VERSION,
+    files::{Access, FILE_VERSION, lock_directories, read_optional_json, write_json},
 };
+
+const MAX_ENROLLMENT_BYTES: u64 = 64 << 20;
 
 /// What a signer sends to the registry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,6 +25,38 @@ use crate::{
 pub struct EnrollmentFile {
     pub version: u32,
     pub enrollment: Signed<Enrollment>,
+}
+
+impl EnrollmentFile {
+    /// Returns `node.enrollment.json` for `node.key`. It holds the last uploaded enrollment, which
+    /// the signer returns to gateways that have lost it.
+    pub fn get_uploaded_path(key_file: &Path) -> PathBuf {
+        key_file.with_extension("enrollment.json")
+    }
+
+    /// Reads the file at `path`, unless it does not exist.
+    pub fn load(path: &Path) -> Result<Option<Self>> {
+        read_optional_json(path, MAX_ENROLLMENT_BYTES)
+    }
+
+    /// Keeps an enrollment of the same key with more groups, which a concurrent command may have saved.
+    pub fn save(&self, path: &Path) -> Result<()> {
+        let _lock = lock_directories(&[path])?;
+        let body = &self.enrollment.body;
+        if let Ok(Some(saved)) = Self::load(path)
+            && saved.enrollment.verify(&body.operator_key).is_ok()
+        {
+            let saved_hashes = HashSet::<_>::from_iter(saved.enrollment.body.descriptor_hashes);
+            if body
+                .descriptor_hashes
+                .iter()
+                .all(|hash| saved_hashes.contains(hash))
+            {
+                return Ok(());
+            }
+        }
+        write_json(path, Access::Public, self)
+    }
 }
 
 /// Returns the groups of each signer, by signer index and then in the order of their ids.
@@ -63,14 +100,23 @@ pub(crate) fn list_unenrolled_groups<'a>(
 
 /// Succeeds if each signer's enrollment accepts all its groups; otherwise names every such signer.
 pub fn check_enrollments(manifest: &Manifest) -> Result<()> {
+    check_new_enrollments(manifest, None)
+}
+
+/// Applies [`check_enrollments`] to the groups that `previous` lacks.
+pub fn check_new_enrollments(manifest: &Manifest, previous: Option<&Manifest>) -> Result<()> {
     let signers = manifest.get_document().signers.iter();
-    let problems = signers
-        .zip(list_groups_by_signer(manifest))
-        .filter_map(|(signer, groups)| {
-            let groups = list_unenrolled_groups(signer.enrollment.as_ref(), &groups);
-            let ids = summarize_names(groups.iter().map(|group| group.get_id()))?;
-            Some(format!("signer {} has not enrolled in {ids}", signer.name))
-        });
+    let problems =
+        signers
+            .zip(list_groups_by_signer(manifest))
+            .filter_map(|(signer, mut groups)| {
+                groups.retain(|group| {
+                    previous.is_none_or(|edition| edition.get_group(group.get_id()).is_none())
+                });
+                let groups = list_unenrolled_groups(signer.enrollment.as_ref(), &groups);
+                let ids = summarize_names(groups.iter().map(|group| group.get_id()))?;
+                Some(format!("signer {} has not enrolled in {ids}", signer.name))
+            });
     check_all("missing enrollments", problems)
 }
 

@@ -20,8 +20,8 @@ mod update;
 mod validation;
 
 pub use enrollment::{
-    EnrollmentFile, check_enrollments, check_own_shares, create_enrollment, list_groups_by_signer,
-    sign_enrollment,
+    EnrollmentFile, check_enrollments, check_new_enrollments, check_own_shares, create_enrollment,
+    list_groups_by_signer, sign_enrollment,
 };
 pub use error::{Error, Result, summarize_names};
 pub use extract::{Extractor, extract_manifest, reduce_to_extract};

@@ -11,7 +11,9 @@ use crate::{Response, StoreReader, apply::Applier, keys::Table};
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct PublicSharesRecord {
     pub operator_key: PublicKey,
-    pub received_at_unix_ms: u64,
+    /// One more than that of the record which this one extends, so of two concurrent uploads the
+    /// second conflicts. Release 0.2.0 wrote the Unix time in milliseconds.
+    pub revision: u64,
     /// In the format of `public-shares.json`.
     pub json: Bytes,
 }
@@ -24,9 +26,7 @@ impl Applier<'_> {
         let key = Table::PublicShares.build_key(&record.operator_key);
         Ok(match self.transaction.read::<PublicSharesRecord>(&key)? {
             Some(stored) if stored == *record => Response::Unchanged,
-            Some(stored) if stored.received_at_unix_ms >= record.received_at_unix_ms => {
-                Response::Conflict
-            }
+            Some(stored) if stored.revision >= record.revision => Response::Conflict,
             _ => {
                 self.transaction.put(key, record);
                 Response::Applied

@@ -112,6 +112,7 @@ async fn exchange_hellos(
         stream,
         peer_key: tls::parse_peer_key(spki.ok_or(rustls::Error::NoCertificatesPresented)?)?,
         version: match tls.alpn_protocol() {
+            Some(tls::VERSION_3_PROTOCOL) => LinkVersion::V3,
             Some(tls::VERSION_2_PROTOCOL) => LinkVersion::V2,
             _ => LinkVersion::V1,
         },

@@ -29,6 +29,7 @@ const MAX_QUEUED_BULK_BYTES: usize = 256 << 20;
 pub enum LinkVersion {
     V1,
     V2,
+    V3,
 }
 
 /// Identifies a link within this process. A later link has a greater id.

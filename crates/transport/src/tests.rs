@@ -490,7 +490,7 @@ async fn dialer_that_offers_no_version_receives_whole_frames() {
     let (mut server, client) = connect_pair(LinkOptions::default()).await;
     assert_eq!(
         [&client.link, &client.server_link].map(Link::get_version),
-        [LinkVersion::V2; 2]
+        [LinkVersion::V3; 2]
     );
     let mut hello = HELLO.to_vec();
     hello[12..16].copy_from_slice(&50_000_u32.to_be_bytes());

@@ -32,6 +32,7 @@ const SPKI_PREFIX: [u8; 12] = [
 
 /// Offered by a dialer and selected by a listener that knows link version 2 (RFC 7301).
 pub(crate) const VERSION_2_PROTOCOL: &[u8] = b"frostproof/2";
+pub(crate) const VERSION_3_PROTOCOL: &[u8] = b"frostproof/3";
 
 /// The key with which a node authenticates its links.
 ///
@@ -72,7 +73,7 @@ impl Identity {
             .with_client_cert_resolver(Arc::new(resolver));
         config.resumption = Resumption::disabled();
         config.enable_sni = false;
-        config.alpn_protocols = vec![VERSION_2_PROTOCOL.to_vec()];
+        config.alpn_protocols = vec![VERSION_3_PROTOCOL.to_vec(), VERSION_2_PROTOCOL.to_vec()];
         Arc::new(config)
     }
 
@@ -86,7 +87,7 @@ impl Identity {
         // A resumed session would skip the authorization of the key.
         config.session_storage = Arc::new(NoServerSessionStorage {});
         config.send_tls13_tickets = 0;
-        config.alpn_protocols = vec![VERSION_2_PROTOCOL.to_vec()];
+        config.alpn_protocols = vec![VERSION_3_PROTOCOL.to_vec(), VERSION_2_PROTOCOL.to_vec()];
         Arc::new(config)
     }
 }

@@ -8,7 +8,7 @@ mod requests;
 mod status;
 mod submit;
 mod tokens;
-mod uploads;
+pub(crate) mod uploads;
 
 use std::sync::Arc;
 

@@ -1,6 +1,6 @@
 //! The calls of a signer's operator, who authenticates with the operator key.
 
-use std::{collections::HashSet, sync::Arc};
+use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use axum::{
     body::Body,
@@ -24,7 +24,7 @@ use crate::{
 
 /// Room for about 10,000 groups.
 const MAX_UPLOAD_BYTES: usize = 4 << 20;
-/// Bounds what one signer can write to the log. An enrollment needs no such bound, since each must add a group.
+/// Bounds what one signer can write to the log through one gateway. An enrollment needs no such bound, since each must add a group.
 const PUBLIC_SHARE_BYTES_PER_MS: u64 = 16;
 
 /// Proves that the caller holds the operator key of this signer, which is not retired.
@@ -92,23 +92,41 @@ impl Operator {
         let (json, _body_permit) = api
             .read_body_of(owner, received_at, body, MAX_UPLOAD_BYTES)
             .await?;
-        let _upload_guard = api.upload_lock.lock().await;
-        api.barrier.synchronize(Instant::now()).await?;
-        if api.context.reader.get_command_version() < 2 {
-            let detail = "uploads need every gateway to run release 0.2";
-            return Err(Problem::new(ErrorCode::Unavailable, detail));
-        }
-        let job = api.run_job(CallSize::Large, move |api| {
-            create_command(api, signer, &json)
-        });
-        if let Some(command) = job.await?
-            && api.propose_commands(vec![command.encode()]).await?[0] == Response::Conflict
-        {
-            let detail = "another upload of this signer was stored meanwhile";
-            return Err(Problem::new(ErrorCode::Unavailable, detail));
-        }
+        commit_upload(api, move |api| create_command(api, signer, &json)).await?;
         Ok(StatusCode::NO_CONTENT)
     }
+}
+
+/// Commits the command that `create_command` makes from the current state, if it makes one.
+pub(crate) async fn commit_upload(
+    api: &Arc<Api>,
+    create_command: impl FnOnce(&Arc<Api>) -> Result<Option<Command>, Problem> + Send + 'static,
+) -> Result<(), Problem> {
+    let mut next_upload_times = api.upload_lock.lock().await;
+    api.barrier.synchronize(Instant::now()).await?;
+    if api.context.reader.get_command_version() < 2 {
+        let detail = "uploads need every gateway to run release 0.2";
+        return Err(Problem::new(ErrorCode::Unavailable, detail));
+    }
+    let Some(command) = api.run_job(CallSize::Large, create_command).await? else {
+        return Ok(());
+    };
+    if let Command::SavePublicShares(record) = &command {
+        let now = Instant::now();
+        let next_upload_at = next_upload_times.entry(record.operator_key).or_insert(now);
+        if now < *next_upload_at {
+            let wait_ms = (*next_upload_at - now).as_millis();
+            let detail = format!("this signer may upload again in {wait_ms} ms");
+            return Err(Problem::new(ErrorCode::Overloaded, detail));
+        }
+        *next_upload_at =
+            now + Duration::from_millis(record.json.len() as u64 / PUBLIC_SHARE_BYTES_PER_MS);
+    }
+    if api.propose_commands(vec![command.encode()]).await?[0] == Response::Conflict {
+        let detail = "another upload of this signer was stored meanwhile";
+        return Err(Problem::new(ErrorCode::Unavailable, detail));
+    }
+    Ok(())
 }
 
 /// Get the calling signer's extract of the published manifest
@@ -149,7 +167,7 @@ pub(super) async fn upload_public_shares(
         .await
 }
 
-/// Returns the stored shares, and the earliest time of the next upload.
+/// Returns the stored shares, and their revision.
 pub(super) fn load_public_shares(
     api: &Api,
     operator_key: &PublicKey,
@@ -157,11 +175,7 @@ pub(super) fn load_public_shares(
     let Some(record) = api.context.reader.get_public_shares(operator_key)? else {
         return Ok(None);
     };
-    let interval_ms = record.json.len() as u64 / PUBLIC_SHARE_BYTES_PER_MS;
-    Ok(Some((
-        parse_body(&record.json)?,
-        record.received_at_unix_ms + interval_ms,
-    )))
+    Ok(Some((parse_body(&record.json)?, record.revision)))
 }
 
 fn create_public_shares_command(
@@ -173,19 +187,13 @@ fn create_public_shares_command(
     upload
         .check_origin(&signer.key)
         .map_err(Problem::from_malformed)?;
-    let received_at_unix_ms = api.context.clock.get_event_unix_ms();
-    if let Some((stored, next_upload_unix_ms)) = load_public_shares(api, &signer.key)? {
+    let mut revision = 1;
+    if let Some((stored, stored_revision)) = load_public_shares(api, &signer.key)? {
         upload.add_earlier_shares(stored.clone());
         if upload == stored {
             return Ok(None);
         }
-        if received_at_unix_ms < next_upload_unix_ms {
-            let detail = format!(
-                "this signer may upload again in {} ms",
-                next_upload_unix_ms - received_at_unix_ms
-            );
-            return Err(Problem::new(ErrorCode::Overloaded, detail));
-        }
+        revision += stored_revision;
     }
     let manifest = api.get_manifest();
     upload
@@ -200,7 +208,7 @@ fn create_public_shares_command(
     }
     Ok(Some(Command::SavePublicShares(PublicSharesRecord {
         operator_key: signer.key,
-        received_at_unix_ms,
+        revision,
         json: json.into(),
     })))
 }
@@ -218,15 +226,18 @@ pub(super) async fn upload_enrollment(
     operator: Operator,
     body: Body,
 ) -> Result<StatusCode, Problem> {
-    operator.upload(&api, body, create_enrollment_command).await
+    operator
+        .upload(&api, body, |api, signer, json| {
+            create_enrollment_command(api, signer, parse_body(json)?)
+        })
+        .await
 }
 
-fn create_enrollment_command(
+pub(crate) fn create_enrollment_command(
     api: &Api,
     mut signer: SignerEntry,
-    json: &[u8],
+    upload: Signed<Enrollment>,
 ) -> Result<Option<Command>, Problem> {
-    let upload: Signed<Enrollment> = parse_body(json)?;
     let listed = signer.enrollment.replace(upload.clone());
     validate_signer(&signer).map_err(Problem::from_malformed)?;
     let manifest = api.get_manifest();

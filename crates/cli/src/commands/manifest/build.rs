@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use frostproof_node::load_config;
 use frostproof_protocol::Manifest;
 use frostproof_provision::{
-    EnrollmentFile, PublicShares, check_enrollments,
+    EnrollmentFile, PublicShares, check_enrollments, check_new_enrollments,
     edition::{
         Plan, build_manifest, read_submissions, remove_unready_groups, save_signer_extracts,
     },
@@ -52,11 +52,12 @@ impl Arguments {
             "{} exists; each edition needs its own --output-directory",
             manifest_path.display()
         );
-        let manifest = self.build_edition()?;
-        let enrollment_result = check_enrollments(&manifest);
-        // Online, members enroll after the publication.
+        let previous = self.previous.as_deref().map(read_manifest).transpose()?;
+        let manifest = self.build_edition(previous.as_ref())?;
+        // Online, members enroll after the publication, so only the gateways may hold the enrollments
+        // in an earlier group. They may be down until this edition is installed.
         if !self.draft && !self.online {
-            enrollment_result.clone()?;
+            check_new_enrollments(&manifest, previous.as_ref())?;
         }
 
         let extracts_directory = self.output_directory.join("signers");
@@ -68,16 +69,15 @@ impl Arguments {
             save_manifest(&manifest_path, manifest.get_document())?;
             println!("Wrote {}.", manifest_path.display());
         }
-        if let Err(missing_enrollments) = enrollment_result {
+        if let Err(missing_enrollments) = check_enrollments(&manifest) {
             let kind = if self.draft { "draft" } else { "edition" };
             println!("The {kind} has {missing_enrollments}");
         }
         Ok(())
     }
 
-    fn build_edition(&self) -> Result<Manifest> {
+    fn build_edition(&self, previous: Option<&Manifest>) -> Result<Manifest> {
         let mut plan: Plan = load_config(&self.plan)?;
-        let previous = self.previous.as_deref().map(read_manifest).transpose()?;
         let mut public_shares: Vec<PublicShares> =
             read_optional_directory(self.public_shares.as_deref())?;
         let files: Vec<EnrollmentFile> = read_optional_directory(self.enrollments.as_deref())?;
@@ -89,7 +89,7 @@ impl Arguments {
                 public_shares.extend(uploads.public_shares);
                 enrollments.extend(uploads.enrollment);
             }
-            for cause in remove_unready_groups(&mut plan, &mut public_shares, previous.as_ref())? {
+            for cause in remove_unready_groups(&mut plan, &mut public_shares, previous)? {
                 println!("Left out {cause}.");
             }
         }
@@ -97,7 +97,7 @@ impl Arguments {
             &plan,
             &public_shares,
             &enrollments,
-            previous.as_ref(),
+            previous,
         )?)
     }
 }

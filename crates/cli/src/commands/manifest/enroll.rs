@@ -85,6 +85,7 @@ impl Arguments {
             call_gateways(&self.connection, Some(&key), async |client| {
                 client.upload_enrollment(&file.enrollment).await
             })?;
+            file.save(&EnrollmentFile::get_uploaded_path(&self.secrets.key_file))?;
             println!(
                 "Enrolled in {group_count} group(s). Each starts once all its members have enrolled."
             );
@@ -158,7 +159,9 @@ impl Arguments {
         operator_key: &PublicKey,
     ) -> Result<HashSet<Hash>> {
         let earlier = read_earlier_output::<EnrollmentFile>(&self.output)?;
-        Ok((earlier.into_iter())
+        let uploaded =
+            EnrollmentFile::load(&EnrollmentFile::get_uploaded_path(&self.secrets.key_file))?;
+        Ok((earlier.into_iter().chain(uploaded))
             .filter(|file| file.enrollment.verify(operator_key).is_ok())
             .flat_map(|file| file.enrollment.body.descriptor_hashes)
             .chain(approvals.list_descriptor_hashes())

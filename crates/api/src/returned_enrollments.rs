@@ -1,0 +1,54 @@
+//! Commits the enrollments that signers send on their links, if a restore has lost them.
+
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+use axum::http::StatusCode;
+use frostproof_protocol::{Enrollment, Signed};
+
+use crate::{
+    acceptance::CallSize,
+    context::Api,
+    problem::Problem,
+    routes::uploads::{commit_upload, create_enrollment_command},
+};
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(crate) async fn commit_returned_enrollments(api: Arc<Api>) {
+    let mut pending = HashMap::new();
+    loop {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        pending.extend(api.context.publisher.take_enrollments());
+        for (operator_key, enrollment) in std::mem::take(&mut pending) {
+            match commit_enrollment(&api, enrollment.clone()).await {
+                Ok(()) => {}
+                Err(problem) if problem.get_status() == StatusCode::BAD_REQUEST => {
+                    let error = problem.into_detail();
+                    tracing::warn!(%operator_key, error, "a signer's enrollment is refused");
+                }
+                // There is no leader yet, or this gateway lacks the group's edition.
+                Err(_) => drop(pending.insert(operator_key, enrollment)),
+            }
+        }
+    }
+}
+
+async fn commit_enrollment(api: &Arc<Api>, enrollment: Signed<Enrollment>) -> Result<(), Problem> {
+    let Some(signer) = api
+        .get_manifest()
+        .get_signer(&enrollment.body.operator_key)
+        .cloned()
+    else {
+        return Ok(());
+    };
+    let create_command = move |api: &Arc<Api>| create_enrollment_command(api, signer, enrollment);
+    // Nearly always it is stored already, which needs no call to the leader.
+    if api
+        .run_job(CallSize::Large, create_command.clone())
+        .await?
+        .is_some()
+    {
+        commit_upload(api, create_command).await?;
+    }
+    Ok(())
+}
