@@ -19,6 +19,7 @@ use crate::{
     },
     authentication::Caller,
     context::Api,
+    group_binding::create_unlisted_group_problem,
     problem::{ErrorCode, Problem},
     request_body::NewRequest,
 };
@@ -36,6 +37,11 @@ impl Api {
     ) -> impl Future<Output = Vec<Answer>> + use<> {
         let (manifest, reader) = (self.get_manifest(), &self.context.reader);
         let disk_check = self.disk_monitor.check_disk_space();
+        let unlisted_groups =
+            Vec::from_iter(requests.iter().enumerate().filter_map(|(index, request)| {
+                let group = &request.as_ref().ok()?.group;
+                (manifest.get_group(group).is_none()).then(|| (index, group.clone()))
+            }));
         let mut submissions = Vec::with_capacity(requests.len());
         let answers = join_all(requests.into_iter().map(|request| {
             let (sender, receiver) = oneshot::channel();
@@ -76,7 +82,36 @@ impl Api {
                 acceptor.handle_submission(sender, call_size, submission);
             }
         });
-        answers
+        let (api, received_at) = (self.clone(), caller.received_at);
+        async move {
+            let mut answers = answers.await;
+            if !unlisted_groups.is_empty() {
+                Box::pin(api.confirm_unknown_groups(&mut answers, unlisted_groups, received_at))
+                    .await;
+            }
+            answers
+        }
+    }
+
+    /// Replaces `group_not_found` for each group that the cluster had used by `instant`.
+    async fn confirm_unknown_groups(
+        &self,
+        answers: &mut [Answer],
+        groups: Vec<(usize, String)>,
+        instant: Instant,
+    ) {
+        let barrier = self.barrier.synchronize(instant).await;
+        for (index, group) in groups {
+            if let Err(problem) = &mut answers[index]
+                && problem.get_code() == ErrorCode::GroupNotFound
+            {
+                if let Err(cause) = &barrier {
+                    *problem = cause.clone();
+                } else if self.context.reader.get_group_binding(&group).is_some() {
+                    *problem = create_unlisted_group_problem(&group);
+                }
+            }
+        }
     }
 
     /// Fills in the outcomes that arrive before `deadline`, shutdown and isolation. This cannot

@@ -68,8 +68,8 @@ impl Caller {
         check_scope(&self.token, group)
     }
 
-    pub fn get_accessible_group(&self, api: &Api, id: &str) -> Result<Arc<Group>, Problem> {
-        let group = api.get_group(id)?;
+    pub async fn get_accessible_group(&self, api: &Api, id: &str) -> Result<Arc<Group>, Problem> {
+        let group = api.load_group(id, self.received_at).await?;
         self.check_access(group.get_id())?;
         Ok(group)
     }

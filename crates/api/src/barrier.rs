@@ -52,12 +52,16 @@ impl ReadBarrier {
         }
         let isolation = self.isolation.get_token();
         let barrier = isolation.run_until_cancelled(self.run_barrier());
-        let cause = match timeout(LOG_TIMEOUT, barrier).await {
+        let mut cause = match timeout(LOG_TIMEOUT, barrier).await {
             Ok(Some(Ok(()))) => return Ok(()),
             Ok(Some(Err(error))) => error.to_string(),
             Ok(None) => ISOLATED_CAUSE.to_owned(),
             Err(_) => format!("no leader answered within {LOG_TIMEOUT:?}"),
         };
+        let gate = self.log.get_status().gate;
+        if !gate.is_open() {
+            cause = format!("{cause}; it has not joined the cluster: {gate}");
+        }
         let detail = format!("this gateway cannot confirm that its state is current: {cause}");
         Err(Problem::new(ErrorCode::Unavailable, detail))
     }

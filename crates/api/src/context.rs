@@ -103,7 +103,12 @@ impl Api {
         self.context.manifest.borrow().clone()
     }
 
-    pub fn get_group(&self, id: &str) -> Result<Arc<Group>, Problem> {
+    /// Returns the group, unless the cluster had bound `id` to another descriptor by `instant`.
+    pub async fn load_group(&self, id: &str, instant: Instant) -> Result<Arc<Group>, Problem> {
+        // A binding is immutable.
+        if self.context.reader.get_group_binding(id).is_none() {
+            self.barrier.synchronize(instant).await?;
+        }
         resolve_group(&self.get_manifest(), &self.context.reader, id)
     }
 

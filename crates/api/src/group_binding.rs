@@ -54,11 +54,13 @@ fn find_bound_group(
     match manifest.get_group(id) {
         Some(group) if binding.matches_descriptor(group.descriptor_hash) => Ok(group.clone()),
         Some(_) => Err(create_mismatch_problem(id)),
-        None => {
-            let detail = format!("this gateway's manifest does not list group {id} yet");
-            Err(Problem::new(ErrorCode::ManifestMismatch, detail))
-        }
+        None => Err(create_unlisted_group_problem(id)),
     }
+}
+
+pub(crate) fn create_unlisted_group_problem(id: &str) -> Problem {
+    let detail = format!("this gateway's manifest does not list group {id} yet");
+    Problem::new(ErrorCode::ManifestMismatch, detail)
 }
 
 pub(crate) fn check_group_ready(

@@ -109,6 +109,10 @@ impl Problem {
         self.detail
     }
 
+    pub(crate) fn get_code(&self) -> ErrorCode {
+        self.code
+    }
+
     pub fn get_status(&self) -> u16 {
         self.status
     }

@@ -8,7 +8,7 @@ use frostproof_protocol::{
 };
 
 use crate::{
-    RequestHeader, RequestOrigin, Totals,
+    RequestHeader, RequestOrigin, StoreReader, Totals,
     backend::{Backend, Order},
     keys::{Table, append_sequence, get_prefix_range, parse_sequence},
     records::StoredHeader,
@@ -54,6 +54,13 @@ impl GroupBinding {
                 verify_signature(&requester_key, &message.to_canonical_bytes(), &signature).is_ok()
             }
         }
+    }
+}
+
+impl StoreReader {
+    /// Returns the groups that have had a request, in no order.
+    pub fn list_bound_groups(&self) -> Vec<Name> {
+        self.lock().group_bindings.keys().cloned().collect()
     }
 }
 

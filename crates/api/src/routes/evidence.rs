@@ -15,6 +15,7 @@ use crate::{
     authentication::Caller,
     context::Api,
     extract::{PageQuery, Path, Query},
+    group_binding::resolve_group,
     problem::{ErrorCode, Problem},
 };
 
@@ -169,7 +170,8 @@ pub(super) async fn get_evidence_manifest(
     api.run_blocking(move |api| {
         let (manifest, reader) = (api.get_manifest(), &api.context.reader);
         let mut extract = extract_manifest(&manifest, &group_id);
-        if let Some(group) = group_id.and_then(|id| manifest.get_group(&id)) {
+        if let Some(id) = group_id {
+            let group = resolve_group(&manifest, reader, &id)?;
             for signer in &mut extract.signers {
                 signer.enrollment =
                     reader.find_enrollment(&manifest, &signer.key, &group.descriptor_hash)?;

@@ -1,11 +1,12 @@
 //! Groups and their public keys.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use axum::{Json, extract::State};
 use frostproof_formats::{KeyFormat, compute_key_id, encode_public_key};
 use frostproof_protocol::Group;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 use utoipa::{IntoParams, ToSchema};
 
 use super::{Page, evidence::ExclusionView};
@@ -13,7 +14,7 @@ use crate::{
     authentication::Caller,
     context::Api,
     extract::{Path, Query},
-    group_binding::check_group_ready,
+    group_binding::{check_group_ready, resolve_group},
     problem::Problem,
 };
 
@@ -148,11 +149,14 @@ pub(super) async fn list_groups(
 ) -> Result<Json<Page<GroupView>>, Problem> {
     api.barrier.synchronize(caller.received_at).await?;
     api.run_blocking(move |api| {
-        let manifest = api.get_manifest();
-        let groups = (manifest.get_groups().iter()).map(|(id, group)| (&**id, group));
-        Page::from_entries(groups, query.cursor.as_deref(), query.limit, |group| {
-            (caller.can_access(group.get_id())).then(|| GroupView::new(api, group))
-        })
+        let (manifest, reader) = (api.get_manifest(), &api.context.reader);
+        let mut ids = BTreeSet::from_iter(reader.list_bound_groups());
+        ids.extend(manifest.get_groups().keys().cloned());
+        let entries = ids.iter().map(|id| (&**id, id));
+        let page = Page::from_entries(entries, query.cursor.as_deref(), query.limit, |id| {
+            caller.can_access(id).then_some(id)
+        })?;
+        page.try_map(|id| Ok(GroupView::new(api, &*resolve_group(&manifest, reader, id)?)))
     })
     .await
     .map(Json)
@@ -168,7 +172,7 @@ pub(super) async fn get_group(
     caller: Caller,
     Path(group): Path<String>,
 ) -> Result<Json<GroupView>, Problem> {
-    let group = caller.get_accessible_group(&api, &group)?;
+    let group = caller.get_accessible_group(&api, &group).await?;
     api.barrier.synchronize(caller.received_at).await?;
     Ok(Json(GroupView::new(&api, &group)))
 }
@@ -184,16 +188,16 @@ pub(super) struct KeyQuery {
 /// Get a group's public key
 #[utoipa::path(
     get, path = "/v1/groups/{group}/public-key", tag = "groups", security(()), params(("group" = String, Path), KeyQuery),
-    responses((status = 200, description = "The content of a key file", body = String), (status = 404)),
+    responses((status = 200, description = "The content of a key file", body = String), (status = 404), (status = 503)),
 )]
 pub(super) async fn get_public_key(
     State(api): State<Arc<Api>>,
     Path(group): Path<String>,
     Query(query): Query<KeyQuery>,
 ) -> Result<String, Problem> {
-    let group_key = api.get_group(&group)?.descriptor.group_key;
+    let group = api.load_group(&group, Instant::now()).await?;
     Ok(encode_public_key(
-        &group_key,
+        &group.descriptor.group_key,
         query.format.unwrap_or(KeyFormat::Pem),
     ))
 }

@@ -177,17 +177,15 @@ pub(super) async fn list_uploads(
         let get_cursor =
             |key: &PublicKey| u128::from_be_bytes(std::array::from_fn(|index| key.0[index])) >> 8;
         let entries = keys.into_iter().map(|key| (get_cursor(&key), key));
-        let Page { items, next_cursor } =
-            Page::from_entries(entries, query.parse_cursor()?, query.limit, Some)?;
-        let items = items.into_iter().map(|operator_key| {
+        let page = Page::from_entries(entries, query.parse_cursor()?, query.limit, Some)?;
+        page.try_map(|operator_key| {
             Ok(Uploads {
                 operator_key,
                 public_shares: load_public_shares(api, &operator_key)?.map(|(shares, _)| shares),
                 enrollment: api.context.reader.get_uploaded_enrollment(&operator_key)?,
             })
-        });
-        let items = items.collect::<Result<_, Problem>>()?;
-        Ok(Json(Page { items, next_cursor }))
+        })
+        .map(Json)
     })
     .await
 }

@@ -97,6 +97,13 @@ struct Page<T> {
 }
 
 impl<T> Page<T> {
+    fn try_map<U>(self, view: impl FnMut(T) -> Result<U, Problem>) -> Result<Page<U>, Problem> {
+        Ok(Page {
+            items: self.items.into_iter().map(view).collect::<Result<_, _>>()?,
+            next_cursor: self.next_cursor,
+        })
+    }
+
     /// Pages through `entries`, whose keys ascend. A cursor is the key of the next visible entry,
     /// so a key must not change when other entries are added or removed. `view` returns `None`
     /// for a hidden entry.

@@ -243,10 +243,10 @@ pub(super) async fn list_requests(
 ) -> Result<Json<Page<RequestView>>, Problem> {
     let page_size = validate_page_size(query.limit)?;
     api.barrier.synchronize(caller.received_at).await?;
-    let group = query
-        .group
-        .map(|id| caller.get_accessible_group(&api, &id))
-        .transpose()?;
+    let group = match &query.group {
+        Some(id) => Some(caller.get_accessible_group(&api, id).await?),
+        None => None,
+    };
     let filter = RequestFilter {
         group: group.map(|group| group.get_id().clone()),
         release: query.release,

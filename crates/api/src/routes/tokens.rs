@@ -16,7 +16,7 @@ use utoipa::ToSchema;
 
 use super::Page;
 use crate::{
-    authentication::{Admin, create_token_record},
+    authentication::{Admin, Caller, create_token_record},
     barrier::LEASE_DURATION,
     body::parse_body,
     context::Api,
@@ -87,7 +87,11 @@ impl From<&TokenRecord> for TokenView {
     }
 }
 
-fn resolve_scope(api: &Api, request: &NewToken) -> Result<TokenScope, Problem> {
+async fn resolve_scope(
+    api: &Api,
+    caller: &Caller,
+    request: &NewToken,
+) -> Result<TokenScope, Problem> {
     match (request.groups.as_deref(), request.admin) {
         (None, true) => Ok(TokenScope::Admin),
         (None, false) => Ok(TokenScope::AllGroups),
@@ -97,11 +101,14 @@ fn resolve_scope(api: &Api, request: &NewToken) -> Result<TokenScope, Problem> {
         (Some([]), false) => Err(Problem::from_malformed(
             "groups is empty: expected group ids, or null for all groups",
         )),
-        (Some(ids), false) => ids
-            .iter()
-            .map(|id| Ok(api.get_group(id)?.get_id().clone()))
-            .collect::<Result<_, _>>()
-            .map(TokenScope::Groups),
+        (Some(ids), false) => {
+            let mut groups = Vec::new();
+            for id in ids {
+                let group = api.load_group(id, caller.received_at).await?;
+                groups.push(group.get_id().clone());
+            }
+            Ok(TokenScope::Groups(groups))
+        }
     }
 }
 
@@ -134,7 +141,7 @@ pub(super) async fn create_token(
     let record = create_token_record(
         &token,
         &request.name,
-        resolve_scope(&api, &request)?,
+        resolve_scope(&api, &caller, &request).await?,
         limits,
     );
     let view = TokenView::from(&record);

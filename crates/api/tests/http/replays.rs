@@ -23,7 +23,7 @@ async fn restart_follower(
     };
     let follower = cluster.start_gateway(1, config).await.unwrap();
     // It now holds a lease, so it serves the next call from its lagging state.
-    follower.client.get("/v1/groups").await.expect_status(200);
+    follower.client.get("/v1/tokens").await.expect_status(200);
     follower
 }
 
@@ -158,4 +158,64 @@ async fn gateway_whose_manifest_changes_a_group_key_serves_nothing_of_that_group
         assert_eq!(cluster.reader.get_totals().accepted_count, 1);
         leader.client.get_request(&request).await.expect_status(200);
     }
+}
+
+#[tokio::test]
+async fn lagging_gateway_with_another_manifest_neither_denies_nor_misreports_a_used_group() {
+    let body = create_dsse_body("release");
+    let calls = [
+        ("/v1/groups", None),
+        ("/v1/groups/group-0", None),
+        ("/v1/groups/group-0/public-key", None),
+        ("/v1/groups/group-0/requests", Some(body.clone())),
+        (
+            "/v1/tokens",
+            Some(json!({"name": "ci", "groups": ["group-0"]})),
+        ),
+    ];
+    for is_redefined in [false, true] {
+        for (path, call_body) in &calls {
+            let (mut cluster, leader, _) = Cluster::start(Default::default()).await;
+            let follower = restart_follower(&mut cluster, |document| {
+                let removed = document.groups.remove(0);
+                if is_redefined {
+                    document.groups[0].id = removed.id;
+                    frostproof_evidence::fixture::enroll_signers(document);
+                }
+            })
+            .await;
+            let reply = leader.client.submit_request("group-0", "key", &body, 0);
+            reply.await.expect_status(202);
+            let reply = match call_body {
+                Some(body) => follower.client.post(path, body).await,
+                None => follower.client.get(path).await,
+            };
+            assert_eq!(
+                reply.json["code"], "manifest_mismatch",
+                "{path}, {is_redefined}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn gateway_without_a_leader_serves_only_keys_that_its_store_has_bound() {
+    let (cluster, leader, follower) = Cluster::start(Default::default()).await;
+    let body = create_dsse_body("release");
+    let reply = leader.client.submit_request("group-0", "key", &body, 0);
+    reply.await.expect_status(202);
+    cluster.replicate_log();
+    (follower.replica.is_partitioned).store(true, Ordering::Relaxed);
+    for (group, status) in [("group-0", 200), ("group-1", 503), ("added", 503)] {
+        let path = format!("/v1/groups/{group}/public-key");
+        follower.client.get(&path).await.expect_status(status);
+    }
+    // An empty store knows no token.
+    let reply = follower
+        .client
+        .with_token("unknown")
+        .get("/v1/status")
+        .await;
+    let detail = reply.expect_problem(503, "unavailable");
+    assert!(detail.contains("waiting for peer gateway-0"), "{detail}");
 }
