@@ -11,6 +11,7 @@ use crate::{
     Request, RequestHeader, RequestOrigin, RequestResult, Response, StoreEvent, StoreReader,
     TokenRecord, Totals,
     checkpoint::check_command_version,
+    group_binding::save_authorization_binding,
     keys::{Key, Table, append_sequence},
     records::StoredHeader,
     transaction::Transaction,
@@ -72,7 +73,10 @@ impl Applier<'_> {
             Command::RevokeToken { token_hash } => self.revoke_token(token_hash)?,
             Command::Prune {
                 finished_before_unix_ms,
-            } => self.prune_requests(finished_before_unix_ms)?,
+            } => self.prune_requests(finished_before_unix_ms, |_, _| ())?,
+            Command::PruneAndKeepBindings {
+                finished_before_unix_ms,
+            } => self.prune_requests(finished_before_unix_ms, save_authorization_binding)?,
             Command::RaiseCommandVersion(version) => self.raise_command_version(version)?,
         };
         Ok(if is_changed {
@@ -192,7 +196,12 @@ impl Applier<'_> {
         }
     }
 
-    fn prune_requests(&mut self, finished_before_unix_ms: u64) -> io::Result<bool> {
+    /// Calls `save_binding` for each deleted request of command version 1.
+    fn prune_requests(
+        &mut self,
+        finished_before_unix_ms: u64,
+        save_binding: fn(&mut Transaction, &RequestHeader),
+    ) -> io::Result<bool> {
         let first_sequence = self.totals.pruned_count;
         for sequence in (first_sequence..self.totals.accepted_count).take(MAX_PRUNE_COUNT) {
             let outcome: Option<Outcome> = self
@@ -205,6 +214,9 @@ impl Applier<'_> {
             let StoredHeader { header, origin } = self
                 .transaction
                 .read_required(&Table::Header.build_sequence_key(sequence))?;
+            if origin.is_none() {
+                save_binding(&mut self.transaction, &header);
+            }
             self.transaction
                 .delete(Table::RequestId.build_key(&header.id));
             let keys = [

@@ -13,8 +13,9 @@ use crate::{
     TokenRecord, keys::encode_value,
 };
 
-/// The newest command version. Version 1 ends with [`Command::Prune`]. Propose a later variant only
-/// once [`StoreReader::get_command_version`](crate::StoreReader::get_command_version) is at least 2.
+/// The newest command version. Version 1 ends with [`Command::Prune`], and version 2 with
+/// [`Command::SaveEnrollment`]. Propose a variant only once
+/// [`StoreReader::get_command_version`](crate::StoreReader::get_command_version) has reached its version.
 pub const COMMAND_VERSION: u32 = frostproof_replication::FEATURE_VERSION;
 
 /// The variant index is the format version of a log entry: add variants, never change one.
@@ -76,6 +77,10 @@ pub enum Command {
     SavePublicShares(PublicSharesRecord),
     /// Conflicts if it omits a descriptor of the signer's stored enrollment, which evidence may need.
     SaveEnrollment(Box<Signed<Enrollment>>),
+    /// Replaces `Prune`. A request of command version 1 still binds its group after its deletion.
+    PruneAndKeepBindings {
+        finished_before_unix_ms: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

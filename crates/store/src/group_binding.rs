@@ -8,7 +8,7 @@ use frostproof_protocol::{
 };
 
 use crate::{
-    RequestHeader, RequestOrigin, StoreReader, Totals,
+    Command, RequestHeader, RequestOrigin, StoreReader, Totals,
     backend::{Backend, Order},
     keys::{Table, append_sequence, get_prefix_range, parse_sequence},
     records::StoredHeader,
@@ -62,6 +62,27 @@ impl StoreReader {
     pub fn list_bound_groups(&self) -> Vec<Name> {
         self.lock().group_bindings.keys().cloned().collect()
     }
+
+    /// Returns `None` while the only command that all gateways know could delete a binding.
+    pub fn create_prune_command(&self, finished_before_unix_ms: u64) -> Option<Command> {
+        if self.get_command_version() >= 3 {
+            return Some(Command::PruneAndKeepBindings {
+                finished_before_unix_ms,
+            });
+        }
+        (self.lock().group_bindings.values())
+            .all(|binding| matches!(binding, GroupBinding::Descriptor(_)))
+            .then_some(Command::Prune {
+                finished_before_unix_ms,
+            })
+    }
+}
+
+pub(crate) fn save_authorization_binding(transaction: &mut Transaction, header: &RequestHeader) {
+    transaction.put(
+        Table::AuthorizationBinding.build_key(&Hash::digest(header.group.as_bytes())),
+        &(&header.group, header.statement_hash, header.authorization),
+    );
 }
 
 /// A group that has only requests of command version 1 is bound by the newest of them.
@@ -70,10 +91,30 @@ pub(crate) fn load_group_bindings(
     totals: &Totals,
 ) -> io::Result<HashMap<Name, GroupBinding>> {
     let reader = Transaction::new(backend);
-    let records: Vec<(Name, Hash)> = reader.read_prefix(Table::GroupBinding.get_prefix())?;
-    let mut bindings: HashMap<_, _> = (records.into_iter())
-        .map(|(group, descriptor_hash)| (group, GroupBinding::Descriptor(descriptor_hash)))
-        .collect();
+    let mut bindings = scan_request_bindings(backend, totals)?;
+    for (group, statement_hash, authorization) in
+        reader.read_prefix(Table::AuthorizationBinding.get_prefix())?
+    {
+        bindings
+            .entry(group)
+            .or_insert(GroupBinding::Authorization {
+                statement_hash,
+                authorization,
+            });
+    }
+    for (group, descriptor_hash) in reader.read_prefix(Table::GroupBinding.get_prefix())? {
+        bindings.insert(group, GroupBinding::Descriptor(descriptor_hash));
+    }
+    Ok(bindings)
+}
+
+/// Reads the newest request of each group, if requests of command version 1 are stored.
+fn scan_request_bindings(
+    backend: &dyn Backend,
+    totals: &Totals,
+) -> io::Result<HashMap<Name, GroupBinding>> {
+    let reader = Transaction::new(backend);
+    let mut bindings = HashMap::default();
     let build_header_key = |sequence| Table::Header.build_sequence_key(sequence);
     let oldest: Option<StoredHeader> = reader.read(&build_header_key(totals.pruned_count))?;
     if oldest.is_none_or(|oldest| oldest.origin.is_some()) {
@@ -86,7 +127,7 @@ pub(crate) fn load_group_bindings(
         let StoredHeader { header, origin } =
             reader.read_required(&build_header_key(parse_sequence(&key)))?;
         let binding = GroupBinding::from_request(&header, origin.as_ref());
-        bindings.entry(header.group).or_insert(binding);
+        bindings.insert(header.group, binding);
         range.end = append_sequence(&key[..key.len() - size_of::<u64>()], 0);
     }
     Ok(bindings)

@@ -51,6 +51,9 @@ pub(crate) enum Table {
     GroupBinding = 16,
     /// Index by label hash and sequence.
     ByToken = 17,
+    /// Hash of a group id to that id, and the statement hash and authorization of its newest
+    /// deleted request of command version 1. Needs command version 3.
+    AuthorizationBinding = 18,
     /// Operator key to `PublicSharesRecord`.
     PublicShares = 24,
     /// Operator key to `Signed<Enrollment>`.

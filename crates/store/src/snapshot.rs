@@ -15,8 +15,11 @@ use crate::{
 };
 
 /// The tag of each command version, since that decides which tables and records can occur.
-const FORMAT_TAGS: [[u8; 23]; COMMAND_VERSION as usize] =
-    [*b"frostproof-snapshot-v1\n", *b"frostproof-snapshot-v2\n"];
+const FORMAT_TAGS: [[u8; 23]; COMMAND_VERSION as usize] = [
+    *b"frostproof-snapshot-v1\n",
+    *b"frostproof-snapshot-v2\n",
+    *b"frostproof-snapshot-v3\n",
+];
 const BUFFER_BYTES: usize = 256 << 10;
 
 /// A point-in-time view of the store.

@@ -560,3 +560,24 @@ fn requests_of_command_version_1_bind_each_group_when_the_store_opens() {
     }
     assert_eq!(reader.get_group_binding("d"), None);
 }
+
+#[test]
+fn retention_keeps_the_binding_of_a_request_of_command_version_1() {
+    for (version, expected_pruned_count) in [(2, 0), (3, 1)] {
+        let (directory, mut store) = open_store();
+        let request = create_request("g", "key", b"release");
+        let commands = [
+            Command::Submit(request.clone()),
+            create_finish(&request, 1),
+            Command::RaiseCommandVersion(version),
+        ];
+        apply(&mut store, &commands);
+        if let Some(prune) = store.get_reader().create_prune_command(9) {
+            apply(&mut store, &[prune]);
+        }
+        let reader = reopen_store(store, directory.path()).get_reader();
+        let expected = GroupBinding::from_request(&request.header, None);
+        assert_eq!(reader.get_group_binding("g"), Some(expected));
+        assert_eq!(reader.get_totals().pruned_count, expected_pruned_count);
+    }
+}

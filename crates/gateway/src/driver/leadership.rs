@@ -245,9 +245,10 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
         );
         match unix_ms {
             Some(unix_ms) if totals.pruned_count < totals.accepted_count => {
-                term.queue_command(&Command::Prune {
-                    finished_before_unix_ms: unix_ms.saturating_sub(retention.as_millis() as u64),
-                });
+                let cutoff_unix_ms = unix_ms.saturating_sub(retention.as_millis() as u64);
+                if let Some(command) = self.inputs.reader.create_prune_command(cutoff_unix_ms) {
+                    term.queue_command(&command);
+                }
             }
             None if !self.is_retention_paused => {
                 tracing::warn!("retention is paused until the time is confirmed");
