@@ -2,28 +2,33 @@
 
 use std::{collections::HashMap, time::Duration};
 
-use frostproof_flow::{Cost, FairQueue, Timers, compute_cost};
+use frostproof_flow::{Cost, FairQueue, SizeClass, Timers, compute_cost};
 use frostproof_protocol::{Hash, Identifier, MemberIndex, ShareEnvelope, Signed, Transcript};
 
 use crate::{PreparedRound, blame::holds::HOLD_TIME};
 
-/// With one more transcript of the largest size, this fits the send queue of a link.
-const WINDOW: Cost = 16 << 20;
+/// By size class, so that a small report never waits for large ones. With one more transcript of the
+/// largest size, both fit the send queue of a link.
+const WINDOWS: [Cost; 2] = [8 << 20, 16 << 20];
 
 #[derive(Default)]
 pub struct Transcripts {
     /// By package hash.
     transcripts: HashMap<Hash, Transcript>,
-    /// Package hashes by descriptor hash. Each transcript is either here or in `in_flight`.
-    queue: FairQueue<Hash, Hash>,
+    /// Package hashes by size class and descriptor hash. Each transcript is either here or in `in_flight`.
+    queues: [FairQueue<Hash, Hash>; 2],
     in_flight: Timers<Hash>,
-    in_flight_cost: Cost,
+    in_flight_costs: [Cost; 2],
     /// By descriptor hash and member index.
     recent_reports: Timers<(Hash, MemberIndex)>,
 }
 
 fn get_cost(transcript: &Transcript) -> Cost {
     compute_cost(transcript.package.message.len())
+}
+
+fn get_class_index(transcript: &Transcript) -> usize {
+    SizeClass::from_size_bytes(transcript.package.message.len()) as usize
 }
 
 impl Transcripts {
@@ -53,11 +58,14 @@ impl Transcripts {
 
     /// Returns the cost of the transcripts that wait for the window.
     pub fn get_total_cost(&self) -> Cost {
-        self.queue.get_total_cost()
+        self.queues.iter().map(FairQueue::get_total_cost).sum()
     }
 
     pub fn get_group_cost(&self, descriptor_hash: &Hash) -> Cost {
-        self.queue.get_owner_cost(descriptor_hash)
+        self.queues
+            .iter()
+            .map(|queue| queue.get_owner_cost(descriptor_hash))
+            .sum()
     }
 
     /// Returns whether no envelope of the transcript remains unacknowledged.
@@ -80,14 +88,14 @@ impl Transcripts {
 
     /// Returns the next transcript to send, if the window has room.
     pub fn poll_transcript(&mut self, now: Duration) -> Option<Transcript> {
-        if self.in_flight_cost >= WINDOW {
-            return None;
-        }
-        let (_, package_hash) = self.queue.pop()?;
+        let (index, (_, package_hash)) = (0..WINDOWS.len())
+            .filter(|index| self.in_flight_costs[*index] < WINDOWS[*index])
+            .find_map(|index| Some((index, self.queues[index].pop()?)))?;
         let transcript = self.transcripts[&package_hash].clone();
-        self.in_flight_cost += get_cost(&transcript);
+        self.in_flight_costs[index] += get_cost(&transcript);
         // A full window takes about as long again to transfer.
-        let timeout = HOLD_TIME.mul_f64(1.0 + self.in_flight_cost as f64 / WINDOW as f64);
+        let timeout =
+            HOLD_TIME.mul_f64(1.0 + self.in_flight_costs[index] as f64 / WINDOWS[index] as f64);
         self.in_flight.set(package_hash, now + timeout);
         Some(transcript)
     }
@@ -105,7 +113,7 @@ impl Transcripts {
 
     pub fn handle_new_leader(&mut self) {
         self.requeue_in_flight(Duration::MAX);
-        assert_eq!(self.in_flight_cost, 0);
+        assert_eq!(self.in_flight_costs, [0; 2]);
     }
 
     fn requeue_in_flight(&mut self, until: Duration) {
@@ -114,14 +122,14 @@ impl Transcripts {
                 .transcripts
                 .remove(&package_hash)
                 .expect("a timer has its transcript");
-            self.in_flight_cost -= get_cost(&transcript);
+            self.in_flight_costs[get_class_index(&transcript)] -= get_cost(&transcript);
             self.queue_transcript(transcript);
         }
     }
 
     fn queue_transcript(&mut self, transcript: Transcript) {
         let package_hash = transcript.header.body.package_hash;
-        self.queue.push_back(
+        self.queues[get_class_index(&transcript)].push_back(
             transcript.package.descriptor_hash,
             package_hash,
             get_cost(&transcript),
@@ -133,9 +141,9 @@ impl Transcripts {
         let transcript = self.transcripts.remove(&package_hash)?;
         if self.in_flight.contains(&package_hash) {
             self.in_flight.cancel(package_hash);
-            self.in_flight_cost -= get_cost(&transcript);
+            self.in_flight_costs[get_class_index(&transcript)] -= get_cost(&transcript);
         } else {
-            self.queue
+            self.queues[get_class_index(&transcript)]
                 .remove_items(&transcript.package.descriptor_hash, |hash| {
                     *hash == package_hash
                 });

@@ -111,6 +111,26 @@ fn reports_each_proof_although_the_leader_acknowledges_none_of_320_mib() {
 }
 
 #[test]
+fn small_proof_does_not_wait_for_unacknowledged_large_ones() {
+    let mut network = start_small_groups(9, Cryptography::Real);
+    network.set_behavior(0..1, Behavior::InvalidShare);
+    let statement = create_largest_statement();
+    for group_index in 1..9 {
+        let request_index = submit_statement(&mut network, group_index, &statement);
+        network.run_for(ms(1));
+        cancel_request(&mut network, request_index);
+        network.run_for(ms(500));
+    }
+    network.gateway_messages.clear();
+    network.submit_requests(0, 1);
+    network.run_for(ms(20));
+    let descriptor_hash = network.get_group(0).descriptor_hash;
+    assert!(network.gateway_messages.iter().any(|message| {
+        matches!(message, CoordinatorToGateway::Transcript(transcript) if transcript.package.descriptor_hash == descriptor_hash)
+    }));
+}
+
+#[test]
 fn closes_the_link_of_the_signer_that_leaves_256_mib_of_packages_unanswered() {
     let mut network = start_small_groups(1, Cryptography::Modelled);
     network.sign_request();
