@@ -8,6 +8,9 @@ use frostproof_store::{CaseKey, StoreReader};
 
 use super::transcripts::PendingAcknowledgement;
 
+/// JSON tools that use floats would change a larger number in the bundle. An honest coordinator counts from 0.
+const MAX_ROUND_COUNTER: u64 = (1 << 53) - 1;
+
 pub(crate) struct Judgement {
     pub(super) manifest: Arc<Manifest>,
     pub(super) reader: StoreReader,
@@ -86,7 +89,10 @@ impl Judgement {
         .is_empty()
         {
             Ok(Admission::Deferred)
-        } else if matches!(self.source, Source::StoredCase(_)) || self.is_receivable()? {
+        } else if matches!(self.source, Source::StoredCase(_))
+            || self.transcript.package.round_id.counter <= MAX_ROUND_COUNTER
+                && self.is_receivable()?
+        {
             Ok(Admission::Admitted)
         } else {
             Ok(Admission::Rejected)

@@ -111,3 +111,13 @@ fn count_acknowledgements(harness: &Harness) -> usize {
     };
     harness.outputs.iter().filter(is_acknowledgement).count()
 }
+
+#[test]
+fn round_counter_that_a_json_number_may_not_hold_opens_no_case() {
+    let mut harness = Harness::new();
+    for (counter, expected_count) in [(1 << 53, 0), ((1 << 53) - 1, 1)] {
+        let round = create_request_round(&harness, "group-0", "coordinator-0", counter, 1);
+        submit_transcript(&mut harness, &round, &round.create_invalid_proof(0));
+        assert_eq!(harness.reader.get_open_case_count(), expected_count);
+    }
+}
