@@ -18,16 +18,14 @@ use crate::{
     records::{InjectionRecord, read_records},
 };
 
-/// A share this long before its coordinator's outage may not be reported in time. One this long
-/// after it may answer a package that the outage held, whose attempt the coordinator has forgotten.
+/// The evidence of a round can be lost if its coordinator is removed within this time of it.
 const OUTAGE_MARGIN_MS: u64 = 1000;
 
 /// Measures from the first invalid share of each (member, group), and from the first equivocation
 /// of each coordinator. An offence that is never punished counts as infinite.
 ///
 /// Two kinds of invalid share are skipped and counted, because the protocol cannot act on them:
-/// those of an equivocated round (P6), and those sent to a coordinator that is paused or cut off,
-/// or is being killed or banned.
+/// those of an equivocated round (P6), and those sent to a coordinator that is being killed or banned.
 pub(super) fn add_blame_delays(report: &mut Report, directory: &Path) -> Result<()> {
     let injections = read_records::<InjectionRecord>(&directory.join(RECORDS_DIRECTORY_NAME))?;
     let list_injections = |behavior: &'static str| {
@@ -89,7 +87,7 @@ fn list_coordinator_outages(
     let cluster = Cluster::load(directory)?;
     let manifest = read_manifest(&cluster.manifest)?;
     let mut outages = Vec::from_iter(report.equivocations.iter().map(|ban| {
-        let interval = add_margins(ban.banned_at_unix_ms, 0.0);
+        let interval = add_margins(ban.banned_at_unix_ms);
         (ban.coordinator.to_string(), interval)
     }));
     for record in &report.faults {
@@ -110,19 +108,17 @@ fn list_coordinator_outages(
 fn compute_outage_interval(
     FaultRecord { fault, unix_ms, .. }: &FaultRecord,
 ) -> Option<RangeInclusive<u64>> {
-    let duration_s = match fault.action {
-        FaultAction::Pause | FaultAction::Cut | FaultAction::External => {
-            fault.duration_s.unwrap_or(f64::INFINITY)
-        }
-        action => action.is_crash().then_some(0.0)?,
+    // An external fault may be a power loss. A node that resumes has lost no share.
+    let is_removed = match fault.action {
+        FaultAction::External => true,
+        FaultAction::Pause | FaultAction::Cut => fault.duration_s.is_none(),
+        action => action.is_crash(),
     };
-    Some(add_margins(*unix_ms, duration_s))
+    is_removed.then(|| add_margins(*unix_ms))
 }
 
-fn add_margins(start_unix_ms: u64, duration_s: f64) -> RangeInclusive<u64> {
-    let end_unix_ms =
-        (start_unix_ms + OUTAGE_MARGIN_MS).saturating_add((duration_s * 1000.0) as u64);
-    start_unix_ms.saturating_sub(OUTAGE_MARGIN_MS)..=end_unix_ms
+fn add_margins(unix_ms: u64) -> RangeInclusive<u64> {
+    unix_ms.saturating_sub(OUTAGE_MARGIN_MS)..=unix_ms + OUTAGE_MARGIN_MS
 }
 
 fn compute_delays<K: Ord>(
@@ -143,10 +139,10 @@ mod tests {
     use crate::faults::Fault;
 
     #[test]
-    fn outage_covers_a_silent_fault_and_the_start_of_a_crash() {
+    fn outage_covers_only_the_moment_at_which_a_coordinator_is_lost() {
         for (action, duration_s, expected) in [
-            (FaultAction::Cut, Some(15.0), Some(29_000..=46_000)),
-            (FaultAction::Pause, None, Some(29_000..=u64::MAX)),
+            (FaultAction::Cut, Some(15.0), None),
+            (FaultAction::Pause, None, Some(29_000..=31_000)),
             (FaultAction::Kill, Some(15.0), Some(29_000..=31_000)),
             (FaultAction::SlowDisk, Some(15.0), None),
         ] {

@@ -6,6 +6,7 @@ use frostproof_lab::{
     load::Workload,
     stats::{Scraper, sum_metric},
 };
+use frostproof_provision::read_manifest;
 use futures::future::try_join_all;
 use rustix::io::Errno;
 use serde_json::json;
@@ -50,7 +51,7 @@ async fn large_requests_of_a_group_that_cannot_sign_stop_no_other_group() {
 
 /// Without the five paused members, every set has the cheater. They read none of the 80 MB of cases
 /// and bundles until all are decided. If that outlasts `TCP_USER_TIMEOUT`, the kernel ends their
-/// connections. No link may end for another reason.
+/// connections. No other link may end, and none for another reason.
 #[tokio::test(flavor = "multi_thread")]
 async fn many_large_cases_wait_for_slow_signers_and_close_no_link() {
     const GROUP_COUNT: usize = 40;
@@ -89,10 +90,17 @@ async fn many_large_cases_wait_for_slow_signers_and_close_no_link() {
     let log = std::fs::read_to_string(&gateway[0].log).unwrap();
     let link_ends = Vec::from_iter(log.lines().filter(|line| line.contains("link ended")));
     let timeout_message = std::io::Error::from(Errno::TIMEDOUT).to_string();
+    let manifest = read_manifest(&cluster.cluster.manifest).unwrap();
+    let is_paused_link = |line: &str| {
+        (manifest.get_document().signers.iter()).any(|signer| {
+            paused_names.contains(&signer.name.to_string())
+                && line.contains(&signer.key.to_string())
+        })
+    };
     assert!(
         link_ends
             .iter()
-            .all(|line| line.ends_with(&timeout_message))
+            .all(|line| line.ends_with(&timeout_message) && is_paused_link(line))
             && new_link_count <= link_ends.len() as u64,
         "new_link_count is {new_link_count} after {link_ends:#?}"
     );
