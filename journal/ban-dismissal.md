@@ -15,3 +15,5 @@ The cost is to P4: a cheater whose case is open at that moment is excluded only 
 second header for its round.
 
 Replicas must agree, so the old rule holds at command version 1, and its two tests now run at that version.
+
+This rule broke P4, and was replaced: see [cases-after-a-ban.md](cases-after-a-ban.md).

@@ -11,7 +11,7 @@ use frostproof_protocol::{
     Manifest, PublicKey, Role, SignerEntry, SigningKey,
     wire::{CoordinatorToGateway, SignerToGateway},
 };
-use frostproof_store::{CaseKey, ClusterView, StoreEvent, StoreReader};
+use frostproof_store::{ClusterView, StoreEvent, StoreReader};
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use crate::{
@@ -130,8 +130,7 @@ impl Gateway {
                     .excluded_masks
                     .entry(record.key.descriptor_hash)
                     .or_default() |= 1 << record.key.member;
-                let is_void = |key: &CaseKey| key.accused == record.key;
-                for request_id in self.blame.discard_proposed_cases(context, is_void) {
+                for request_id in self.blame.handle_exclusion(context, record.key) {
                     self.dispatcher.release_hold(context, request_id);
                 }
                 self.dispatcher.handle_exclusion(context, &record.group);
@@ -139,8 +138,7 @@ impl Gateway {
             }
             StoreEvent::Banned(record) => {
                 context.banned_coordinators.insert(record.coordinator_key);
-                let is_void = |key: &CaseKey| key.coordinator_key == record.coordinator_key;
-                for request_id in self.blame.discard_proposed_cases(context, is_void) {
+                for request_id in self.blame.handle_ban(context, record.coordinator_key) {
                     self.dispatcher.release_hold(context, request_id);
                 }
                 self.dispatcher

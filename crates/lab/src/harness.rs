@@ -250,6 +250,7 @@ impl Harness {
     /// Kills the node and empties its data directory.
     pub fn wipe_node(&self, name: &str) -> Result<()> {
         self.kill_node(name)?;
+        self.update_conditions(|conditions| conditions.stale_disk_nodes.insert(name.to_owned()));
         let node = self.cluster.get_node(name)?;
         crate::check::preserve_audit_records(&self.cluster, node)?;
         let data_dir = &node.data_dir;

@@ -143,6 +143,7 @@ pub struct MemberKey {
 )]
 pub struct CaseKey {
     pub accused: MemberKey,
+    /// Releases after 0.2.0 store the hash of the key, so that a ban for another round keeps the case.
     pub coordinator_key: PublicKey,
 }
 

@@ -37,13 +37,19 @@ impl Coordinator {
                 accused,
                 request_id,
             } => {
-                if let Some(signer_index) = self.groups.find_signer_index(&descriptor_hash, accused)
-                {
-                    self.signers.mark_cheater(signer_index);
-                }
+                (self.groups).suspend_member(
+                    now,
+                    case_id,
+                    descriptor_hash,
+                    accused,
+                    &mut self.signers,
+                );
                 self.holds.add_hold(now, case_id, request_id, false);
             }
-            GatewayToCoordinator::CaseClosed { case_id } => self.release_hold(case_id),
+            GatewayToCoordinator::CaseClosed { case_id } => {
+                self.groups.end_suspension(case_id);
+                self.release_hold(case_id);
+            }
             GatewayToCoordinator::Excluded {
                 descriptor_hash,
                 member,

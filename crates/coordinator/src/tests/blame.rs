@@ -2,7 +2,7 @@
 
 use frostproof_evidence::{PackageJudge, Verdict, verify_header};
 use frostproof_protocol::{
-    Hash, MemberIndex, Transcript,
+    Hash, MemberIndex, RequestId, Transcript,
     wire::{CoordinatorToGateway, GatewayToCoordinator},
 };
 
@@ -180,6 +180,29 @@ fn open_case_holds_its_request_until_it_is_closed() {
     network.broadcast_from_gateway(GatewayToCoordinator::CaseClosed { case_id });
     network.run_for(ms(0));
     assert!(!has_member(network.list_attempts()[0].1, 2));
+}
+
+#[test]
+fn accused_joins_no_attempt_of_its_group_until_its_case_is_closed_or_overdue() {
+    for is_closed in [false, true] {
+        let mut network = start_network();
+        network.set_behavior(1..6, Behavior::WithholdShares);
+        let case_id = Hash([1; 32]);
+        network.broadcast_from_gateway(GatewayToCoordinator::CaseOpened {
+            case_id,
+            descriptor_hash: network.get_group(0).descriptor_hash,
+            accused: 0,
+            request_id: RequestId([9; 16]),
+        });
+        network.submit_requests(0, 1);
+        network.run_for(ms(if is_closed { 1000 } else { 4900 }));
+        assert_eq!(network.signers[0].package_count, 0);
+        if is_closed {
+            network.broadcast_from_gateway(GatewayToCoordinator::CaseClosed { case_id });
+        }
+        network.run_for(ms(2500));
+        assert_eq!(network.signed_count, 1);
+    }
 }
 
 #[test]

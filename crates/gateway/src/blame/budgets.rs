@@ -27,6 +27,7 @@ impl FailureBudgets {
             .0
             .entry(peer)
             .or_insert_with(|| TokenBucket::new(FAILURES_PER_SECOND, FAILURE_BURST_SIZE));
-        bucket.try_take(context.now.monotonic, 1.0);
+        // Forged headers are stored unverified, so thousands may fail at once. The debt covers each.
+        bucket.add_tokens(context.now.monotonic, -1.0);
     }
 }

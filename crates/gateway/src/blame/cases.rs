@@ -3,26 +3,27 @@
 use std::{sync::Arc, time::Duration};
 
 use frostproof_evidence::{ProvenInvalid, verify_accusation};
-use frostproof_flow::compute_cost;
+use frostproof_flow::{Cost, compute_cost};
 use frostproof_protocol::{
     Accusation, ExclusionBundle, Group, Hash, PublicKey, Signed, Transcript,
-    wire::{CaseAnswer, GatewayToCoordinator},
+    wire::{CaseAnswer, GatewayToCoordinator, OBJECTION_TIMEOUT},
 };
 use frostproof_store::{CaseKey, CaseRecord, Command, MemberKey};
 
 use super::{Blame, Judgement, Source, proposals::ProposalKind};
 use crate::{Document, context::Context};
 
-/// After f + 1 accusations, the time that the other members have to show equivocation (P6).
-const OBJECTION_TIMEOUT: Duration = Duration::from_millis(100);
 const MIN_RESEND_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_RESEND_INTERVAL: Duration = Duration::from_secs(60);
 
 pub(super) struct CaseState {
     pub(super) record: Arc<CaseRecord>,
+    pub(super) is_proposed: bool,
     pub(super) is_committed: bool,
     /// An exclusion or a dismissal has been proposed.
     pub(super) is_decided: bool,
+    /// The ban for its round, if that was proposed before the case was committed.
+    pub(super) early_dismissal: Option<Box<Command>>,
     /// Until its exclusion is proposed, an equivocation still dismisses the case (P6).
     is_exclusion_submitted: bool,
     /// `None` until this leader has judged a case that it inherited.
@@ -31,6 +32,7 @@ pub(super) struct CaseState {
     /// These two masks include the accused, whose answer is never awaited.
     accuser_mask: u64,
     answered_mask: u64,
+    is_awaiting_objections: bool,
     send_count: u32,
     /// Whether it has waited once for another case of the same member.
     was_deferred: bool,
@@ -41,13 +43,16 @@ impl CaseState {
         let accused_mask = 1 << record.key.accused.member;
         Self {
             record,
+            is_proposed: false,
             is_committed: false,
             is_decided: false,
+            early_dismissal: None,
             is_exclusion_submitted: false,
             conviction,
             accusations: Vec::new(),
             accuser_mask: accused_mask,
             answered_mask: accused_mask,
+            is_awaiting_objections: false,
             send_count: 0,
             was_deferred: false,
         }
@@ -60,6 +65,36 @@ impl CaseState {
             accused: self.record.key.accused.member,
             request_id: self.record.case.proof.package.request_id,
         }
+    }
+
+    pub(super) fn get_coordinator_key(&self) -> PublicKey {
+        self.record.case.header.body.round_id.coordinator_key
+    }
+
+    fn get_cost(&self) -> Cost {
+        compute_cost(self.record.case.proof.package.message.len())
+    }
+
+    fn has_accusations(&self, group: &Group) -> bool {
+        self.accusations.len() >= group.descriptor.get_required_accuser_count()
+    }
+
+    /// Returns the members from which the case needs nothing more.
+    fn get_settled_mask(&self, group: &Group) -> u64 {
+        match self.has_accusations(group) {
+            true => self.answered_mask,
+            false => self.accuser_mask,
+        }
+    }
+
+    /// Any member that can sign may hold another header of the round, also one that is offline.
+    fn has_all_answers(&self, context: &Context, group: &Group) -> bool {
+        let skipped_mask = self.answered_mask | context.get_excluded_mask(&group.descriptor_hash);
+        group.descriptor.iter_members().all(|(index, member)| {
+            skipped_mask >> index & 1 == 1
+                || (context.manifest.get_peer(&member.operator_key))
+                    .is_some_and(|peer| peer.retired)
+        })
     }
 
     fn is_collecting(&self) -> bool {
@@ -82,9 +117,8 @@ impl Blame {
             return self.send_timers.set(key, now + MIN_RESEND_INTERVAL);
         }
         case.send_count = case.send_count.saturating_add(1);
-        let cost = compute_cost(case.record.case.proof.package.message.len());
         self.due_cases
-            .push_back(key.accused.descriptor_hash, key, cost);
+            .push_back(key.accused.descriptor_hash, key, case.get_cost());
     }
 
     pub(super) fn release_deferred_cases(&mut self, now: Duration, accused: MemberKey) {
@@ -162,15 +196,14 @@ impl Blame {
         self.send_case(context, key);
     }
 
-    /// Sends the case to the members that have not accused. The accused gets it once.
-    fn send_case(&self, context: &mut Context, key: CaseKey) {
+    /// Sends the case to the members whose answer it lacks. The accused gets it only at first.
+    fn send_case(&mut self, context: &mut Context, key: CaseKey) {
+        // A member that it waits for may have been excluded or retired meanwhile.
+        self.advance_case(context, key);
         let case = &self.cases[&key];
         if let Some(group) = find_group(context, &key).filter(|_| case.is_collecting()) {
-            let skipped_mask = if case.send_count == 1 {
-                0
-            } else {
-                case.accuser_mask
-            };
+            let accused_mask = u64::from(case.send_count == 1) << key.accused.member;
+            let skipped_mask = case.get_settled_mask(&group) & !accused_mask;
             context.send_document(
                 context.list_connected_members(&group, skipped_mask),
                 Document::Case(key),
@@ -178,19 +211,25 @@ impl Blame {
         }
     }
 
-    /// Returns the descriptor hash of each case that had to be sent again.
+    /// Returns the descriptor hash of each case that lacks accusations and had to be sent again.
     pub(crate) fn iter_overdue_cases(&self) -> impl Iterator<Item = &Hash> {
         (self.cases.iter())
-            .filter(|(_, case)| case.send_count > 1 && case.is_collecting())
+            .filter(|(_, case)| {
+                case.send_count > 1 && case.is_collecting() && !case.is_awaiting_objections
+            })
             .map(|(key, _)| &key.accused.descriptor_hash)
     }
 
-    pub(crate) fn send_cases_to_signer(&self, context: &mut Context, signer: PublicKey) {
-        for (key, case) in self.cases.iter().filter(|(_, case)| case.is_collecting()) {
-            let member = find_group(context, key)
-                .and_then(|group| Some(group.descriptor.find_operator(&signer)?.0));
-            if member.is_some_and(|member| case.accuser_mask >> member & 1 == 0) {
-                context.send_document(vec![signer], Document::Case(*key));
+    /// Makes the cases due that lack this signer's answer. A case without a send timer is due already.
+    pub(crate) fn send_cases_to_signer(&mut self, context: &Context, signer: PublicKey) {
+        for (&key, case) in self.cases.iter().filter(|(_, case)| case.is_collecting()) {
+            if let Some(group) = find_group(context, &key)
+                && let Some((member, _)) = group.descriptor.find_operator(&signer)
+                && case.get_settled_mask(&group) >> member & 1 == 0
+                && self.send_timers.contains(&key)
+            {
+                self.send_timers.cancel(key);
+                (self.due_cases).push_back(key.accused.descriptor_hash, key, case.get_cost());
             }
         }
     }
@@ -205,8 +244,7 @@ impl Blame {
         let accusation = match answer {
             // The case may be closed by now, and the proof still bans the coordinator (B5).
             CaseAnswer::Equivocation(proof) => {
-                self.submit_equivocation(context, sender, proof);
-                None
+                return self.submit_equivocation(context, sender, proof);
             }
             CaseAnswer::Accuse(accusation) => Some(*accusation),
             CaseAnswer::Abstain => None,
@@ -227,7 +265,7 @@ impl Blame {
         if let Some(accusation) = accusation
             && let Some(conviction) = &case.conviction
             && case.accuser_mask >> member & 1 == 0
-            && case.accusations.len() < group.descriptor.get_required_accuser_count()
+            && !case.has_accusations(&group)
             && !self.budgets.is_exhausted(context, &sender)
         {
             if verify_accusation(&group, conviction, &accusation)
@@ -239,18 +277,23 @@ impl Blame {
                 self.budgets.charge(context, sender);
             }
         }
+        self.advance_case(context, key);
+    }
 
-        if case.accusations.len() < group.descriptor.get_required_accuser_count() {
+    fn advance_case(&mut self, context: &mut Context, key: CaseKey) {
+        let case = self.cases.get_mut(&key).expect("the case is open");
+        let Some(group) = find_group(context, &key)
+            .filter(|group| case.is_collecting() && case.has_accusations(group))
+        else {
             return;
-        }
-        if context
-            .list_connected_members(&group, case.answered_mask)
-            .is_empty()
-        {
+        };
+        if case.has_all_answers(context, &group) {
             self.exclude_accused(context, key);
-        } else if !self.decision_timers.contains(&key) {
+        } else if !std::mem::replace(&mut case.is_awaiting_objections, true) {
             self.decision_timers
                 .set(key, context.now.monotonic + OBJECTION_TIMEOUT);
+            // P4: coordinators omit the accused for as long, however late the case was sent.
+            context.send_to_all_coordinators(&case.create_announcement());
         }
     }
 
@@ -261,10 +304,19 @@ impl Blame {
         }
     }
 
-    /// Returns the exclusion, unless a dismissal has been proposed.
+    /// Returns the exclusion, unless a dismissal has been proposed or a ban requires more answers.
     pub(super) fn decide_case(&mut self, context: &Context, key: CaseKey) -> Option<Command> {
         let case = self.cases.get_mut(&key).filter(|case| !case.is_decided)?;
         let group = find_group(context, &key)?;
+        // P6: a proven equivocator may have given any silent member another header of this round.
+        if context
+            .banned_coordinators
+            .contains(&case.get_coordinator_key())
+            && !case.has_all_answers(context, &group)
+        {
+            case.is_exclusion_submitted = false;
+            return None;
+        }
         case.is_decided = true;
         let mut accusations = case.accusations.clone();
         accusations.sort_by_key(|accusation| accusation.body.accuser.get_sort_key());

@@ -1,4 +1,4 @@
-//! Finds two headers for one round, bans their coordinator and dismisses its cases (P6).
+//! Finds two headers for one round, bans their coordinator and dismisses that round's cases (P6).
 
 use frostproof_evidence::verify_equivocation;
 use frostproof_protocol::{
@@ -20,7 +20,7 @@ impl Blame {
             return;
         }
         headers.truncate(MAX_HEADER_BATCH_SIZE);
-        // The log stops at a ban, but at command version 1 a case of that coordinator may stay open.
+        // The log stops at a ban, but the cases of that coordinator's other rounds stay open.
         headers.retain(|&second| {
             let case_header = (self.list_undecided_cases(&second.body.round_id))
                 .map(|key| self.cases[key].record.case.header)
@@ -81,18 +81,18 @@ impl Blame {
         let Ok(proven) = verify_equivocation(&context.manifest, &proof) else {
             return self.budgets.charge(context, sender);
         };
-        for key in case_keys {
-            self.cases
-                .entry(key)
-                .and_modify(|case| case.is_decided = true);
-        }
-        context.banned_coordinators.insert(round_id.coordinator_key);
-        let coordinator = proven.get_coordinator_name().clone();
-        context.propose(Command::Ban {
-            coordinator,
+        let ban = Command::Ban {
+            coordinator: proven.get_coordinator_name().clone(),
             proof,
             unix_ms: context.now.unix_ms,
-        });
+        };
+        for key in case_keys {
+            let case = self.cases.get_mut(&key).expect("the case is indexed");
+            case.is_decided = true;
+            case.early_dismissal = (!case.is_committed).then(|| Box::new(ban.clone()));
+        }
+        context.banned_coordinators.insert(round_id.coordinator_key);
+        context.propose(ban);
     }
 
     fn list_undecided_cases(&self, round_id: &RoundId) -> impl Iterator<Item = &CaseKey> {

@@ -14,7 +14,7 @@ use frostproof_protocol::{
 use slab::Slab;
 
 /// Each reporter's ring keeps its newest `MIN_RING_SIZE` reports, and up to `MAX_RING_SIZE` that
-/// are younger than `RETENTION_SECONDS`.
+/// are younger than `RETENTION_SECONDS`, or of any age while the log is less than half full.
 const MIN_RING_SIZE: usize = 256;
 const MAX_RING_SIZE: usize = 8192;
 /// The latest that another member resends its header of the same round.
@@ -125,9 +125,12 @@ impl HeaderLog {
         while ring.len() > MIN_RING_SIZE {
             let retention_seconds = match is_full && ring.len() > initial_size {
                 true => MIN_RETENTION_SECONDS,
+                false if self.rounds.len() < FULL_LOG_ROUND_COUNT / 2 => u32::MAX,
                 false => RETENTION_SECONDS,
             };
-            if ring.len() <= MAX_RING_SIZE && now_seconds <= ring[0].1 + retention_seconds {
+            if ring.len() <= MAX_RING_SIZE
+                && now_seconds.saturating_sub(ring[0].1) <= retention_seconds
+            {
                 break;
             }
             let (evicted_index, _) = ring.pop_front().expect("the ring is not empty");
@@ -220,7 +223,7 @@ mod tests {
     #[test]
     fn eviction_frees_everything_that_a_report_stored() {
         let mut log = HeaderLog::default();
-        for counter in 0..10 * MIN_RING_SIZE as u64 {
+        for counter in 0..10 * MAX_RING_SIZE as u64 {
             let body = create_body(counter);
             for reporter in [1, 2] {
                 let signature = Signature([reporter; 64]);
@@ -237,7 +240,7 @@ mod tests {
             log.round_indexes.len(),
             log.other_signatures.len(),
         ];
-        assert_eq!(entry_counts, [MIN_RING_SIZE; 3]);
-        assert_eq!(log.reference_counts.len(), MIN_RING_SIZE + 1);
+        assert_eq!(entry_counts, [MAX_RING_SIZE; 3]);
+        assert_eq!(log.reference_counts.len(), MAX_RING_SIZE + 1);
     }
 }

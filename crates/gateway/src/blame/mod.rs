@@ -20,7 +20,7 @@ use std::{
 use frostproof_flow::{FairQueue, Timers};
 use frostproof_node::TokenBucket;
 use frostproof_protocol::{Hash, PublicKey, RequestId, RoundId, wire::GatewayToCoordinator};
-use frostproof_store::{CaseKey, CaseRecord};
+use frostproof_store::{CaseKey, CaseRecord, MemberKey};
 
 use self::{
     budgets::FailureBudgets,
@@ -102,7 +102,11 @@ impl Blame {
             self.insert_case(CaseState::new(record, None));
         }
         let case = self.cases.get_mut(&key).expect("the case was inserted");
-        case.is_committed = true;
+        (case.is_proposed, case.is_committed) = (true, true);
+        // Proposals commit in any order, and a ban dismisses only the cases that precede it.
+        if let Some(ban) = case.early_dismissal.take() {
+            context.propose(*ban);
+        }
         (self.large_proposals).finish_proposal(context.now.monotonic, key);
         context.send_to_all_coordinators(&case.create_announcement());
         self.send_timers.set(key, context.now.monotonic);
@@ -128,17 +132,35 @@ impl Blame {
         (self.cases.values()).any(|case| case.record.case.proof.package.request_id == request_id)
     }
 
-    /// Forgets the proposed cases that a committed exclusion or ban has made void. Returns those
-    /// of their requests that have no other case.
-    pub(crate) fn discard_proposed_cases(
+    /// Returns the requests that no longer have a case.
+    pub(crate) fn handle_exclusion(
         &mut self,
         context: &mut Context,
-        is_void: impl Fn(&CaseKey) -> bool,
+        accused: MemberKey,
     ) -> Vec<RequestId> {
-        let void_cases = self
-            .cases
-            .iter()
-            .filter(|(key, case)| !case.is_committed && is_void(key));
+        self.discard_cases(context, |case| {
+            !case.is_committed && case.record.key.accused == accused
+        })
+    }
+
+    /// Returns the requests that no longer have a case.
+    pub(crate) fn handle_ban(
+        &mut self,
+        context: &mut Context,
+        coordinator_key: PublicKey,
+    ) -> Vec<RequestId> {
+        self.discard_cases(context, |case| {
+            !case.is_proposed && case.get_coordinator_key() == coordinator_key
+        })
+    }
+
+    /// Forgets cases that will never be committed.
+    fn discard_cases(
+        &mut self,
+        context: &mut Context,
+        is_void: impl Fn(&CaseState) -> bool,
+    ) -> Vec<RequestId> {
+        let void_cases = self.cases.iter().filter(|(_, case)| is_void(case));
         let mut request_ids = Vec::new();
         for key in void_cases.map(|(key, _)| *key).collect::<Vec<_>>() {
             let record = self.remove_case(context, key);
@@ -274,7 +296,13 @@ impl Blame {
 
     fn remove_case(&mut self, context: &Context, key: CaseKey) -> Option<Arc<CaseRecord>> {
         let record = self.cases.remove(&key)?.record;
-        self.case_keys_by_id.remove(&record.case_id);
+        // Leaders of two releases may have stored one proof under two keys.
+        let duplicate_key = (self.iter_member_cases(key.accused))
+            .find_map(|(key, case)| (case.record.case_id == record.case_id).then_some(*key));
+        match duplicate_key {
+            Some(key) => self.case_keys_by_id.insert(record.case_id, key),
+            None => self.case_keys_by_id.remove(&record.case_id),
+        };
         let round_id = record.case.header.body.round_id;
         let round_keys = self
             .case_keys_by_round

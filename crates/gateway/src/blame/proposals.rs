@@ -116,7 +116,9 @@ impl Blame {
         let command = match kind {
             ProposalKind::Exclusion => self.decide_case(context, key),
             ProposalKind::FirstCase | ProposalKind::FurtherCase => {
-                Some(Command::OpenCase(self.cases[&key].record.clone()))
+                let case = self.cases.get_mut(&key).expect("a proposal has its case");
+                case.is_proposed = true;
+                Some(Command::OpenCase(case.record.clone()))
             }
         };
         match command {

@@ -86,7 +86,8 @@ impl Blame {
             identifiers: Vec::from_iter(keyed_envelopes.values().map(|item| item.body.identifier)),
             case_keys: keyed_envelopes.keys().copied().collect(),
         };
-        keyed_envelopes.retain(|key, _| self.can_open_case(context, key));
+        let coordinator_key = transcript.header.body.round_id.coordinator_key;
+        keyed_envelopes.retain(|key, _| self.can_open_case(context, key.accused, coordinator_key));
         if keyed_envelopes.is_empty() {
             return self.acknowledge_transcript(context, acknowledgement);
         }
@@ -104,11 +105,16 @@ impl Blame {
         self.start_judgement(context, judgement);
     }
 
-    fn can_open_case(&self, context: &Context, key: &CaseKey) -> bool {
-        !self.cases.contains_key(key)
-            && context.get_excluded_mask(&key.accused.descriptor_hash) >> key.accused.member & 1
-                == 0
-            && !context.banned_coordinators.contains(&key.coordinator_key)
+    fn can_open_case(
+        &self,
+        context: &Context,
+        accused: MemberKey,
+        coordinator_key: PublicKey,
+    ) -> bool {
+        (self.iter_member_cases(accused))
+            .all(|(_, case)| case.get_coordinator_key() != coordinator_key)
+            && context.get_excluded_mask(&accused.descriptor_hash) >> accused.member & 1 == 0
+            && !context.banned_coordinators.contains(&coordinator_key)
     }
 
     /// The header of `transcript` is verified, and `convictions` belong to its first envelopes.
@@ -126,11 +132,8 @@ impl Blame {
                 descriptor_hash: group.descriptor_hash,
                 member: conviction.get_accused_index(),
             };
-            let key = CaseKey {
-                accused,
-                coordinator_key,
-            };
-            if !self.can_open_case(context, &key) {
+            let key = create_case_key(accused, coordinator_key);
+            if !self.can_open_case(context, accused, coordinator_key) {
                 continue;
             }
             let case = Case {
@@ -195,6 +198,15 @@ impl Blame {
     }
 }
 
+/// A ban dismisses every case whose key holds the coordinator's key. Under the hash of that key, a case
+/// is dismissed only by a ban for its own round (P4).
+fn create_case_key(accused: MemberKey, coordinator_key: PublicKey) -> CaseKey {
+    CaseKey {
+        accused,
+        coordinator_key: PublicKey(Hash::digest(&coordinator_key.0).0),
+    }
+}
+
 /// Returns at most one envelope for each member of `group`.
 fn list_keyed_envelopes(
     group: &Group,
@@ -208,13 +220,7 @@ fn list_keyed_envelopes(
                 descriptor_hash: group.descriptor_hash,
                 member,
             };
-            Some((
-                CaseKey {
-                    accused,
-                    coordinator_key,
-                },
-                *envelope,
-            ))
+            Some((create_case_key(accused, coordinator_key), *envelope))
         })
         .collect()
 }

@@ -6,11 +6,13 @@ use frostproof_evidence::{
 };
 use frostproof_gateway::{Document, Output};
 use frostproof_protocol::{wire::*, *};
-use frostproof_store::{RefusalCode, RequestResult, Store};
+use frostproof_store::{COMMAND_VERSION, RefusalCode, RequestResult, Store};
 
 use crate::harness::{Harness, get_node_key};
 
-fn create_round(harness: &Harness, message: &[u8], counter: u64) -> FixtureRound {
+pub const OBJECTION_TIMEOUT_MS: u64 = 4000;
+
+pub fn create_round(harness: &Harness, message: &[u8], counter: u64) -> FixtureRound {
     harness
         .fixture
         .create_round("group-0", 0..10, message, counter)
@@ -95,11 +97,11 @@ fn exclusion_needs_six_distinct_accusers_and_survives_a_leader_change() {
     send_accusations(&mut harness, &round, &proof, 1..6);
     send_accusation(&mut harness, &round, &proof, 6, 1);
     send_accusation(&mut harness, &round, &proof, 7, 8);
-    harness.advance_clock(500);
+    harness.advance_clock(2 * OBJECTION_TIMEOUT_MS);
     assert_eq!(get_exclusion_count(&harness), 0);
 
     send_accusations(&mut harness, &round, &proof, 9..10);
-    harness.advance_clock(99);
+    harness.advance_clock(OBJECTION_TIMEOUT_MS - 1);
     assert_eq!(get_exclusion_count(&harness), 0);
     harness.advance_clock(1);
     let evidence_id = harness
@@ -127,7 +129,7 @@ fn valid_shares_open_no_case_and_exhaust_the_submitters_budget() {
         submit_transcript(&mut harness, &round, &proof);
     }
     send_accusations(&mut harness, &round, &proof, 1..15);
-    harness.advance_clock(200);
+    harness.advance_clock(2 * OBJECTION_TIMEOUT_MS);
     assert_eq!(harness.reader.get_totals().evidence_bytes, 0);
     assert_eq!(harness.metrics.share_verifications.get(), 8);
 }
@@ -149,7 +151,7 @@ fn equivocation_that_is_known_before_or_during_a_case_blames_no_member() {
         if !is_reported_first {
             report_header(&mut harness, "signer-3", other.header);
         }
-        harness.advance_clock(200);
+        harness.advance_clock(2 * OBJECTION_TIMEOUT_MS);
         assert_eq!(
             (
                 get_exclusion_count(&harness),
@@ -162,32 +164,18 @@ fn equivocation_that_is_known_before_or_during_a_case_blames_no_member() {
 }
 
 #[test]
-fn ban_for_one_round_dismisses_the_cases_of_the_coordinators_other_rounds() {
-    let mut harness = Harness::new();
-    let round = create_round(&harness, b"m", 0);
-    let proof = round.create_invalid_proof(0);
-    submit_transcript(&mut harness, &round, &proof);
-    send_accusations(&mut harness, &round, &proof, 1..10);
-    for message in [b"a", b"b"] {
-        let header = create_round(&harness, message, 1).header;
-        report_header(&mut harness, "signer-3", header);
-    }
-    harness.advance_clock(200);
-    assert_eq!(get_exclusion_count(&harness), 0);
-    assert_eq!(harness.reader.get_open_case_count(), 0);
-}
-
-#[test]
 fn equivocation_of_an_already_banned_coordinator_still_dismisses_its_case() {
-    let mut harness = Harness::with_store(Store::create_in_memory_at_version(1));
-    let round = create_round(&harness, b"m", 0);
-    submit_transcript(&mut harness, &round, &round.create_invalid_proof(0));
-    for (message, counter, open_case_count) in [(b"a", 1, 1), (b"b", 1, 1), (b"n", 0, 0)] {
-        let header = create_round(&harness, message, counter).header;
-        report_header(&mut harness, "signer-3", header);
-        assert_eq!(harness.reader.get_open_case_count(), open_case_count);
+    for version in 1..=COMMAND_VERSION {
+        let mut harness = Harness::with_store(Store::create_in_memory_at_version(version));
+        let round = create_round(&harness, b"m", 0);
+        submit_transcript(&mut harness, &round, &round.create_invalid_proof(0));
+        for (message, counter, open_case_count) in [(b"a", 1, 1), (b"b", 1, 1), (b"n", 0, 0)] {
+            let header = create_round(&harness, message, counter).header;
+            report_header(&mut harness, "signer-3", header);
+            assert_eq!(harness.reader.get_open_case_count(), open_case_count);
+        }
+        assert_eq!(harness.reader.get_totals().evidence_count, 1);
     }
-    assert_eq!(harness.reader.get_totals().evidence_count, 1);
 }
 
 #[test]
@@ -332,5 +320,66 @@ fn cases_beyond_a_burst_of_64_are_sent_at_250_per_second() {
             harness.outputs.iter().filter(is_case).count(),
             expected_count
         );
+    }
+}
+
+#[test]
+fn signer_that_connects_gets_the_open_cases_at_250_per_second() {
+    let mut harness = Harness::with_group_count(Store::create_in_memory(), 23);
+    let key = get_node_key("signer-0");
+    harness.gateway.handle_disconnect(harness.get_now(), key);
+    let mut case_count = 0;
+    for index in 3..23 {
+        let round = (harness.fixture).create_round(&format!("group-{index}"), 0..10, b"m", index);
+        let own_index = round
+            .group
+            .descriptor
+            .find_operator(&key)
+            .map(|entry| entry.0);
+        for member in (0..10).filter(|member| own_index.is_some_and(|index| index != *member)) {
+            submit_transcript(
+                &mut harness,
+                &round,
+                &round.create_invalid_proof(member.into()),
+            );
+            case_count += 1;
+        }
+    }
+    // No case is sent again between 8 s and 15 s.
+    harness.advance_clock(10_000);
+    harness.outputs.clear();
+    harness.gateway.handle_connect(harness.get_now(), key);
+    for (duration_ms, expected_count) in [(42, 74), (1000, case_count)] {
+        harness.advance_clock(duration_ms);
+        let is_case = |output: &&Output| matches!(output, Output::SendDocument(keys, Document::Case(_)) if keys.contains(&key));
+        assert_eq!(
+            harness.outputs.iter().filter(is_case).count(),
+            expected_count
+        );
+    }
+}
+
+/// Each forgery that a true report exposes costs two verifications, and counts as a rejection.
+#[test]
+fn exposed_forger_stores_no_further_headers_until_it_has_paid_for_each() {
+    let mut harness = Harness::new();
+    let body = create_round(&harness, b"m", 0).header.body;
+    for counters in [0..100, 100..200] {
+        for (reporter, author, byte) in [
+            ("signer-1", "signer-1", 1),
+            ("signer-2", "coordinator-0", 2),
+        ] {
+            for counter in counters.clone() {
+                let mut body = body;
+                (body.round_id.counter, body.package_hash) = (counter, Hash([byte; 32]));
+                report_header(
+                    &mut harness,
+                    reporter,
+                    Signed::sign(body, &derive_node_key(author)),
+                );
+            }
+        }
+        assert_eq!(harness.metrics.rejected_submissions.get(), 100);
+        harness.elapsed += Duration::from_secs(60);
     }
 }

@@ -12,4 +12,5 @@ mod harness;
 mod isolation;
 mod large_cases;
 mod large_requests;
+mod objections;
 mod returned_exclusions;

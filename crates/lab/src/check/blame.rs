@@ -131,7 +131,7 @@ impl BlameCheck<'_> {
         let mut observed = BTreeMap::new();
         for (&accused, accusations) in &self.accusations {
             let mut accusers = BTreeMap::<_, BTreeSet<_>>::new();
-            for item in accusations.iter().filter(|item| !self.is_dismissed(item)) {
+            for item in accusations.iter().filter(|item| !self.is_spared(item)) {
                 accusers
                     .entry(item.round)
                     .or_default()
@@ -172,13 +172,26 @@ impl BlameCheck<'_> {
         report.add_note("cheaters neither observed nor excluded", unobserved.count());
     }
 
-    /// A ban dismisses the open cases of all of that coordinator's rounds.
-    fn is_dismissed(&self, accusation: &RecordedAccusation) -> bool {
-        let mut coordinators = self.manifest.get_document().coordinators.iter();
-        coordinators.any(|entry| {
-            entry.key.0.starts_with(&accusation.coordinator_prefix)
-                && self.digest.bans.contains_key(&entry.name)
-        })
+    /// P6 spares the accused if the round has two headers. After a ban for another round, that is ruled
+    /// out only once every member has answered.
+    fn is_spared(&self, accusation: &RecordedAccusation) -> bool {
+        let (group, accused) = &accusation.accused;
+        let is_banned = self
+            .manifest
+            .get_document()
+            .coordinators
+            .iter()
+            .any(|entry| {
+                entry.key.0.starts_with(&accusation.coordinator_prefix)
+                    && self.digest.bans.contains_key(&entry.name)
+            });
+        is_banned
+            && (self
+                .digest
+                .injected_equivocations
+                .contains(&accusation.round)
+                || (self.manifest.get_group(group))
+                    .is_some_and(|group| !self.conditions.can_collect_all_answers(group, accused)))
     }
 
     /// P4, second sense: S2 requires a cheater only if fewer than t other members are usable.

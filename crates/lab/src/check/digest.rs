@@ -31,6 +31,8 @@ pub struct Digest {
     pub(super) signed_messages: Vec<(String, Vec<MessageFingerprint>)>,
     /// What honest signers signed, by coordinator key in hex.
     pub(super) packages: BTreeMap<String, Vec<SignedPackage>>,
+    /// The rounds that have two headers, whether or not honest members signed both packages.
+    pub(super) injected_equivocations: BTreeSet<RoundFingerprint>,
     /// The members that signed an invalid share.
     pub(super) offenders: BTreeSet<Membership>,
     /// Honest members' accusations.
@@ -51,7 +53,7 @@ pub struct Digest {
 pub(super) struct SignedPackage {
     pub round: RoundFingerprint,
     pub package: PackageFingerprint,
-    /// False if the signer may have crashed before it reported the header.
+    /// False if the signer may have stopped, or lost its disk, before it reported the header.
     pub is_reported: bool,
 }
 
@@ -115,6 +117,8 @@ impl Digest {
         for (key, packages) in other.packages {
             self.packages.entry(key).or_default().extend(packages);
         }
+        self.injected_equivocations
+            .extend(other.injected_equivocations);
         self.offenders.extend(other.offenders);
         self.accusations.extend(other.accusations);
         self.observations.extend(other.observations);

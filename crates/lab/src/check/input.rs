@@ -20,6 +20,8 @@ use crate::{
 
 /// A node with only these behaviors follows the protocol.
 const HONEST_BEHAVIORS: [&str; 1] = ["slow"];
+/// A node with one of these behaviors may never answer a case.
+const UNRESPONSIVE_BEHAVIORS: [&str; 2] = ["ignore_case", "silent"];
 
 /// One whole run, in memory.
 #[derive(Clone)]
@@ -41,6 +43,9 @@ pub struct Conditions {
     pub behaviors: BTreeMap<String, BTreeSet<String>>,
     /// Nodes that lost their memory at least once, and with it any report not yet delivered.
     pub crashed_nodes: BTreeSet<String>,
+    /// Nodes that returned with an empty or old disk.
+    #[serde(default)]
+    pub stale_disk_nodes: BTreeSet<String>,
     /// Nodes that were down, cut off or unable to sign at the end.
     pub stopped_nodes: BTreeSet<String>,
     /// The time within which a case reaches every coordinator, if links are reliable. Without it,
@@ -60,10 +65,13 @@ impl Conditions {
 
     /// Gateways need no entry: the final state is read from a cluster that has a majority.
     pub fn add_fault(&mut self, fault: &Fault, nodes: &[String]) {
-        use crate::faults::FaultAction::{Cut, Pause};
+        use crate::faults::FaultAction::{Cut, Pause, Rollback, Wipe};
 
         if fault.action.is_crash() {
             self.crashed_nodes.extend(nodes.iter().cloned());
+        }
+        if matches!(fault.action, Wipe | Rollback) {
+            self.stale_disk_nodes.extend(nodes.iter().cloned());
         }
         let is_stopping = fault.action.is_crash() || matches!(fault.action, Pause | Cut);
         if is_stopping && fault.duration_s.is_none() {
@@ -82,8 +90,22 @@ impl Conditions {
     }
 
     /// Returns whether all that the node observed must have reached a gateway by the end.
-    pub(crate) fn is_reliable(&self, node: &str) -> bool {
+    pub(super) fn is_reliable(&self, node: &str) -> bool {
         self.is_available(node) && !self.crashed_nodes.contains(node)
+    }
+
+    /// Returns whether a signer holds the header of each round that it signed, and can report it.
+    pub(crate) fn has_headers(&self, node: &str) -> bool {
+        self.is_available(node) && !self.stale_disk_nodes.contains(node)
+    }
+
+    /// Returns whether each member other than `accused` answers a case by the end.
+    pub(crate) fn can_collect_all_answers(&self, group: &Group, accused: &Name) -> bool {
+        (group.member_names.iter().filter(|name| *name != accused)).all(|name| {
+            let mut behaviors = self.behaviors.get(&**name).into_iter().flatten();
+            !self.stopped_nodes.contains(&**name)
+                && !behaviors.any(|behavior| UNRESPONSIVE_BEHAVIORS.contains(&behavior.as_str()))
+        })
     }
 
     pub(super) fn count_available_members(&self, group: &Group) -> usize {

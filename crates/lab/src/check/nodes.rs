@@ -19,6 +19,8 @@ const EXCLUDABLE_BEHAVIORS: [&str; 5] = [
     "invalid_share",
     "sequential_colluder",
 ];
+/// The behaviors that sign a second header for the round that they record.
+const EQUIVOCATING_BEHAVIORS: [&str; 2] = ["equivocate", "late_equivocation"];
 
 pub(super) fn digest_records(conditions: &Conditions, node: &str, records: &NodeRecords) -> Digest {
     let mut digest = Digest::default();
@@ -32,6 +34,10 @@ pub(super) fn digest_records(conditions: &Conditions, node: &str, records: &Node
         digest.cheater_attempts.add_coordinator(node, records);
     } else if let Ok(name) = node.parse::<frostproof_protocol::Name>() {
         digest.cheater_attempts.add_cheater(&name, records);
+        let equivocations = (records.injections.iter())
+            .filter(|item| EQUIVOCATING_BEHAVIORS.contains(&item.behavior.as_str()));
+        (digest.injected_equivocations)
+            .extend(equivocations.map(|item| compute_round_fingerprint(&item.round_id)));
         let envelopes = records.envelopes.iter();
         let invalid_groups =
             envelopes.filter_map(|item| item.injected_invalid.then_some(&item.group));
@@ -72,7 +78,7 @@ fn digest_envelopes(
     node: &str,
     records: &NodeRecords,
 ) {
-    let is_reported = conditions.is_reliable(node);
+    let is_reported = conditions.has_headers(node);
     let mut packages = HashMap::<&str, Vec<_>>::new();
     let mut messages = Vec::with_capacity(records.envelopes.len());
     for envelope in &records.envelopes {

@@ -457,6 +457,28 @@ fn nonce_reused_for_two_packages_of_one_round_breaks_p5_whatever_was_injected() 
 #[test]
 fn equivocation_without_a_ban_breaks_p6() {
     assert_broken(&[P6], TestHistory::add_equivocation);
+    assert_broken(&[P6], |test| {
+        test.add_equivocation();
+        test.history
+            .conditions
+            .crashed_nodes
+            .insert("signer-2".to_owned());
+    });
+}
+
+#[test]
+fn ban_for_another_round_excuses_a_missing_exclusion_only_beside_a_silent_member() {
+    for (behavior, expected) in [("decline", &[P4Exclusion][..]), ("ignore_case", &[])] {
+        assert_broken(expected, |test| {
+            test.history.final_state.exclusions.clear();
+            test.add_behavior("coordinator-0", "equivocate");
+            test.add_behavior("signer-14", behavior);
+            test.round.header.body.round_id.counter = 2;
+            test.round.header =
+                Signed::sign(test.round.header.body, &derive_node_key("coordinator-0"));
+            test.ban_coordinator(OBSERVED_MS, Hash([0xff; 32]));
+        });
+    }
 }
 
 #[test]

@@ -13,7 +13,7 @@ use frostproof_coordinator::{self as coordinator, Coordinator, HookedCoordinator
 use frostproof_dealer::Deployment;
 use frostproof_gateway::{self as gateway, Now};
 use frostproof_protocol::{
-    Name, PublicKey, Role, SigningKey, get_public_key,
+    Name, PublicKey, Role, RoundHeader, Signed, SigningKey, get_public_key,
     wire::{RoundOutcome, SignerToCoordinator, decode_message, encode_message},
 };
 use frostproof_provision::approvals::Approvals;
@@ -87,6 +87,8 @@ pub(super) struct Node {
     signer_metrics: signer::Metrics,
     /// By batch number. A crash loses them.
     unsynced_audit_records: BTreeMap<u64, Vec<signer::audit::Record>>,
+    unsynced_headers: BTreeMap<u64, Vec<Signed<RoundHeader>>>,
+    stored_headers: Vec<Signed<RoundHeader>>,
     signing_key: SigningKey,
     role_index: usize,
     boot_time: Duration,
@@ -115,6 +117,8 @@ pub(super) fn create_nodes(deployment: &Deployment) -> Vec<Node> {
             gateway_metrics: gateway::Metrics::default(),
             signer_metrics: signer::Metrics::default(),
             unsynced_audit_records: BTreeMap::new(),
+            unsynced_headers: BTreeMap::new(),
+            stored_headers: Vec::new(),
             signing_key: signing_key.clone(),
             role_index: peer.index,
             boot_time: Duration::ZERO,
@@ -148,6 +152,11 @@ impl Node {
                 self.records.lock().expect("no holder panics").push(record);
             }
         }
+        let batches = self
+            .unsynced_headers
+            .extract_if(..=batch_number, |_, _| true);
+        self.stored_headers
+            .extend(batches.flat_map(|(_, headers)| headers));
         if let Process::Signer(signer) = &mut self.process {
             signer.handle_audit_log_synced(now, batch_number);
         }
@@ -198,6 +207,7 @@ impl Simulation {
         node.process = Process::Stopped;
         node.deferred_events = None;
         node.unsynced_audit_records.clear();
+        node.unsynced_headers.clear();
         node.timer_time = None;
         for socket in self.list_open_sockets(index) {
             self.close_socket(socket);
@@ -405,8 +415,12 @@ impl Simulation {
         if let signer::Output::AppendAuditLog {
             batch_number,
             records,
+            headers,
         } = output
         {
+            self.nodes[index]
+                .unsynced_headers
+                .insert(batch_number, headers);
             self.nodes[index]
                 .unsynced_audit_records
                 .insert(batch_number, records);
@@ -498,6 +512,7 @@ impl Simulation {
         );
         let mut options = SignerOptions {
             metrics: node.signer_metrics.clone(),
+            stored_headers: node.stored_headers.clone(),
             ..SignerOptions::default()
         };
         options.policy.default.name_patterns = Some(vec![ALLOWED_NAME_PATTERN.to_owned()]);

@@ -3,25 +3,22 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use frostproof_protocol::{Canonical, Evidence, Hash};
+use frostproof_protocol::{Canonical, Evidence, Hash, wire::OBJECTION_TIMEOUT};
 use frostproof_store::Command;
 
 use super::{node::Node, simulation::Simulation};
 use crate::records::{Record, RecordedAnswer};
 
-/// After f + 1 accusations, the gateway waits this long for the other members (P6).
-const OBJECTION_TIMEOUT_MS: u64 = 100;
-
 impl Simulation {
     /// An honest member that signed another package of a case's round does not accuse. If its first
     /// answer shows the equivocation and cannot be late, the case leads to no exclusion.
     pub fn check_objections(&mut self) -> Result<(), String> {
-        let is_reliable = |node: &&Node| self.conditions.is_reliable(&node.name);
+        let has_headers = |node: &&Node| self.conditions.has_headers(&node.name);
         let is_timely = (self.plan.get_delivery_bound_ms())
-            .is_some_and(|bound_ms| 2 * bound_ms < OBJECTION_TIMEOUT_MS);
+            .is_some_and(|bound_ms| u128::from(2 * bound_ms) < OBJECTION_TIMEOUT.as_millis());
         self.check_excluded_rounds()?;
         let excluding_case_ids = self.list_excluding_case_ids();
-        for node in self.nodes.iter().filter(is_reliable) {
+        for node in self.nodes.iter().filter(has_headers) {
             let (mut signed_packages, mut answered_case_ids) = (BTreeMap::new(), BTreeSet::new());
             for record in node.records.lock().expect("no holder panics").iter() {
                 if let Record::Envelope(envelope) = record {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use frostproof_evidence::encode_bundle_json;
 use frostproof_protocol::Hash;
+use frostproof_store::Command;
 
 use super::{
     clients::convert_status,
@@ -64,11 +65,38 @@ impl Simulation {
     fn find_unfinished_work(&self) -> Option<&'static str> {
         if self.has_unfinished_client() {
             Some("a client has no result")
-        } else if self.log.get_reader().get_open_case_count() > 0 {
+        } else if self.has_decidable_case() {
             Some("a case is open")
         } else {
             (self.network.has_half_open_socket()).then_some("a link is half-open")
         }
+    }
+
+    /// A banned coordinator's case stays open until every member has answered it (P6).
+    fn has_decidable_case(&self) -> bool {
+        let reader = self.log.get_reader();
+        let is_banned = |key| {
+            reader
+                .list_bans()
+                .iter()
+                .any(|ban| ban.coordinator_key == key)
+        };
+        let mut open_cases = self
+            .log
+            .commands
+            .iter()
+            .filter_map(|command| match command {
+                Command::OpenCase(record) => reader.get_open_case(&record.key),
+                _ => None,
+            });
+        open_cases.any(|record| {
+            let accused = record.key.accused;
+            let group = (self.manifest.get_group_by_hash(&accused.descriptor_hash))
+                .expect("a case belongs to a group");
+            let accused_name = &group.member_names[usize::from(accused.member)];
+            !is_banned(record.case.header.body.round_id.coordinator_key)
+                || self.conditions.can_collect_all_answers(group, accused_name)
+        })
     }
 
     /// The history checker accepts any explicit refusal. Here the correct results are known.

@@ -20,6 +20,10 @@ pub const HEADER_RETENTION: Duration = Duration::from_secs(120);
 /// A signer spreads the headers that it resends over at most this time.
 pub const MAX_HEADER_RESEND_TIME: Duration = Duration::from_secs(60);
 
+/// After f + 1 accusations, the time that the other members have to show equivocation. It covers a round
+/// trip of 3 s, and the second that a header may wait for its report.
+pub const OBJECTION_TIMEOUT: Duration = Duration::from_secs(4);
+
 /// The most ids in one [`SignerToGateway::FetchEvidence`].
 pub const MAX_EVIDENCE_FETCH_COUNT: usize = 4;
 

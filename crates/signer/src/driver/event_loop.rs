@@ -229,9 +229,11 @@ impl State {
                 Output::AppendAuditLog {
                     batch_number,
                     records,
+                    headers,
                 } => self.environment.storage.append_records(
                     batch_number,
                     records,
+                    headers,
                     self.signer.has_queued_requests(),
                 ),
                 Output::SaveEvidence { file_name, json } => {

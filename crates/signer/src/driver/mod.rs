@@ -6,6 +6,7 @@ mod bundle_directory;
 mod clock;
 mod event_loop;
 mod file_watch;
+mod header_file;
 mod heap;
 mod keyring_loader;
 mod policy_hook;
@@ -88,8 +89,14 @@ async fn serve(
     tracing::info!(%operator_key, group_count = keyring.memberships.len(), "signer started");
     let (bundle_sender, mut loaded_bundles) = mpsc::channel(1);
     let (bundles, stored_evidence_ids) = BundleDirectory::open(&config.data_dir, bundle_sender);
+    // The storage thread fails on the same error, so the signer declines all rounds while it lasts.
+    let stored_headers = header_file::read_headers(&config.data_dir).unwrap_or_else(|error| {
+        tracing::error!(data_dir = %config.data_dir.display(), %error, "cannot read the stored round headers");
+        Vec::new()
+    });
     let options = SignerOptions {
         stored_evidence_ids,
+        stored_headers,
         limits: config.limits,
         policy: config.policy.clone(),
         metrics: metrics.clone(),

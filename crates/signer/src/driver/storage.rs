@@ -1,4 +1,4 @@
-//! Writes the audit log and evidence files, so that a hung disk blocks no task.
+//! Writes the audit log, round headers and evidence files, so that a hung disk blocks no task.
 //!
 //! One sync covers all records that were queued while the previous one ran. A thread of its own
 //! overlaps the syncs with a backlog of rounds. Without a backlog the signing thread syncs, which
@@ -14,12 +14,15 @@ use std::{
 };
 
 use frostproof_node::get_unix_ms;
-use frostproof_protocol::PublicKey;
+use frostproof_protocol::{PublicKey, RoundHeader, Signed};
 use frostproof_provision::files::{Access, replace_file};
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::mpsc;
 
-use super::standby::{BlockingCall, TAKEOVER_DELAY};
+use super::{
+    header_file::HeaderFile,
+    standby::{BlockingCall, TAKEOVER_DELAY},
+};
 use crate::audit::{AUDIT_DIRECTORY, LogWriter, Record};
 
 const EVIDENCE_DIRECTORY: &str = "evidence";
@@ -32,7 +35,8 @@ const MAX_QUEUED_RECORD_COUNT: usize = 1 << 16;
 #[derive(Default)]
 struct Batch {
     records: Vec<Record>,
-    /// The state machine's number for the last of `records`.
+    headers: Vec<Signed<RoundHeader>>,
+    /// The state machine's number for the last of `records` and `headers`.
     number: u64,
     /// File name and contents. The state machine emits at most two per group.
     evidence_files: Vec<(String, String)>,
@@ -40,7 +44,11 @@ struct Batch {
 
 impl Batch {
     fn is_empty(&self) -> bool {
-        self.records.is_empty() && self.evidence_files.is_empty()
+        self.get_record_count() == 0 && self.evidence_files.is_empty()
+    }
+
+    fn get_record_count(&self) -> usize {
+        self.records.len().max(self.headers.len())
     }
 }
 
@@ -101,6 +109,7 @@ impl Storage {
                 data_dir,
                 operator_key,
                 writer: None,
+                header_file: None,
                 batch: Batch::default(),
             }),
             calls,
@@ -123,7 +132,7 @@ impl Storage {
     pub fn is_available(&self, now: Instant) -> bool {
         let state = self.0.lock_state();
         !state.has_failed
-            && state.queued.records.len() < MAX_QUEUED_RECORD_COUNT
+            && state.queued.get_record_count() < MAX_QUEUED_RECORD_COUNT
             && (state.busy_since).is_none_or(|since| now < since + STALL_TIMEOUT)
     }
 
@@ -136,13 +145,20 @@ impl Storage {
         state.synced_batch_number
     }
 
-    pub fn append_records(&self, batch_number: u64, records: Vec<Record>, has_backlog: bool) {
+    pub fn append_records(
+        &self,
+        batch_number: u64,
+        records: Vec<Record>,
+        headers: Vec<Signed<RoundHeader>>,
+        has_backlog: bool,
+    ) {
         let mut state = self.0.lock_state();
         // Only cases add records while the log is unavailable.
-        if state.queued.records.len() >= 2 * MAX_QUEUED_RECORD_COUNT {
+        if state.queued.get_record_count() >= 2 * MAX_QUEUED_RECORD_COUNT {
             return;
         }
         move_records(records, &mut state.queued.records);
+        move_records(headers, &mut state.queued.headers);
         state.queued.number = batch_number;
         let is_direct = state.is_disk_fast && !has_backlog && state.busy_since.is_none();
         drop(state);
@@ -186,6 +202,7 @@ struct Files {
     data_dir: PathBuf,
     operator_key: PublicKey,
     writer: Option<LogWriter>,
+    header_file: Option<HeaderFile>,
     /// Taken from the queue, and not yet durable.
     batch: Batch,
 }
@@ -231,10 +248,14 @@ impl Shared {
     fn write_queued(&self, files: &mut Files, is_records_only: bool) -> bool {
         let mut state = self.lock_state();
         state.busy_since = Some(Instant::now());
-        if files.batch.records.len() < MAX_QUEUED_RECORD_COUNT {
+        if files.batch.get_record_count() < MAX_QUEUED_RECORD_COUNT {
             move_records(
                 mem::take(&mut state.queued.records),
                 &mut files.batch.records,
+            );
+            move_records(
+                mem::take(&mut state.queued.headers),
+                &mut files.batch.headers,
             );
             files.batch.number = state.queued.number;
         }
@@ -273,10 +294,20 @@ impl Shared {
                 files.writer.insert(writer)
             }
         };
-        if !files.batch.records.is_empty() {
+        let header_file = match &mut files.header_file {
+            Some(header_file) => header_file,
+            None => files.header_file.insert(HeaderFile::open(&files.data_dir)?),
+        };
+        if files.batch.get_record_count() > 0 {
             let started_at = Instant::now();
-            writer.append_records(&files.batch.records)?;
-            files.batch.records = Vec::new();
+            if !files.batch.records.is_empty() {
+                writer.append_records(&files.batch.records)?;
+                files.batch.records = Vec::new();
+            }
+            if !files.batch.headers.is_empty() {
+                header_file.append_headers(&files.batch.headers, get_unix_ms())?;
+                files.batch.headers = Vec::new();
+            }
             let mut state = self.lock_state();
             state.synced_batch_number = files.batch.number;
             state.is_disk_fast = started_at.elapsed() < TAKEOVER_DELAY;
@@ -296,7 +327,7 @@ impl Shared {
 }
 
 /// Appends `records`, without an allocation if `destination` is empty.
-fn move_records(records: Vec<Record>, destination: &mut Vec<Record>) {
+fn move_records<T>(records: Vec<T>, destination: &mut Vec<T>) {
     match destination.is_empty() {
         true => *destination = records,
         false => destination.extend(records),

@@ -1,10 +1,11 @@
-//! Audit records until they are durable. A repeated statement is counted instead of logged again.
+//! Audit records and round headers until they are durable. A repeated statement is counted instead of
+//! logged again.
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
-use frostproof_protocol::{Hash, Name, PolicyReason};
+use frostproof_protocol::{Hash, Name, PolicyReason, RoundHeader, Signed};
 
-use super::{RECENT_STATEMENT_COUNT, Time, recent_map::RecentMap};
+use super::{Output, RECENT_STATEMENT_COUNT, Time, recent_map::RecentMap};
 use crate::audit::{Event, Record, StatementSummary};
 
 /// This many records are flushed without waiting for the timer.
@@ -14,7 +15,10 @@ const REPEAT_PERIOD: Duration = Duration::from_secs(60);
 
 pub(super) struct AuditBuffer {
     records: Vec<Record>,
-    /// The number that `records` will be written under. Numbers start at 1.
+    headers: Vec<Signed<RoundHeader>>,
+    /// Of the batch that holds the newest header.
+    header_batch_number: u64,
+    /// The number that `records` and `headers` will be written under. Numbers start at 1.
     batch_number: u64,
     synced_batch_number: u64,
     /// The batch number of each record, by authorization hash and outcome.
@@ -28,6 +32,8 @@ impl AuditBuffer {
     pub fn new() -> Self {
         Self {
             records: Vec::new(),
+            headers: Vec::new(),
+            header_batch_number: 0,
             batch_number: 1,
             synced_batch_number: 0,
             recent_statements: RecentMap::new(RECENT_STATEMENT_COUNT),
@@ -41,7 +47,12 @@ impl AuditBuffer {
         self.records.push(Record { unix_ms, event });
     }
 
-    /// Returns the number of the batch that holds the record of `statement`.
+    pub fn record_header(&mut self, header: Signed<RoundHeader>) {
+        self.headers.push(header);
+        self.header_batch_number = self.batch_number;
+    }
+
+    /// Returns the number of the batch with which the record of `statement` and all headers are durable.
     pub fn record_statement(
         &mut self,
         now: Time,
@@ -72,7 +83,9 @@ impl AuditBuffer {
         if self.repeat_counts.len() > RECENT_STATEMENT_COUNT {
             self.record_repeats(now);
         }
-        recorded_batch_number.unwrap_or(self.batch_number)
+        recorded_batch_number
+            .unwrap_or(self.batch_number)
+            .max(self.header_batch_number)
     }
 
     pub fn record_repeats(&mut self, now: Time) {
@@ -93,16 +106,20 @@ impl AuditBuffer {
     }
 
     pub fn is_full(&self) -> bool {
-        self.records.len() >= MAX_BUFFERED_RECORD_COUNT
+        self.records.len().max(self.headers.len()) >= MAX_BUFFERED_RECORD_COUNT
     }
 
-    /// Returns the buffered records, if there are any, with their batch number.
-    pub fn take_batch(&mut self) -> Option<(u64, Vec<Record>)> {
-        if self.records.is_empty() {
+    /// Returns the write of the buffered records and headers, if there are any.
+    pub fn take_batch(&mut self) -> Option<Output> {
+        if self.records.is_empty() && self.headers.is_empty() {
             return None;
         }
         self.batch_number += 1;
-        Some((self.batch_number - 1, mem::take(&mut self.records)))
+        Some(Output::AppendAuditLog {
+            batch_number: self.batch_number - 1,
+            records: mem::take(&mut self.records),
+            headers: mem::take(&mut self.headers),
+        })
     }
 
     pub fn mark_synced(&mut self, batch_number: u64) {

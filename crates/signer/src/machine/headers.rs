@@ -10,10 +10,10 @@ use frostproof_protocol::{
 use super::{FLUSH_DELAY, recent_map::RecentMap};
 
 /// Per coordinator, so that one coordinator cannot evict another's headers.
-const MAX_HEADER_COUNT: usize = 2 * MAX_HEADER_BATCH_SIZE;
+pub const MAX_HEADER_COUNT: usize = 2 * MAX_HEADER_BATCH_SIZE;
 /// Per coordinator, this many headers are kept and resent whatever their age: the member with the
 /// other header of a round may have been paused or cut off for a long time.
-const MIN_HEADER_COUNT: usize = 64;
+pub const MIN_HEADER_COUNT: usize = 64;
 const MAX_RESEND_REPORT_COUNT: usize =
     (MAX_HEADER_RESEND_TIME.as_millis() / FLUSH_DELAY.as_millis()) as usize;
 /// From 2,500 signers, such reports take about a tenth of the leader's thread.
@@ -47,6 +47,28 @@ pub(super) struct HeaderHistory {
 }
 
 impl HeaderHistory {
+    /// The first leader gets these headers at the pace of a resend.
+    pub fn restore(stored_headers: &[Signed<RoundHeader>]) -> Self {
+        let mut history = Self::default();
+        for header in stored_headers {
+            history.insert(Duration::ZERO, header);
+        }
+        for headers in history.coordinators.values_mut() {
+            headers.unreported_count = 0;
+        }
+        history.start_resend();
+        history
+    }
+
+    pub fn contains_round(&self, round_id: &RoundId) -> bool {
+        (self.coordinators.get(&round_id.coordinator_key)).is_some_and(|headers| {
+            headers
+                .rounds
+                .get(&(round_id.boot_id, round_id.counter))
+                .is_some()
+        })
+    }
+
     /// Stores a verified header, or returns the proof that it conflicts with a stored one.
     pub fn insert(
         &mut self,

@@ -31,12 +31,14 @@ use std::{
 };
 
 use frostproof_protocol::{
-    Accusation, EquivocationProof, Hash, MemberIndex, PublicKey, Role, Signed, get_public_key,
+    Accusation, EquivocationProof, Hash, MemberIndex, PublicKey, Role, RoundHeader, Signed,
+    get_public_key,
     wire::{SignerToCoordinator, SignerToGateway},
 };
 use rand::CryptoRng;
 use rayon::ThreadPool;
 
+pub(crate) use self::headers::{MAX_HEADER_COUNT, MIN_HEADER_COUNT};
 use self::{
     audit_buffer::AuditBuffer,
     evidence_sync::EvidenceSync,
@@ -98,6 +100,8 @@ pub enum Output {
     AppendAuditLog {
         batch_number: u64,
         records: Vec<Record>,
+        /// Sync these too, for the next process's [`SignerOptions::stored_headers`] (P6).
+        headers: Vec<Signed<RoundHeader>>,
     },
     /// Keep evidence against this signer.
     SaveEvidence {
@@ -114,6 +118,8 @@ pub struct SignerOptions {
     pub metrics: Metrics,
     /// The bundles that earlier processes saved.
     pub stored_evidence_ids: BTreeSet<Hash>,
+    /// The headers that earlier processes saved last, each coordinator's oldest first.
+    pub stored_headers: Vec<Signed<RoundHeader>>,
     /// Runs the arithmetic of a slice in parallel. Outputs do not depend on thread timing.
     pub thread_pool: Option<ThreadPool>,
 }
@@ -194,7 +200,7 @@ impl Signer {
             gateway_terms: BTreeMap::new(),
             deferred_listings: BTreeMap::new(),
             proof_queue: ProofQueue::default(),
-            headers: HeaderHistory::default(),
+            headers: HeaderHistory::restore(&options.stored_headers),
             bans: BTreeMap::new(),
             exclusions: BTreeSet::new(),
             case_verdicts: RecentMap::new(256),
@@ -420,12 +426,7 @@ impl Signer {
     }
 
     fn flush_audit_records(&mut self) {
-        if let Some((batch_number, records)) = self.audit_buffer.take_batch() {
-            self.actions.outputs.push_back(Output::AppendAuditLog {
-                batch_number,
-                records,
-            });
-        }
+        self.actions.outputs.extend(self.audit_buffer.take_batch());
     }
 
     fn update_gauges(&self) {

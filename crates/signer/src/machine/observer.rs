@@ -84,6 +84,10 @@ impl Signer {
         &mut self,
         header: &Signed<RoundHeader>,
     ) -> Option<EquivocationProof> {
+        // While the log is unavailable, the round is declined.
+        if self.is_audit_log_available && !self.headers.contains_round(&header.body.round_id) {
+            self.audit_buffer.record_header(*header);
+        }
         let conflict = self.headers.insert(self.now.monotonic, header);
         self.schedule_flush();
         let proof = conflict?;

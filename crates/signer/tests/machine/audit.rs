@@ -58,15 +58,16 @@ fn computes_the_share_while_the_record_is_synced() {
 }
 
 #[test]
-fn repeated_statement_waits_for_the_first_record_only() {
+fn repeated_statement_waits_for_the_first_record_and_for_its_own_header() {
     let mut harness = start_with_manual_syncs();
     queue_statements(&mut harness, 0, &["a"]);
     queue_statements(&mut harness, 1, &["a"]);
-    assert_eq!(harness.replies, []);
-    sync_next_batch(&mut harness);
-    assert_eq!(harness.metrics.shares.get(), 2);
     queue_statements(&mut harness, 0, &["b"]);
-    expect_share(&request_share(&mut harness, 0, "a"));
+    for share_count in 0..3 {
+        assert_eq!(harness.metrics.shares.get(), share_count);
+        sync_next_batch(&mut harness);
+    }
+    assert_eq!(harness.audit_events.len(), 2);
 }
 
 #[test]

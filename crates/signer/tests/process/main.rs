@@ -53,6 +53,25 @@ async fn log_holds_the_record_after_sigkill_at_the_reply() {
     assert_eq!(cluster.read_logged_names(), ["a"]);
 }
 
+/// The second round repeats the statement, so it has no audit record of its own.
+#[tokio::test]
+async fn reports_its_headers_after_sigkill_at_the_reply() {
+    let mut cluster = Cluster::start("").await;
+    for _ in 0..2 {
+        assert!(matches!(cluster.request_share(0, "a").await, Share(_)));
+    }
+    cluster.send_signal(Signal::KILL);
+    cluster.wait_for_exit().await;
+    cluster.start_signer().await;
+    assert!(matches!(cluster.request_share(0, "a").await, Share(_)));
+    let report = decode_message(&cluster.gateway.receive_frame().await).unwrap();
+    let SignerToGateway::Headers(headers) = report else {
+        panic!("{report:?} is no header report");
+    };
+    let counters = Vec::from_iter(headers.iter().map(|header| header.body.round_id.counter));
+    assert!(counters.ends_with(&[1, 0]), "{counters:?}");
+}
+
 #[tokio::test]
 async fn stops_when_the_configured_vmclock_device_has_no_counter() {
     let mut cluster = Cluster::create("vmclock_device = 'vmclock'");

@@ -1,0 +1,102 @@
+//! A member is spared for a round that was equivocated (P6), and for no other (P4).
+
+use std::time::Duration;
+
+use frostproof_evidence::fixture::FixtureRound;
+use frostproof_protocol::*;
+
+use crate::{
+    blame::{
+        OBJECTION_TIMEOUT_MS, create_round, get_exclusion_count, report_header, send_accusations,
+        submit_transcript,
+    },
+    harness::Harness,
+};
+
+/// All members but the last accuse member 0 for round 0.
+fn open_case(harness: &mut Harness) -> (FixtureRound, InvalidShareProof) {
+    let round = create_round(harness, b"m", 0);
+    let proof = round.create_invalid_proof(0);
+    submit_transcript(harness, &round, &proof);
+    send_accusations(harness, &round, &proof, 1..14);
+    (round, proof)
+}
+
+fn report_equivocation(harness: &mut Harness, counter: u64) {
+    for message in [b"m", b"n"] {
+        let header = create_round(harness, message, counter).header;
+        report_header(harness, "signer-3", header);
+    }
+}
+
+#[test]
+fn exclusion_waits_three_seconds_for_a_distant_or_disconnected_holder_of_another_header() {
+    for is_connected in [true, false] {
+        let mut harness = Harness::new();
+        let other = create_round(&harness, b"n", 0);
+        let key = other.group.descriptor.members[14].operator_key;
+        if !is_connected {
+            harness.gateway.handle_disconnect(harness.get_now(), key);
+        }
+        open_case(&mut harness);
+        harness.advance_clock(3000);
+        harness.gateway.handle_connect(harness.get_now(), key);
+        report_header(&mut harness, &other.group.member_names[14], other.header);
+        harness.advance_clock(OBJECTION_TIMEOUT_MS);
+        assert_eq!(get_exclusion_count(&harness), 0);
+        assert_eq!(harness.reader.get_open_case_count(), 0);
+    }
+}
+
+#[test]
+fn case_outlasts_a_ban_for_another_round_and_is_decided_by_the_last_member() {
+    for (is_equivocated, has_new_leader) in
+        [(false, false), (false, true), (true, false), (true, true)]
+    {
+        let mut harness = Harness::new();
+        let (round, proof) = open_case(&mut harness);
+        report_equivocation(&mut harness, 1);
+        if has_new_leader {
+            harness.change_leader();
+            send_accusations(&mut harness, &round, &proof, 1..14);
+        }
+        harness.advance_clock(3 * OBJECTION_TIMEOUT_MS);
+        assert_eq!(harness.reader.list_bans().len(), 1);
+        assert_eq!(harness.reader.get_open_case_count(), 1);
+
+        match is_equivocated {
+            true => report_equivocation(&mut harness, 0),
+            false => send_accusations(&mut harness, &round, &proof, 14..15),
+        }
+        assert_eq!(get_exclusion_count(&harness), usize::from(!is_equivocated));
+        assert_eq!(harness.reader.get_open_case_count(), 0);
+    }
+}
+
+#[test]
+fn case_that_commits_after_the_ban_for_its_round_is_dismissed() {
+    let mut harness = Harness::new();
+    harness.commit_delay = Duration::from_millis(10);
+    let (round, proof) = open_case(&mut harness);
+    report_equivocation(&mut harness, 0);
+    harness.uncommitted_commands.swap(0, 1);
+    harness.advance_clock(10);
+    send_accusations(&mut harness, &round, &proof, 1..15);
+    harness.advance_clock(100);
+    assert_eq!(get_exclusion_count(&harness), 0);
+    assert_eq!(harness.reader.get_open_case_count(), 0);
+}
+
+#[test]
+fn header_of_a_member_that_was_paused_for_an_hour_still_bans_its_coordinator() {
+    let mut harness = Harness::new();
+    let [header, other] = [b"m", b"n"].map(|message| create_round(&harness, message, 0).header);
+    for counter in 0..3600 {
+        let mut header = header;
+        header.body.round_id.counter = counter;
+        report_header(&mut harness, "signer-1", header);
+        harness.elapsed += Duration::from_secs(1);
+    }
+    report_header(&mut harness, "signer-2", other);
+    assert_eq!(harness.reader.list_bans().len(), 1);
+}
