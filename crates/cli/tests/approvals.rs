@@ -4,7 +4,7 @@ mod support;
 
 use frostproof::cluster::{NodeRole, Signal, Supervisor};
 use frostproof_protocol::{Format, ManifestDocument, RequesterEntry};
-use frostproof_provision::{read_manifest, save_manifest};
+use frostproof_provision::{LOADED_EDITION_FILE_NAME, read_manifest, save_manifest};
 use support::{PROGRAM, Shell, TIMEOUT, call_gateway, start_cluster, wait_until};
 
 /// Returns the value of `metric` on each node of `role`.
@@ -26,8 +26,7 @@ fn sum_signer_metric(supervisor: &Supervisor, metric: &str) -> u64 {
         .sum()
 }
 
-/// Edits every node's manifest, and waits until the gateways and signers have reloaded.
-fn deliver_edition(supervisor: &Supervisor, serial: u64, edit: impl Fn(&mut ManifestDocument)) {
+fn edit_manifests(supervisor: &Supervisor, serial: u64, edit: impl Fn(&mut ManifestDocument)) {
     let cluster = supervisor.get_cluster();
     let signers = cluster
         .nodes
@@ -40,7 +39,11 @@ fn deliver_edition(supervisor: &Supervisor, serial: u64, edit: impl Fn(&mut Mani
         edit(&mut document);
         save_manifest(&path, &document).unwrap();
     }
-    for node in &cluster.nodes {
+}
+
+/// Returns once the gateways and signers have loaded `serial`.
+fn reload_nodes(supervisor: &mut Supervisor, serial: u64) {
+    for node in &supervisor.get_cluster().nodes {
         supervisor.send_signal(&node.name, Signal::HUP).unwrap();
     }
     for role in [NodeRole::Gateway, NodeRole::Signer] {
@@ -51,6 +54,19 @@ fn deliver_edition(supervisor: &Supervisor, serial: u64, edit: impl Fn(&mut Mani
                 .all(|value| *value == serial)
         });
     }
+}
+
+/// A node without its record of the previous edition loads one that it would otherwise refuse.
+fn restart_without_records(supervisor: &mut Supervisor, serial: u64) {
+    for node in supervisor.get_cluster().nodes.clone() {
+        supervisor.kill_node(&node.name).unwrap();
+        std::fs::remove_file(node.data_dir.join(LOADED_EDITION_FILE_NAME)).unwrap();
+    }
+    supervisor
+        .start_nodes(|node| Some(node.build_command(PROGRAM.as_ref())))
+        .unwrap();
+    supervisor.wait_until_ready(TIMEOUT).unwrap();
+    reload_nodes(supervisor, serial);
 }
 
 /// Waits for as many declines as one signing set has members, and requires that no share was sent.
@@ -67,6 +83,7 @@ fn assert_only_declines(supervisor: &Supervisor) {
 /// `widen` gets a new requester, whose key is in `new.key`.
 fn check_widening(
     widen: fn(&mut ManifestDocument, RequesterEntry),
+    load_edition: fn(&mut Supervisor, u64),
     sign_options: &str,
     expected_term: &str,
 ) {
@@ -79,9 +96,10 @@ fn check_widening(
         retired: false,
         former_gateway: None,
     };
-    deliver_edition(&supervisor, 2, |document| {
+    edit_manifests(&supervisor, 2, |document| {
         widen(document, requester.clone())
     });
+    load_edition(&mut supervisor, 2);
     shell.run(&format!(
         "echo text > file; frostproof sign --group group-0 {sign_options} file &"
     ));
@@ -110,7 +128,7 @@ fn check_widening(
     shell.run(&format!(
         "for node in cluster/nodes/signer-*; do {approve} --yes; done"
     ));
-    deliver_edition(&supervisor, 2, |_| ());
+    reload_nodes(&mut supervisor, 2);
     // The decline was transient, so the same request is now signed.
     shell.run("wait $!");
 }
@@ -121,6 +139,7 @@ const CLIENT_OPTIONS: &str = "--requester-key new.key --manifest cluster/manifes
 fn replaced_requester_key_needs_approval() {
     check_widening(
         |document, requester| document.requesters.last_mut().unwrap().key = requester.key,
+        restart_without_records,
         CLIENT_OPTIONS,
         "+ Sign whatever client-0 (SHA256:",
     );
@@ -134,6 +153,7 @@ fn added_requester_needs_approval() {
     };
     check_widening(
         add_requester,
+        reload_nodes,
         CLIENT_OPTIONS,
         "+ Sign whatever intruder (SHA256:",
     );
@@ -143,6 +163,7 @@ fn added_requester_needs_approval() {
 fn raw_format_needs_approval() {
     check_widening(
         |document, _| document.groups[0].formats = vec![Format::Raw],
+        reload_nodes,
         "--format raw",
         "+ Sign in the format raw: any bytes",
     );

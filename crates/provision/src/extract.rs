@@ -27,16 +27,13 @@ pub fn extract_manifest<'a>(
     NameIndex::new(document).extract(document, &group_indexes, None)
 }
 
-/// Returns the extract of the signer with `operator_key`, unless `manifest` does not list it or has
-/// no further group or signer. An extract can follow only an extract, since it would delete the rest.
-pub fn reduce_to_extract(manifest: &Manifest, operator_key: &PublicKey) -> Option<Manifest> {
+/// Returns the extract of the signer with `operator_key`, unless `manifest` does not list it.
+pub(crate) fn reduce_to_extract(manifest: &Manifest, operator_key: &PublicKey) -> Option<Manifest> {
     let peer = manifest
         .get_peer(operator_key)
         .filter(|peer| peer.role == Role::Signer)?;
     let extract = Extractor::new(manifest).extract_for_signer(peer.index);
-    let document = manifest.get_document();
-    (extract.groups.len() < document.groups.len() || extract.signers.len() < document.signers.len())
-        .then(|| Manifest::new(extract).expect("an extract of a manifest has its structure"))
+    Some(Manifest::new(extract).expect("an extract of a manifest has its structure"))
 }
 
 /// Makes each signer's extract in time proportional to that extract's size.

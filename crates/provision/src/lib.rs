@@ -24,16 +24,16 @@ pub use enrollment::{
     list_groups_by_signer, sign_enrollment,
 };
 pub use error::{Error, Result, summarize_names};
-pub use extract::{Extractor, extract_manifest, reduce_to_extract};
+pub use extract::{Extractor, extract_manifest};
 pub use import::{ImportedPackage, PublicShare, PublicShares, import_key_packages};
 pub use key_files::{
     SecretShare, load_key_shares, load_signing_key, save_key_shares, save_signing_key,
 };
 pub use loader::{
-    LOADED_EDITION_FILE_NAME, MAX_MANIFEST_BYTES, ManifestUpdate, load_manifest,
-    load_node_manifest, read_manifest, read_node_manifest, save_manifest,
+    LOADED_EDITION_FILE_NAME, MAX_MANIFEST_BYTES, ManifestUpdate, SignerFiles, load_manifest,
+    load_node_manifest, load_signer_manifest, read_manifest, read_node_manifest, save_manifest,
 };
 pub use parallel::map_in_parallel;
 pub use signer_token::{create_signer_token, verify_signer_token};
-pub use update::check_manifest_update;
+pub use update::{check_extract_update, check_manifest_update};
 pub use validation::{validate_group, validate_manifest, validate_signer};

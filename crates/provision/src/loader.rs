@@ -7,13 +7,14 @@ use std::{
 };
 
 use frostproof_protocol::{Hash, Manifest, ManifestDocument, PublicKey};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
-    Error, Result,
+    Error, Result, SecretShare,
+    approvals::Approvals,
     error::{ResultExt, ensure},
-    files::{Access, read_file, read_optional_json, replace_file, write_json},
-    update::EditionSummary,
+    files::{Access, FILE_VERSION, read_file, read_optional_json, replace_file, write_json},
+    update::{EditionSummary, EditionView},
     validate_manifest,
     validation::validate_entries,
 };
@@ -23,6 +24,7 @@ pub const MAX_MANIFEST_BYTES: u64 = 512 << 20;
 
 /// The file that [`load_node_manifest`] keeps in a node's data directory.
 pub const LOADED_EDITION_FILE_NAME: &str = "loaded-edition.json";
+const EDITION_DETAILS_FILE_NAME: &str = "loaded-edition-details.json";
 const DELIVERED_MANIFEST_FILE_NAME: &str = "delivered-manifest.json";
 const KNOWN_GROUPS_FILE_NAME: &str = "known-groups.json";
 
@@ -64,6 +66,23 @@ pub struct ManifestUpdate {
     pub delivered: Option<Arc<Manifest>>,
 }
 
+/// Tells a signer's own groups from the others, in the records of earlier releases too.
+pub struct SignerFiles<'a> {
+    pub operator_key: PublicKey,
+    pub shares: &'a [SecretShare],
+    pub approvals: &'a Approvals,
+}
+
+/// Kept beside the summary, which an earlier release can still read and replace.
+#[derive(PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct EditionDetails {
+    version: u32,
+    /// `view` applies only while the recorded summary has this hash too.
+    document_hash: Hash,
+    view: EditionView,
+}
+
 /// Loads a node's manifest, at its start or, with `update`, on a reload.
 ///
 /// The manifest must pass [`crate::check_manifest_update`] against the current one, or else against the
@@ -78,7 +97,27 @@ pub fn load_node_manifest<T, E: From<Error>>(
     update: Option<&ManifestUpdate>,
     accept: impl FnOnce(Arc<Manifest>) -> Result<T, E>,
 ) -> Result<T, E> {
-    let (path, data_directory) = (path.as_ref(), data_directory.as_ref());
+    load_edition(path.as_ref(), data_directory.as_ref(), update, None, accept)
+}
+
+/// Like [`load_node_manifest`], with the rules of [`crate::check_extract_update`].
+pub fn load_signer_manifest<T, E: From<Error>>(
+    path: &Path,
+    data_directory: &Path,
+    update: Option<&ManifestUpdate>,
+    signer: &SignerFiles<'_>,
+    accept: impl FnOnce(Arc<Manifest>) -> Result<T, E>,
+) -> Result<T, E> {
+    load_edition(path, data_directory, update, Some(signer), accept)
+}
+
+fn load_edition<T, E: From<Error>>(
+    path: &Path,
+    data_directory: &Path,
+    update: Option<&ManifestUpdate>,
+    signer: Option<&SignerFiles<'_>>,
+    accept: impl FnOnce(Arc<Manifest>) -> Result<T, E>,
+) -> Result<T, E> {
     let delivered = update.and_then(|update| update.delivered.as_ref());
     let (manifest, source) = match delivered {
         Some(manifest) => (manifest.clone(), "the published manifest".to_owned()),
@@ -88,24 +127,46 @@ pub fn load_node_manifest<T, E: From<Error>>(
         }
     };
     let summary = EditionSummary::new(&manifest);
+    let operator_key = signer.map(|signer| &signer.operator_key);
+    let view = EditionView::new(&manifest, operator_key);
 
     let record_path = data_directory.join(LOADED_EDITION_FILE_NAME);
-    let recorded: Option<EditionSummary> =
-        match read_optional_json(&record_path, MAX_MANIFEST_BYTES) {
-            // A reload has the current edition to check against, and replaces a damaged record.
-            Err(_) if update.is_some() => None,
-            result => result?,
-        };
-    let current = update.map(|update| EditionSummary::new(&update.current));
-    let validated_hashes = match current.as_ref().or(recorded.as_ref()) {
-        Some(previous) => {
-            previous.check_update(&summary).with_subject(format_args!(
-                "{source} cannot follow the edition in {}",
-                record_path.display()
-            ))?;
-            previous.descriptor_hashes.values().copied().collect()
+    let details_path = data_directory.join(EDITION_DETAILS_FILE_NAME);
+    let recorded: Option<EditionSummary> = read_record(&record_path, update)?;
+    let recorded_details: Option<EditionDetails> = read_record(&details_path, update)?;
+    let check_against = |previous: &EditionView| {
+        previous.check_update(&view).with_subject(format_args!(
+            "{source} cannot follow the edition in {}",
+            record_path.display()
+        ))
+    };
+    let validated_hashes = if let Some(ManifestUpdate { current, .. }) = update {
+        check_against(&EditionView::new(current, operator_key))?;
+        current
+            .get_groups()
+            .values()
+            .map(|group| group.descriptor_hash)
+            .collect()
+    } else if let Some(recorded) = &recorded {
+        match &recorded_details {
+            _ if recorded.document_hash == summary.document_hash => {}
+            Some(details) if details.document_hash == recorded.document_hash => {
+                check_against(&details.view)?
+            }
+            _ => {
+                let hashes = signer
+                    .into_iter()
+                    .flat_map(|signer| signer.approvals.list_descriptor_hashes());
+                check_against(&EditionView::from_summary(
+                    recorded.clone(),
+                    &view,
+                    &hashes.collect(),
+                ))?;
+            }
         }
-        None => check_known_groups(&manifest, data_directory).with_subject(&source)?,
+        recorded.descriptor_hashes.values().copied().collect()
+    } else {
+        check_known_groups(&manifest, data_directory, signer).with_subject(&source)?
     };
     validate_entries(&manifest, |group| {
         validated_hashes.contains(&group.descriptor_hash)
@@ -121,15 +182,41 @@ pub fn load_node_manifest<T, E: From<Error>>(
             &json,
         )?;
     }
+    let details = EditionDetails {
+        version: FILE_VERSION,
+        document_hash: summary.document_hash,
+        view,
+    };
+    if recorded_details.as_ref() != Some(&details) {
+        write_json(&details_path, Access::Public, &details)?;
+    }
     if recorded.as_ref() != Some(&summary) {
         write_json(&record_path, Access::Public, &summary)?;
     }
     Ok(accepted)
 }
 
+/// A reload has the current edition to check against, so it replaces a damaged record.
+fn read_record<T: DeserializeOwned>(
+    path: &Path,
+    update: Option<&ManifestUpdate>,
+) -> Result<Option<T>> {
+    match read_optional_json(path, MAX_MANIFEST_BYTES) {
+        Err(_) if update.is_some() => Ok(None),
+        result => result,
+    }
+}
+
 /// Checks `manifest` against the record of release 0.1, if there is one, and returns its
 /// descriptor hashes. The record has no group ids, so a replaced key shows as a deleted group.
-fn check_known_groups(manifest: &Manifest, data_directory: &Path) -> Result<HashSet<Hash>> {
+///
+/// It holds the groups of all editions that were ever loaded. So a group may be absent from the
+/// recorded serial itself, and from the extract of a signer that has no share of it.
+fn check_known_groups(
+    manifest: &Manifest,
+    data_directory: &Path,
+    signer: Option<&SignerFiles<'_>>,
+) -> Result<HashSet<Hash>> {
     #[derive(Default, Deserialize)]
     struct KnownGroups {
         serial: u64,
@@ -147,9 +234,23 @@ fn check_known_groups(manifest: &Manifest, data_directory: &Path) -> Result<Hash
         record_path.display(),
         known.serial
     );
+    let listed_keys = HashSet::<_>::from_iter(
+        manifest
+            .get_document()
+            .groups
+            .iter()
+            .map(|group| group.group_key),
+    );
+    let own_keys = signer
+        .map(|signer| HashSet::<_>::from_iter(signer.shares.iter().map(|share| share.group_key)));
     for (group_key, hash) in &known.descriptor_hashes {
+        let may_be_absent = serial == known.serial
+            || own_keys
+                .as_ref()
+                .is_some_and(|keys| !keys.contains(group_key));
         ensure!(
-            manifest.get_group_by_hash(hash).is_some(),
+            manifest.get_group_by_hash(hash).is_some()
+                || may_be_absent && !listed_keys.contains(group_key),
             format_args!("the group with the key {group_key}"),
             "{} records it with the descriptor hash {hash}, which no group has now; a descriptor is immutable",
             record_path.display()

@@ -1,6 +1,6 @@
 //! What a later edition of a manifest, or of an extract, may change.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
 use frostproof_protocol::{Hash, Manifest, Name, PublicKey};
 use serde::{Deserialize, Serialize};
@@ -8,26 +8,93 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Error, Result,
     error::ensure,
+    extract::reduce_to_extract,
     files::{FILE_VERSION, hash_json},
 };
 
-/// Succeeds if `new` equals `old`, or has a higher serial, and every group,
-/// coordinator and signer of `old` under the same key and descriptor.
-///
-/// A requester may be absent: it leaves an extract when no group in it lists that requester.
+const KEY_CHANGE_CAUSE: &str = "key changed; retire this entry and add one with a new name";
+
+/// Succeeds if `new` equals `old`, or has a higher serial, and every group, coordinator, requester
+/// and signer of `old` under the same key and descriptor.
 pub fn check_manifest_update(old: &Manifest, new: &Manifest) -> Result<()> {
-    EditionSummary::new(old).check_update(&EditionSummary::new(new))
+    EditionView::new(old, None).check_update(&EditionView::new(new, None))
 }
 
-/// All that the update rules read of an edition. A node stores the summary of the edition that it
-/// loaded last, so a start and a reload apply the same rules to the same input.
+/// Applies those rules to the extracts of the signer with `operator_key`, so either argument may be a
+/// whole manifest. A requester may be absent: it leaves an extract when no group in it lists that requester.
+pub fn check_extract_update(
+    old: &Manifest,
+    new: &Manifest,
+    operator_key: &PublicKey,
+) -> Result<()> {
+    let [old, new] = [old, new].map(|manifest| EditionView::new(manifest, Some(operator_key)));
+    old.check_update(&new)
+}
+
+/// All that the update rules read of an edition, or of a signer's extract. A node stores the view of
+/// the edition that it loaded last, so a start and a reload apply the same rules to the same input.
 #[derive(PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct EditionView {
+    summary: EditionSummary,
+    requester_keys: BTreeMap<Name, PublicKey>,
+    is_extract: bool,
+}
+
+impl EditionView {
+    pub fn new(manifest: &Manifest, operator_key: Option<&PublicKey>) -> Self {
+        let extract = operator_key.and_then(|key| reduce_to_extract(manifest, key));
+        let manifest = extract.as_ref().unwrap_or(manifest);
+        Self {
+            summary: EditionSummary::new(manifest),
+            requester_keys: (manifest.get_document().requesters.iter())
+                .map(|entry| (entry.name.clone(), entry.key))
+                .collect(),
+            is_extract: operator_key.is_some(),
+        }
+    }
+
+    /// Converts the record of release 0.2.0, for a check of `new`. A signer's record may be of a whole
+    /// manifest and lists no members, so only `approved_hashes` tell its own groups from the others.
+    pub fn from_summary(
+        mut summary: EditionSummary,
+        new: &Self,
+        approved_hashes: &HashSet<Hash>,
+    ) -> Self {
+        if new.is_extract {
+            (summary.signer_keys).retain(|name, _| new.summary.signer_keys.contains_key(name));
+            summary.descriptor_hashes.retain(|id, hash| {
+                new.summary.descriptor_hashes.contains_key(id) || approved_hashes.contains(hash)
+            });
+        }
+        Self {
+            summary,
+            requester_keys: BTreeMap::new(),
+            is_extract: new.is_extract,
+        }
+    }
+
+    pub fn check_update(&self, new: &Self) -> Result<()> {
+        self.summary.check_update(&new.summary)?;
+        let mut required_keys = self.requester_keys.clone();
+        required_keys.retain(|name, _| !new.is_extract || new.requester_keys.contains_key(name));
+        check_entries_remain(
+            "requester",
+            &required_keys,
+            &new.requester_keys,
+            KEY_CHANGE_CAUSE,
+        )
+    }
+}
+
+/// The part of a view that release 0.2.0 records too, and would reject with any further field.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct EditionSummary {
     version: u32,
     deployment_id: Name,
     serial: u64,
-    document_hash: Hash,
+    pub document_hash: Hash,
     coordinator_keys: BTreeMap<Name, PublicKey>,
     signer_keys: BTreeMap<Name, PublicKey>,
     /// By group id.
@@ -70,14 +137,18 @@ impl EditionSummary {
             new.serial,
             self.serial
         );
-        let cause = "key changed; retire this entry and add one with a new name";
         check_entries_remain(
             "coordinator",
             &self.coordinator_keys,
             &new.coordinator_keys,
-            cause,
+            KEY_CHANGE_CAUSE,
         )?;
-        check_entries_remain("signer", &self.signer_keys, &new.signer_keys, cause)?;
+        check_entries_remain(
+            "signer",
+            &self.signer_keys,
+            &new.signer_keys,
+            KEY_CHANGE_CAUSE,
+        )?;
         let cause = "the descriptor (threshold, group key, members or their organizations) changed, but it is immutable";
         check_entries_remain(
             "group",
@@ -102,7 +173,7 @@ fn check_entries_remain<T: PartialEq>(
     Ok(())
 }
 
-pub(crate) fn create_deletion_error(subject: impl std::fmt::Display) -> Error {
+fn create_deletion_error(subject: impl std::fmt::Display) -> Error {
     Error::new(
         subject,
         "the entry was deleted; retire it instead, so that old evidence stays checkable",

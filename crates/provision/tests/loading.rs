@@ -158,7 +158,20 @@ fn start_and_reload_may_add_and_retire_but_not_delete_or_redefine() {
         }
         result
     };
-    let cases: [(Change, &str); 11] = [
+    let cases: [(Change, &str); 13] = [
+        (
+            |d| d.requesters[3].key = d.groups[0].group_key,
+            "requester client-0: key changed",
+        ),
+        (
+            |d| {
+                d.requesters.truncate(3);
+                d.groups
+                    .iter_mut()
+                    .for_each(|group| group.requesters.truncate(3));
+            },
+            "requester client-0: the entry was deleted",
+        ),
         (|d| d.serial = 1, "needs a serial above 2"),
         (|d| d.serial = 2, "needs a serial above 2"),
         (

@@ -24,9 +24,7 @@ use crate::{
     enrollment::{list_groups_by_signer, list_unenrolled_groups},
     error::ResultExt,
     files::{Access, list_json_files, read_versioned_json},
-    map_in_parallel, save_manifest,
-    update::create_deletion_error,
-    validate_manifest,
+    map_in_parallel, save_manifest, validate_manifest,
 };
 
 const MAX_SUBMISSION_BYTES: u64 = 64 << 20;
@@ -60,8 +58,8 @@ pub fn build_manifest(
     let document = attach_enrollments(&draft, enrollments, previous);
     let manifest = Manifest::new(document).expect("enrollments do not affect the structure");
     if let Some(previous) = previous {
+        check_former_gateways(previous, &manifest)?;
         check_manifest_update(previous, &manifest)?;
-        check_requesters_remain(previous, &manifest)?;
     }
     validate_manifest(&manifest)?;
     Ok(manifest)
@@ -137,22 +135,13 @@ fn attach_enrollments(
     document
 }
 
-/// `check_manifest_update` cannot require this, because it also applies to extracts.
-fn check_requesters_remain(previous: &Manifest, manifest: &Manifest) -> Result<()> {
+fn check_former_gateways(previous: &Manifest, manifest: &Manifest) -> Result<()> {
     for GatewayEntry { name, key, .. } in &previous.get_document().gateways {
         if manifest.get_peer(key).is_none() && manifest.find_former_gateway(key).is_none() {
             return Err(format!(
                 "its key {key} has left gateways; list this name and key under requesters with retired = true and \
                  former_gateway = \"replaced\" or \"stolen\", and give any new key a new name"
             )).with_subject(format_args!("gateway {name}"));
-        }
-    }
-    let requesters = manifest.get_document().requesters.iter();
-    let identities: HashSet<_> = requesters.map(|entry| (&entry.name, entry.key)).collect();
-    for RequesterEntry { name, key, .. } in &previous.get_document().requesters {
-        if !identities.contains(&(name, *key)) {
-            let subject = format_args!("requester {name} with the key {key}");
-            return Err(create_deletion_error(subject));
         }
     }
     Ok(())

@@ -8,8 +8,8 @@ use std::{collections::HashSet, sync::Arc};
 use anyhow::{Context, Result, ensure};
 use frostproof_protocol::{Manifest, SigningKey, get_public_key};
 use frostproof_provision::{
-    ManifestUpdate, SecretShare, approvals::Approvals, load_key_shares, load_node_manifest,
-    load_signing_key, reduce_to_extract,
+    ManifestUpdate, SecretShare, SignerFiles, approvals::Approvals, load_key_shares,
+    load_signer_manifest, load_signing_key,
 };
 use prometheus_client::metrics::counter::Counter;
 
@@ -96,10 +96,21 @@ impl KeyringLoader {
         let config = &self.config;
         let approvals = Approvals::load(&config.get_approvals_path())?;
         let shares = load_key_shares(&config.shares_file)?;
-        let keyring = load_node_manifest(&config.manifest, &config.data_dir, update, |manifest| {
-            policy.check_names(&config.policy, &manifest, &approvals)?;
-            self.build_keyring(manifest, &shares, &approvals)
-        })?;
+        let files = SignerFiles {
+            operator_key: get_public_key(&self.operator_key),
+            shares: &shares,
+            approvals: &approvals,
+        };
+        let keyring = load_signer_manifest(
+            &config.manifest,
+            &config.data_dir,
+            update,
+            &files,
+            |manifest| {
+                policy.check_names(&config.policy, &manifest, &approvals)?;
+                self.build_keyring(manifest, &shares, &approvals)
+            },
+        )?;
         (self.config.policy, self.approvals) = (policy, approvals);
         (self.unsaved_edition, self.has_unread_file) = (None, false);
         self.keep_verified_shares(shares, &keyring);
@@ -108,15 +119,19 @@ impl KeyringLoader {
 
     /// Fails only if `edition` itself is invalid, or cannot follow `current`.
     fn load_edition(&mut self, current: &Arc<Manifest>, edition: Arc<Manifest>) -> Result<Keyring> {
-        // The operator may have installed the whole manifest.
-        let extract = reduce_to_extract(current, &get_public_key(&self.operator_key));
+        // Only a start reads the shares and the approvals from here.
+        let files = SignerFiles {
+            operator_key: get_public_key(&self.operator_key),
+            shares: &[],
+            approvals: &Approvals::default(),
+        };
         let update = ManifestUpdate {
-            current: extract.map_or_else(|| current.clone(), Arc::new),
+            current: current.clone(),
             delivered: Some(edition),
         };
         let (path, data_dir) = (self.config.manifest.clone(), self.config.data_dir.clone());
         let mut keyring = None;
-        let result = load_node_manifest(path, data_dir, Some(&update), |manifest| {
+        let result = load_signer_manifest(&path, &data_dir, Some(&update), &files, |manifest| {
             keyring = Some(self.join_valid_files(manifest)?);
             anyhow::Ok(())
         });

@@ -2,6 +2,7 @@
 
 mod benchmark;
 mod cluster;
+mod extracts;
 
 use std::{fs, time::Duration};
 

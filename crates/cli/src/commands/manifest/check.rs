@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use frostproof_protocol::get_public_key;
 use frostproof_provision::{
-    approvals::Approvals, check_enrollments, check_manifest_update, check_own_shares,
-    load_key_shares, load_manifest, load_signing_key, read_manifest,
+    approvals::Approvals, check_enrollments, check_extract_update, check_manifest_update,
+    check_own_shares, load_key_shares, load_manifest, load_signing_key, read_manifest,
 };
 
 use super::{consent::print_review, describe_manifest};
@@ -32,12 +32,26 @@ pub struct Arguments {
 pub fn check_edition(arguments: &Arguments) -> Result<()> {
     let manifest = load_manifest(&arguments.manifest)?;
     let get_path = || arguments.manifest.display().to_string();
-    if let Some(previous) = &arguments.previous {
-        check_manifest_update(&read_manifest(previous)?, &manifest).with_context(get_path)?;
+    let key = arguments
+        .key_file
+        .as_ref()
+        .map(load_signing_key)
+        .transpose()?;
+    let key = key.as_ref().map(get_public_key);
+    if let Some(previous) = arguments
+        .previous
+        .as_deref()
+        .map(read_manifest)
+        .transpose()?
+    {
+        match &key {
+            Some(key) => check_extract_update(&previous, &manifest, key),
+            None => check_manifest_update(&previous, &manifest),
+        }
+        .with_context(get_path)?;
     }
-    let conclusion = match (&arguments.key_file, &arguments.shares_file) {
-        (Some(key_file), Some(shares_file)) => {
-            let key = get_public_key(&load_signing_key(key_file)?);
+    let conclusion = match (key, &arguments.key_file, &arguments.shares_file) {
+        (Some(key), Some(key_file), Some(shares_file)) => {
             let shares = load_key_shares(shares_file)?;
             let (signer, _) =
                 check_own_shares(&manifest, &key, &shares, &[]).with_context(get_path)?;

@@ -9,11 +9,11 @@ use frostproof_protocol::{
 use frostproof_provision::{
     EnrollmentFile,
     approvals::{Approvals, Terms},
-    check_manifest_update, create_enrollment,
+    check_extract_update, create_enrollment,
     files::{Access, create_file, lock_directories},
     load_key_shares, load_manifest, load_signing_key,
     publication::{RegistryKeys, SignedManifest},
-    read_manifest, reduce_to_extract, save_manifest, validate_manifest,
+    read_manifest, save_manifest, validate_manifest,
 };
 
 use super::consent::Consent;
@@ -128,23 +128,25 @@ impl Arguments {
     fn install_extract(&self, manifest: &Manifest, key: &SigningKey) -> Result<()> {
         let _lock = lock_directories(&[&self.manifest])?;
         // The file may have been replaced during the prompt.
-        self.check_installed_file(manifest, key)?;
-        Ok(save_manifest(&self.manifest, manifest.get_document())?)
-    }
-
-    fn check_installed_file(&self, manifest: &Manifest, key: &SigningKey) -> Result<()> {
-        if self.manifest.exists() {
-            let installed = read_manifest(&self.manifest)?;
-            let installed =
-                reduce_to_extract(&installed, &get_public_key(key)).unwrap_or(installed);
-            check_manifest_update(&installed, manifest).with_context(|| {
-                format!(
-                    "the published extract cannot replace {}",
-                    self.manifest.display()
-                )
-            })?;
+        if self.check_installed_file(manifest, key)? != Some(manifest.get_document().serial) {
+            save_manifest(&self.manifest, manifest.get_document())?;
         }
         Ok(())
+    }
+
+    /// Returns the serial of the file, if it exists.
+    fn check_installed_file(&self, manifest: &Manifest, key: &SigningKey) -> Result<Option<u64>> {
+        if !self.manifest.exists() {
+            return Ok(None);
+        }
+        let installed = read_manifest(&self.manifest)?;
+        check_extract_update(&installed, manifest, &get_public_key(key)).with_context(|| {
+            format!(
+                "the published extract cannot replace {}",
+                self.manifest.display()
+            )
+        })?;
+        Ok(Some(installed.get_document().serial))
     }
 
     fn get_approvals_path(&self) -> PathBuf {
