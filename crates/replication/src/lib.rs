@@ -34,6 +34,7 @@ mod replica;
 mod restore;
 mod rpc;
 mod server;
+mod snapshot_space;
 mod snapshot_transfer;
 mod stall_timer;
 mod state_machine;

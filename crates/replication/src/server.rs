@@ -134,14 +134,13 @@ async fn answer_request(
         request => match (node.raft.get(), request) {
             (None, _) => Err(CallError::Rejected("the boot gate is closed".to_owned())),
             (Some(raft), Request::InstallSnapshot { vote, last_log_id }) => {
-                Box::pin(install_leader_snapshot(
-                    node,
-                    raft,
-                    &peer_key,
-                    vote,
-                    last_log_id,
-                ))
-                .await
+                let installation =
+                    install_leader_snapshot(node, raft, &peer_key, vote, last_log_id);
+                match Box::pin(installation).await {
+                    Ok(response) => Ok(response),
+                    Err(catch_up::CopyError::Peer(error)) => Err(error),
+                    Err(catch_up::CopyError::Storage(error)) => return Err(error.into()),
+                }
             }
             (Some(raft), request) => {
                 timeout(RESPONSE_TIMEOUT, handle_raft_request(node, raft, request))

@@ -12,6 +12,7 @@ use tokio::sync::{Mutex, mpsc, oneshot};
 
 use crate::applier::{AppliedState, Applier, Raft};
 use crate::blocking::run_blocking;
+use crate::catch_up::CopyError;
 use crate::error::CallError;
 use crate::node::Node;
 use crate::rpc::{PeerClient, PeerConnection, Request, Response};
@@ -95,19 +96,17 @@ impl Write for ChunkWriter<'_> {
 pub(crate) async fn download_snapshot(
     node: &Node,
     source: &PeerClient,
-) -> Result<(AppliedState, Box<dyn SnapshotSink>), CallError> {
-    node.storage.check_free_space()?;
+) -> Result<(AppliedState, Box<dyn SnapshotSink>), CopyError> {
+    node.storage.check_snapshot_space()?;
     let client = source.connect_again(&node.peers.dialer);
     client
         .wait_for_link(node.config.settings.build_link_options().handshake_timeout)
         .await;
     let Response::SnapshotOpened(state) = client.call(Request::OpenSnapshot).await? else {
-        return Err(CallError::from_unexpected_response());
+        return Err(CallError::from_unexpected_response().into());
     };
     if Some(state.identity) != node.storage.log.lock_index().metadata.identity {
-        return Err(CallError::Failed(
-            "the snapshot belongs to another cluster".to_owned(),
-        ));
+        return Err(CallError::Failed("the snapshot belongs to another cluster".to_owned()).into());
     }
     let peer = &source.name;
     tracing::info!(peer, index = state.log_id.index, "downloading a snapshot");
@@ -127,17 +126,35 @@ pub(crate) async fn download_snapshot(
             });
             let _ = result_sender.send(result.map(|()| sink));
         })?;
-    let length = forward_chunks(&client, chunk_sender, || node.storage.check_free_space()).await?;
-    let sink = result.await.map_err(io::Error::other)??;
+    let mut is_disk_full = false;
+    let check_free_space =
+        || (node.storage.check_free_space()).inspect_err(|_| is_disk_full = true);
+    let transfer_result = forward_chunks(&client, chunk_sender, check_free_space).await;
+    let sink_result = match result.await.map_err(io::Error::other)? {
+        Err(error) if !is_stream_error(&error) => return Err(CopyError::Storage(error)),
+        result => result.map_err(CallError::from),
+    };
+    if is_disk_full {
+        node.storage.record_snapshot_shortage()?;
+    }
+    let (length, sink) = (transfer_result?, sink_result?);
     tracing::info!(peer, length, "downloaded a snapshot");
     Ok((state, sink))
+}
+
+fn is_stream_error(error: &io::Error) -> bool {
+    use io::ErrorKind::{ConnectionAborted, InvalidData, UnexpectedEof};
+    matches!(
+        error.kind(),
+        ConnectionAborted | InvalidData | UnexpectedEof
+    )
 }
 
 /// Returns the number of bytes, after the empty last chunk or once the receiver stops reading.
 pub(crate) async fn forward_chunks(
     client: &PeerConnection,
     chunks: mpsc::Sender<Bytes>,
-    check_free_space: impl Fn() -> Result<(), CallError>,
+    mut check_free_space: impl FnMut() -> Result<(), CallError>,
 ) -> Result<u64, CallError> {
     let mut responses = futures::stream::repeat_with(|| client.call(Request::ReadSnapshot))
         .buffered(CHUNKS_IN_FLIGHT);
@@ -179,7 +196,7 @@ pub(crate) async fn install_leader_snapshot(
     leader_key: &[u8; 32],
     vote: Vote,
     last_log_id: Option<LogId>,
-) -> Result<Response, CallError> {
+) -> Result<Response, CopyError> {
     let _permit = node
         .snapshot_installation
         .try_lock()
@@ -210,7 +227,8 @@ pub(crate) async fn install_leader_snapshot(
         if Some(state.log_id) < last_log_id || state.log_id.ballot > vote.ballot {
             return Err(CallError::Rejected(
                 "the sender of the request no longer leads".to_owned(),
-            ));
+            )
+            .into());
         }
         Snapshot {
             meta: state.to_snapshot_meta(),

@@ -47,7 +47,8 @@ pub trait StateMachine: Send + 'static {
 
 /// Receives a snapshot while its [`StateMachine`] goes on applying commands.
 pub trait SnapshotSink: Any + Send + Sync {
-    /// Stores the output of [`SnapshotSource::write_to`]. Called once. An error only ends the transfer.
+    /// Stores the output of [`SnapshotSource::write_to`]. Called once. An error of `reader`, or of
+    /// kind `InvalidData` or `UnexpectedEof`, only ends the transfer. Any other stops the replica.
     fn read_from(&mut self, reader: &mut dyn Read) -> io::Result<()>;
 }
 

@@ -4,6 +4,7 @@ use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Instant;
 
 use bytes::Bytes;
 
@@ -13,6 +14,7 @@ use crate::error::CallError;
 use crate::gate_record::{GATE_FILE_NAME, GateRecord};
 use crate::log::{LogStore, Record};
 use crate::membership::Membership;
+use crate::snapshot_space::SnapshotSpace;
 use crate::types::{
     Ballot, ClusterIdentity, CommandBatch, Entry, LogId, Payload, Vote, get_next_index,
 };
@@ -127,6 +129,7 @@ pub(crate) struct Storage {
     pub gate: Arc<GateRecord>,
     directory: PathBuf,
     reserved_bytes: u64,
+    snapshot_space: SnapshotSpace,
 }
 
 impl Storage {
@@ -175,6 +178,7 @@ impl Storage {
             gate,
             directory: config.data_dir.clone(),
             reserved_bytes: config.settings.reserved_disk_bytes,
+            snapshot_space: SnapshotSpace::default(),
         })
     }
 
@@ -233,8 +237,7 @@ impl Storage {
         if self.reserved_bytes == 0 {
             return Ok(());
         }
-        let statistics = rustix::fs::statvfs(&self.directory).map_err(io::Error::from)?;
-        let free_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
+        let free_bytes = self.get_free_bytes()?;
         if free_bytes < self.reserved_bytes {
             return Err(CallError::Rejected(format!(
                 "the disk has {free_bytes} bytes free, below its reserve of {}",
@@ -242,6 +245,23 @@ impl Storage {
             )));
         }
         Ok(())
+    }
+
+    /// Like [`Self::check_free_space`], but also fails while a snapshot is known not to fit.
+    pub fn check_snapshot_space(&self) -> Result<(), CallError> {
+        self.check_free_space()?;
+        (self.snapshot_space).check_shortage(self.get_free_bytes()?, Instant::now())
+    }
+
+    /// Call it after the partial snapshot has been removed.
+    pub fn record_snapshot_shortage(&self) -> io::Result<()> {
+        (self.snapshot_space).record_shortage(self.get_free_bytes()?, Instant::now());
+        Ok(())
+    }
+
+    fn get_free_bytes(&self) -> io::Result<u64> {
+        let statistics = rustix::fs::statvfs(&self.directory)?;
+        Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
     }
 
     /// Empties the log unless it contains or directly follows the last applied entry.

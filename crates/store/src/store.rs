@@ -34,7 +34,8 @@ impl Store<DiskBackend> {
         Ok(directory.try_exists()? && Generation::find_data(directory)?.is_some())
     }
 
-    /// Returns a future that ends when any read finds damaged data. The process should then exit.
+    /// Returns a future that ends when a read finds damage or a write fails. The process should
+    /// then exit.
     pub fn wait_for_damage(&self) -> impl Future<Output = io::Error> + use<> {
         let mut damage = self.backend.watch_damage();
         async move {

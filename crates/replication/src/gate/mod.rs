@@ -78,7 +78,7 @@ async fn recover(node: &Node, plan: &RecoveryPlan) -> Result<bool, Error> {
     else {
         return Ok(true);
     };
-    if node.storage.check_free_space().is_err() {
+    if node.storage.check_snapshot_space().is_err() {
         node.set_gate_state(GateState::WaitingForDiskSpace);
         return Ok(false);
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use frostproof_replication::{Error, GateState};
 
-use crate::cluster::{Cluster, wait_until};
+use crate::cluster::{Cluster, limit_duration, wait_until};
 use crate::support::{get_node_directory, get_node_name};
 
 /// Commits on the leader and one follower only, lets `damage_disk` alter that follower's disk, and
@@ -147,6 +147,26 @@ async fn empty_replica_installs_a_snapshot_under_load() {
     cluster.wait_for_commits(100).await;
     load.stop().await;
     cluster.assert_nothing_lost().await;
+}
+
+#[tokio::test]
+async fn replica_that_cannot_store_a_snapshot_stops() {
+    let mut cluster = start_compacted_cluster(3).await;
+    cluster.crash_node(1).await;
+    cluster.erase_disk(1);
+    let directory = get_node_directory(&cluster.configs[1]);
+    fs::create_dir_all(directory).unwrap();
+    fs::write(directory.join("failing-sink"), "").unwrap();
+    cluster.start_node(1).await;
+    let error = limit_duration(
+        "the replica stops",
+        cluster.get_replica(1).wait_for_failure(),
+    )
+    .await;
+    assert!(
+        error.to_string().contains("the sink's disk fails"),
+        "{error}"
+    );
 }
 
 #[tokio::test]

@@ -131,7 +131,10 @@ impl StateMachine for TestMachine {
     }
 
     fn create_snapshot_sink(&mut self) -> io::Result<Vec<u8>> {
-        Ok(Vec::new())
+        match self.path.with_file_name("failing-sink").exists() {
+            true => Err(io::Error::other("the sink's disk fails")),
+            false => Ok(Vec::new()),
+        }
     }
 
     fn install_snapshot(&mut self, sink: Vec<u8>) -> io::Result<()> {

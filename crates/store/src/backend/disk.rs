@@ -28,11 +28,21 @@ pub struct DiskBackend {
     damage: DamageReporter,
 }
 
-/// Files are read on demand, so damage shows in whichever read first meets it.
+/// Files are read on demand, so damage shows in whichever read first meets it. Writes happen
+/// in the background, so their failures are reported here too.
 #[derive(Clone, Default)]
-struct DamageReporter(watch::Sender<Option<String>>);
+pub(super) struct DamageReporter(watch::Sender<Option<String>>);
 
 impl DamageReporter {
+    pub(super) fn check_write(&self, result: io::Result<()>) -> io::Result<()> {
+        result.inspect_err(|error| {
+            // During a shutdown, nothing receives the report.
+            tracing::error!(%error, "cannot write the store");
+            self.0
+                .send_replace(Some(format!("cannot write the store: {error}")));
+        })
+    }
+
     fn check_read<T>(&self, result: io::Result<T>) -> io::Result<T> {
         result.inspect_err(|error| {
             if error.kind() == io::ErrorKind::InvalidData {
@@ -54,12 +64,13 @@ pub(crate) struct DiskView {
 
 impl DiskBackend {
     pub(crate) fn open(directory: &Path) -> io::Result<Self> {
-        let generation = Generation::open_current(directory)?;
+        let damage = DamageReporter::default();
+        let generation = Generation::open_current(directory, &damage)?;
         Ok(Self {
             directory: directory.to_owned(),
             next_number: AtomicU64::new(generation.number + 1),
             current: RwLock::new(Arc::new(generation)),
-            damage: DamageReporter::default(),
+            damage,
         })
     }
 
@@ -74,7 +85,7 @@ impl DiskBackend {
     /// Returns an empty generation, whose files are removed if it is dropped before its installation.
     pub(crate) fn create_generation(&self) -> io::Result<Generation> {
         let number = self.next_number.fetch_add(1, Ordering::Relaxed);
-        Generation::open(&self.directory, number)
+        Generation::open(&self.directory, number, &self.damage)
     }
 
     pub(crate) fn install_generation(&self, generation: Generation) -> io::Result<()> {

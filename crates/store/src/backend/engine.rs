@@ -26,7 +26,7 @@ use super::{
     id_filter::{IdFilter, is_id_key},
     index_files::{self, KEYSPACES_DIRECTORY_NAME},
     locator_page::{LocatorPage, get_page_key, is_paged},
-    value_log::{ValueDirectory, ValueWriter},
+    value_log::{Locator, ValueDirectory, ValueWriter},
 };
 use crate::keys::{Key, Table, encode_value, get_prefix_range, parse_sequence};
 
@@ -40,6 +40,8 @@ const MEMTABLE_BYTES: Range<u64> = 3 << 20..5 << 20;
 const LEVEL_0_TABLE_COUNT: u8 = 8;
 /// A compaction syncs each table, so this bounds its bursts of writes.
 const TABLE_BYTES: u64 = 4 << 20;
+/// A scan reads the smaller values of a locator page together, and each larger one when it is due.
+const MAX_READ_AHEAD_VALUE_BYTES: u32 = 64 << 10;
 /// Its id, its group and its token.
 const INDEX_ENTRIES_PER_REQUEST: usize = 3;
 
@@ -151,6 +153,10 @@ impl Engine {
 
     /// Atomic, and durable after [`Self::persist`]. Must not be called again after an error.
     pub(super) fn commit(&self, changes: &WriteBatch) -> io::Result<()> {
+        if changes.is_empty() {
+            // Fails if one of the index's own threads has failed.
+            return (self.database.persist(PersistMode::Buffer)).map_err(io::Error::other);
+        }
         let mut writer = self.lock_writer();
         let mut batch = self.database.batch();
         let mut write_entry = |key: &[u8], value: Option<&[u8]>| match value {
@@ -302,17 +308,25 @@ impl EngineView {
             if !is_paged(&key) {
                 let entry = (key[0] != Table::Segment as u8)
                     .then(|| (Key::from_slice(&key), Bytes::from_owner(value)));
-                return Ok(Either::Left(entry.into_iter()));
+                return Ok(Either::Left(entry.map(Ok).into_iter()));
             }
             let page = LocatorPage::decode(&value)?;
             let records: Vec<_> = (page.list_records(&key))
                 .filter(|(key, _)| range.contains(key))
                 .collect();
-            let values = view.values.read_values(&records)?;
-            let keys = records.into_iter().map(|(key, _)| key);
-            Ok(Either::Right(order.arrange(keys.zip(values))))
+            let is_small =
+                |(_, locator): &(Key, Locator)| locator.length <= MAX_READ_AHEAD_VALUE_BYTES;
+            let runs = records.chunk_by(|first, second| is_small(first) && is_small(second));
+            let (runs, values) = (runs.map(<[_]>::to_vec).collect_vec(), view.values.clone());
+            let read_run = move |run: Vec<(Key, Locator)>| {
+                let values = values.read_values(&run)?;
+                io::Result::Ok(order.arrange(run.into_iter().map(|(key, _)| key).zip(values)))
+            };
+            io::Result::Ok(Either::Right(
+                order.arrange(runs.into_iter()).map(read_run).flatten_ok(),
+            ))
         });
-        Box::new(entries.flatten_ok())
+        Box::new(entries.flatten_ok().map(Result::flatten))
     }
 }
 
@@ -347,10 +361,9 @@ fn build_segment_key(segment: u32) -> Key {
     Table::Segment.build_sequence_key(segment.into())
 }
 
-/// An error of the operating system, such as too many open files, may be transient.
 pub(super) fn convert_read_error(error: fjall::Error) -> io::Error {
     if let fjall::Error::Io(cause) | fjall::Error::Storage(fjall::LsmError::Io(cause)) = &error
-        && cause.raw_os_error().is_some()
+        && super::is_transient(cause)
     {
         return io::Error::other(error);
     }

@@ -13,7 +13,8 @@ use std::{
 };
 
 use super::{
-    create_corruption_error, engine::Engine, index_files, version_1, write_buffer::WriteBuffer,
+    create_corruption_error, disk::DamageReporter, engine::Engine, index_files, version_1,
+    write_buffer::WriteBuffer,
 };
 use crate::keys::Key;
 
@@ -64,7 +65,7 @@ impl Generation {
     }
 
     /// Opens the generation that `CURRENT` names, or creates the first, and removes all others.
-    pub(super) fn open_current(directory: &Path) -> io::Result<Self> {
+    pub(super) fn open_current(directory: &Path, damage: &DamageReporter) -> io::Result<Self> {
         fs::create_dir_all(directory)?;
         let current = read_current(directory)?;
         let tail_path = directory.join(JOURNAL_TAIL_FILE_NAME);
@@ -79,18 +80,22 @@ impl Generation {
                 index_files::prepare_database(&source, &tail_path)?;
                 remove_other_generations(directory, Some(number))?;
                 tracing::info!("converting the store to format version 2");
-                let generation = Self::open(directory, number + 1)?;
+                let generation = Self::open(directory, number + 1, damage)?;
                 version_1::copy_entries(&source, &generation.engine)?;
                 generation
             }
             Some((Current { number, .. }, path)) => {
                 Engine::prepare_files(&path, &tail_path)?;
-                Self::open(directory, number)?
+                Self::open(directory, number, damage)?
             }
             None => {
                 remove_other_generations(directory, None)?;
                 // `CURRENT` must not name a generation whose creation a crash has interrupted.
-                Self::open(directory, current.map_or(0, |current| current.number + 1))?
+                Self::open(
+                    directory,
+                    current.map_or(0, |current| current.number + 1),
+                    damage,
+                )?
             }
         };
         generation.make_current(directory)?;
@@ -98,7 +103,7 @@ impl Generation {
         Ok(generation)
     }
 
-    pub(super) fn open(directory: &Path, number: u64) -> io::Result<Self> {
+    pub(super) fn open(directory: &Path, number: u64, damage: &DamageReporter) -> io::Result<Self> {
         let path = directory.join(get_generation_name(number));
         let engine = Arc::new(Engine::open(&path)?);
         // A directory that failed to open is left for the operator to inspect.
@@ -108,8 +113,8 @@ impl Generation {
             is_current: AtomicBool::new(is_current),
         };
         let write_buffer = WriteBuffer::start({
-            let engine = engine.clone();
-            move |writes| engine.commit(writes)
+            let (engine, damage) = (engine.clone(), damage.clone());
+            move |writes| damage.check_write(engine.commit(writes))
         })?;
         Ok(Self {
             number,

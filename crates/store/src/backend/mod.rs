@@ -22,6 +22,7 @@ use borsh::BorshDeserialize;
 use bytes::Bytes;
 use foldhash::HashMap;
 use itertools::Either;
+use rustix::io::Errno;
 
 pub use disk::DiskBackend;
 pub(crate) use disk::DiskView;
@@ -71,12 +72,17 @@ pub(crate) fn create_corruption_error(cause: impl std::fmt::Display) -> io::Erro
     )
 }
 
-/// Other errors of the operating system, such as too many open files, may be transient.
+/// Whether the process lacks a resource. Any other failure of a read, such as EIO, is damage.
+fn is_transient(error: &io::Error) -> bool {
+    matches!(
+        Errno::from_io_error(error),
+        Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM)
+    )
+}
+
 fn convert_file_error(path: &Path, error: io::Error) -> io::Error {
-    match error.kind() {
-        io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof => {
-            create_corruption_error(format_args!("{}: {error}", path.display()))
-        }
-        _ => error,
+    match is_transient(&error) {
+        true => error,
+        false => create_corruption_error(format_args!("{}: {error}", path.display())),
     }
 }

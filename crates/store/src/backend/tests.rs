@@ -411,3 +411,49 @@ fn id_filter_keeps_ingested_written_and_recovered_ids() {
         &sampled_keys,
     );
 }
+
+#[test]
+fn unreadable_segment_is_reported_as_damage() {
+    let directory = tempfile::tempdir().unwrap();
+    let backend = DiskBackend::open(directory.path()).unwrap();
+    write_statements(&backend, 0..3, Some(100));
+    let segment = &list_segments(directory.path())[0];
+    fs::remove_file(segment).unwrap();
+    // It opens, and then each read fails with an error of the operating system.
+    fs::create_dir(segment).unwrap();
+    assert_damage_is_reported(&backend, &build_statement_key(1));
+}
+
+#[tokio::test]
+async fn failed_background_write_is_reported_without_a_further_write() {
+    let cases = [
+        ("generation-0/values", build_statement_key(0)),
+        (
+            "generation-0/index/keyspaces/1/tables",
+            Table::Token.get_prefix(),
+        ),
+    ];
+    for (removed_path, key) in cases {
+        let directory = tempfile::tempdir().unwrap();
+        let backend = DiskBackend::open(directory.path()).unwrap();
+        fs::remove_dir(directory.path().join(removed_path)).unwrap();
+        // Larger than a memtable.
+        let value = vec![1; 6 * LARGE_VALUE_BYTES].into();
+        (backend.write(WriteBatch::from_iter([(key, Some(value))]))).unwrap();
+        let mut damage = backend.watch_damage();
+        let timeout = std::time::Duration::from_secs(60);
+        let result = tokio::time::timeout(timeout, damage.wait_for(Option::is_some)).await;
+        assert!(result.is_ok(), "no report without {removed_path}");
+    }
+}
+
+#[test]
+fn scan_reads_large_values_one_at_a_time() {
+    let directory = tempfile::tempdir().unwrap();
+    let backend = DiskBackend::open(directory.path()).unwrap();
+    write_statements(&backend, 0..3, Some(LARGE_VALUE_BYTES));
+    let mut entries = backend.scan(get_state_range(), Order::Ascending);
+    assert!(entries.next().unwrap().is_ok());
+    fs::remove_file(&list_segments(directory.path())[0]).unwrap();
+    assert!(entries.next().unwrap().is_err());
+}

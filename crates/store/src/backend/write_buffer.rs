@@ -22,6 +22,8 @@ use super::{Entries, Order, WriteBatch};
 use crate::keys::{Key, is_single_use};
 
 const FLUSH_DELAY: Duration = Duration::from_millis(200);
+/// An empty batch lets an idle engine report a failure.
+const IDLE_FLUSH_INTERVAL: Duration = Duration::from_secs(1);
 /// Past this size, a flush starts at once, so that it ends before the buffer is full.
 const FLUSH_THRESHOLD_BYTES: usize = MAX_BUFFERED_BYTES / 8;
 /// Past this size, a writer waits for the engine.
@@ -153,7 +155,10 @@ impl Shared {
     fn flush_periodically(&self) {
         loop {
             let is_idle = |state: &mut State| state.active.is_empty() && !state.is_stopping;
-            let state = (self.changed.wait_while(self.lock_state(), is_idle))
+            let (state, _) =
+                (self
+                    .changed
+                    .wait_timeout_while(self.lock_state(), IDLE_FLUSH_INTERVAL, is_idle))
                 .expect("lock is not poisoned");
             let (state, _) = (self.changed)
                 .wait_timeout_while(state, FLUSH_DELAY, |state| {
@@ -162,7 +167,6 @@ impl Shared {
                 .expect("lock is not poisoned");
             let is_stopping = state.is_stopping;
             drop(state);
-            // The next write reports a failure.
             if self.flush().is_err() || is_stopping {
                 return;
             }
@@ -223,8 +227,10 @@ mod tests {
         let (batch_sender, batches) = mpsc::channel();
         let (release_sender, release) = mpsc::channel::<()>();
         let buffer = WriteBuffer::start(move |batch| {
-            batch_sender.send(batch.clone()).unwrap();
-            let _ = release.recv();
+            if !batch.is_empty() {
+                batch_sender.send(batch.clone()).unwrap();
+                let _ = release.recv();
+            }
             Ok(())
         })
         .unwrap();

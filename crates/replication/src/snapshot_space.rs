@@ -1,0 +1,54 @@
+//! Remembers that a snapshot did not fit on the disk. Its size is not known in advance, and
+//! removing the partial copy frees the space again.
+
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+use crate::error::CallError;
+
+/// More than the usual variation of the free space.
+const MIN_GROWTH_BYTES: u64 = 16 << 20;
+/// Retention may have made the state smaller by then.
+const RETRY_DELAY: Duration = Duration::from_secs(600);
+
+/// The free bytes that did not suffice, and when.
+#[derive(Default)]
+pub(crate) struct SnapshotSpace(Mutex<Option<(u64, Instant)>>);
+
+impl SnapshotSpace {
+    pub fn record_shortage(&self, free_bytes: u64, now: Instant) {
+        *self.0.lock() = Some((free_bytes, now));
+    }
+
+    /// Fails while another download would end like the last.
+    pub fn check_shortage(&self, free_bytes: u64, now: Instant) -> Result<(), CallError> {
+        let mut shortage = self.0.lock();
+        shortage.take_if(|(bytes, time)| {
+            free_bytes >= *bytes + MIN_GROWTH_BYTES || now >= *time + RETRY_DELAY
+        });
+        shortage.map_or(Ok(()), |(bytes, _)| {
+            Err(CallError::Rejected(format!(
+                "a snapshot and the disk's reserve need more than {bytes} free bytes"
+            )))
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn download_is_repeated_only_with_more_space_or_after_a_delay() {
+        let (space, now, free_bytes) = (SnapshotSpace::default(), Instant::now(), 1 << 30);
+        for (growth_bytes, delay) in [(MIN_GROWTH_BYTES, Duration::ZERO), (0, RETRY_DELAY)] {
+            assert!(space.check_shortage(free_bytes, now).is_ok());
+            space.record_shortage(free_bytes, now);
+            assert!(
+                (space.check_shortage(free_bytes + growth_bytes / 2, now + delay / 2)).is_err()
+            );
+            assert!((space.check_shortage(free_bytes + growth_bytes, now + delay)).is_ok());
+        }
+    }
+}
