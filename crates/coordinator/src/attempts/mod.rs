@@ -20,6 +20,10 @@ pub const MAX_RETAINED_COST: Cost = 256 << 20;
 /// Above this, sending and hashing the statement costs more than all the rest of a round.
 pub const LARGE_PACKAGE_COST: Cost = compute_cost(64 << 10);
 
+/// The largest statement needs this long at about 0.5 Mbit/s. A full send queue drops a large package,
+/// so one that is unanswered for longer is sent again.
+const MAX_TRANSFER_TIME: Duration = Duration::from_secs(120);
+
 /// The state of all attempts of one request.
 #[derive(Default)]
 pub struct Progress {
@@ -140,6 +144,28 @@ impl Attempts {
             .map(|attempt| attempt.pending_mask)
     }
 
+    fn iter_all_attempts(&self, request_serial: u64) -> impl Iterator<Item = &Attempt> {
+        let inactive = (self.inactive_attempts.values().map(Box::as_ref))
+            .filter(move |attempt| attempt.request_serial == request_serial);
+        (self
+            .iter_round_counters(request_serial)
+            .map(|counter| &self[counter]))
+        .chain(inactive)
+    }
+
+    pub fn has_attempt(&self, request_serial: u64) -> bool {
+        self.iter_all_attempts(request_serial).next().is_some()
+    }
+
+    /// Returns the members that may still be receiving a package of the request.
+    pub fn compute_receiving_mask(&self, now: Duration, request_serial: u64) -> u64 {
+        self.iter_all_attempts(request_serial)
+            .filter(|attempt| now < attempt.sent_at + MAX_TRANSFER_TIME)
+            .fold(0, |mask, attempt| {
+                mask | attempt.pending_mask | attempt.expired_mask
+            })
+    }
+
     pub fn compute_progress(&self, request_serial: u64) -> Progress {
         let mut progress = Progress::default();
         // Entry i has the members that are unverified in more than i attempts.
@@ -164,29 +190,28 @@ impl Attempts {
 
     /// Returns the cost of all copies of large packages that may still be in transfer. A timeout
     /// takes no copy out of its send queue, so each counts while its signer `is_reachable`.
-    /// Withheld shares look the same, so the overdue copies of one group other than `group_index`,
-    /// that which has the most, count only up to `max_overdue_cost`.
+    /// Withheld shares look the same, so the overdue copies of the groups other than `group_index`
+    /// count only up to `max_overdue_cost`.
     pub fn compute_transfer_cost(
         &self,
         group_index: usize,
         max_overdue_cost: Cost,
         is_reachable: impl Fn(usize) -> bool,
     ) -> Cost {
-        let (mut cost, mut overdue_costs) = (0, BTreeMap::<usize, Cost>::new());
+        let (mut cost, mut overdue_cost) = (0, 0);
         for attempt in (self.attempts.values()).filter(|attempt| attempt.cost > LARGE_PACKAGE_COST)
         {
             let slots = attempt.iter_slots(attempt.pending_mask);
             for slot in slots.filter(|slot| is_reachable(slot.signer_index)) {
                 if attempt.group_index != group_index && has_member(attempt.late_mask, slot.member)
                 {
-                    *overdue_costs.entry(attempt.group_index).or_default() += attempt.cost;
+                    overdue_cost += attempt.cost;
                 } else {
                     cost += attempt.cost;
                 }
             }
         }
-        let highest_cost = overdue_costs.values().copied().max().unwrap_or(0);
-        cost + overdue_costs.values().sum::<Cost>() - highest_cost.saturating_sub(max_overdue_cost)
+        cost + max_overdue_cost.min(overdue_cost)
     }
 
     /// Returns the oldest attempt that awaits replies and is not live, if the attempts take too much

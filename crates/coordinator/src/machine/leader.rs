@@ -28,7 +28,7 @@ impl Coordinator {
             GatewayToCoordinator::Dispatch(dispatch) => self.handle_dispatch(now, *dispatch),
             GatewayToCoordinator::Cancel { request_id } => {
                 if let Some(serial) = self.requests.find_serial(&request_id) {
-                    self.requests.remove(serial);
+                    self.requests.cancel(serial, &self.attempts);
                 }
             }
             GatewayToCoordinator::CaseOpened {
@@ -139,6 +139,7 @@ impl Coordinator {
         if gateways.is_report_due(now) {
             // A signer that stays silent frees its part of the uplink without any event.
             requests.enqueue_deferred();
+            requests.prune_cancelled(attempts);
             gateways.send_slow_signers(now, signers.list_slow_signers());
             metrics.demoted_signers.set(signers.count_demoted() as i64);
             metrics.live_attempts.set(

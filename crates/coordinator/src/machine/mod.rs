@@ -233,6 +233,9 @@ impl Coordinator {
             && let Some(signer_index) = self.signers.find_index(&key)
         {
             self.signers.connect_signer(now, signer_index);
+        } else if self.manifest.get_peer(&key).is_none() {
+            // The listener has a later edition. The peer's first messages are lost, so it must dial again.
+            self.outputs.push_back(Output::CloseLink(key));
         }
     }
 

@@ -282,7 +282,7 @@ impl Coordinator {
                 .demotion
                 .record_valid_share(now, attempt.sent_at);
         }
-        if let Some(request) = self.requests.remove(attempt.request_serial) {
+        if let Some(request) = self.requests.remove_signed(attempt.request_serial) {
             self.metrics.signatures.inc();
             let result = CoordinatorToGateway::Signed {
                 request_id: request.dispatch.request_id,

@@ -53,9 +53,8 @@ impl Coordinator {
                     let group_index = self.requests[serial].group_index;
                     for member in iter_members(awaited_mask) {
                         let signer_index = self.groups[group_index].get_signer_index(member);
-                        self.signers[signer_index]
-                            .waiting_groups
-                            .insert(group_index);
+                        self.signers
+                            .wait_for_capacity(now, signer_index, group_index);
                     }
                 }
             }
@@ -327,9 +326,13 @@ impl Coordinator {
         now: Duration,
         serial: u64,
         progress: &Progress,
-        omitted_mask: u64,
+        mut omitted_mask: u64,
     ) -> Candidates {
         let request = &self.requests[serial];
+        if request.get_cost() > LARGE_PACKAGE_COST {
+            // A second copy would only queue behind the first.
+            omitted_mask |= self.attempts.compute_receiving_mask(now, serial);
+        }
         let has_backlog = self.requests.has_backlog(request.group_index);
         Candidates::collect(
             now,

@@ -16,7 +16,11 @@ use frostproof_protocol::{
 };
 
 pub use self::request::Request;
-use crate::{covering::MAX_SET_COUNT, signers::MAX_MEASURED_TIMEOUT};
+use crate::{
+    attempts::{Attempts, LARGE_PACKAGE_COST},
+    covering::MAX_SET_COUNT,
+    signers::MAX_MEASURED_TIMEOUT,
+};
 
 /// Backfill gets this fraction of a turn.
 const BACKFILL_QUANTUM: Cost = ROUND_COST / 16;
@@ -27,11 +31,13 @@ const BACKLOG_COST: Cost = 32 * ROUND_COST;
 type Owner = (usize, Priority, SizeClass);
 
 /// Requests are identified by serial number, which is also their order within a group. A request
-/// that is cancelled and dispatched again gets a new one.
+/// that is cancelled and dispatched again gets a new one, unless it is still in `cancelled_requests`.
 pub struct Requests {
     credit: Credit,
     requests: BTreeMap<u64, Box<Request>>,
     serials: HashMap<RequestId, u64>,
+    /// Large requests whose attempts may still finish, by serial number. Those attempts hold their statements anyway.
+    cancelled_requests: BTreeMap<u64, Box<Request>>,
     next_serial: u64,
     size_bytes: usize,
     /// By group index. No entry is zero.
@@ -76,6 +82,7 @@ impl Requests {
             credit,
             requests: BTreeMap::new(),
             serials: HashMap::new(),
+            cancelled_requests: BTreeMap::new(),
             next_serial: 0,
             size_bytes: 0,
             group_costs: HashMap::new(),
@@ -151,13 +158,31 @@ impl Requests {
         {
             return false;
         }
-        let serial = self.next_serial;
-        self.next_serial += 1;
+        let is_same = |_: &u64, request: &mut Box<Request>| {
+            (request.dispatch.request_id, request.dispatch.authorization)
+                == (dispatch.request_id, dispatch.authorization)
+        };
+        let cancelled = self.cancelled_requests.extract_if(.., is_same).next();
+        let (serial, mut request) = cancelled.unwrap_or_else(|| {
+            self.next_serial += 1;
+            (
+                self.next_serial - 1,
+                Box::new(Request::new(now, dispatch, group_index)),
+            )
+        });
+        (
+            request.since_dispatch,
+            request.is_queued,
+            request.backoff_ends_at,
+        ) = Default::default();
         self.size_bytes = size_bytes;
-        assert!(self.serials.insert(dispatch.request_id, serial).is_none());
-        let request = Request::new(now, dispatch, group_index);
+        assert!(
+            self.serials
+                .insert(request.dispatch.request_id, serial)
+                .is_none()
+        );
         *self.group_costs.entry(group_index).or_default() += request.get_cost();
-        self.requests.insert(serial, Box::new(request));
+        self.requests.insert(serial, request);
         self.enqueue(serial);
         true
     }
@@ -183,6 +208,27 @@ impl Requests {
             self.queue.resume_owner(&get_owner(&request));
         }
         Some(request)
+    }
+
+    /// Frees the request's credit. A large one is remembered, so that no transfer in progress is
+    /// wasted when the leader's lease is shorter than it.
+    pub fn cancel(&mut self, serial: u64, attempts: &Attempts) {
+        if let Some(request) = self.remove(serial)
+            && request.get_cost() > LARGE_PACKAGE_COST
+            && attempts.has_attempt(serial)
+        {
+            self.cancelled_requests.insert(serial, request);
+        }
+    }
+
+    pub fn remove_signed(&mut self, serial: u64) -> Option<Box<Request>> {
+        self.remove(serial)
+            .or_else(|| self.cancelled_requests.remove(&serial))
+    }
+
+    pub fn prune_cancelled(&mut self, attempts: &Attempts) {
+        self.cancelled_requests
+            .retain(|serial, _| attempts.has_attempt(*serial));
     }
 
     pub fn clear(&mut self) {

@@ -23,8 +23,7 @@ use frostproof_protocol::{
 use rand::{RngExt, rngs::StdRng};
 
 use self::{
-    link::Link, pool::Pool, queueing_delay::QueueingDelay, reachability::Reachability,
-    stall_risk::StallRisk,
+    link::Link, queueing_delay::QueueingDelay, reachability::Reachability, stall_risk::StallRisk,
 };
 pub use self::{
     link::{SERVICE_TIME, estimate_service_time},
@@ -45,6 +44,7 @@ const WIDE_AREA_ROUND_TRIP: Duration = Duration::from_millis(200);
 enum Timer {
     Ping(usize),
     Refill(usize),
+    Wait(usize),
 }
 
 pub struct Signers {
@@ -158,6 +158,7 @@ impl Signers {
             self.ready_count -= u32::from(link.is_ready);
             self.timers.cancel(Timer::Ping(index));
             self.timers.cancel(Timer::Refill(index));
+            self.timers.cancel(Timer::Wait(index));
             self.wake_groups(index);
         }
     }
@@ -215,7 +216,7 @@ impl Signers {
         let link = self[index].get_link_mut();
         let is_new = !std::mem::replace(&mut link.is_ready, true);
         if replaces_pool {
-            link.pool = Pool::default();
+            link.pool.clear();
         }
         link.pool.add_offer(commitments);
         self.ready_count += u32::from(is_new);
@@ -251,6 +252,17 @@ impl Signers {
         }
     }
 
+    /// Wakes the group when the signer's capacity or rank changes, and at the latest after a timeout
+    /// that none of its messages can postpone.
+    pub fn wait_for_capacity(&mut self, now: Duration, index: usize, group_index: usize) {
+        self[index].waiting_groups.insert(group_index);
+        if !self.timers.contains(&Timer::Wait(index)) {
+            self[index].get_link_mut().pool.start_wait();
+            self.timers
+                .set(Timer::Wait(index), now + MAX_MEASURED_TIMEOUT);
+        }
+    }
+
     /// Frees the capacity that an attempt took.
     pub fn release_round(&mut self, index: usize, round_counter: u64, cost: Cost) {
         self[index].get_link_mut().remove_round(round_counter, cost);
@@ -271,7 +283,7 @@ impl Signers {
         if let Some(link) = &mut signer.link {
             match failure {
                 Failure::Timeout => link.expect_message(now),
-                Failure::InvalidCommitment => link.pool = Pool::default(),
+                Failure::InvalidCommitment => link.pool.clear(),
                 _ => {}
             }
             if is_new && failure != Failure::Disconnect {
@@ -311,6 +323,14 @@ impl Signers {
                     self.schedule_ping(now, index, interval);
                 }
                 Timer::Ping(index) => self.send_ping(now, index),
+                Timer::Wait(index) => {
+                    let link = self[index].get_link_mut();
+                    // A busy signer has its rounds' timeouts.
+                    if link.get_pending_rounds().is_empty() {
+                        link.pool.expire_wait();
+                    }
+                    self.wake_groups(index);
+                }
                 Timer::Refill(index) => {
                     self[index].get_link_mut().pool.expire_refill();
                     self.wake_groups(index);

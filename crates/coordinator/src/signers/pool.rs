@@ -14,6 +14,10 @@ pub struct Pool {
     requested_count: usize,
     /// A request timed out, and no commitment has arrived since.
     has_missed_refill: bool,
+    /// A group has waited for a commitment, and none has been used since.
+    is_awaited: bool,
+    /// That wait has timed out. An offer does not end this, since the next one may withdraw it.
+    has_missed_wait: bool,
 }
 
 impl Pool {
@@ -27,12 +31,26 @@ impl Pool {
     }
 
     pub fn has_missed_refill(&self) -> bool {
-        self.has_missed_refill
+        self.has_missed_refill || self.has_missed_wait
+    }
+
+    pub fn start_wait(&mut self) {
+        self.is_awaited = true;
+    }
+
+    pub fn expire_wait(&mut self) {
+        self.has_missed_wait = self.is_awaited;
+    }
+
+    pub fn clear(&mut self) {
+        self.commitments.clear();
+        self.requested_count = 0;
     }
 
     /// Takes the oldest commitment. The signer evicts its oldest nonce too, so the nonces whose
     /// commitments were lost are evicted first.
     pub fn take_commitment(&mut self) -> Option<WireCommitment> {
+        (self.is_awaited, self.has_missed_wait) = (false, false);
         self.commitments.pop_front()
     }
 

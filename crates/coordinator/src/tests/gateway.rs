@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use frostproof_dealer::{DealerOptions, Deployment};
 use frostproof_protocol::{
-    Hash, Manifest, get_public_key,
+    Hash, Manifest, PublicKey, get_public_key,
     wire::{
         CoordinatorToGateway, DeclineReason, GatewayToCoordinator, RoundOutcome,
         SignerToCoordinator,
@@ -244,4 +244,12 @@ fn one_dispatch_collects_six_policy_declines_while_other_members_are_offline() {
         network.gateway_messages[..],
         [CoordinatorToGateway::PolicyDeclined { .. }]
     ));
+}
+
+#[test]
+fn link_that_precedes_its_edition_is_closed_so_that_its_peer_dials_again() {
+    let mut network = Network::new(create_single_set_config());
+    let key = PublicKey([1; 32]);
+    network.deliver_input(0, Input::Connected(key));
+    assert_eq!(network.closed_links, [key]);
 }

@@ -1,7 +1,10 @@
 //! Bursts, fairness, saturation and memory bounds.
 
 use frostproof_dealer::{DealerOptions, Deployment};
-use frostproof_protocol::{Priority, Statement, wire::SignerToCoordinator};
+use frostproof_protocol::{
+    Priority, Statement,
+    wire::{GatewayToCoordinator, SignerToCoordinator},
+};
 
 use super::{
     network::{Cryptography, Network, create_single_set_config, ms},
@@ -99,6 +102,72 @@ fn overdue_large_packages_are_not_repeated_on_a_slow_uplink() {
     // A retry for the last members may start once most shares have arrived.
     let attempts = network.list_attempts();
     assert!(attempts.len() <= network.requests.len() + 1, "{attempts:?}");
+}
+
+#[test]
+fn large_request_is_sent_once_over_slow_links_although_the_leader_cancels_and_repeats_it() {
+    let mut network = start_model(1, 15);
+    network.uplink_time_per_mib = ms(400);
+    submit_large_requests(&mut network, 1);
+    let request_id = network.requests[0].dispatch.request_id;
+    for _ in 0..4 {
+        network.dispatch_request(0, 0);
+        network.run_for(ms(6000));
+        network.broadcast_from_gateway(GatewayToCoordinator::Cancel { request_id });
+        network.run_for(ms(1500));
+    }
+    network.wait_until_signed();
+    assert_eq!(network.list_attempts().len(), 1);
+}
+
+#[test]
+fn unanswered_large_packages_of_several_groups_do_not_hold_the_uplink() {
+    let mut network = start_model(4, 5000);
+    for group_index in 0..3 {
+        for member in &network.get_group(group_index).clone().descriptor.members {
+            let signer_index = network
+                .manifest
+                .get_peer(&member.operator_key)
+                .unwrap()
+                .index;
+            network.signers[signer_index].behavior = Behavior::WithholdShares;
+        }
+    }
+    submit_large_requests(&mut network, 3);
+    for _ in 0..4 {
+        network.run_for(ms(10_000));
+        let index = network.create_request(3, Priority::Normal);
+        network.requests[index].dispatch.statement = network.requests[0].dispatch.statement.clone();
+        network.dispatch_request(0, index);
+        network.run_for(ms(6000));
+        assert!(network.requests[index].latency.is_some());
+    }
+}
+
+#[test]
+fn members_that_keep_emptying_their_pools_do_not_stop_a_group_with_a_demoted_member() {
+    let mut network = start_model(1, 15);
+    network.set_behavior(0..5, Behavior::WithholdCommitments);
+    network.set_behavior(5..6, Behavior::Decline);
+    for step in 0..250 {
+        for signer_index in 0..5 {
+            let offer = SignerToCoordinator::Commitments {
+                commitments: Vec::new(),
+                replaces_pool: true,
+            };
+            network.deliver_input(
+                0,
+                Input::Signer(network.get_signer_key(signer_index), offer),
+            );
+        }
+        match step {
+            0 => drop(network.submit_requests(0, 1)),
+            10 => network.set_behavior(5..6, Behavior::Honest),
+            _ => {}
+        }
+        network.run_for(ms(20));
+    }
+    assert_eq!((network.signed_count, network.closed_links.len()), (1, 0));
 }
 
 #[test]

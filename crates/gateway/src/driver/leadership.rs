@@ -131,10 +131,7 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
                     let status = status.borrow_and_update().clone();
                     self.handle_status(&status);
                 }
-                Ok(()) = self.inputs.manifest.changed() => {
-                    let manifest = self.inputs.manifest.borrow_and_update().clone();
-                    self.gateway.handle_manifest(manifest);
-                }
+                Ok(()) = self.inputs.manifest.changed() => self.load_manifest(),
                 _ = ticker.tick() => self.handle_tick(),
                 _ = reachability_ticker.tick() => self.compare_reachability(),
                 () = link_events.receive_events(&mut events) => {
@@ -168,6 +165,11 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
             has_outputs = self.perform_outputs();
             tokio::task::yield_now().await;
         }
+    }
+
+    fn load_manifest(&mut self) {
+        let manifest = self.inputs.manifest.borrow_and_update().clone();
+        self.gateway.handle_manifest(manifest);
     }
 
     fn get_deadline(&self) -> Option<Instant> {
@@ -293,6 +295,10 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
             match event {
                 PeerEvent::Connected(peer) => {
                     self.inputs.metrics.accepted_links.inc();
+                    // The listener may have accepted the peer under a new edition.
+                    if self.inputs.manifest.has_changed().unwrap_or(false) {
+                        self.load_manifest();
+                    }
                     self.gateway.handle_connect(now, peer);
                 }
                 PeerEvent::Frame(peer, frame) => self.handle_frame(now, peer, &frame),

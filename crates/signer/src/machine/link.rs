@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use frostproof_flow::{FairQueue, SizeClass, compute_cost};
 use frostproof_node::TokenBucket;
 use frostproof_protocol::{
     Hash, MAX_MEMBER_COUNT, MemberIndex, PublicKey,
@@ -41,12 +42,21 @@ pub(super) struct CoordinatorLink {
     /// By descriptor hash.
     group_usages: BTreeMap<Hash, Usage>,
     round_bucket: TokenBucket,
+    /// Charged for all rounds. Only large ones wait for it.
     byte_bucket: TokenBucket,
+    small_byte_bucket: TokenBucket,
+    /// Admitted large rounds, by descriptor hash. If they were declined, each retry would drain
+    /// the buckets that are full, and t members would never have tokens together.
+    large_requests: FairQueue<Hash, Vec<SignRequest>>,
 }
 
 pub(super) fn get_size_bytes(request: &SignRequest) -> usize {
     let entry_bytes = size_of::<(MemberIndex, WireCommitment)>();
     request.statement.get_size_bytes() + request.commitments.len() * entry_bytes
+}
+
+fn is_large(request: &SignRequest) -> bool {
+    SizeClass::from_size_bytes(request.statement.get_size_bytes()) == SizeClass::Large
 }
 
 impl CoordinatorLink {
@@ -58,6 +68,8 @@ impl CoordinatorLink {
             group_usages: BTreeMap::new(),
             round_bucket: create_bucket(limits.rounds_per_second.get()),
             byte_bucket: create_bucket(limits.bytes_per_second),
+            small_byte_bucket: create_bucket(limits.bytes_per_second),
+            large_requests: FairQueue::default(),
         }
     }
 
@@ -82,17 +94,26 @@ impl CoordinatorLink {
         }
     }
 
-    fn try_admit(&mut self, now: Duration, limits: &Limits, request: &SignRequest) -> bool {
+    /// Returns when the next large round may start, which leaves a deficit if it exceeds the tokens.
+    pub fn get_large_request_deadline(&self) -> Option<Duration> {
+        (!self.large_requests.is_empty()).then(|| self.byte_bucket.get_refill_time(0.0))
+    }
+
+    fn try_admit(&mut self, now: Duration, request: &SignRequest) -> bool {
         let size_bytes = get_size_bytes(request);
         let group_usage = self.group_usages.get(&request.descriptor_hash);
-        // A request above the bucket's capacity needs a full bucket, and leaves a deficit.
-        let required_bytes = size_bytes.min(limits.bytes_per_second as usize);
+        let small_bytes = if is_large(request) {
+            0.0
+        } else {
+            size_bytes as f64
+        };
         let is_admitted = group_usage.is_none_or(|usage| usage.has_room(size_bytes, 1))
             && self.usage.has_room(size_bytes, 2)
-            && self.byte_bucket.has_tokens(now, required_bytes as f64)
+            && self.small_byte_bucket.has_tokens(now, small_bytes)
             && self.round_bucket.try_take(now, 1.0);
         if is_admitted {
-            self.byte_bucket.add_tokens(now, -(size_bytes as f64));
+            self.small_byte_bucket.add_tokens(now, -small_bytes);
+            self.byte_bucket.add_tokens(now, -small_bytes);
             let group_usage = self
                 .group_usages
                 .entry(request.descriptor_hash)
@@ -187,12 +208,25 @@ impl Signer {
         );
     }
 
+    pub(super) fn start_large_requests(&mut self) {
+        let now = self.now.monotonic;
+        for (&coordinator, link) in &mut self.links {
+            while link.byte_bucket.has_tokens(now, 0.0)
+                && let Some((group, requests)) = link.large_requests.pop()
+            {
+                let size_bytes: usize = requests.iter().map(get_size_bytes).sum();
+                link.byte_bucket.add_tokens(now, -(size_bytes as f64));
+                (self.request_queue).push_requests(Owner { coordinator, group }, requests);
+            }
+        }
+    }
+
     fn admit_requests(&mut self, coordinator: PublicKey, mut requests: Vec<SignRequest>) {
-        let (now, limits, group) = (self.now.monotonic, self.limits, requests[0].descriptor_hash);
+        let (now, group) = (self.now.monotonic, requests[0].descriptor_hash);
         requests.retain(|request| {
             let reason = if self.bans.contains_key(&coordinator) {
                 DeclineReason::BannedCoordinator
-            } else if self.get_link(&coordinator).try_admit(now, &limits, request) {
+            } else if self.get_link(&coordinator).try_admit(now, request) {
                 return true;
             } else {
                 DeclineReason::RateLimited
@@ -200,7 +234,11 @@ impl Signer {
             self.reply_without_share(coordinator, request, RoundOutcome::Decline(reason));
             false
         });
-        if !requests.is_empty() {
+        if requests.first().is_some_and(is_large) {
+            let cost = compute_cost(requests.iter().map(get_size_bytes).sum());
+            (self.get_link(&coordinator).large_requests).push_back(group, requests, cost);
+            self.start_large_requests();
+        } else if !requests.is_empty() {
             self.request_queue
                 .push_requests(Owner { coordinator, group }, requests);
         }

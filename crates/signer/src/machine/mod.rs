@@ -314,10 +314,11 @@ impl Signer {
             self.stored_bundles.get_deadline(),
             self.hooks.get_next_timeout(),
         ];
-        let pool_deadlines = self.links.values().map(|link| link.pool.get_deadline());
+        let link_deadlines = (self.links.values())
+            .flat_map(|link| [link.pool.get_deadline(), link.get_large_request_deadline()]);
         let deadline = deadlines
             .into_iter()
-            .chain(pool_deadlines)
+            .chain(link_deadlines)
             .flatten()
             .min()?;
         Some(deadline.max(self.now.monotonic))

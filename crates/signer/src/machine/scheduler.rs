@@ -150,6 +150,7 @@ impl Signer {
     /// Runs one slice. Reserves are filled only by a slice that does nothing else, so replies go first.
     pub(super) fn serve_links(&mut self) {
         let now = self.now.monotonic;
+        self.start_large_requests();
         // An offer that replaces the pool must precede the replacements in this slice's replies.
         let has_offered = self.evidence_sync.has_synced() && self.send_offers();
         if has_offered || self.share_queue.has_approved_rounds() || self.request_queue.is_ready() {

@@ -65,17 +65,22 @@ fn limits_bytes_per_coordinator() {
         bytes_per_second: 3 << 19,
         ..Limits::default()
     });
-    let [first, second] = [1, 2].map(|byte| {
+    for byte in 0..3 {
         let statement = Statement::Dsse {
             payload_type: "text/plain".to_owned(),
             payload: vec![byte; 1 << 20].into(),
         };
         let commitment = harness.get_pool(0).pop_front().unwrap();
         let request = harness.peers.create_request(0, 0, commitment, statement);
-        harness.submit_request(0, &request)
-    });
-    expect_share(&first);
-    assert_declined(&second, RateLimited);
+        harness.queue_request(0, &request);
+    }
+    // The second leaves a deficit of a third of a second.
+    harness.advance_time(Duration::from_millis(330));
+    assert_eq!(harness.replies.len(), 2);
+    harness.replies.clear();
+    expect_share(&request_share(&mut harness, 0, "small"));
+    harness.advance_time(Duration::from_millis(10));
+    expect_share(&harness.replies[0]);
 }
 
 #[test]
