@@ -12,6 +12,7 @@ mod data_directory;
 mod dialers;
 mod hooks;
 mod link_table;
+mod log_writer;
 mod logging;
 mod metrics;
 mod process;

@@ -9,6 +9,8 @@ use tracing_subscriber::{
     util::SubscriberInitExt,
 };
 
+use crate::log_writer::LogWriter;
+
 /// The `[log]` table of a node's configuration.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -60,7 +62,7 @@ pub fn init_logging(config: &LogConfig) {
     };
     let registry = tracing_subscriber::registry().with(filter);
     let layer = tracing_subscriber::fmt::layer()
-        .with_writer(io::stderr)
+        .with_writer(LogWriter::start(io::stderr()))
         .with_ansi(io::stderr().is_terminal());
     // The only failure is a logger that is already installed.
     let _ = match config.format {
