@@ -105,6 +105,12 @@ impl EventLoop {
         });
     }
 
+    /// Kills the policy hook's processes, which would outlive the signer.
+    pub async fn cancel_hook_queries(&self) {
+        let mut queries = std::mem::take(&mut self.lock_state().hook_queries);
+        queries.shutdown().await;
+    }
+
     fn update_state(&self, update: impl FnOnce(&mut State, Time)) {
         let mut state = self.lock_state();
         let now = state.poll_environment();

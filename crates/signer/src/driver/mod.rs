@@ -182,6 +182,7 @@ async fn serve(
             }
         }
     }
+    event_loop.cancel_hook_queries().await;
     event_loop.update_signer(Signer::handle_shutdown);
     tokio::task::yield_now().await;
     storage.stop();

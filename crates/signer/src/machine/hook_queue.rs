@@ -1,9 +1,13 @@
 //! Shares the policy hook's processes among coordinators and groups (P9).
 
-use std::{collections::BTreeMap, iter, mem, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    iter, mem,
+    time::Duration,
+};
 
 use frostproof_flow::ROUND_COST;
-use frostproof_protocol::PublicKey;
+use frostproof_protocol::{Hash, PublicKey};
 
 use super::{
     RECENT_STATEMENT_COUNT,
@@ -13,7 +17,7 @@ use super::{
 };
 use crate::{PolicyHook, PolicyQuery, PolicyVerdict};
 
-/// A coordinator may run this many processes for each free slot, and each of its groups half as
+/// A coordinator may run this many processes for each free slot, and a group half as
 /// many. So nobody fills all slots: the dynamic threshold of Choudhury and Hahne (1998).
 const PROCESSES_PER_FREE_SLOT: usize = 4;
 
@@ -34,6 +38,8 @@ pub(super) struct HookQueue {
     /// Each with the time of its arrival.
     queue: OwnerQueue<(Duration, RoundBatch)>,
     running: BTreeMap<u64, RunningQuery>,
+    /// The descriptor hashes of the groups whose last query gave no verdict.
+    failing_groups: BTreeSet<Hash>,
     next_query_id: u64,
 }
 
@@ -43,6 +49,7 @@ impl HookQueue {
             allowed: RecentMap::new(RECENT_STATEMENT_COUNT),
             queue: OwnerQueue::default(),
             running: BTreeMap::new(),
+            failing_groups: BTreeSet::new(),
             next_query_id: 0,
         }
     }
@@ -57,17 +64,13 @@ impl HookQueue {
 
     pub fn poll_event(&mut self, now: Duration, hook: &PolicyHook) -> Option<HookEvent> {
         let free_count = usize::from(hook.max_processes.get()) - self.running.len();
-        let limit = PROCESSES_PER_FREE_SLOT * free_count;
         let timeout = Duration::from_millis(hook.timeout_ms.get().into());
         loop {
             let (owner, (arrived_at, batch)) = self.queue.pop_item(|owner, (arrived_at, _)| {
-                let owners = || self.running.values().map(|query| query.owner);
+                let owners = self.running.values().map(|query| query.owner);
+                let is_failing = self.failing_groups.contains(&owner.group);
                 *arrived_at + timeout <= now
-                    || owners()
-                        .filter(|other| other.coordinator == owner.coordinator)
-                        .count()
-                        < limit
-                        && owners().filter(|other| *other == owner).count() < limit / 2
+                    || can_start_process(owner, is_failing, owners, free_count)
             })?;
             if self.is_allowed(&batch) {
                 return Some(HookEvent::Allowed(batch));
@@ -102,6 +105,12 @@ impl HookQueue {
         if verdict == PolicyVerdict::Allow {
             self.allowed.insert(query.key, ());
         }
+        match verdict {
+            PolicyVerdict::Unavailable => self.failing_groups.insert(query.owner.group),
+            PolicyVerdict::Allow | PolicyVerdict::Deny => {
+                self.failing_groups.remove(&query.owner.group)
+            }
+        };
         query.batches
     }
 
@@ -126,6 +135,27 @@ impl HookQueue {
             .chain(queued)
             .collect()
     }
+}
+
+fn can_start_process(
+    owner: Owner,
+    is_group_failing: bool,
+    running_owners: impl ExactSizeIterator<Item = Owner>,
+    free_count: usize,
+) -> bool {
+    let is_last_slot = free_count == 1 && running_owners.len() > 0;
+    let (mut coordinator_count, mut group_count, mut owner_count) = (0, 0, 0);
+    for other in running_owners {
+        coordinator_count += usize::from(other.coordinator == owner.coordinator);
+        group_count += usize::from(other.group == owner.group);
+        owner_count += usize::from(other == owner);
+    }
+    if is_last_slot && (group_count > 0 || is_group_failing) {
+        return false;
+    }
+    let limit = PROCESSES_PER_FREE_SLOT * free_count;
+    // Each coordinator gets one process of a group, so that another's replays cannot block it.
+    coordinator_count < limit && (group_count < limit / 2 || owner_count == 0)
 }
 
 fn create_query(

@@ -189,6 +189,56 @@ fn hung_hook_queries_leave_slots_for_other_groups_and_coordinators() {
 }
 
 #[test]
+fn groups_whose_hook_hangs_leave_a_slot_through_any_number_of_coordinators() {
+    let peers = Arc::new(Peers::new(&DealerOptions {
+        group_count: 7,
+        coordinator_count: 4,
+        ..DealerOptions::default()
+    }));
+    let options = SignerOptions {
+        policy: toml::from_str("hook.program = 'unused'").unwrap(),
+        ..SignerOptions::default()
+    };
+    let mut harness = Harness::start(peers, options);
+    // Many groups are known to hang only after their first timeout.
+    for (hung_groups, has_failed) in [(0..2, false), (0..6, true)] {
+        let fail_queries = |harness: &mut Harness| {
+            harness.advance_time(Duration::from_secs(5));
+            for (query_id, _) in mem::take(&mut harness.hook_queries) {
+                (harness.signer).handle_policy_verdict(
+                    harness.now,
+                    query_id,
+                    PolicyVerdict::Unavailable,
+                );
+            }
+            harness.run_until_idle();
+        };
+        for group in hung_groups.clone().filter(|_| has_failed) {
+            queue_files(&mut harness, (0, group), 0..1);
+            harness.run_until_idle();
+            fail_queries(&mut harness);
+        }
+        let file_count = 12 / hung_groups.len();
+        for group in hung_groups {
+            for index in 0..4 {
+                queue_files(
+                    &mut harness,
+                    (index, group),
+                    index * file_count..(index + 1) * file_count,
+                );
+            }
+            harness.run_until_idle();
+        }
+        queue_files(&mut harness, (3, 6), file_count..file_count + 1);
+        harness.run_until_idle();
+        let (query_id, query) = harness.hook_queries.pop().unwrap();
+        assert_eq!(&*query.group, "group-6");
+        (harness.signer).handle_policy_verdict(harness.now, query_id, PolicyVerdict::Allow);
+        fail_queries(&mut harness);
+    }
+}
+
+#[test]
 fn full_group_leaves_room_for_another_on_the_same_link() {
     let mut harness = start_signer();
     let mut request = harness.create_request(0, "a");

@@ -3,6 +3,7 @@
 mod benchmark;
 mod cluster;
 mod extracts;
+mod hook_children;
 
 use std::{fs, time::Duration};
 
