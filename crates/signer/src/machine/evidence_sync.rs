@@ -7,7 +7,14 @@ use frostproof_protocol::{Hash, wire::MAX_EVIDENCE_FETCH_COUNT};
 /// Keeps the link busy across a round trip.
 const MAX_REQUESTED_COUNT: usize = 4 * MAX_EVIDENCE_FETCH_COUNT;
 const MAX_REJECTED_COUNT: usize = 1 << 16;
-const RETRY_DELAY: Duration = Duration::from_secs(5);
+/// A link loses no fetch, so a late bundle is nearly always still arriving. The leader closes the link
+/// at the fifth fetch of each bundle, which would restart that transfer.
+const RETRY_DELAYS: [Duration; 4] = [
+    Duration::from_secs(5),
+    Duration::from_secs(60),
+    Duration::from_secs(600),
+    Duration::from_secs(3600),
+];
 
 #[derive(Default)]
 pub(super) struct EvidenceSync {
@@ -17,6 +24,8 @@ pub(super) struct EvidenceSync {
     missing: BTreeSet<Hash>,
     requested: BTreeSet<Hash>,
     retry_deadline: Option<Duration>,
+    /// Indexes `RETRY_DELAYS`. Only a new listing resets it, as it does the leader's count.
+    retry_index: usize,
     has_listing: bool,
     has_synced: bool,
     /// Groups that a reload added, until the evidence that may concern them is fetched.
@@ -48,6 +57,7 @@ impl EvidenceSync {
 
     pub fn set_listing(&mut self, evidence_ids: Vec<Hash>) {
         self.forget_requests();
+        self.retry_index = 0;
         self.has_listing = true;
         self.missing = (evidence_ids.into_iter())
             .filter(|id| !self.applied.contains(id) && !self.rejected.contains(id))
@@ -77,6 +87,7 @@ impl EvidenceSync {
     pub fn forget_requests(&mut self) {
         self.missing.extend(mem::take(&mut self.requested));
         self.retry_deadline = None;
+        self.retry_index = (self.retry_index + 1).min(RETRY_DELAYS.len() - 1);
     }
 
     /// Returns the ids of the next fetch, if any are missing and the window has room.
@@ -90,7 +101,8 @@ impl EvidenceSync {
         let evidence_ids: Vec<_> = (0..count).map_while(|_| self.missing.pop_first()).collect();
         self.requested.extend(&evidence_ids);
         if !self.requested.is_empty() {
-            self.retry_deadline.get_or_insert(now + RETRY_DELAY);
+            self.retry_deadline
+                .get_or_insert(now + RETRY_DELAYS[self.retry_index]);
         }
         (!evidence_ids.is_empty()).then_some(evidence_ids)
     }

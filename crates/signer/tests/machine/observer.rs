@@ -221,6 +221,33 @@ fn signs_without_a_leader_and_reports_to_the_next() {
     );
 }
 
+/// The leader closes the link at the fifth fetch of each bundle.
+#[test]
+fn slow_bundles_are_not_fetched_until_the_leader_closes_the_link() {
+    let peers = create_peers(1);
+    let evidence = Vec::from_iter(
+        (1..6).map(|accused| peers.create_exclusion(create_case(&peers, 0, accused).proof)),
+    );
+    let evidence_ids = Vec::from_iter(evidence.iter().map(Canonical::compute_hash));
+    let mut harness = Harness::connect(peers, 0, SignerOptions::default(), NoHooks);
+    harness.send_from_gateway(
+        0,
+        GatewayToSigner::Leader {
+            term: 1,
+            evidence_ids,
+        },
+    );
+    let max_fetch_count = 4 * evidence.len();
+    for item in evidence {
+        for _ in 0..60 {
+            harness.advance_time(Duration::from_secs(5));
+        }
+        harness.send_from_gateway(0, GatewayToSigner::Evidence(item));
+    }
+    assert!(take_fetched_ids(&mut harness).len() <= max_fetch_count);
+    assert!(harness.signer.is_ready());
+}
+
 #[test]
 fn fetches_exclusions_and_bans_before_offering_commitments() {
     let peers = create_peers(1);
