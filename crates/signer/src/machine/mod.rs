@@ -8,6 +8,7 @@
 mod audit_buffer;
 mod envelope;
 mod evidence_sync;
+mod grace_nonces;
 mod headers;
 mod hook_queue;
 mod link;

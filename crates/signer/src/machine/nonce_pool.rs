@@ -12,6 +12,7 @@ use frostproof_protocol::{
 };
 use rand::{CryptoRng, RngExt};
 
+use super::grace_nonces::GraceNonces;
 use crate::Limits;
 
 /// Replacements are generated this many at a time, and share one field inversion.
@@ -23,8 +24,6 @@ const FILL_STEP_SIZE: usize = 16;
 /// Each further step of its pool follows after a random part of this time. All signers connect to a
 /// restarted coordinator together, and whole pools would delay the rounds of those first seconds.
 const MAX_FILL_DELAY: Duration = Duration::from_secs(5);
-/// Rounds that are in flight when a pool is replaced can use the old nonces for this long.
-const GRACE_PERIOD: Duration = Duration::from_secs(10);
 
 pub(super) struct NonceSource {
     generator: NonceGenerator,
@@ -75,9 +74,10 @@ pub(super) struct NoncePool {
     reserve: Vec<PooledNonce>,
     /// No nonce of `offered` or `reserve` expires earlier.
     expiry_check_at: Option<Duration>,
-    /// The previous pool, until `grace_ends_at`.
-    replaced: BTreeMap<WireCommitment, PooledNonce>,
-    grace_ends_at: Option<Duration>,
+    /// Of previous pools. A lifetime has at least a second, which bounds their number.
+    replaced: GraceNonces,
+    /// Of this pool while it was full; at most `MAX_POOL_SIZE`.
+    evicted: GraceNonces,
     /// Commitments that are still to be offered.
     pending_count: usize,
     /// Replacements that wait for the end of a burst.
@@ -114,10 +114,15 @@ impl NoncePool {
     }
 
     pub fn get_deadline(&self) -> Option<Duration> {
-        [self.expiry_check_at, self.grace_ends_at, self.fill_at]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            self.expiry_check_at,
+            self.replaced.get_deadline(),
+            self.evicted.get_deadline(),
+            self.fill_at,
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     pub fn request_commitments(&mut self, count: usize) {
@@ -151,19 +156,25 @@ impl NoncePool {
         }
         let nonces = self.generate_nonces(now, count, source);
         SignerToCoordinator::Commitments {
-            commitments: nonces.into_iter().map(|item| self.offer(item)).collect(),
+            commitments: nonces
+                .into_iter()
+                .map(|item| self.offer(now, item))
+                .collect(),
             replaces_pool: mem::take(&mut self.must_replace_pool),
         }
     }
 
     pub fn contains(&self, commitment: &WireCommitment) -> bool {
-        self.offered.contains_key(commitment) || self.replaced.contains_key(commitment)
+        self.offered.contains_key(commitment)
+            || self.replaced.contains(commitment)
+            || self.evicted.contains(commitment)
     }
 
     /// N2: removes the nonce with both points of `commitment`.
     pub fn take_nonce(&mut self, commitment: &WireCommitment) -> Option<Nonce> {
-        let entry = (self.offered.remove(commitment)).or_else(|| self.replaced.remove(commitment));
-        Some(entry?.nonce)
+        (self.offered.remove(commitment).map(|entry| entry.nonce))
+            .or_else(|| self.replaced.take_nonce(commitment))
+            .or_else(|| self.evicted.take_nonce(commitment))
     }
 
     /// Offers one nonce in exchange for a consumed one, unless the pool is closed.
@@ -178,7 +189,7 @@ impl NoncePool {
         if self.reserve.is_empty() {
             self.fill_reserve(now, source);
         }
-        self.reserve.pop().map(|entry| self.offer(entry))
+        self.reserve.pop().map(|entry| self.offer(now, entry))
     }
 
     pub fn needs_reserve(&self) -> bool {
@@ -214,15 +225,17 @@ impl NoncePool {
             let nonces = self.offered.values().chain(&self.reserve);
             self.expiry_check_at = nonces.map(|entry| entry.expires_at).min();
             if let Some(expired_at) = self.expiry_check_at.filter(|at| *at <= now) {
-                let replaced = mem::take(&mut self.offered);
+                let (mut replaced, evicted) =
+                    (mem::take(&mut self.replaced), mem::take(&mut self.evicted));
+                for (commitment, entry) in mem::take(&mut self.offered) {
+                    replaced.insert_nonce(expired_at, commitment, entry.nonce);
+                }
                 self.drop_nonces(source);
-                self.replaced = replaced;
-                self.grace_ends_at = Some(expired_at + GRACE_PERIOD);
+                (self.replaced, self.evicted) = (replaced, evicted);
             }
         }
-        if self.grace_ends_at.take_if(|at| *at <= now).is_some() {
-            self.replaced.clear();
-        }
+        self.replaced.drop_expired_nonces(now);
+        self.evicted.drop_expired_nonces(now);
     }
 
     fn generate_nonces(
@@ -237,16 +250,18 @@ impl NoncePool {
         nonces
     }
 
-    /// A full pool drops its oldest nonce. Coordinators use commitments in order, so that one is
+    /// A full pool evicts its oldest nonce. Coordinators use commitments in order, so that one is
     /// most likely lost, and keeping it would starve the link.
-    fn offer(&mut self, mut entry: PooledNonce) -> WireCommitment {
+    fn offer(&mut self, now: Duration, mut entry: PooledNonce) -> WireCommitment {
         if self.offered.len() >= MAX_POOL_SIZE
             && let Some((&oldest, _)) = self
                 .offered
                 .iter()
                 .min_by_key(|(_, entry)| entry.offer_number)
+            && let Some(evicted) = self.offered.remove(&oldest)
         {
-            self.offered.remove(&oldest);
+            self.evicted.insert_nonce(now, oldest, evicted.nonce);
+            self.evicted.keep_newest_nonces(MAX_POOL_SIZE);
         }
         entry.offer_number = self.offer_count;
         self.offer_count += 1;

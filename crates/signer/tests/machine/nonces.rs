@@ -89,6 +89,21 @@ fn replaces_expired_pool_with_a_grace_period() {
 }
 
 #[test]
+fn grace_period_outlasts_further_replacements() {
+    let mut options = SignerOptions::default();
+    options.limits.nonce_lifetime_seconds = 1.try_into().unwrap();
+    let mut harness = Harness::start(create_peers(1), options);
+    let [in_flight, late] = ["a", "b"].map(|name| harness.create_request(0, name));
+    for _ in 0..10 {
+        harness.advance_time(Duration::from_secs(1));
+    }
+    expect_share(&harness.submit_request(0, &in_flight));
+    assert_declined(&harness.submit_request(0, &in_flight), UnknownCommitment);
+    harness.advance_time(Duration::from_secs(1));
+    assert_declined(&harness.submit_request(0, &late), UnknownCommitment);
+}
+
+#[test]
 fn gives_no_grace_period_after_a_long_pause() {
     let mut harness = start_signer();
     let request = harness.create_request(0, "a");
@@ -114,6 +129,10 @@ fn drops_oldest_nonces_of_a_full_pool_and_serves_a_deeper_burst() {
     let count = u16::MAX;
     harness.queue_from_coordinator(0, CoordinatorToSigner::RequestCommitments { count });
     harness.run_until_idle();
+    let in_flight = harness.create_request(0, "a");
+    expect_share(&harness.submit_request(0, &in_flight));
+    assert_declined(&harness.submit_request(0, &in_flight), UnknownCommitment);
+    harness.advance_time(Duration::from_secs(10));
     for _ in 0..16 {
         assert_declined(&request_share(&mut harness, 0, "a"), UnknownCommitment);
     }
@@ -126,7 +145,7 @@ fn drops_oldest_nonces_of_a_full_pool_and_serves_a_deeper_burst() {
         }
         harness.run_until_idle();
     }
-    assert_eq!(harness.metrics.shares.get(), 3 * MAX_POOL_SIZE as u64);
+    assert_eq!(harness.metrics.shares.get(), 1 + 3 * MAX_POOL_SIZE as u64);
     let distinct: BTreeSet<_> = harness.offered_commitments.iter().collect();
     assert_eq!(distinct.len(), harness.offered_commitments.len());
 }
