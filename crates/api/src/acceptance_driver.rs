@@ -13,10 +13,7 @@ use tokio::{
 };
 
 use crate::{
-    acceptance::{
-        Acceptor, Acknowledged, Answer, CallSize, LookUp, Output, Proposal, Submission,
-        WindowPermit,
-    },
+    acceptance::{Acceptor, Answer, CallSize, LookUp, Output, Proposal, Submission, WindowPermit},
     authentication::Caller,
     context::Api,
     group_binding::create_unlisted_group_problem,
@@ -114,37 +111,53 @@ impl Api {
         }
     }
 
-    /// Fills in the outcomes that arrive before `deadline`, shutdown and isolation. This cannot
-    /// fail: the requests are durable, and each was pending at some time during the call.
+    /// Fills in the outcomes that arrive before `deadline`, shutdown, isolation and the revocation of
+    /// the caller's token. Each other request was pending at some time during the call.
     pub async fn wait_for_outcomes(
         self: &Arc<Self>,
-        mut requests: Vec<&mut Acknowledged>,
+        caller: &Caller,
+        answers: &mut [Answer],
         deadline: Instant,
     ) {
-        requests.retain(|request| request.outcome.is_none());
-        if requests.is_empty() || deadline <= Instant::now() {
+        if deadline <= Instant::now() {
             return;
         }
-        let waits = requests.iter_mut().map(|request| async {
-            request.outcome = self.wait_for_outcome(request.header.id).await;
-        });
+        let is_authorized = || {
+            self.context
+                .reader
+                .get_token(&caller.token.token_hash)
+                .is_some()
+        };
+        let requests = (answers.iter_mut().flatten()).filter(|request| request.outcome.is_none());
+        let waits = join_all(requests.map(|request| async {
+            let outcome = self.wait_for_outcome(request.header.id).await;
+            request.outcome = outcome.filter(|_| is_authorized());
+        }));
         let isolation = self.isolation.get_token();
         tokio::select! {
             biased;
-            _ = timeout_at(deadline, join_all(waits)) => {}
+            _ = timeout_at(deadline, waits) => {}
             () = isolation.cancelled() => {}
             () = self.shutdown.cancelled() => {}
         }
-        // The wait may have ended during the read of an outcome that this gateway had applied.
-        for request in requests {
-            let id = request.header.id;
-            if request.outcome.is_none() && !self.context.reader.is_pending(&id) {
-                let stored = self.run_blocking(move |api| api.context.reader.get_request(&id));
-                request.outcome = stored
+        // The read of an outcome that this gateway has applied may have failed, or outlasted the wait.
+        for answer in answers {
+            if let Ok(request) = answer
+                && request.outcome.is_none()
+                && !self.context.reader.is_pending(&request.header.id)
+            {
+                let id = request.header.id;
+                match self
+                    .run_blocking(move |api| api.context.reader.get_request(&id))
                     .await
-                    .ok()
-                    .flatten()
-                    .and_then(|stored| stored.outcome);
+                {
+                    Ok(stored) => {
+                        request.outcome = stored
+                            .and_then(|stored| stored.outcome)
+                            .filter(|_| is_authorized())
+                    }
+                    Err(error) => *answer = Err(error.into()),
+                }
             }
         }
     }

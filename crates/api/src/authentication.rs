@@ -9,15 +9,15 @@ use axum::{
 use frostproof_node::get_unix_ms;
 use frostproof_protocol::{Group, Hash, Name};
 use frostproof_store::{Command, TokenLimits, TokenRecord, TokenScope};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep};
 
 use crate::{
     context::Api,
     problem::{ErrorCode, Problem},
 };
 
-/// How long a diagnostic call waits for a leader before it relies on the local token table.
-const DIAGNOSTIC_LEASE_TIMEOUT: Duration = Duration::from_millis(250);
+/// How often a diagnostic call that waits for the lease checks whether a leader is known.
+const LEADER_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Returns 256 random bits, with a prefix that secret scanners can match.
 pub fn generate_token() -> String {
@@ -60,6 +60,13 @@ pub(crate) struct Caller {
 }
 
 impl Caller {
+    /// Fails if the token's revocation has been committed, which the lease does not rule out.
+    pub async fn confirm_token(&self, api: &Api) -> Result<(), Problem> {
+        api.barrier.synchronize(Instant::now()).await?;
+        let token = api.context.reader.get_token(&self.token.token_hash);
+        token.map(drop).ok_or_else(create_revoked_problem)
+    }
+
     pub fn can_access(&self, group: &Name) -> bool {
         self.token.scope.includes(group)
     }
@@ -163,8 +170,15 @@ impl FromRequestParts<Arc<Api>> for DiagnosticCaller {
         let token_hash = compute_token_hash(parts)?;
         let get_token = || api.context.reader.get_token(&token_hash);
         if get_token().is_some() {
-            // On failure the local table decides.
-            let _ = timeout(DIAGNOSTIC_LEASE_TIMEOUT, api.barrier.acquire_lease()).await;
+            let wait_until_leaderless = async {
+                while api.isolation.has_leader() {
+                    sleep(LEADER_CHECK_INTERVAL).await;
+                }
+            };
+            tokio::select! {
+                lease = api.barrier.acquire_lease() => if api.isolation.has_leader() { lease? },
+                () = wait_until_leaderless => {}
+            }
             if let Some(token) = get_token() {
                 return check_expiry(token).map(Self);
             }

@@ -133,7 +133,8 @@ impl Api {
         Ok(read_request().await?.filter(is_visible))
     }
 
-    /// From command version 2, `command` takes effect only if the caller's token is not revoked first.
+    /// `command` takes effect only if the caller's token is not revoked first. At command version 1,
+    /// a revocation that commits concurrently goes unnoticed.
     pub async fn propose_command(
         &self,
         caller: &Caller,
@@ -141,6 +142,8 @@ impl Api {
     ) -> Result<Response, Problem> {
         if self.context.reader.get_command_version() >= 2 {
             command = command.require_token(caller.token.token_hash);
+        } else {
+            caller.confirm_token(self).await?;
         }
         match self.propose_commands(vec![command.encode()]).await?[0] {
             Response::Unauthorized => Err(create_revoked_problem()),

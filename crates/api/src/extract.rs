@@ -1,8 +1,12 @@
 //! Path and query parameters, with rejections that are problem documents.
 
-use std::time::Duration;
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
-use axum::{extract::FromRequestParts, http::request::Parts};
+use axum::{
+    RequestExt,
+    extract::{FromRequestParts, MatchedPath, Request, State},
+    http::{Method, request::Parts},
+};
 use serde::{Deserialize, de::DeserializeOwned};
 use tokio::time::Instant;
 use utoipa::IntoParams;
@@ -58,6 +62,22 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Query<T> {
             .map(Self)
             .map_err(|error| Problem::from_malformed(format!("query parameter {error}")))
     }
+}
+
+/// Rejects any query of the `operations`, whose handlers extract none.
+pub(crate) async fn reject_unexpected_query(
+    State(operations): State<Arc<HashMap<String, Vec<Method>>>>,
+    route: MatchedPath,
+    mut request: Request,
+) -> Result<Request, Problem> {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct EmptyQuery {}
+
+    if (operations.get(route.as_str())).is_some_and(|methods| methods.contains(request.method())) {
+        request.extract_parts::<Query<EmptyQuery>>().await?;
+    }
+    Ok(request)
 }
 
 #[derive(Clone, Copy, Deserialize, IntoParams)]

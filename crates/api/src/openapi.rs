@@ -1,5 +1,8 @@
 //! The parts of the OpenAPI document that are not derived from a handler or its types.
 
+use std::collections::HashMap;
+
+use axum::http::Method;
 use frostproof_protocol::MAX_PAYLOAD_BYTES;
 use serde_json::{Value, json};
 use utoipa::{OpenApi, ToSchema};
@@ -54,6 +57,24 @@ pub(crate) fn complete_document(document: &utoipa::openapi::OpenApi) -> Value {
         iterate_values(path).for_each(describe_errors);
     }
     document
+}
+
+/// Returns, for each path under `/v1/`, the methods that take no query parameter.
+pub(crate) fn list_operations_without_query(document: &Value) -> HashMap<String, Vec<Method>> {
+    let mut methods = HashMap::<_, Vec<_>>::new();
+    for (path, operations) in document["paths"].as_object().into_iter().flatten() {
+        for (method, operation) in operations.as_object().into_iter().flatten() {
+            let mut parameters = operation["parameters"].as_array().into_iter().flatten();
+            if path.starts_with("/v1/") && parameters.all(|parameter| parameter["in"] != "query") {
+                let method = method
+                    .to_uppercase()
+                    .parse()
+                    .expect("a path has only methods");
+                methods.entry(path.clone()).or_default().push(method);
+            }
+        }
+    }
+    methods
 }
 
 fn iterate_values(object: &mut Value) -> impl Iterator<Item = &mut Value> {

@@ -70,7 +70,8 @@ impl ErrorCode {
 }
 
 /// An RFC 9457 problem document. It has no `id`, so it acknowledges nothing.
-#[derive(Clone, Debug, Serialize, ToSchema)]
+#[derive(Clone, Debug, Serialize, ToSchema, thiserror::Error)]
+#[error("{detail}")]
 pub struct Problem {
     /// Always `about:blank`; `code` identifies the problem.
     #[serde(rename = "type")]

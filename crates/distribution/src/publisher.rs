@@ -95,16 +95,25 @@ impl Publisher {
     }
 
     /// Verifies, stores, loads and offers the [`SignedManifest`] in `json`, and returns its serial.
-    /// It runs to its end even if the caller is cancelled.
-    pub async fn publish_edition(self: &Arc<Self>, json: Bytes) -> Result<u64> {
+    /// It runs to its end even if the caller is cancelled. `authorization` runs after the slow
+    /// verification, and its error prevents the rest.
+    pub async fn publish_edition(
+        self: &Arc<Self>,
+        json: Bytes,
+        authorization: impl Future<Output = Result<()>> + Send + 'static,
+    ) -> Result<u64> {
         let publisher = self.clone();
         (self
             .runtime
-            .spawn(async move { publisher.install_edition(json).await }))
+            .spawn(async move { publisher.install_edition(json, authorization).await }))
         .await?
     }
 
-    async fn install_edition(&self, json: Bytes) -> Result<u64> {
+    async fn install_edition(
+        &self,
+        json: Bytes,
+        authorization: impl Future<Output = Result<()>>,
+    ) -> Result<u64> {
         let _publishing = self.publishing.lock().await;
         let keys_path = self.installer.registry_keys_path.clone();
         let (manifest, signatures) = spawn_blocking(move || {
@@ -112,6 +121,7 @@ impl Publisher {
             anyhow::Ok(parse_json::<SignedManifest>(&json)?.verify(&registry_keys, None)?)
         })
         .await??;
+        authorization.await?;
         let manifest = Arc::new(manifest);
         self.installer.install_manifest(manifest.clone()).await?;
         let directory = self.data_directory.clone();

@@ -235,7 +235,10 @@ impl Subscriber {
 
         if let Recipient::Gateway(publisher) = &self.recipient {
             let json = self.fetch_part(link, offer).await?;
-            return publisher.publish_edition(json.into()).await.map(drop);
+            return publisher
+                .publish_edition(json.into(), async { Ok(()) })
+                .await
+                .map(drop);
         }
         let reuse = move || reuse_content(header, &current, signature.content);
         let manifest = match spawn_blocking(reuse).await?? {

@@ -13,6 +13,9 @@ use crate::{
 
 /// Bounds the work of one page. A page may therefore be short, or empty, and still have a cursor.
 const MAX_SCAN_COUNT: usize = 10_000;
+/// Requests outside the token's scope have their own bound, far above the size of a release, because
+/// the cursor of a page that they end reveals them.
+const MAX_HIDDEN_COUNT: usize = 250_000;
 /// Opening a group's index costs about as much as scanning ten requests.
 const MAX_MERGED_INDEX_COUNT: usize = MAX_SCAN_COUNT / 10;
 
@@ -83,18 +86,24 @@ impl StoreReader {
         let candidates =
             self.scan_candidates(filter, group_scope.as_ref().unwrap_or(scope), end)?;
         let mut items = Vec::new();
-        for (scan_count, sequence) in candidates.enumerate() {
+        let (mut scan_count, mut hidden_count) = (0, 0);
+        for sequence in candidates {
             let sequence = sequence?;
-            if items.len() == limit || scan_count == MAX_SCAN_COUNT {
-                return Ok(Page {
-                    items,
-                    next_cursor: Some(sequence + 1),
-                });
+            let status = (self.get_request_by_sequence(sequence)?)
+                .filter(|status| is_visible(&status.header.group));
+            match status {
+                None if hidden_count < MAX_HIDDEN_COUNT => hidden_count += 1,
+                Some(status) if items.len() < limit && scan_count < MAX_SCAN_COUNT => {
+                    scan_count += 1;
+                    items.extend(filter.matches(&status).then_some(status));
+                }
+                _ => {
+                    return Ok(Page {
+                        items,
+                        next_cursor: Some(sequence + 1),
+                    });
+                }
             }
-            let status = self.get_request_by_sequence(sequence)?;
-            items.extend(
-                status.filter(|status| filter.matches(status) && is_visible(&status.header.group)),
-            );
         }
         Ok(Page {
             items,

@@ -133,8 +133,9 @@ impl BatchCall {
             })
             .await;
         let mut answers = answers.await;
-        let requests = answers.iter_mut().flatten().map(Box::as_mut).collect();
-        self.api.wait_for_outcomes(requests, self.deadline).await;
+        self.api
+            .wait_for_outcomes(&self.caller, &mut answers, self.deadline)
+            .await;
 
         self.run_job(move |api| {
             let mut retry_after = None;

@@ -99,9 +99,21 @@ pub(super) async fn publish_manifest(
     body: Body,
 ) -> Result<Json<ManifestStatus>, Problem> {
     let deadline = query.compute_deadline(caller.received_at)?;
-    let (json, _body_permit) = api.read_body(&caller, body, MAX_PUBLICATION_BYTES).await?;
-    let serial = (api.context.publisher.publish_edition(json).await)
-        .map_err(|error| Problem::new(ErrorCode::ManifestRefused, format_args!("{error:#}")))?;
+    let (json, body_permit) = api.read_body(&caller, body, MAX_PUBLICATION_BYTES).await?;
+    let authorization = {
+        let (api, caller) = (api.clone(), caller.clone());
+        async move {
+            // The publisher holds the body until now, even if the call has ended.
+            drop(body_permit);
+            Ok(caller.confirm_token(&api).await?)
+        }
+    };
+    let publication = api.context.publisher.publish_edition(json, authorization);
+    let serial = publication.await.map_err(|error| {
+        error.downcast().unwrap_or_else(|error| {
+            Problem::new(ErrorCode::ManifestRefused, format_args!("{error:#}"))
+        })
+    })?;
     tracing::info!(
         serial,
         admin_token_id = caller.token.id,

@@ -25,7 +25,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 use crate::{
     context::Api,
-    extract::validate_page_size,
+    extract::{reject_unexpected_query, validate_page_size},
     metrics, openapi,
     problem::{ErrorCode, Problem},
     response_meter::meter_response,
@@ -59,10 +59,16 @@ pub(crate) fn build_router(api: Arc<Api>) -> Router {
         .routes(routes!(status::get_readiness))
         .routes(routes!(status::get_metrics))
         .split_for_parts();
-    let document = Bytes::from(openapi::complete_document(&document).to_string());
+    let document = openapi::complete_document(&document);
+    let operations_without_query = Arc::new(openapi::list_operations_without_query(&document));
+    let document = Bytes::from(document.to_string());
     let get_document =
         move || async move { ([(header::CONTENT_TYPE, "application/json")], document) };
     router
+        .route_layer(middleware::map_request_with_state(
+            operations_without_query,
+            reject_unexpected_query,
+        ))
         .route_layer(middleware::from_fn_with_state(api.clone(), meter_response))
         .route("/openapi.json", get(get_document))
         .route_layer(middleware::from_fn_with_state(

@@ -61,9 +61,10 @@ pub(super) async fn get_request(
     let deadline = query.compute_deadline(caller.received_at)?;
     let stored = load_request(&api, &caller, &id).await?;
     let sequence = query.needs_statement().then_some(stored.sequence);
-    let mut request = Acknowledged::from_stored(stored, &api.get_manifest())?;
-    api.wait_for_outcomes(vec![&mut request], deadline).await;
-    build_response(&api, request, sequence).await
+    let mut answers = [Acknowledged::from_stored(stored, &api.get_manifest()).map(Box::new)];
+    api.wait_for_outcomes(&caller, &mut answers, deadline).await;
+    let [answer] = answers;
+    build_response(&api, *answer?, sequence).await
 }
 
 /// Reads the statement at `sequence`. That comes last, so that waiting calls hold no payloads.

@@ -56,20 +56,23 @@ pub(super) async fn submit_request(
         let idempotency_key = parse_idempotency_key(&headers)?;
         let (bytes, body_permit) = api.read_body(&caller, body, MAX_REQUEST_BODY_BYTES).await?;
         let call_size = CallSize::from_body_bytes(bytes.len());
+        let submitter = caller.clone();
         let (statement, answers) = api
             .run_job(call_size, move |api| {
                 let request = NewRequest::parse_single(&bytes, group, idempotency_key)?;
                 let statement = query.needs_statement().then(|| request.statement.clone());
                 Ok::<_, Problem>((
                     statement,
-                    api.submit_requests(&caller, call_size, vec![Ok(request)]),
+                    api.submit_requests(&submitter, call_size, vec![Ok(request)]),
                 ))
             })
             .await?;
-        let mut request = answers.await.remove(0)?;
+        let mut answers = answers.await;
+        let is_replayed = answers.iter().flatten().any(|request| request.is_replayed);
         // Admission bounds the payloads of new requests, but not the copies that retries hold.
-        let _retained_permit = request.is_replayed.then_some(body_permit);
-        api.wait_for_outcomes(vec![&mut request], deadline).await;
+        let _retained_permit = is_replayed.then_some(body_permit);
+        api.wait_for_outcomes(&caller, &mut answers, deadline).await;
+        let request = answers.remove(0)?;
         Ok(api
             .run_job(call_size, |api| {
                 RequestView::new(api, *request, statement).into_response()

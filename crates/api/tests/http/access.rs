@@ -253,3 +253,24 @@ async fn serves_group_key_in_each_format() {
         assert_eq!(parse_public_key(&text).unwrap(), expected);
     }
 }
+
+#[tokio::test]
+async fn every_versioned_operation_rejects_an_unknown_query_parameter() {
+    let (_cluster, leader, _) = Cluster::start(Default::default()).await;
+    let document = leader.client.get("/openapi.json").await.expect_status(200);
+    let paths = document["paths"].as_object().unwrap().iter();
+    for (template, operations) in paths.filter(|(template, _)| template.starts_with("/v1/")) {
+        for method in operations.as_object().unwrap().keys() {
+            let method = method.to_uppercase().parse().unwrap();
+            let call = leader
+                .client
+                .build_call(method, &format!("{template}?dry_run=true"));
+            let reply = Reply::fetch(call).await;
+            assert!(
+                reply.status == 400 && reply.text.contains("dry_run"),
+                "{template}: {}",
+                reply.text
+            );
+        }
+    }
+}

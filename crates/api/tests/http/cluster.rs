@@ -36,23 +36,23 @@ struct Log {
 }
 
 impl Log {
-    fn apply_log(&mut self, gateway_index: usize) -> Vec<Response> {
+    fn apply_log(&mut self, gateway_index: usize) -> std::io::Result<Vec<Response>> {
         let (store, applied_count) = &mut self.stores[gateway_index];
         let commands = self.commands[*applied_count..].to_vec();
         if commands.is_empty() {
-            return Vec::new();
+            return Ok(Vec::new());
         }
         *applied_count = self.commands.len();
         let position = AppliedPosition {
             index: *applied_count as u64,
             metadata: Vec::new(),
         };
-        store.apply_commands(commands, position).unwrap()
+        store.apply_commands(commands, position)
     }
 
     fn commit_command(&mut self, command: Command) -> Response {
         self.commands.push(command);
-        self.apply_log(0)[0]
+        self.apply_log(0).unwrap()[0]
     }
 }
 
@@ -62,6 +62,8 @@ pub struct ModelReplica {
     pub is_partitioned: AtomicBool,
     /// While partitioned, calls wait for a leader in place of failing.
     pub is_blocking: AtomicBool,
+    /// Read barriers wait for this lock.
+    pub barrier_lock: tokio::sync::Mutex<()>,
     /// Commits each proposal twice and returns the second response, as after a retry.
     pub is_duplicating: AtomicBool,
     /// Is committed just before the next proposal.
@@ -119,8 +121,11 @@ impl CommandLog for ModelReplica {
     fn read_barrier(&self) -> BoxFuture<'_, Result<(), LogError>> {
         Box::pin(async {
             self.reach_leader().await?;
-            self.log.lock().unwrap().apply_log(self.gateway_index);
-            Ok(())
+            drop(self.barrier_lock.lock().await);
+            let result = self.log.lock().unwrap().apply_log(self.gateway_index);
+            result
+                .map(drop)
+                .map_err(|error| LogError(error.to_string()))
         })
     }
 
@@ -359,14 +364,18 @@ impl Cluster {
             gateway_index,
             is_partitioned: false.into(),
             is_blocking: false.into(),
+            barrier_lock: Default::default(),
             is_duplicating: false.into(),
             overtaking_command: Mutex::default(),
             is_racing: false.into(),
         });
         let mut registry = Registry::default();
-        let data_dir = std::path::Path::new(env!("CARGO_TARGET_TMPDIR"));
+        let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        let data_dir = directory.path();
+        let registry_key = get_public_key(&derive_node_key("registry"));
+        std::fs::write(data_dir.join("registry.pub"), registry_key.to_string()).unwrap();
         let signal = frostproof_node::ReloadSignal::install();
-        let reloads = Reloads::new(signal, &data_dir.join("node.key"), self.manifest.clone());
+        let mut reloads = Reloads::new(signal, &data_dir.join("node.key"), self.manifest.clone());
         let context = ApiContext {
             publisher: Publisher::open(reloads.get_installer(), data_dir),
             replica: replica.clone(),
@@ -382,6 +391,14 @@ impl Cluster {
             clock: Arc::default(),
             extra_routes: Default::default(),
         };
+        tokio::spawn(async move {
+            let _directory = directory;
+            loop {
+                let reload = reloads.wait_for_reload().await;
+                let manifest = reload.update.delivered.clone().unwrap();
+                reload.finish(Ok(manifest));
+            }
+        });
         let server = serve(config, context).await?;
         let http = create_client_builder().build().unwrap();
         let url = format!("http://{}", server.get_local_address());
@@ -403,8 +420,12 @@ impl Cluster {
         );
     }
 
+    pub fn fail_follower_reads(&self) {
+        self.log.lock().unwrap().stores[1].0.fail_reads();
+    }
+
     pub fn replicate_log(&self) {
-        self.log.lock().unwrap().apply_log(1);
+        self.log.lock().unwrap().apply_log(1).unwrap();
     }
 
     pub fn finish_request(&self, id: &str, result: RequestResult) {

@@ -84,3 +84,33 @@ async fn first_page_has_the_tokens_requests_behind_many_of_other_groups() {
         reply.expect_problem(400, "malformed_request");
     }
 }
+
+#[tokio::test]
+async fn cursor_does_not_reveal_the_release_of_another_group() {
+    let (_cluster, leader, _) = Cluster::start(Default::default()).await;
+    let issued = leader.client.issue_token(json!(["group-1"])).await;
+    let scoped = leader.client.with_token(issued["token"].as_str().unwrap());
+    let submit_batch = async |group, item_count| {
+        let item = merge_fields(
+            create_dsse_body(""),
+            json!({"group": group, "release": "v1"}),
+        );
+        let batch = json!({"requests": vec![item; item_count]});
+        leader
+            .client
+            .post("/v1/batches", batch)
+            .await
+            .expect_status(200);
+    };
+    for (group, item_count) in [("group-0", 5001), ("group-0", 5001), ("group-1", 1)] {
+        submit_batch(group, item_count).await;
+    }
+    for limit in [1, 2] {
+        let page = scoped
+            .get(&format!("/v1/requests?release=v1&limit={limit}"))
+            .await
+            .json;
+        assert_eq!(page["items"][0]["group"], "group-1");
+        assert_eq!(page["next_cursor"], Value::Null);
+    }
+}

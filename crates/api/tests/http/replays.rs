@@ -219,3 +219,15 @@ async fn gateway_without_a_leader_serves_only_keys_that_its_store_has_bound() {
     let detail = reply.expect_problem(503, "unavailable");
     assert!(detail.contains("waiting for peer gateway-0"), "{detail}");
 }
+
+#[tokio::test]
+async fn wait_on_a_gateway_that_cannot_read_its_store_is_not_reported_as_pending() {
+    let (cluster, _leader, follower) = Cluster::start(Default::default()).await;
+    cluster.fail_follower_reads();
+    let path = "/v1/groups/group-0/requests?wait=300";
+    let reply = follower
+        .client
+        .post(path, create_dsse_body("release"))
+        .await;
+    reply.expect_problem(503, "unavailable");
+}

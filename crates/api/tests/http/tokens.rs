@@ -1,7 +1,9 @@
 use std::time::Duration;
 
+use frostproof_evidence::fixture::derive_node_key;
 use frostproof_node::get_unix_ms;
-use frostproof_protocol::Hash;
+use frostproof_protocol::{Hash, Manifest};
+use frostproof_provision::publication::{Signatures, SignedManifest};
 use frostproof_store::Command;
 use reqwest::Method;
 use serde_json::{Value, json};
@@ -22,6 +24,11 @@ async fn issue_token(client: &Client, fields: Value) -> (Client, Value) {
 async fn revoke_token(client: &Client, issued: &Value) -> Reply {
     let path = format!("/v1/tokens/{}", get_id(issued));
     Reply::fetch(client.build_call(Method::DELETE, &path)).await
+}
+
+fn create_revocation(issued: &Value) -> Command {
+    let token_hash = Hash::digest(issued["token"].as_str().unwrap().as_bytes());
+    Command::RevokeToken { token_hash }
 }
 
 #[tokio::test]
@@ -53,9 +60,7 @@ async fn command_after_the_revocation_of_its_token_has_no_effect() {
         ),
     ] {
         let (client, issued) = issue_token(&follower.client, json!({"admin": true})).await;
-        let token_hash = Hash::digest(issued["token"].as_str().unwrap().as_bytes());
-        *follower.replica.overtaking_command.lock().unwrap() =
-            Some(Command::RevokeToken { token_hash });
+        *follower.replica.overtaking_command.lock().unwrap() = Some(create_revocation(&issued));
         let call = client.build_call(method, &path).body(body.to_string());
         Reply::fetch(call)
             .await
@@ -175,4 +180,75 @@ async fn requests_of_a_revoked_token_are_listed_by_its_id() {
         .iter()
         .map(|item| &item["idempotency_key"]);
     assert_eq!(Vec::from_iter(keys), ["second", "first"]);
+}
+
+#[tokio::test]
+async fn edition_is_not_installed_after_the_revocation_of_its_token() {
+    let (cluster, _leader, follower) = Cluster::start(Default::default()).await;
+    let get_serial = || cluster.manifest.borrow().get_document().serial;
+    let mut manifest = cluster.manifest.borrow().get_document().clone();
+    let serial = manifest.serial;
+    manifest.serial += 1;
+    let registry_key = derive_node_key("registry");
+    let signatures = Signatures::sign(&Manifest::new(manifest.clone()).unwrap(), &registry_key);
+    let body = json!(SignedManifest {
+        manifest,
+        signatures
+    })
+    .to_string();
+    let publish_edition = |client: &Client| {
+        Reply::fetch(
+            client
+                .build_call(Method::PUT, "/v1/manifest")
+                .body(body.clone()),
+        )
+    };
+    let (client, issued) = issue_token(&follower.client, json!({"admin": true})).await;
+    client.get("/v1/tokens").await.expect_status(200);
+    cluster.commit_command(create_revocation(&issued));
+    let reply = publish_edition(&client).await;
+    assert_eq!(get_serial(), serial);
+    reply.expect_problem(401, "unauthenticated");
+    publish_edition(&follower.client).await;
+    assert_eq!(get_serial(), serial + 1);
+}
+
+#[tokio::test]
+async fn waiting_call_gets_no_signature_after_the_revocation_of_its_token() {
+    let (cluster, leader, _) = Cluster::start(Default::default()).await;
+    let (client, issued) = issue_token(&leader.client, json!({})).await;
+    let body = create_dsse_body("release");
+    let (reply, ()) = tokio::join!(client.submit_request("group-0", "key", &body, 300), async {
+        cluster.wait_until_pending(1).await;
+        let page = leader.client.get("/v1/requests").await.json;
+        cluster.commit_command(create_revocation(&issued));
+        cluster.sign_request(get_id(&page["items"][0]));
+    });
+    assert_eq!(reply.json.get("signature"), None);
+}
+
+#[tokio::test]
+async fn revoked_admin_revokes_nobody_on_a_lagging_gateway_at_command_version_1() {
+    let cluster = Cluster::with_command_version(1);
+    let (cluster, _leader, follower) = cluster.start_gateways(Default::default()).await;
+    let (client, issued) = issue_token(&follower.client, json!({"admin": true})).await;
+    let (_, other_admin) = issue_token(&client, json!({"admin": true})).await;
+    cluster.commit_command(create_revocation(&issued));
+    let reply = revoke_token(&client, &other_admin).await;
+    reply.expect_problem(401, "unauthenticated");
+}
+
+#[tokio::test]
+async fn revoked_token_reads_no_status_on_a_lagging_gateway_that_has_a_leader() {
+    let (_cluster, leader, follower) = Cluster::start(Default::default()).await;
+    let (client, issued) = issue_token(&follower.client, json!({})).await;
+    client.get("/v1/status").await.expect_status(200);
+    let _barrier_guard = follower.replica.barrier_lock.lock().await;
+    revoke_token(&leader.client, &issued)
+        .await
+        .expect_status(204);
+    client
+        .get("/v1/status")
+        .await
+        .expect_problem(503, "unavailable");
 }

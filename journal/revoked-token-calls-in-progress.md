@@ -1,0 +1,21 @@
+# Calls in progress outlived the revocation of their token
+
+**Found by** an independent model's check of the API, and by reading the journal's list of doubts.
+
+**How it showed.** `PUT /v1/manifest` installed its edition although the token was revoked during the verification. A waiting call returned a signature and its
+payload minutes after the revocation. A gateway that knew a leader, but needed over 250 ms for a read barrier, served `/v1/status` to a revoked token.
+
+**Cause.** Only commands carry their token through the log. Everything else checked the token once, at the start.
+
+**Fix.** A publication passes a read barrier and checks the token between verification and installation; that instant orders it against a revocation. A wait withholds an outcome
+that arrives after the revocation and answers 202, since a 401 would hide the acknowledgement. Status and metrics use the local token table only while no leader is known.
+At command version 1, a token call passes the same barrier just before its proposal.
+
+**What cannot be fixed.** A gateway without a leader cannot learn of a revocation, and its status must stay readable, so it uses the tokens that it last knew.
+While a gateway runs 0.1.0 the log has no conditional command, so two admins whose revocations commit concurrently still revoke each other; `recover-token` repairs that.
+Refusing such revocations would leave a stolen admin token valid for the whole upgrade, and would not bind the old gateways.
+
+**Cost.** `/v1/status` is 503 on a gateway that knows a leader and cannot catch up within 5 s. `/readyz` and `metrics_listen` still answer.
+
+**Tests.** `edition_is_not_installed_after_the_revocation_of_its_token`, `waiting_call_gets_no_signature_after_the_revocation_of_its_token`,
+`revoked_admin_revokes_nobody_on_a_lagging_gateway_at_command_version_1`, `revoked_token_reads_no_status_on_a_lagging_gateway_that_has_a_leader`.
