@@ -76,10 +76,12 @@ impl VmGeneration {
                 tracing::error!(%error, "cannot read the VM generation counter; restarting")
             }
         }
-        let error = match env::current_exe() {
-            Ok(program) => Command::new(program).args(env::args_os().skip(1)).exec(),
-            Err(error) => error,
-        };
+        // The program's own path fails once an upgrade has replaced the file.
+        let mut arguments = env::args_os();
+        let error = Command::new("/proc/self/exe")
+            .arg0(arguments.next().unwrap_or_default())
+            .args(arguments)
+            .exec();
         tracing::error!(%error, "cannot restart");
         process::exit(1);
     }

@@ -184,11 +184,17 @@ impl Cluster {
 
     pub fn spawn_signer(&mut self) {
         // With SIGXFSZ ignored, a write over the file size limit fails as on a full disk.
-        let mut child = Command::new("sh")
-            .args(["-c", "trap '' XFSZ; exec \"$@\"", "sh"])
-            .arg(&self.program)
-            .arg("--config")
-            .arg(self.get_path("signer.toml"))
+        self.spawn_command(
+            Command::new("sh")
+                .args(["-c", "trap '' XFSZ; exec \"$@\"", "sh"])
+                .arg(&self.program)
+                .arg("--config")
+                .arg(self.get_path("signer.toml")),
+        );
+    }
+
+    pub fn spawn_command(&mut self, command: &mut Command) {
+        let mut child = command
             .env_remove("RUST_LOG")
             .stdout(Stdio::null())
             .stderr(Stdio::piped())

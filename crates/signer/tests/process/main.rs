@@ -4,6 +4,7 @@ mod benchmark;
 mod cluster;
 mod extracts;
 mod hook_children;
+mod vm_generation;
 
 use std::{fs, time::Duration};
 
