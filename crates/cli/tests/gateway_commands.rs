@@ -179,3 +179,24 @@ fn init_refuses_a_store_without_its_log() {
     );
     assert!(!node.data_dir.join("log").exists());
 }
+
+#[test]
+fn restore_refuses_a_directory_that_has_lost_its_log() {
+    let mut shell = Shell::start();
+    let mut supervisor = start_cluster(&mut shell, &[Format::Dsse]);
+    let cluster = supervisor.get_cluster().clone();
+    let node = &cluster.nodes[0];
+    let (config, data_dir) = (node.config.display(), node.data_dir.display());
+    let restore = format!("frostproof gateway restore --config {config} --from");
+    shell.run(&format!(
+        "frostproof gateway backup --config {config} --output backup"
+    ));
+    for node in &cluster.nodes[..cluster.gateway_urls.len()] {
+        supervisor.kill_node(&node.name).unwrap();
+    }
+    shell.run(&format!(
+        "rm -r {data_dir}; {restore} backup; rm -r {data_dir}/log/log; mv {data_dir} old"
+    ));
+    shell.assert_failure(&format!("{restore} old"), "may lack acknowledged requests");
+    shell.run(&format!("{restore} old --accept-data-loss"));
+}

@@ -25,7 +25,7 @@ pub use document::Document;
 pub use driver::import_commands;
 pub use driver::{
     BackupSummary, declare_lost, initialize, initialize_with_token, recover_admin_token,
-    restore_backup, run, write_backup,
+    restore_backup, restore_source, run, write_backup,
 };
 pub use frostproof_node::{Hooks, NoHooks};
 pub use gateway::Gateway;

@@ -52,7 +52,7 @@ pub use failover::HandoverPriority;
 pub use import::import_commands;
 pub use operator::{OperatorClient, OperatorError};
 pub use replica::Replica;
-pub use restore::restore;
+pub use restore::{has_complete_log, restore};
 pub use rpc::messages::FEATURE_VERSION;
 pub use state_machine::{AppliedPosition, SnapshotSink, SnapshotSource, StateMachine};
 pub use status::{GateState, Status};

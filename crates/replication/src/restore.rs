@@ -14,6 +14,23 @@ use crate::types::{
 };
 use crate::{Error, ReplicaConfig, StateMachine};
 
+/// Returns false if the log in `config.data_dir` is missing, or was found empty or damaged and has
+/// not been copied from the peers since.
+pub fn has_complete_log(config: &ReplicaConfig) -> Result<bool, Error> {
+    let has_identity = open_log(config)?.lock_index().metadata.identity.is_some();
+    Ok(has_identity
+        && !GateRecord::open(&config.data_dir)?
+            .get_record()
+            .is_incomplete)
+}
+
+fn open_log(config: &ReplicaConfig) -> std::io::Result<LogStore> {
+    LogStore::open(
+        &config.data_dir.join(LOG_DIRECTORY_NAME),
+        config.settings.segment_bytes,
+    )
+}
+
 /// Gives the state in `machine` a new incarnation and the members `config.peers`, so that no disk
 /// of the old cluster can join it. Blocks.
 ///
@@ -25,10 +42,7 @@ pub async fn restore(
     create_commands: impl FnOnce() -> Vec<Bytes>,
 ) -> Result<(), Error> {
     config.validate()?;
-    let log = LogStore::open(
-        &config.data_dir.join(LOG_DIRECTORY_NAME),
-        config.settings.segment_bytes,
-    )?;
+    let log = open_log(config)?;
     let applier = Applier::open(machine)?;
     let log_identity = log.lock_index().metadata.identity;
     let no_cluster = || Error::IdentityMismatch("it holds no cluster".to_owned());

@@ -41,6 +41,9 @@ pub enum GatewayCommand {
         /// A file from `gateway backup`, or a stopped gateway's data directory
         #[arg(long, value_name = "PATH")]
         from: PathBuf,
+        /// Continue although the directory's log is missing or was being recovered
+        #[arg(long)]
+        accept_data_loss: bool,
     },
     /// Print a new admin token, issued through the running gateway
     RecoverToken(NodeArguments),
@@ -77,8 +80,14 @@ impl GatewayCommand {
                 let content = describe_backup(&result.context("cannot write the backup")?)?;
                 eprintln!("Wrote and verified {}: {content}.", output.display());
             }
-            Self::Restore { node, from } => {
-                let result = gateway::restore_backup(&Config::load(node.config)?, &from).await;
+            Self::Restore {
+                node,
+                from,
+                accept_data_loss,
+            } => {
+                let result =
+                    gateway::restore_source(&Config::load(node.config)?, &from, accept_data_loss)
+                        .await;
                 let (token, summary) =
                     result.with_context(|| format!("cannot restore {}", from.display()))?;
                 println!("{token}");

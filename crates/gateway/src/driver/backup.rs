@@ -3,6 +3,7 @@
 use std::{
     fs::{self, File},
     io::{self, Read},
+    os::unix::fs::MetadataExt,
     path::Path,
     sync::{Arc, Weak},
 };
@@ -105,6 +106,15 @@ pub async fn restore_backup(
     config: &Config,
     source: &Path,
 ) -> anyhow::Result<(String, BackupSummary)> {
+    restore_source(config, source, false).await
+}
+
+/// Like [`restore_backup`]. With `accepts_data_loss`, a directory need not have a complete log.
+pub async fn restore_source(
+    config: &Config,
+    source: &Path,
+    accepts_data_loss: bool,
+) -> anyhow::Result<(String, BackupSummary)> {
     let data_dir = &config.data_dir;
     let _lock = lock_data_directory(data_dir)?;
     // The state is first: without its log it is still of the new cluster, and has no old token.
@@ -119,14 +129,23 @@ pub async fn restore_backup(
     let (_, mut replica_config) =
         load_replica_config(config, &load_signing_key(&config.key_file)?)?;
     let staging = StagingDirectory::create_in(data_dir)?;
+    let [caller_uid, owner_uid] =
+        [staging.get_path(), data_dir].map(|path| path.metadata().map(|metadata| metadata.uid()));
+    check_user(caller_uid?, owner_uid?)?;
     let [state_directory, log_directory] = names.map(|name| staging.get_path().join(name));
+    replica_config.data_dir = log_directory;
     let store = if source.is_dir() {
         for name in names {
             copy_directory(&source.join(name), &staging.get_path().join(name))
                 .with_context(|| format!("cannot copy its directory {name}"))?;
         }
+        ensure!(
+            accepts_data_loss || frostproof_replication::has_complete_log(&replica_config)?,
+            "its log is missing or was being recovered, so it may lack acknowledged requests: use \
+             another gateway's directory or a backup, or pass --accept-data-loss"
+        );
         let mut store = Store::open(&state_directory)?;
-        // Verifies the checksum of each record.
+        // Verifies the checksum of each record, and the totals.
         store.create_snapshot()?.write_to(&mut io::sink())?;
         store
     } else {
@@ -148,7 +167,6 @@ pub async fn restore_backup(
         .map(|command| command.encode())
         .collect()
     };
-    replica_config.data_dir = log_directory;
     frostproof_replication::restore(&replica_config, store, create_commands).await?;
     let summary = BackupSummary::read(&reader)?;
     // Closes the store.
@@ -158,6 +176,15 @@ pub async fn restore_backup(
         File::open(data_dir)?.sync_all()?;
     }
     Ok((admin_token, summary))
+}
+
+/// The gateway's user could not write the files that root creates in its directory.
+fn check_user(caller_uid: u32, owner_uid: u32) -> anyhow::Result<()> {
+    ensure!(
+        caller_uid != 0 || owner_uid == 0,
+        "data_dir belongs to the user with uid {owner_uid}: run this command as that user, not as root"
+    );
+    Ok(())
 }
 
 /// The copy is durable on return.
@@ -175,4 +202,17 @@ fn copy_directory(source: &Path, target: &Path) -> io::Result<()> {
         }
     }
     File::open(target)?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn root_cannot_restore_into_the_directory_of_another_user() {
+        assert!(check_user(0, 1000).is_err());
+        for (caller_uid, owner_uid) in [(0, 0), (1000, 1000), (1000, 0)] {
+            check_user(caller_uid, owner_uid).unwrap();
+        }
+    }
 }

@@ -34,7 +34,7 @@ use tokio::{
     sync::watch,
 };
 
-pub use self::backup::{BackupSummary, restore_backup, write_backup};
+pub use self::backup::{BackupSummary, restore_backup, restore_source, write_backup};
 pub use self::operator::{declare_lost, recover_admin_token};
 #[cfg(feature = "bulk-load")]
 pub use self::setup::import_commands;
