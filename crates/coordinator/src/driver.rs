@@ -1,10 +1,10 @@
 //! Connects the state machine to links, timers, signals and the thread pool.
 
-use std::{num::NonZeroUsize, rc::Rc, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, num::NonZeroUsize, rc::Rc, sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
 use frostproof_distribution::{Reloads, Subscriber};
-use frostproof_flow::{Cost, ROUND_COST};
+use frostproof_flow::{Cost, ROUND_COST, SizeClass};
 use frostproof_node::{
     Dialers, EncodedMessage, LinkTable, PeerEvent, ReloadSignal, VmGeneration, disable_core_dumps,
     init_logging, lock_data_directory, raise_open_file_limit, serve_metrics, wait_for_shutdown,
@@ -14,7 +14,7 @@ use frostproof_protocol::{
     wire::{CoordinatorToSigner, MAX_FRAME_BYTES, SignBatch, decode_message},
 };
 use frostproof_provision::{load_node_manifest, load_signing_key};
-use frostproof_transport::{Identity, LinkEvent, LinkOptions, ListenerGuard, spawn_listener};
+use frostproof_transport::{Identity, Link, LinkEvent, LinkOptions, ListenerGuard, spawn_listener};
 use prometheus_client::registry::Registry;
 use tokio::{
     sync::{mpsc, watch},
@@ -30,6 +30,9 @@ const EVENT_QUEUE_LENGTH: usize = 1024;
 const JOB_CHUNK_COST: Cost = 8 * ROUND_COST;
 /// Holds a whole pool of commitments, which is a signer's largest message.
 const MAX_SIGNER_FRAME_BYTES: usize = 128 << 10;
+
+/// A large package counts as in transfer for at least this long, since its signer must also hash it.
+const MIN_TRANSFER_TIME: Duration = Duration::from_millis(200);
 
 /// Runs a coordinator until SIGTERM or SIGINT. SIGHUP reloads the manifest.
 pub fn run(config: Config, hooks: impl Hooks<Coordinator>) -> anyhow::Result<()> {
@@ -116,6 +119,7 @@ async fn serve(config: Config, hooks: impl Hooks<Coordinator>) -> anyhow::Result
         machine: HookedCoordinator::new(coordinator, hooks),
         started_at: Instant::now(),
         links: LinkTable::default(),
+        large_send_times: BTreeMap::new(),
         subscriber,
         result_sender,
         vm_generation,
@@ -150,6 +154,7 @@ async fn serve(config: Config, hooks: impl Hooks<Coordinator>) -> anyhow::Result
         while let Ok(result) = job_results.try_recv() {
             driver.machine.handle_job_result(driver.get_time(), result);
         }
+        driver.report_drained_links();
         driver.machine.handle_timeout(driver.get_time());
         driver.run_jobs();
         driver.flush_outputs();
@@ -200,6 +205,8 @@ struct Driver<H> {
     machine: HookedCoordinator<H>,
     started_at: Instant,
     links: LinkTable,
+    /// For each signer whose send queue may hold a large package, when the last one was sent.
+    large_send_times: BTreeMap<PublicKey, Duration>,
     subscriber: Arc<Subscriber>,
     result_sender: mpsc::UnboundedSender<JobResult>,
     vm_generation: VmGeneration,
@@ -268,11 +275,30 @@ impl<H: Hooks<Coordinator>> Driver<H> {
         }
     }
 
+    fn report_drained_links(&mut self) {
+        let now = self.get_time();
+        let drained = self.large_send_times.extract_if(.., |key, sent_at| {
+            now >= *sent_at + MIN_TRANSFER_TIME
+                && self.links.get_link(key).is_none_or(Link::is_drained)
+        });
+        for (key, _) in drained {
+            self.machine.handle_input(now, Input::Drained(key));
+        }
+    }
+
     fn flush_outputs(&mut self) {
         let mut signer_messages = Vec::new();
         while let Some(output) = self.machine.poll_output() {
             match output {
                 Output::Signers(keys, message) => {
+                    if let CoordinatorToSigner::Sign(request) = &message
+                        && SizeClass::from_size_bytes(request.statement.get_size_bytes())
+                            == SizeClass::Large
+                    {
+                        let now = self.get_time();
+                        self.large_send_times
+                            .extend(keys.iter().map(|key| (*key, now)));
+                    }
                     let message = Rc::new(EncodedMessage::new(message));
                     signer_messages.extend(keys.into_iter().map(|key| (key, message.clone())));
                 }

@@ -10,6 +10,8 @@ pub enum Input {
     /// A link to a signer or a gateway was established. It replaces that peer's earlier link.
     Connected(PublicKey),
     Disconnected(PublicKey),
+    /// All packages that were output for this signer have left its send queue.
+    Drained(PublicKey),
     Signer(PublicKey, SignerToCoordinator),
     Gateway(PublicKey, GatewayToCoordinator),
 }

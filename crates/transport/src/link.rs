@@ -190,6 +190,11 @@ impl Link {
         Ok(())
     }
 
+    /// Returns whether the last queued frame is being written.
+    pub fn is_drained(&self) -> bool {
+        self.lock_queue().frames.is_drained()
+    }
+
     /// Returns once the last queued frame is being written, or the link is closed.
     pub async fn wait_until_drained(&self) {
         loop {

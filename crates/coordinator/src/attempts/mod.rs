@@ -189,20 +189,23 @@ impl Attempts {
     }
 
     /// Returns the cost of all copies of large packages that may still be in transfer. A timeout
-    /// takes no copy out of its send queue, so each counts while its signer `is_reachable`.
+    /// takes no copy out of its send queue, so each counts while `is_transferring` holds for its signer
+    /// index and round counter.
     /// Withheld shares look the same, so the overdue copies of the groups other than `group_index`
     /// count only up to `max_overdue_cost`.
     pub fn compute_transfer_cost(
         &self,
         group_index: usize,
         max_overdue_cost: Cost,
-        is_reachable: impl Fn(usize) -> bool,
+        is_transferring: impl Fn(usize, u64) -> bool,
     ) -> Cost {
         let (mut cost, mut overdue_cost) = (0, 0);
-        for attempt in (self.attempts.values()).filter(|attempt| attempt.cost > LARGE_PACKAGE_COST)
+        for (round_counter, attempt) in self
+            .iter()
+            .filter(|(_, attempt)| attempt.cost > LARGE_PACKAGE_COST)
         {
             let slots = attempt.iter_slots(attempt.pending_mask);
-            for slot in slots.filter(|slot| is_reachable(slot.signer_index)) {
+            for slot in slots.filter(|slot| is_transferring(slot.signer_index, round_counter)) {
                 if attempt.group_index != group_index && has_member(attempt.late_mask, slot.member)
                 {
                     overdue_cost += attempt.cost;

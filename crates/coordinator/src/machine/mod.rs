@@ -136,6 +136,7 @@ impl Coordinator {
                 self.connect_peer(now, key);
             }
             Input::Disconnected(key) => self.disconnect_peer(now, key),
+            Input::Drained(key) => self.handle_drained_link(&key),
             Input::Signer(key, message) => {
                 if let Some(signer_index) = self.signers.find_index(&key) {
                     self.handle_signer_message(now, signer_index, message);

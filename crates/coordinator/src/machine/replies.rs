@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use frostproof_protocol::{
-    MemberIndex, Signature,
+    MemberIndex, PublicKey, Signature,
     wire::{CoordinatorToGateway, RoundOutcome, SignerToCoordinator},
 };
 
@@ -71,6 +71,21 @@ impl Coordinator {
             self.outputs.push_back(Output::CloseLink(signer.key));
             self.disconnect_signer(now, signer_index);
         }
+    }
+
+    /// Frees the uplink and the link's window, whether or not the signer answers its packages.
+    pub(super) fn handle_drained_link(&mut self, key: &PublicKey) {
+        let Some(signer_index) = self.signers.find_index(key) else {
+            return;
+        };
+        for round_counter in self.signers[signer_index].list_pending_rounds() {
+            let attempt = &self.attempts[round_counter];
+            if attempt.prepared.is_some() {
+                self.signers
+                    .record_transfer(signer_index, round_counter, attempt.cost);
+            }
+        }
+        self.requests.enqueue_deferred();
     }
 
     pub(super) fn disconnect_signer(&mut self, now: Duration, signer_index: usize) {

@@ -195,17 +195,19 @@ impl Coordinator {
                 Cost::MAX
             };
         // Packet loss on a full uplink causes shorter silences.
-        let is_reachable = |index| {
-            !self
-                .signers
-                .has_stalled(now.saturating_sub(MAX_MEASURED_TIMEOUT), index)
+        let is_transferring = |index: usize, round_counter| {
+            (self.signers[index].get_ready_link())
+                .is_some_and(|link| link.is_transferring(round_counter))
+                && !self
+                    .signers
+                    .has_stalled(now.saturating_sub(MAX_MEASURED_TIMEOUT), index)
         };
         (request.get_cost() > LARGE_PACKAGE_COST).then(|| {
             (
                 self.attempts.compute_transfer_cost(
                     request.group_index,
                     max_overdue_cost,
-                    is_reachable,
+                    is_transferring,
                 ),
                 request.get_cost() * copy_count,
             )

@@ -16,6 +16,8 @@ pub const SERVICE_TIME: Duration = Duration::from_micros(300);
 const QUEUE_TIME_FACTOR: u32 = 6;
 /// With one more package of the largest size, this fits the send queue of a link.
 const WINDOW: Cost = 20 << 20;
+/// So many windows of unanswered packages stay within what a signer admits from one coordinator.
+const PENDING_WINDOW_COUNT: Cost = 5;
 
 /// Returns the time that a signer is expected to need for `cost`.
 pub fn estimate_service_time(cost: Cost) -> Duration {
@@ -37,6 +39,9 @@ pub struct Link {
     /// The round counters of the attempts that await this signer's reply.
     pending_rounds: BTreeSet<u64>,
     pending_cost: Cost,
+    /// Those of `pending_rounds` whose packages may still be in the send queue.
+    transferring_rounds: BTreeSet<u64>,
+    transfer_cost: Cost,
 }
 
 impl Link {
@@ -53,7 +58,10 @@ impl Link {
     pub fn has_capacity(&self, size_class: SizeClass, has_backlog: bool) -> bool {
         self.pool.has_commitment(has_backlog)
             && (size_class == SizeClass::Small
-                || self.pending_cost < WINDOW >> u32::from(has_backlog))
+                || self
+                    .transfer_cost
+                    .max(self.pending_cost / PENDING_WINDOW_COUNT)
+                    < WINDOW >> u32::from(has_backlog))
     }
 
     pub fn get_pending_rounds(&self) -> &BTreeSet<u64> {
@@ -84,11 +92,24 @@ impl Link {
     pub fn add_round(&mut self, round_counter: u64, cost: Cost) {
         assert!(self.pending_rounds.insert(round_counter));
         self.pending_cost += cost;
+        self.transferring_rounds.insert(round_counter);
+        self.transfer_cost += cost;
+    }
+
+    pub fn is_transferring(&self, round_counter: u64) -> bool {
+        self.transferring_rounds.contains(&round_counter)
+    }
+
+    pub fn end_transfer(&mut self, round_counter: u64, cost: Cost) {
+        if self.transferring_rounds.remove(&round_counter) {
+            self.transfer_cost -= cost;
+        }
     }
 
     pub fn remove_round(&mut self, round_counter: u64, cost: Cost) {
         assert!(self.pending_rounds.remove(&round_counter));
         self.pending_cost -= cost;
+        self.end_transfer(round_counter, cost);
         assert_eq!(self.pending_rounds.is_empty(), self.pending_cost == 0);
     }
 }

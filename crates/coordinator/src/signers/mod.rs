@@ -263,6 +263,11 @@ impl Signers {
         }
     }
 
+    pub fn record_transfer(&mut self, index: usize, round_counter: u64, cost: Cost) {
+        self[index].get_link_mut().end_transfer(round_counter, cost);
+        self.wake_groups(index);
+    }
+
     /// Frees the capacity that an attempt took.
     pub fn release_round(&mut self, index: usize, round_counter: u64, cost: Cost) {
         self[index].get_link_mut().remove_round(round_counter, cost);

@@ -121,27 +121,26 @@ fn large_request_is_sent_once_over_slow_links_although_the_leader_cancels_and_re
 }
 
 #[test]
-fn unanswered_large_packages_of_several_groups_do_not_hold_the_uplink() {
-    let mut network = start_model(4, 5000);
-    for group_index in 0..3 {
-        for member in &network.get_group(group_index).clone().descriptor.members {
-            let signer_index = network
-                .manifest
-                .get_peer(&member.operator_key)
-                .unwrap()
-                .index;
-            network.signers[signer_index].behavior = Behavior::WithholdShares;
+fn unanswered_large_packages_hold_neither_the_uplink_nor_their_links_once_transferred() {
+    let mut network = start_model(6, 15);
+    network.uplink_time_per_mib = ms(1);
+    for group_index in 0..6 {
+        let behavior = match group_index {
+            5 => Behavior::Honest,
+            _ => Behavior::WithholdShares,
+        };
+        network.set_behavior(0..15, behavior);
+        let index = network.create_request(group_index, Priority::Normal);
+        network.requests[index].dispatch.statement = Statement::Raw {
+            payload: vec![0; 8 << 20].into(),
+        };
+        network.dispatch_request(0, index);
+        network.run_for(ms(200));
+        for signer_index in 0..15 {
+            network.deliver_input(0, Input::Drained(network.get_signer_key(signer_index)));
         }
     }
-    submit_large_requests(&mut network, 3);
-    for _ in 0..4 {
-        network.run_for(ms(10_000));
-        let index = network.create_request(3, Priority::Normal);
-        network.requests[index].dispatch.statement = network.requests[0].dispatch.statement.clone();
-        network.dispatch_request(0, index);
-        network.run_for(ms(6000));
-        assert!(network.requests[index].latency.is_some());
-    }
+    assert!(network.requests[5].latency.is_some());
 }
 
 #[test]

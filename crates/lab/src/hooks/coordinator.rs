@@ -45,6 +45,7 @@ impl Hooks<Coordinator> for Chain<CoordinatorRole> {
     fn intercept_input(&mut self, now: Duration, input: Input, actions: &mut Actions<Coordinator>) {
         let (Input::Connected(peer)
         | Input::Disconnected(peer)
+        | Input::Drained(peer)
         | Input::Signer(peer, _)
         | Input::Gateway(peer, _)) = input;
         self.push_effect(peer, Effect::Deliver(input));
