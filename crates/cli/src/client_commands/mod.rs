@@ -12,6 +12,7 @@ pub(crate) mod output;
 mod public_key;
 mod reattachment;
 mod requests;
+pub(crate) mod runtime;
 mod sign;
 mod sign_report;
 mod signature_path;
@@ -23,9 +24,6 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Subcommand;
-
-/// These threads write signature files, and contend for one directory lock.
-const MAX_BLOCKING_THREAD_COUNT: usize = 2;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -55,11 +53,7 @@ pub enum Command {
 
 impl Command {
     pub fn run(self) -> Result<ExitCode> {
-        let runtime = tokio::runtime::Builder::new_current_thread()
-            .enable_all()
-            .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
-            .build()?;
-        runtime.block_on(async {
+        runtime::run_future(async {
             match self {
                 Self::Sign(arguments) => return arguments.run().await,
                 Self::Verify(arguments) => return arguments.run().await,
@@ -73,6 +67,6 @@ impl Command {
                 Self::Tokens(command) => command.run().await,
             }
             .map(|()| ExitCode::SUCCESS)
-        })
+        })?
     }
 }

@@ -18,7 +18,10 @@ use frostproof_protocol::{Format, Hash, Name, Priority, PublicKey, SigningKey, S
 use frostproof_provision::{load_signing_key, map_in_parallel};
 use futures::{StreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
-use tokio::task::JoinSet;
+use tokio::{
+    sync::Semaphore,
+    task::{JoinSet, spawn_blocking},
+};
 
 use super::{
     connection::Connection,
@@ -32,6 +35,8 @@ use super::{
 };
 
 const MAX_CONCURRENT_LOOKUPS: usize = 32;
+/// The threads that write signature files contend for one directory lock.
+static WRITE_PERMITS: Semaphore = Semaphore::const_new(2);
 
 #[derive(clap::Args)]
 #[command(after_help = "Exit status: 0 all signed, 1 failed, 2 bad usage, 3 refused, 4 timed out.")]
@@ -247,8 +252,14 @@ impl Arguments {
                                 &signed.signature,
                             );
                             // Creating a file costs as much as verifying its signature, so the two overlap.
-                            writes.spawn_blocking(move || {
-                                (file_index, write_signature_file(&path, &bytes))
+                            writes.spawn(async move {
+                                let _permit = WRITE_PERMITS.acquire().await;
+                                let write =
+                                    spawn_blocking(move || write_signature_file(&path, &bytes));
+                                (
+                                    file_index,
+                                    write.await.expect("writing a file does not panic"),
+                                )
                             });
                         }
                         // A concurrent submission of this file had another creation time.

@@ -6,7 +6,7 @@ use frostproof_node::get_unix_ms;
 use frostproof_protocol::SigningKey;
 use frostproof_provision::create_signer_token;
 
-use crate::client_commands::connection::Connection;
+use crate::client_commands::{connection::Connection, runtime::run_future};
 
 /// Runs `call` with the admin token, or with a new token of the signer that has `operator_key`.
 pub fn call_gateways<T>(
@@ -22,8 +22,5 @@ pub fn call_gateways<T>(
         options.token = Some(create_signer_token(key, get_unix_ms()));
     }
     options.lookup_timeout = connection.get_setup_timeout();
-    let runtime = tokio::runtime::Builder::new_current_thread()
-        .enable_all()
-        .build()?;
-    Ok(runtime.block_on(async { call(&Client::new(options)?).await })?)
+    Ok(run_future(async { call(&Client::new(options)?).await })??)
 }
