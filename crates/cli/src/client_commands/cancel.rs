@@ -1,13 +1,19 @@
 //! `frostproof cancel`.
 
-use anyhow::{Context, Result};
+use std::cell::Cell;
+
+use anyhow::{Result, ensure};
 use clap::builder::NonEmptyStringValueParser;
-use frostproof_client::{Client, RequestFilter};
+use frostproof_client::{Client, Error, RequestFilter};
 use frostproof_protocol::{Name, RequestId};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use serde_json::json;
 
-use super::{connection::Connection, output::OutputOptions, requests::format_requests};
+use super::{
+    connection::Connection,
+    output::{OutputOptions, print_diagnostic},
+    requests::format_requests,
+};
 
 /// Concurrent calls share commits. Each may need a connection of its own.
 const MAX_CONCURRENT_CALLS: usize = 64;
@@ -45,15 +51,42 @@ impl Arguments {
                 list_request_ids(&client, &filter).await?
             }
         };
+        let request_count = ids.len();
+        // Without a gateway, each further round of calls would take a whole timeout.
+        let consecutive_timeout_count = Cell::new(0);
         let cancel_request = async |id| {
-            let mut request = (client.cancel_request(&id).await)
-                .with_context(|| format!("cannot cancel request {id}"))?;
+            if consecutive_timeout_count.get() >= MAX_CONCURRENT_CALLS {
+                return Err(format!(
+                    "cannot cancel request {id}: the previous calls timed out"
+                ));
+            }
+            let result = client.cancel_request(&id).await;
+            consecutive_timeout_count.update(|count| match result {
+                Err(Error::Timeout { .. }) => count + 1,
+                _ => 0,
+            });
+            let mut request =
+                result.map_err(|error| format!("cannot cancel request {id}: {error}"))?;
             request.other_fields.remove("envelope");
-            anyhow::Ok(request)
+            Ok(request)
         };
-        let calls = stream::iter(ids).map(cancel_request);
-        let requests: Vec<_> = calls.buffered(MAX_CONCURRENT_CALLS).try_collect().await?;
-        (self.output).print_result(&json!({"items": requests}), || format_requests(&requests))
+        let mut results = stream::iter(ids)
+            .map(cancel_request)
+            .buffered(MAX_CONCURRENT_CALLS);
+        let mut requests = Vec::new();
+        while let Some(result) = results.next().await {
+            match result {
+                Ok(request) => requests.push(request),
+                Err(message) => print_diagnostic(&message),
+            }
+        }
+        (self.output).print_result(&json!({"items": requests}), || format_requests(&requests))?;
+        let failure_count = request_count - requests.len();
+        ensure!(
+            failure_count == 0,
+            "{failure_count} of {request_count} cancellations failed"
+        );
+        Ok(())
     }
 }
 

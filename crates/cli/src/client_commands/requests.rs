@@ -64,10 +64,10 @@ impl Arguments {
             || format_requests(&requests),
         )?;
         if is_truncated {
-            eprintln!(
+            print_diagnostic(&format!(
                 "More than {} requests match. Raise --limit to list more.",
                 self.limit
-            );
+            ));
         }
         Ok(())
     }

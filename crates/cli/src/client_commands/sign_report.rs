@@ -8,7 +8,7 @@ use frostproof_client::Error;
 use frostproof_protocol::RequestId;
 use serde::Serialize;
 
-use super::output::OutputOptions;
+use super::output::{OutputOptions, print_diagnostic};
 
 /// In increasing order of precedence for the exit status.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -87,19 +87,22 @@ pub fn print_reports(output: &OutputOptions, reports: &[FileReport]) -> Result<E
     for report in reports {
         *counts.entry(report.state).or_default() += 1;
         if let Some(detail) = &report.detail {
-            let line = format!("not signed: {}: {detail}", report.file);
-            eprintln!("{}", escape_control_characters(&line));
+            print_diagnostic(&format!("not signed: {}: {detail}", report.file));
         }
     }
     let summary: Vec<_> = (counts.iter())
         .map(|(state, count)| format!("{count} {}", state.get_label()))
         .collect();
-    eprintln!("{}", summary.join(", "));
+    print_diagnostic(&summary.join(", "));
     if counts.contains_key(&FileState::TimedOut) {
-        eprintln!("Acknowledged requests stay pending. Run the same command again to resume.");
+        print_diagnostic(
+            "Acknowledged requests stay pending. Run the same command again to resume.",
+        );
     }
     if counts.contains_key(&FileState::Refused) {
-        eprintln!("Once the cause of the refusal is removed, run again with --retry-refused.");
+        print_diagnostic(
+            "Once the cause of the refusal is removed, run again with --retry-refused.",
+        );
     }
     Ok(ExitCode::from(match counts.keys().last() {
         None | Some(FileState::Signed | FileState::AlreadySigned) => 0,

@@ -83,7 +83,7 @@ impl Command {
                     .create_client()?
                     .issue_limited_token(&name, &scope, limits)
                     .await?;
-                eprintln!("Issued the token with the id {:?}.", issued.id);
+                print_diagnostic(&format!("Issued the token with the id {:?}.", issued.id));
                 output.print_result(&issued, || format!("{}\n", issued.token))
             }
             Self::List { output, connection } => {
@@ -97,7 +97,7 @@ impl Command {
             }
             Self::Revoke { id, connection } => {
                 connection.create_client()?.revoke_token(&id).await?;
-                eprintln!("Revoked the token with the id {id:?}.");
+                print_diagnostic(&format!("Revoked the token with the id {id:?}."));
                 Ok(())
             }
         }

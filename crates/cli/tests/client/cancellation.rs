@@ -38,3 +38,24 @@ async fn cancels_one_request_and_a_release_and_nothing_else() {
     client.sign(&requests[3], TIMEOUT).await.unwrap();
     assert_eq!(harness.list_request_ids("--state refused").len(), 3);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn failed_cancellation_does_not_stop_the_others() {
+    let mut harness = Harness::start_default();
+    harness.kill_signers();
+    let client = Client::new(harness.create_client_options()).unwrap();
+    let statement = Statement::Dsse {
+        payload_type: "text/plain".to_owned(),
+        payload: "package".into(),
+    };
+    let request = SignRequest::new("group-0".parse().unwrap(), statement);
+    let id = client.submit(&request, TIMEOUT).await.unwrap();
+    let unknown_ids = String::from_iter((0..100).map(|index| format!("{index:032} ")));
+    let output = harness.run_command(&format!("cancel {unknown_ids}{id}"), 1);
+    assert_eq!(
+        harness.list_request_ids("--state refused"),
+        [id.to_string()]
+    );
+    assert_contains(&output.stdout, "refused (cancelled)");
+    assert_eq!(output.stderr.matches("request_not_found").count(), 100);
+}

@@ -313,3 +313,23 @@ fn rate_limit_delays_requests_until_the_signers_raise_it() {
     assert!(signing.wait().unwrap().success());
     assert_eq!(harness.list_request_ids("").len(), 50);
 }
+
+#[test]
+fn closed_standard_error_does_not_change_the_exit_status() {
+    let harness = Harness::start_default();
+    harness.write_files("package", 2);
+    for (arguments, expected_status) in [
+        ("sign --group group-0 package-0 package-1", 0),
+        ("sign --group group-0 missing", 1),
+        ("requests --limit 1", 0),
+        ("groups group-9", 1),
+    ] {
+        let writer = io::pipe().unwrap().1;
+        let output = harness.create_command(arguments).stderr(writer).output();
+        assert_eq!(
+            output.unwrap().status.code(),
+            Some(expected_status),
+            "{arguments}"
+        );
+    }
+}
