@@ -1,12 +1,14 @@
 """Signing while gateways fail, throttle or use TLS."""
 
+import socket
 import ssl
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import trustme
 
-from cluster import TIMEOUT_SECONDS, wait_until
+from cluster import BINARY, TIMEOUT_SECONDS, wait_until
 from frostproof import (
     CertificateError,
     ClientTimeoutError,
@@ -111,3 +113,13 @@ def test_https_needs_the_ca_file(exclusive_cluster, tmp_path):
     for untrusted_ca_file in [None, other_ca_file]:
         with pytest.raises(CertificateError):
             exclusive_cluster.create_client(url, ca_file=untrusted_ca_file).get_status()
+
+    # Gateways that refuse connections may have a trusted certificate, so the call times out.
+    with socket.socket() as bound_socket:
+        bound_socket.bind(("127.0.0.1", 0))
+        urls = ",".join([url, *[f"https://127.0.0.1:{bound_socket.getsockname()[1]}"] * 20])
+        options = ["--url", urls, "--ca-file", other_ca_file, "--timeout-seconds=10", "--token=a"]
+        result = subprocess.run([BINARY, "status", *options], capture_output=True, text=True)
+        with pytest.raises(ClientTimeoutError) as timeout:
+            exclusive_cluster.create_client(urls, lookup_timeout_seconds=10).get_status()
+    assert [text for text in [result.stderr, str(timeout.value)] if "certificate" not in text] == []

@@ -18,11 +18,13 @@ from frostproof import (
     InvalidResponseError,
     InvalidSignatureError,
     RawStatement,
+    RejectedError,
     SignRequest,
 )
 
 GROUP_KEY = Ed25519PrivateKey.generate()
 REQUEST = SignRequest("group-0", RawStatement(b"release"))
+LARGE_REQUEST = SignRequest("group-0", RawStatement(bytes(2**20)), REQUEST.idempotency_key)
 
 
 def create_signed_response(signature=None, **fields):
@@ -46,11 +48,19 @@ def create_problem(status):
 
 class ScriptedHandler(BaseHTTPRequestHandler):
     def do_GET(self):
+        if self.path != "/readyz":
+            return self.do_POST()
         self.send_response(next(self.server.first_probe_statuses, self.server.readiness_status))
         self.end_headers()
 
+    def do_DELETE(self):
+        self.do_POST()
+
     def do_POST(self):
-        request_body = json.loads(self.rfile.read(int(self.headers["Content-Length"])) or "null")
+        time.sleep(self.server.read_delay_seconds)
+        request_body = json.loads(
+            self.rfile.read(int(self.headers.get("Content-Length", 0))) or "null"
+        )
         self.server.calls.append((time.monotonic(), request_body))
         status, headers, body = self.server.responses.pop(0)
         self.send_response(status)
@@ -70,6 +80,7 @@ def start_server():
             # A server that is not ready gets no hedge, so timing does not change the calls.
             server.readiness_status = 503
             server.first_probe_statuses = iter([])
+            server.read_delay_seconds = 0
             threading.Thread(target=server.serve_forever, args=[0.01]).start()
             exit_stack.callback(server.shutdown)
             return server
@@ -77,11 +88,13 @@ def start_server():
         yield start_scripted_server
 
 
-def sign_request(*servers):
+def sign_request(*servers, request=REQUEST, response_timeout_seconds=60):
     urls = [f"http://127.0.0.1:{server.server_port}" for server in servers]
     pinned_keys = {"group-0": GROUP_KEY.public_key().public_bytes_raw()}
-    with Client(urls, "token", pinned_keys=pinned_keys, response_timeout_seconds=60) as client:
-        return client.sign_request(REQUEST, timeout_seconds=60)
+    with Client(
+        urls, "token", pinned_keys=pinned_keys, response_timeout_seconds=response_timeout_seconds
+    ) as client:
+        return client.sign_request(request, timeout_seconds=60)
 
 
 @pytest.mark.parametrize(
@@ -177,3 +190,46 @@ def test_cancellation_of_another_request_is_an_error(start_server):
     client = Client(url, lookup_timeout_seconds=60, response_timeout_seconds=60)
     with client, pytest.raises(InvalidResponseError):
         client.cancel_request("1" * 32)
+
+
+def test_upload_may_outlast_the_response_timeout(start_server):
+    signed_response = create_signed_response(GROUP_KEY.sign(LARGE_REQUEST.statement.payload))
+    server = start_server(signed_response, *[(400, {}, create_problem(400))] * 10)
+    server.read_delay_seconds = 4
+    sign_request(server, request=LARGE_REQUEST, response_timeout_seconds=1)
+
+
+def test_batch_polls_large_requests_by_id(start_server):
+    signature = GROUP_KEY.sign(LARGE_REQUEST.statement.payload)
+    [signed] = create_signed_response(signature)[2]["results"]
+    pending = signed | {"state": "pending"}
+    server = start_server((200, {}, {"results": [pending] * 2}), *[(200, {}, signed)] * 2)
+    url = f"http://127.0.0.1:{server.server_port}"
+    pinned_keys = {"group-0": GROUP_KEY.public_key().public_bytes_raw()}
+    with Client(url, pinned_keys=pinned_keys, response_timeout_seconds=60) as client:
+        results = client.sign_batch([LARGE_REQUEST] * 2)
+    assert [body is None for _, body in server.calls] == [False, True, True]
+    assert [result.signature for result in results] == [signature] * 2
+
+
+def test_third_gateway_is_reached_although_the_penalties_of_two_expire(start_server, monkeypatch):
+    monkeypatch.setattr("frostproof._health._PENALTY_SECONDS", 0)
+    monkeypatch.setattr("frostproof._batch._MIN_POLL_INTERVAL_SECONDS", 0.5)
+    unavailable = [(200, {"Retry-After": "1"}, {"results": [create_problem(503)]})] * 5
+    servers = [start_server(*unavailable, (400, {}, create_problem(400))) for _ in range(2)]
+    servers.append(start_server(*[create_signed_response()] * 10))
+    for server in servers:
+        server.readiness_status = 200
+    sign_request(*servers)
+
+
+def test_revocation_whose_response_was_lost_succeeds_only_for_a_token_that_existed(start_server):
+    token_list = 200, {}, {"items": [{"id": "listed", "name": "ci", "admin": False}]}
+    not_found = 404, {}, create_problem(404) | {"code": "token_not_found"}
+    server = start_server(*[token_list, (502, {}, "error page"), not_found] * 2)
+    url = f"http://127.0.0.1:{server.server_port}"
+    with Client(url, lookup_timeout_seconds=60, response_timeout_seconds=60) as client:
+        client.revoke_token("listed")
+        assert len(server.calls) == 3
+        with pytest.raises(RejectedError, match="token_not_found"):
+            client.revoke_token("mistyped")

@@ -6,8 +6,11 @@ use std::{
 };
 
 use frostproof_formats::validate_statement;
-use frostproof_protocol::{PublicKey, RequestId};
-use futures::{StreamExt, stream::FuturesUnordered};
+use frostproof_protocol::{MAX_PAYLOAD_BYTES, PublicKey, RequestId};
+use futures::{
+    FutureExt, StreamExt,
+    stream::{self, FuturesUnordered},
+};
 use rayon::prelude::*;
 use reqwest::Method;
 use serde::{Deserialize, Serialize};
@@ -17,8 +20,8 @@ use tokio::time::{Instant, sleep_until};
 use crate::{
     Client, Error, Problem, RequestStatus, SignRequest, SignedRequest,
     http::{
-        Call, DEFAULT_RETRY_AFTER, MIN_POLL_INTERVAL, compute_deadline, is_result_status,
-        is_retryable_status,
+        Call, DEFAULT_RETRY_AFTER, LONG_POLL_SECONDS, MIN_POLL_INTERVAL, compute_deadline,
+        is_result_status, is_retryable_status,
     },
     signing::verify_result,
 };
@@ -27,6 +30,12 @@ use crate::{
 const MAX_CHUNK_ITEM_COUNT: usize = 250;
 const MAX_CHUNK_BYTES: usize = 2 << 20;
 const MAX_CONCURRENT_CHUNK_COUNT: usize = 8;
+/// Concurrent uploads share the uplink, and a gateway limits the time of each. With this bound, a
+/// batch succeeds over any link that carries one largest payload.
+const MAX_CONCURRENT_UPLOAD_BYTES: usize = MAX_PAYLOAD_BYTES;
+/// An acknowledged request with a larger statement is polled by its id.
+const MAX_RESUBMITTED_STATEMENT_BYTES: usize = 2 << 10;
+const MAX_CONCURRENT_POLLS_PER_CHUNK: usize = 8;
 /// The caller waits for the verification of the last chunks. Fewer signatures are not worth a thread.
 const MIN_ITEMS_PER_THREAD: usize = 32;
 
@@ -94,6 +103,7 @@ impl Client {
 
         let mut calls = FuturesUnordered::new();
         let mut delayed_chunks = FuturesUnordered::new();
+        let mut upload_bytes = 0;
         loop {
             if Instant::now() >= deadline {
                 for item in queue.drain(..) {
@@ -104,10 +114,17 @@ impl Client {
             while !queue.is_empty()
                 && calls.len() + delayed_chunks.len() < MAX_CONCURRENT_CHUNK_COUNT
             {
-                calls.push(self.submit_chunk(take_chunk(&mut queue), deadline));
+                let (item_count, chunk_bytes) = measure_chunk(&queue);
+                if upload_bytes > 0 && upload_bytes + chunk_bytes > MAX_CONCURRENT_UPLOAD_BYTES {
+                    break;
+                }
+                upload_bytes += chunk_bytes;
+                let call = self.exchange_chunk(queue.drain(..item_count).collect(), deadline);
+                calls.push(call.map(move |outcome| (outcome, chunk_bytes)));
             }
             tokio::select! {
-                Some(outcome) = calls.next() => {
+                Some((outcome, chunk_bytes)) = calls.next() => {
+                    upload_bytes -= chunk_bytes;
                     for (index, result) in outcome.results {
                         on_result(index, result);
                     }
@@ -125,6 +142,48 @@ impl Client {
         }
     }
 
+    async fn exchange_chunk<'a>(
+        &self,
+        items: Vec<Item<'a>>,
+        deadline: Instant,
+    ) -> ChunkOutcome<'a> {
+        let (polled, submitted) = items.into_iter().partition(Item::is_polled_by_id);
+        let (mut outcome, poll_outcome) = tokio::join!(
+            self.submit_chunk(submitted, deadline),
+            self.poll_chunk(polled, deadline)
+        );
+        outcome.results.extend(poll_outcome.results);
+        outcome.unfinished.extend(poll_outcome.unfinished);
+        outcome.retry_at = outcome.retry_at.max(poll_outcome.retry_at);
+        outcome
+    }
+
+    /// The items share the time of one long poll, as they do in a batch call.
+    async fn poll_chunk<'a>(&self, items: Vec<Item<'a>>, deadline: Instant) -> ChunkOutcome<'a> {
+        let next_poll_at = Instant::now() + MIN_POLL_INTERVAL;
+        let wait_deadline = deadline.min(next_poll_at + Duration::from_secs(LONG_POLL_SECONDS));
+        let polls = Vec::from_iter(items.into_iter().map(|item| async move {
+            let id = item.acknowledged_id.expect("a polled item is acknowledged");
+            let result = match self.poll_request(&id, wait_deadline, deadline).await {
+                Ok(status) => verify_result(item.request, item.group_key, status, Some(id)),
+                Err(error) => Some(Err(error)),
+            };
+            (item, result)
+        }));
+        let mut results = stream::iter(polls).buffer_unordered(MAX_CONCURRENT_POLLS_PER_CHUNK);
+        let mut outcome = ChunkOutcome::default();
+        while let Some((item, result)) = results.next().await {
+            match result {
+                Some(result) => outcome.results.push((item.index, result)),
+                None => {
+                    outcome.retry_at = Some(next_poll_at);
+                    outcome.unfinished.push(item);
+                }
+            }
+        }
+        outcome
+    }
+
     async fn submit_chunk<'a>(
         &self,
         mut items: Vec<Item<'a>>,
@@ -132,6 +191,9 @@ impl Client {
     ) -> ChunkOutcome<'a> {
         let next_poll_at = Instant::now() + MIN_POLL_INTERVAL;
         let mut outcome = ChunkOutcome::default();
+        if items.is_empty() {
+            return outcome;
+        }
         let (bodies, retry_after) = match self.post_chunk(&items, deadline).await {
             Ok(response) => response,
             Err(error) => {
@@ -172,6 +234,12 @@ impl Client {
             .set_body(&BatchBody { requests })
             .mark_idempotent()
             .set_repeated_poll(items.iter().all(|item| item.acknowledged_id.is_some()))
+            .set_retry(
+                items
+                    .iter()
+                    .flat_map(|item| &item.last_problem)
+                    .any(|problem| problem.status >= 500),
+            )
             .set_wait_until(deadline);
         let response = self.gateways.execute(&call, deadline).await?;
         let BatchResponse { results } = response.parse_body()?;
@@ -197,6 +265,11 @@ impl Client {
 }
 
 impl Item<'_> {
+    fn is_polled_by_id(&self) -> bool {
+        self.acknowledged_id.is_some()
+            && self.request.statement.get_size_bytes() > MAX_RESUBMITTED_STATEMENT_BYTES
+    }
+
     /// Returns `None` if the request must be submitted again.
     fn handle_response(&mut self, body: Value) -> Option<ItemResult> {
         let reject_body =
@@ -241,14 +314,17 @@ impl Item<'_> {
     }
 }
 
-fn take_chunk<'a>(queue: &mut VecDeque<Item<'a>>) -> Vec<Item<'a>> {
-    let mut chunk_bytes = 0;
-    let item_count = (queue.iter().take(MAX_CHUNK_ITEM_COUNT))
-        .take_while(|item| {
-            let has_room = chunk_bytes < MAX_CHUNK_BYTES;
+/// Returns the number of items in the next chunk, and the statement bytes that it uploads.
+fn measure_chunk(queue: &VecDeque<Item>) -> (usize, usize) {
+    let (mut item_count, mut chunk_bytes) = (0, 0);
+    for item in queue.iter().take(MAX_CHUNK_ITEM_COUNT) {
+        if chunk_bytes >= MAX_CHUNK_BYTES {
+            break;
+        }
+        item_count += 1;
+        if !item.is_polled_by_id() {
             chunk_bytes += item.request.statement.get_size_bytes();
-            has_room
-        })
-        .count();
-    queue.drain(..item_count).collect()
+        }
+    }
+    (item_count, chunk_bytes)
 }

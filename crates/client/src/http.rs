@@ -1,7 +1,7 @@
 //! One HTTP call, sent to the gateways that [`Failover`] selects until its deadline.
 
 use std::{
-    collections::BTreeSet,
+    collections::BTreeMap,
     error::Error as _,
     io, iter,
     sync::Mutex,
@@ -18,7 +18,7 @@ use reqwest::{
 };
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::{Value, json};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::{
     ClientOptions, Error, Problem, SignRequest,
@@ -33,9 +33,16 @@ pub(crate) const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) const DEFAULT_RETRY_AFTER: Duration = Duration::from_secs(1);
 
 const MAX_RESPONSE_BYTES: usize = 128 << 20;
+/// Socket buffers and proxies hide an upload's progress from the client, so the gateway decides that
+/// it has stalled. The client allows for 128 kbit/s, up to the gateway's limit for a whole body.
+const UPLOAD_TIMEOUT_PER_BYTE: Duration = Duration::from_nanos(62_500);
+const MAX_UPLOAD_TIMEOUT: Duration = Duration::from_secs(120);
+const MAX_SMALL_BODY_BYTES: usize = 256 << 10;
 
 pub(crate) struct Gateways {
     http: reqwest::Client,
+    /// For large bodies. Probes behind one on an HTTP/2 connection would make its gateway seem silent.
+    upload_http: reqwest::Client,
     urls: Vec<Url>,
     pub failover: Failover,
 }
@@ -44,7 +51,16 @@ pub(crate) struct Gateways {
 #[derive(Default)]
 struct Failures {
     last_cause: Option<String>,
-    untrusted_indexes: BTreeSet<usize>,
+    /// By gateway index. They are kept apart, since no retry removes them.
+    certificate_causes: BTreeMap<usize, String>,
+}
+
+impl Failures {
+    fn describe_causes(&self) -> String {
+        let last_cause = (self.last_cause.as_deref()).unwrap_or("no gateway answered in time");
+        let causes = self.certificate_causes.values().map(String::as_str);
+        Vec::from_iter(causes.chain([last_cause])).join("; ")
+    }
 }
 
 pub(crate) struct Call {
@@ -123,6 +139,11 @@ impl Call {
         self
     }
 
+    pub fn set_retry(mut self, is_retry: bool) -> Self {
+        self.profile.is_retry = is_retry;
+        self
+    }
+
     pub fn set_wait(mut self, wait_seconds: u64) -> Self {
         self.wait = Duration::from_secs(wait_seconds).min(MAX_TIMEOUT);
         self.add_query("wait", Some(wait_seconds))
@@ -172,45 +193,31 @@ impl Gateways {
         if urls.is_empty() {
             return Err(Error::Configuration("gateway_urls is empty".to_owned()));
         }
-        let mut headers = HeaderMap::new();
-        if let Some(token) = &options.token {
-            let mut value = create_header_value("token", &format!("Bearer {}", token.trim()))?;
-            value.set_sensitive(true);
-            headers.insert(AUTHORIZATION, value);
-        }
         // An error means that the application has installed a provider, which then applies.
         #[expect(
             deprecated,
             reason = "ring has no post-quantum key exchange, but needs no cmake"
         )]
         let _ = rustls::crypto::ring::default_provider().install_default();
-        let response_timeout = options.response_timeout.min(MAX_TIMEOUT);
-        let mut builder = reqwest::Client::builder()
-            .default_headers(headers)
-            .redirect(redirect::Policy::none())
-            .connect_timeout(response_timeout)
-            .http2_adaptive_window(true)
-            // Replaces a dead connection, which would otherwise carry every later call and probe.
-            .http2_keep_alive_interval(response_timeout);
-        if urls.iter().all(|url| url.scheme() == "http") {
-            // A proxy would read the token, and no trust root is needed.
-            builder = builder.no_proxy().tls_certs_only([]);
-        } else if let Some(path) = &options.ca_file {
-            let config = load_tls_config(path).map_err(|error| {
+        let is_plaintext = urls.iter().all(|url| url.scheme() == "http");
+        let tls_config = match &options.ca_file {
+            Some(path) if !is_plaintext => Some(load_tls_config(path).map_err(|error| {
                 Error::Configuration(format!("ca_file {}: {error}", path.display()))
-            })?;
-            builder = builder.tls_backend_preconfigured(config);
-        }
-        let http =
-            (builder.build()).map_err(|error| Error::Configuration(describe_error(&error)))?;
+            })?),
+            _ => None,
+        };
+        let http = create_http_client(options, is_plaintext, tls_config.clone())?;
+        let upload_http = create_http_client(options, is_plaintext, tls_config)?;
+        let response_timeout = options.response_timeout.min(MAX_TIMEOUT);
         let (probe_client, probe_urls) = (http.clone(), urls.clone());
         let failover = Failover::new(urls.len(), response_timeout, move |index| {
             let request = probe_client.get(join_path(&probe_urls[index], ["readyz"]));
             // A proxy that does not forward this path answers 4xx, which shows only that it is alive.
             (request.timeout(response_timeout).send())
-                .then(async |response| match response {
+                .then(async move |response| match response {
                     Ok(response) => {
-                        !response.status().is_server_error() & read_body(response).await.is_ok()
+                        !response.status().is_server_error()
+                            & read_body(response, response_timeout).await.is_ok()
                     }
                     Err(_) => false,
                 })
@@ -218,6 +225,7 @@ impl Gateways {
         });
         Ok(Self {
             http,
+            upload_http,
             urls,
             failover,
         })
@@ -233,8 +241,7 @@ impl Gateways {
         };
         let result = timeout_at(deadline, self.failover.execute(call.profile, send)).await;
         result.unwrap_or_else(|_| {
-            let cause = lock_failures().last_cause.take();
-            let cause = cause.unwrap_or_else(|| "no gateway answered in time".to_owned());
+            let cause = lock_failures().describe_causes();
             Err(Error::Timeout { id: None, cause })
         })
     }
@@ -256,14 +263,19 @@ impl Gateways {
                     "{url}: the body is larger than {MAX_RESPONSE_BYTES} bytes"
                 ))));
             }
+            Err(SendError::Stalled(duration)) => {
+                failures.last_cause = Some(format!("{url}: no response for {duration:.1?}"));
+                return AttemptOutcome::TimedOut;
+            }
             Err(SendError::Http(error)) => {
-                let is_timeout = error.is_timeout();
-                if is_certificate_error(&error) {
-                    failures.untrusted_indexes.insert(index);
-                }
+                let (is_timeout, is_untrusted) = (error.is_timeout(), is_certificate_error(&error));
                 let cause = format!("{url}: {}", describe_error(&error.without_url()));
-                if failures.untrusted_indexes.len() == self.urls.len() {
-                    return AttemptOutcome::Final(Err(Error::Certificate(cause)));
+                if is_untrusted {
+                    failures.certificate_causes.insert(index, cause.clone());
+                    return match failures.certificate_causes.len() == self.urls.len() {
+                        true => AttemptOutcome::Final(Err(Error::Certificate(cause))),
+                        false => AttemptOutcome::Unavailable(Duration::ZERO),
+                    };
                 }
                 failures.last_cause = Some(cause);
                 return match is_timeout {
@@ -295,14 +307,21 @@ impl Gateways {
         if !call.query.is_empty() {
             url.query_pairs_mut().extend_pairs(&call.query);
         }
-        let sent_at = Instant::now();
-        let response = (self.http.request(call.method.clone(), url))
+        let http = match call.body.len() {
+            ..=MAX_SMALL_BODY_BYTES => &self.http,
+            _ => &self.upload_http,
+        };
+        let request = (http.request(call.method.clone(), url))
             .headers(call.headers.clone())
-            .body(call.body.clone())
-            .timeout(call.wait + response_timeout)
-            .send()
-            .await
-            .map_err(SendError::Http)?;
+            .body(call.body.clone());
+        let upload_timeout =
+            (UPLOAD_TIMEOUT_PER_BYTE.mul_f64(call.body.len() as f64)).min(MAX_UPLOAD_TIMEOUT);
+        let sent_at = Instant::now();
+        let response = apply_timeout(
+            upload_timeout + call.wait + response_timeout,
+            request.send(),
+        )
+        .await?;
         let response = Response {
             gateway_index,
             status: response.status().as_u16(),
@@ -310,7 +329,7 @@ impl Gateways {
             sent_at,
             date: (response.headers().get(DATE))
                 .and_then(|value| httpdate::parse_http_date(value.to_str().ok()?).ok()),
-            body: read_body(response).await?,
+            body: read_body(response, response_timeout).await?,
         };
         Ok(match call.is_single_item_batch {
             true => response.extract_first_item().unwrap_or(response),
@@ -319,21 +338,60 @@ impl Gateways {
     }
 }
 
+fn create_http_client(
+    options: &ClientOptions,
+    is_plaintext: bool,
+    tls_config: Option<rustls::ClientConfig>,
+) -> Result<reqwest::Client, Error> {
+    let mut headers = HeaderMap::new();
+    if let Some(token) = &options.token {
+        let mut value = create_header_value("token", &format!("Bearer {}", token.trim()))?;
+        value.set_sensitive(true);
+        headers.insert(AUTHORIZATION, value);
+    }
+    let response_timeout = options.response_timeout.min(MAX_TIMEOUT);
+    let mut builder = reqwest::Client::builder()
+        .default_headers(headers)
+        .redirect(redirect::Policy::none())
+        .connect_timeout(response_timeout)
+        .http2_adaptive_window(true)
+        // Replaces a dead connection, which would otherwise carry every later call and probe.
+        .http2_keep_alive_interval(response_timeout);
+    if is_plaintext {
+        // A proxy would read the token, and no trust root is needed.
+        builder = builder.no_proxy().tls_certs_only([]);
+    } else if let Some(config) = tls_config {
+        builder = builder.tls_backend_preconfigured(config);
+    }
+    (builder.build()).map_err(|error| Error::Configuration(describe_error(&error)))
+}
+
 /// Reads the form of `Retry-After` that gateways send, a number of seconds.
 pub fn parse_retry_after(headers: &HeaderMap) -> Option<Duration> {
     let seconds = headers.get(RETRY_AFTER)?.to_str().ok()?.parse().ok()?;
     Some(Duration::from_secs(seconds))
 }
 
-async fn read_body(mut response: reqwest::Response) -> Result<Bytes, SendError> {
+async fn read_body(
+    mut response: reqwest::Response,
+    stall_timeout: Duration,
+) -> Result<Bytes, SendError> {
     let mut body = Vec::new();
-    while let Some(chunk) = response.chunk().await.map_err(SendError::Http)? {
+    while let Some(chunk) = apply_timeout(stall_timeout, response.chunk()).await? {
         if body.len() + chunk.len() > MAX_RESPONSE_BYTES {
             return Err(SendError::TooLarge);
         }
         body.extend_from_slice(&chunk);
     }
     Ok(body.into())
+}
+
+async fn apply_timeout<T>(
+    duration: Duration,
+    operation: impl Future<Output = reqwest::Result<T>>,
+) -> Result<T, SendError> {
+    let result = timeout(duration, operation).await;
+    (result.map_err(|_| SendError::Stalled(duration))?).map_err(SendError::Http)
 }
 
 fn join_path<'a>(base: &Url, segments: impl IntoIterator<Item = &'a str>) -> Url {
@@ -346,6 +404,8 @@ fn join_path<'a>(base: &Url, segments: impl IntoIterator<Item = &'a str>) -> Url
 
 enum SendError {
     Http(reqwest::Error),
+    /// Nothing arrived for this long.
+    Stalled(Duration),
     TooLarge,
 }
 

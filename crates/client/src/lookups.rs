@@ -8,7 +8,7 @@ use frostproof_protocol::{Hash, Name, PublicKey, RequestId};
 use reqwest::Method;
 use serde::de::DeserializeOwned;
 use serde_json::json;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::{
     Client, ClusterStatus, Equivocation, Error, Exclusion, GroupInfo, IssuedToken, Page,
@@ -17,6 +17,8 @@ use crate::{
 };
 
 const DATE_HEADER_RESOLUTION: Duration = Duration::from_secs(1);
+/// Exceeds the time for which a gateway that is cut off can still accept a revoked token.
+const REVOCATION_DELAY: Duration = Duration::from_secs(2);
 const PAGE_SIZE: usize = 1000;
 /// The bound on the pages of one listing, should a gateway never end it.
 const MAX_PAGE_COUNT: usize = 100_000;
@@ -216,9 +218,18 @@ impl Client {
         self.execute_lookup(call).await?.parse_body()
     }
 
+    /// Succeeds if the token existed at the start of the call, and no gateway accepts it at the end.
     pub async fn revoke_token(&self, token_id: &str) -> Result<(), Error> {
+        let was_listed = (self.list_tokens().await?.iter()).any(|token| token.id == token_id);
         let call = Call::new(Method::DELETE, &["tokens", token_id]);
-        self.execute_lookup(call).await.map(drop)
+        match self.execute_lookup(call).await {
+            // The response to an earlier attempt was lost, or another call revoked it.
+            Err(Error::Rejected(problem)) if was_listed && problem.code == "token_not_found" => {
+                sleep(REVOCATION_DELAY).await;
+                Ok(())
+            }
+            result => result.map(drop),
+        }
     }
 
     pub(crate) async fn fetch(&self, path: &[&str]) -> Result<Response, Error> {

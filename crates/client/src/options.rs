@@ -17,8 +17,9 @@ pub struct ClientOptions {
     pub pinned_keys: HashMap<Name, PublicKey>,
     /// The limit, retries included, of each call that has no timeout parameter.
     pub lookup_timeout: Duration,
-    /// How long a gateway may take, beyond a long poll, before the client abandons the attempt.
-    /// It doubles for that gateway each time that it expires. A hedge starts much sooner.
+    /// How long a gateway may stay silent, beyond the upload and a long poll, before the client
+    /// abandons the attempt. It doubles for that gateway each time that it expires. A hedge starts
+    /// much sooner.
     pub response_timeout: Duration,
 }
 

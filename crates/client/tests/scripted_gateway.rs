@@ -1,21 +1,25 @@
 //! The retry and verification rules, against gateways that follow a script.
 
 use std::{
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicUsize, Ordering::SeqCst},
+    },
     time::{Duration, Instant},
 };
 
 use axum::{
     Json, Router,
-    body::Bytes,
+    body::{Body, Bytes, to_bytes},
     http::{HeaderMap, StatusCode, Uri},
     response::{IntoResponse, Response},
 };
 use base64::{Engine, engine::general_purpose::STANDARD};
 use frostproof_client::*;
 use frostproof_protocol::{get_public_key, sign_message};
+use futures::{StreamExt, stream};
 use serde_json::{Value, json};
-use tokio::net::TcpListener;
+use tokio::{net::TcpListener, time::sleep};
 
 const TIMEOUT: Duration = Duration::from_secs(120);
 const REQUEST_ID: RequestId = RequestId([7; 16]);
@@ -56,10 +60,14 @@ async fn start_gateway_with_readiness(
         script(&call, log.len() - 1)
     });
     let router = router.route("/readyz", axum::routing::get(async move || readiness));
+    (serve_router(router).await, log)
+}
+
+async fn serve_router(router: Router) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(async { axum::serve(listener, router).await });
-    (url, log)
+    url
 }
 
 fn create_options(urls: &[&str]) -> ClientOptions {
@@ -181,15 +189,21 @@ async fn rejects_a_signature_of_another_message() {
 
 #[tokio::test]
 async fn does_not_retry_a_final_error_and_encodes_path_segments() {
-    let (url, log) = start_gateway(|_, _| create_response(create_problem_body(404))).await;
+    let (url, log) = start_gateway(|_, call_index| {
+        create_response(match call_index {
+            0 => create_token_list(),
+            _ => create_problem_body(404),
+        })
+    })
+    .await;
     let result = create_client(&[&url, &url]).revoke_token("a/../b?c").await;
     assert!(matches!(
         result,
         Err(Error::Rejected(Problem { status: 404, .. }))
     ));
     let log = log.lock().unwrap();
-    assert_eq!(log.len(), 1);
-    assert_eq!(log[0].uri, "/v1/tokens/a%2F..%2Fb%3Fc");
+    assert_eq!(log.len(), 2);
+    assert_eq!(log[1].uri, "/v1/tokens/a%2F..%2Fb%3Fc");
 }
 
 #[tokio::test]
@@ -340,4 +354,127 @@ async fn response_about_another_request_is_an_error() {
         assert!(is_invalid(client.get_request(&other_id).await.err()));
         assert!(is_invalid(client.cancel_request(&other_id).await.err()));
     }
+}
+
+fn create_token_list() -> Value {
+    json!({"status": 200, "items": [{"id": "listed", "name": "ci", "groups": null, "admin": false}]})
+}
+
+#[tokio::test]
+async fn revocation_whose_response_was_lost_succeeds_only_for_a_token_that_existed() {
+    for token_id in ["listed", "mistyped"] {
+        let delete_count = Arc::new(AtomicUsize::new(0));
+        let (url, _) = start_gateway(move |call, _| {
+            create_response(match call.uri.path() {
+                "/v1/tokens" => create_token_list(),
+                _ if delete_count.fetch_add(1, SeqCst) == 0 => create_problem_body(502),
+                _ => json!({"status": 404, "code": "token_not_found"}),
+            })
+        })
+        .await;
+        let result = create_client(&[&url]).revoke_token(token_id).await;
+        assert_eq!(result.is_ok(), token_id == "listed", "{result:?}");
+    }
+}
+
+/// Starts a ready gateway that handles each call and probe after `delay`. Returns its URL, and for
+/// each call the number of calls that were unanswered when it arrived.
+async fn start_slow_gateway(delay: Duration, result: Value) -> (String, Arc<Mutex<Vec<usize>>>) {
+    let (log, unanswered_count) = (
+        Arc::new(Mutex::new(Vec::new())),
+        Arc::new(AtomicUsize::new(0)),
+    );
+    let handler_log = log.clone();
+    let router = Router::new().fallback(async move |body: Body| {
+        handler_log
+            .lock()
+            .unwrap()
+            .push(unanswered_count.fetch_add(1, SeqCst));
+        sleep(delay).await;
+        to_bytes(body, usize::MAX).await.unwrap();
+        unanswered_count.fetch_sub(1, SeqCst);
+        ([("retry-after", "3600")], Json(result))
+    });
+    let router = router.route("/readyz", axum::routing::get(move || sleep(delay)));
+    (serve_router(router).await, log)
+}
+
+#[tokio::test]
+async fn upload_may_outlast_the_response_timeout() {
+    let (url, log) = start_slow_gateway(Duration::from_secs(4), create_pending_body()).await;
+    let request = create_request(&"a".repeat(2 << 20));
+    create_client(&[&url])
+        .submit(&request, TIMEOUT)
+        .await
+        .unwrap();
+    assert_eq!(log.lock().unwrap().len(), 1);
+}
+
+#[tokio::test]
+async fn large_uploads_do_not_share_the_uplink() {
+    let result = json!({"results": [create_problem_body(403)]});
+    let (url, log) = start_slow_gateway(Duration::from_secs(2), result).await;
+    let requests = [(); 2].map(|()| create_request(&"a".repeat(5 << 20)));
+    create_client(&[&url])
+        .sign_batch(&requests, TIMEOUT, |_, _| {})
+        .await;
+    assert_eq!(*log.lock().unwrap(), [0, 0]);
+}
+
+#[tokio::test]
+async fn download_may_outlast_the_response_timeout() {
+    let (url, log) = start_gateway(|_, _| {
+        let chunks = stream::iter(0..110).then(async |_| {
+            sleep(Duration::from_millis(100)).await;
+            std::io::Result::Ok("a")
+        });
+        Body::from_stream(chunks).into_response()
+    })
+    .await;
+    let mut options = create_options(&[&url]);
+    (options.response_timeout, options.lookup_timeout) = (Duration::from_secs(10), TIMEOUT);
+    let client = Client::new(options).unwrap();
+    client.get_evidence(&Hash([0; 32])).await.unwrap();
+    assert_eq!(log.lock().unwrap().len(), 1);
+}
+
+#[tokio::test]
+async fn batch_polls_a_large_request_by_id() {
+    let payload = "a".repeat(1 << 20);
+    let requests = [create_request(&payload)];
+    let signed_body = create_signed_body(payload.as_bytes());
+    let (url, _) = start_gateway(move |call, call_index| {
+        create_response(match (call.uri.path(), call_index) {
+            ("/v1/batches", 0) => json!({"status": 200, "results": [create_pending_body()]}),
+            ("/v1/batches", _) => create_problem_body(400),
+            (_, 1) => create_pending_body(),
+            _ => signed_body.clone(),
+        })
+    })
+    .await;
+    (create_client(&[&url]).sign_batch(&requests, TIMEOUT, |_, result| {
+        assert!(result.is_ok(), "{result:?}")
+    }))
+    .await;
+}
+
+#[tokio::test]
+async fn batch_reaches_the_third_gateway_past_two_that_are_ready_and_fail() {
+    let mut urls = Vec::new();
+    for result in [
+        create_problem_body(503),
+        create_problem_body(503),
+        create_signed_body(b"a"),
+    ] {
+        urls.push(
+            start_slow_gateway(Duration::from_millis(300), json!({"results": [result]}))
+                .await
+                .0,
+        );
+    }
+    let client = create_client(&[&urls[0], &urls[1], &urls[2]]);
+    (client.sign_batch(&[create_request("a")], TIMEOUT, |_, result| {
+        assert!(result.is_ok(), "{result:?}")
+    }))
+    .await;
 }

@@ -12,6 +12,8 @@ from ._responses import BatchResults, Problem, RequestStatus, parse_body
 
 _MAX_CHUNK_ITEM_COUNT = 1000
 _MAX_CHUNK_BYTES = 4 * 2**20
+# An acknowledged request with a larger message is polled by its id.
+_MAX_RESUBMITTED_MESSAGE_BYTES = 2 * 2**10
 # The least time between two calls for one request, should a gateway answer early.
 _MIN_POLL_INTERVAL_SECONDS = 0.1
 
@@ -20,8 +22,15 @@ _MIN_POLL_INTERVAL_SECONDS = 0.1
 class _Item:
     index: int
     request: SignRequest
+    message_bytes: int
     acknowledged_id: str | None = None
     timeout_cause: str | None = None
+    has_failed: bool = False
+    """Its last result was a 5xx."""
+
+    def is_polled_by_id(self) -> bool:
+        is_large = self.message_bytes > _MAX_RESUBMITTED_MESSAGE_BYTES
+        return is_large and self.acknowledged_id is not None
 
 
 def submit_requests(
@@ -29,14 +38,26 @@ def submit_requests(
 ) -> list[RequestStatus | FrostproofError]:
     """Return one result for each of `requests`. None is pending if `wait_for_result` is set."""
     results: dict[int, RequestStatus | FrostproofError] = {}
-    queue = deque(_Item(index, request) for index, request in enumerate(requests))
+    unfinished = [
+        _Item(index, request, len(request.statement.build_message()))
+        for index, request in enumerate(requests)
+    ]
+    chunks: deque[list[_Item]] = deque()
     next_call_at = 0.0
-    while queue:
-        sleep_until(min(next_call_at, deadline))
+    while chunks or unfinished:
+        is_new_round = not chunks
+        if is_new_round:
+            chunks, unfinished = _split_items(unfinished), []
+        chunk = chunks.popleft()
+        # Only a round's first poll by id waits, so that pending requests do not block the others.
+        may_wait = is_new_round or not chunk[0].is_polled_by_id()
+        if may_wait:
+            sleep_until(min(next_call_at, deadline))
         next_poll_at = time.monotonic() + _MIN_POLL_INTERVAL_SECONDS
-        chunk = _take_chunk(queue)
         try:
-            response, bodies = _exchange_chunk(gateways, chunk, deadline, wait_for_result)
+            response, bodies = _exchange_chunk(
+                gateways, chunk, deadline, wait_for_result and may_wait
+            )
         except FrostproofError as error:
             results.update((item.index, _convert_call_error(item, error)) for item in chunk)
             continue
@@ -45,9 +66,9 @@ def submit_requests(
             if result is not None:
                 results[item.index] = result
                 continue
-            # It goes to the back, so that requests that stay pending do not block the others.
-            queue.append(item)
-            next_call_at = max(next_poll_at, time.monotonic() + response.retry_after_seconds)
+            unfinished.append(item)
+            retry_at = time.monotonic() + response.retry_after_seconds
+            next_call_at = max(next_call_at, next_poll_at, retry_at)
         statuses = {body.status for body in bodies if isinstance(body, Problem)}
         # A gateway that has lost the leader answers the batch with 200 and each item with 503.
         is_unavailable = max(statuses, default=0) >= 500
@@ -59,12 +80,21 @@ def submit_requests(
     return [results[index] for index in range(len(requests))]
 
 
+def _split_items(items: list[_Item]) -> deque[list[_Item]]:
+    """Return the chunks of one round: first the polls by id, and then the submissions."""
+    chunks = deque([item] for item in items if item.is_polled_by_id())
+    queue = deque(item for item in items if not item.is_polled_by_id())
+    while queue:
+        chunks.append(_take_chunk(queue))
+    return chunks
+
+
 def _take_chunk(queue: deque[_Item]) -> list[_Item]:
     chunk: list[_Item] = []
     chunk_bytes = 0
     while queue and len(chunk) < _MAX_CHUNK_ITEM_COUNT and chunk_bytes < _MAX_CHUNK_BYTES:
         chunk.append(queue.popleft())
-        chunk_bytes += len(chunk[-1].request.statement.build_message())
+        chunk_bytes += chunk[-1].message_bytes
     return chunk
 
 
@@ -88,6 +118,7 @@ def _exchange_chunk(
         is_long_poll=is_long_poll,
         is_idempotent=True,
         is_repeated_poll=all(item.acknowledged_id for item in chunk),
+        is_retry=any(item.has_failed for item in chunk),
     )
     response = gateways.execute_call(call, deadline)
     bodies = parse_body(BatchResults, response.content).results
@@ -100,6 +131,7 @@ def _handle_body(
     item: _Item, body: RequestStatus | Problem, wait_for_result: bool
 ) -> RequestStatus | FrostproofError | None:
     """Return `None` if `item` needs another call."""
+    item.has_failed = isinstance(body, Problem) and body.status >= 500
     if isinstance(body, Problem):
         rejection = RejectedError(body.status, body.code, body.detail)
         if not is_retryable_status(body.status):

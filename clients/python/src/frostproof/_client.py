@@ -1,11 +1,18 @@
 """The calls of docs/api.md."""
 
+import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from os import PathLike
 from typing import Literal
 
 from ._batch import submit_requests
-from ._errors import FrostproofError, InvalidResponseError, InvalidSignatureError, RefusedError
+from ._errors import (
+    FrostproofError,
+    InvalidResponseError,
+    InvalidSignatureError,
+    RefusedError,
+    RejectedError,
+)
 from ._gateways import Call, Gateways, compute_deadline
 from ._keys import parse_public_key
 from ._requests import SignedRequest, SignRequest
@@ -25,6 +32,8 @@ from ._responses import (
 
 DEFAULT_SIGN_TIMEOUT_SECONDS = 600.0
 _PAGE_ITEM_COUNT = 1000
+# Exceeds the time for which a gateway that is cut off can still accept a revoked token.
+_REVOCATION_DELAY_SECONDS = 2
 
 
 class Client:
@@ -203,7 +212,15 @@ class Client:
         return parse_body(IssuedToken, self._execute_call(call))
 
     def revoke_token(self, token_id: str) -> None:
-        self._execute_call(Call("DELETE", ["tokens", token_id]))
+        """Succeed if the token existed at the start, and no gateway accepts it at the end."""
+        was_listed = any(token.id == token_id for token in self.list_tokens())
+        try:
+            self._execute_call(Call("DELETE", ["tokens", token_id]))
+        except RejectedError as error:
+            if not was_listed or error.code != "token_not_found":
+                raise
+            # The response to an earlier attempt was lost, or another call revoked it.
+            time.sleep(_REVOCATION_DELAY_SECONDS)
 
     def _execute_call(self, call: Call) -> bytes:
         deadline = compute_deadline(self._lookup_timeout_seconds)

@@ -36,6 +36,7 @@ class CallProfile:
     is_idempotent: bool
     body_bytes: int
     is_repeated_poll: bool
+    is_retry: bool
 
 
 @dataclass
@@ -55,6 +56,7 @@ class Execution(Generic[ResultT]):
     ) -> None:
         self._health, self._profile, self._send = health, profile, send
         self._started_at = time.monotonic()
+        self._is_retry = profile.is_retry
         indexes = range(profile.gateway_count)
         self._slots = [_Slot(profile.response_timeout_seconds) for _ in indexes]
         # The end of each upload, by gateway index, for the attempts in flight in order of start.
@@ -78,6 +80,7 @@ class Execution(Generic[ResultT]):
     def handle_failure(self, index: int, retry_after_seconds: float, *, is_timeout: bool) -> None:
         self._delay_retry(index, retry_after_seconds)
         self._health.record_failure(index)
+        self._is_retry = True
         if is_timeout:
             self._slots[index].response_timeout_seconds *= 2
 
@@ -106,7 +109,7 @@ class Execution(Generic[ResultT]):
 
     def _start_retry(self, now: float) -> float:
         """Start an attempt if a gateway may be tried, and return the time of the next step."""
-        index = self._health.select_gateway(self._list_candidates(now))
+        index = self._health.select_gateway(self._list_candidates(now), is_retry=self._is_retry)
         if index is None:
             return min(slot.retry_at for slot in self._slots)
         self._start_attempt(index, now)

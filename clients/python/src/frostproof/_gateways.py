@@ -24,6 +24,10 @@ from ._responses import Problem, parse_body
 _LONG_POLL_SECONDS = 2
 _MAX_TIMEOUT_SECONDS = 365 * 24 * 3600
 _MAX_RESPONSE_BYTES = 128 * 2**20
+# Socket buffers and proxies hide an upload's progress from the client, so the gateway decides that
+# it has stalled. The client allows for 128 kbit/s, up to the gateway's limit for a whole body.
+_MIN_UPLOAD_BYTES_PER_SECOND = 16_000
+_MAX_UPLOAD_SECONDS = 120
 
 
 @dataclass(frozen=True)
@@ -36,6 +40,8 @@ class Call:
     is_long_poll: bool = False
     is_idempotent: bool = False
     is_repeated_poll: bool = False
+    is_retry: bool = False
+    """A gateway has already failed these requests."""
 
 
 @dataclass(frozen=True)
@@ -129,18 +135,21 @@ class Gateways:
             is_idempotent=call.method == "GET" or call.is_idempotent,
             body_bytes=len(body),
             is_repeated_poll=call.is_repeated_poll,
+            is_retry=call.is_retry,
         )
         execution = Execution(self.health, profile, partial(self._send_call, call, body, deadline))
         last_failure = "no gateway answered"
-        untrusted_indexes = set()
+        certificate_failures: dict[int, str] = {}
         while attempt := execution.wait_for_attempt(deadline):
             index, result = attempt
             if isinstance(result, httpx.RequestError):
-                last_failure = f"{self._urls[index]}: {type(result).__name__}: {result}"
+                failure = f"{self._urls[index]}: {type(result).__name__}: {result}"
                 if _is_certificate_error(result):
-                    untrusted_indexes.add(index)
-                if len(untrusted_indexes) == len(self._urls):
-                    raise CertificateError(last_failure)
+                    certificate_failures[index] = failure
+                else:
+                    last_failure = failure
+                if len(certificate_failures) == len(self._urls):
+                    raise CertificateError(failure)
                 is_timeout = isinstance(result, httpx.TimeoutException)
                 execution.handle_failure(index, 0, is_timeout=is_timeout)
                 continue
@@ -157,7 +166,7 @@ class Gateways:
                 execution.handle_throttling(index, result.retry_after_seconds)
             else:
                 execution.handle_failure(index, result.retry_after_seconds, is_timeout=False)
-        raise ClientTimeoutError(last_failure)
+        raise ClientTimeoutError("; ".join([*certificate_failures.values(), last_failure]))
 
     def _probe_gateway(self, index: int) -> bool:
         url, timeout = f"{self._urls[index]}/readyz", self._response_timeout_seconds
@@ -179,9 +188,10 @@ class Gateways:
         wait_seconds = 0
         if call.is_long_poll:
             query["wait"] = wait_seconds = min(math.floor(remaining_seconds), _LONG_POLL_SECONDS)
+        upload_seconds = min(len(body) / _MIN_UPLOAD_BYTES_PER_SECOND, _MAX_UPLOAD_SECONDS)
         timeout = httpx.Timeout(
-            min(response_timeout_seconds, remaining_seconds),
-            read=min(wait_seconds + response_timeout_seconds, remaining_seconds),
+            min(upload_seconds + wait_seconds + response_timeout_seconds, remaining_seconds),
+            connect=min(response_timeout_seconds, remaining_seconds),
         )
         url = "/".join([self._urls[index], "v1", *map(_encode_path_segment, call.path)])
         headers = {"Content-Type": "application/json"} if body else {}

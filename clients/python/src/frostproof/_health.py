@@ -27,6 +27,8 @@ class _Gateway:
     is_probe_in_flight: bool = False
     is_unready: bool = False
     penalized_until: float = -math.inf
+    failed_at: float = -math.inf
+    """The last failure of a call. A gateway can be ready and fail every call."""
     round_trips: deque[float] = field(default_factory=lambda: deque([math.inf], maxlen=2))
     """Of the last two probes, since one may have included a handshake."""
 
@@ -58,8 +60,11 @@ class Health:
         is_silent = self.get_silence_deadline(index) <= time.monotonic()
         return is_silent or self._gateways[index].is_unready
 
-    def select_gateway(self, candidates: Iterable[int]) -> int | None:
-        """Select the first of the healthiest `candidates`."""
+    def select_gateway(self, candidates: Iterable[int], *, is_retry: bool = False) -> int | None:
+        """Select the first of the healthiest `candidates`.
+
+        A retry prefers the oldest failure, so that it reaches every gateway that is up.
+        """
 
         def compute_rank(index: int) -> tuple[float, ...]:
             gateway = self._gateways[index]
@@ -68,6 +73,7 @@ class Health:
                 return (True, gateway.penalized_until)
             return (
                 False,
+                gateway.failed_at if is_retry else 0,
                 math.isinf(gateway.heard_at),
                 gateway.penalized_until > time.monotonic(),
                 self._get_slow_round_trip() < min(gateway.round_trips) < math.inf,
@@ -112,12 +118,16 @@ class Health:
             gateway.heard_at, gateway.silent_since = now, math.inf
 
     def record_failure(self, index: int) -> bool:
-        """Return whether the failure is new and other gateways exist."""
+        """Return whether a retry need not wait: the failure is new, or another gateway works."""
         with self._lock:
             gateway, now = self._gateways[index], time.monotonic()
             is_new = gateway.penalized_until <= now
             gateway.is_unready, gateway.penalized_until = True, now + _PENALTY_SECONDS
-            return is_new and len(self._gateways) > 1
+            gateway.failed_at = now
+            return (is_new and len(self._gateways) > 1) or any(
+                other.penalized_until <= now and not self._is_down(other_index)
+                for other_index, other in enumerate(self._gateways)
+            )
 
     def probe_gateways(self, indexes: Iterable[int], min_interval_seconds: float) -> None:
         if len(self._gateways) < 2:

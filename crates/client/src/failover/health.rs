@@ -28,6 +28,8 @@ struct Gateway {
     /// Set by a failed probe or call, and cleared by a successful probe.
     is_unready: bool,
     penalized_until: Option<Instant>,
+    /// The last failure of a call. A gateway can be ready and fail every call, as with a full disk.
+    failed_at: Option<Instant>,
     /// Of the last two probes, since one may have included a handshake.
     round_trips: [Option<Duration>; 2],
 }
@@ -106,6 +108,25 @@ impl Health {
         })
     }
 
+    /// Selects among the candidates whose last failure is oldest, so that retries reach every gateway
+    /// that is up, however many have failed and however long each failure takes.
+    pub fn select_retry_gateway(
+        &self,
+        candidates: impl Iterator<Item = usize>,
+        now: Instant,
+    ) -> Option<usize> {
+        let get_rank = |&index: &usize| (self.is_down(index, now), self.gateways[index].failed_at);
+        let mut candidates = Vec::from_iter(candidates);
+        let best_rank = candidates.iter().map(get_rank).min()?;
+        candidates.retain(|index| get_rank(index) == best_rank);
+        self.select_gateway(candidates.into_iter(), now)
+    }
+
+    pub fn has_working_gateway(&self, now: Instant) -> bool {
+        (0..self.gateways.len())
+            .any(|index| !self.is_down(index, now) && !self.is_penalized(index, now))
+    }
+
     /// Selects a candidate that is known to have worked while `silent_index` did not.
     pub fn select_hedge_target(
         &self,
@@ -155,6 +176,7 @@ impl Health {
 
     pub fn record_failure(&mut self, index: usize, now: Instant) {
         self.gateways[index].is_unready = true;
+        self.gateways[index].failed_at = Some(now);
         self.gateways[index].penalized_until = Some(now + PENALTY_DURATION);
     }
 

@@ -45,6 +45,8 @@ pub struct CallProfile {
     pub body_bytes: usize,
     /// The request has already outlasted a long poll, so it needs few probes.
     pub is_repeated_poll: bool,
+    /// A gateway has already failed these requests.
+    pub is_retry: bool,
 }
 
 /// How one attempt at one gateway ended.
@@ -111,12 +113,12 @@ impl Failover {
     }
 
     /// Makes later calls avoid a gateway whose failure showed only in a response's body.
-    /// Returns whether the failure is new and other gateways exist, so that a retry need not wait.
+    /// Returns whether a retry need not wait: the failure is new, or another gateway has not failed.
     pub fn report_failure(&self, gateway_index: usize) -> bool {
         let (mut health, now) = (lock_health(&self.health), Instant::now());
         let is_new = !health.is_penalized(gateway_index, now);
         health.record_failure(gateway_index, now);
-        is_new && self.gateway_count > 1
+        is_new && self.gateway_count > 1 || health.has_working_gateway(now)
     }
 
     /// Suspends hedging after a 429 that did not pass through [`AttemptOutcome::Throttled`].
@@ -150,6 +152,9 @@ impl Failover {
         loop {
             let now = Instant::now();
             let next_index = match attempts.is_empty() {
+                true if call.profile.is_retry => {
+                    lock_health(&self.health).select_retry_gateway(call.list_candidates(now), now)
+                }
                 true => lock_health(&self.health).select_gateway(call.list_candidates(now), now),
                 false => call.check_attempts(now),
             };
@@ -291,11 +296,13 @@ impl Execution<'_> {
             AttemptOutcome::Unavailable(retry_after) => {
                 slot.delay_retry(slot.retry_at.max(now + retry_after.min(MAX_TIMEOUT)));
                 health.record_failure(index, now);
+                self.profile.is_retry = true;
             }
             AttemptOutcome::TimedOut => {
                 slot.delay_retry(slot.retry_at.max(now));
                 slot.response_timeout = (slot.response_timeout * 2).min(MAX_TIMEOUT);
                 health.record_failure(index, now);
+                self.profile.is_retry = true;
             }
         }
         None

@@ -11,6 +11,7 @@ const SUBMISSION: CallProfile = CallProfile {
     is_idempotent: true,
     body_bytes: 0,
     is_repeated_poll: false,
+    is_retry: false,
 };
 
 #[derive(Clone, Copy, PartialEq)]

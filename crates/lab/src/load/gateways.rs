@@ -111,6 +111,7 @@ impl GatewayPool {
             is_idempotent: true,
             body_bytes: call.body.len(),
             is_repeated_poll: call.method == Method::GET,
+            is_retry: false,
         };
         let send = |index, response_timeout| async move {
             let result = self.exchange_messages(index, call, response_timeout).await;
