@@ -141,10 +141,8 @@ fn lists_and_exports_an_exclusion_and_a_ban_that_the_checker_accepts() {
         serde_json::json!([])
     );
     harness.run_command("exclusions --group group-9", 1);
-    assert_eq!(
-        harness.run_json_command("groups group-0", 0)["spare_member_count"],
-        1
-    );
+    // The leader's last report can be from before a member connected.
+    wait_until(|| harness.run_json_command("groups group-0", 0)["spare_member_count"] == 1);
     let output = harness.run_command(&format!("evidence export {}", Hash([0; 32])), 1);
     assert_contains(&output.stderr, "HTTP 404");
 }
