@@ -10,6 +10,8 @@ pub(crate) enum LinkError {
     Tls(#[from] rustls::Error),
     #[error("the handshake did not finish within handshake_timeout ({0:?})")]
     HandshakeTimeout(Duration),
+    #[error("max_pending_handshakes is reached, and a new connection replaced this handshake")]
+    HandshakeEvicted,
     #[error("the hello frame does not start with the frostproof tag")]
     InvalidHello,
     #[error("the peer uses hello version {actual}, expected {expected}")]

@@ -8,6 +8,7 @@
 //! flight when a link ends are lost; a reconnection is a new link with a new [`LinkId`].
 
 mod connection;
+mod connection_table;
 mod dialer;
 mod error;
 mod event_sink;
@@ -25,6 +26,7 @@ mod tcp;
 mod tests;
 mod tls;
 
+pub use connection_table::{ConnectionPermit, ConnectionTable};
 pub use dialer::{DialerGroup, spawn_dialer, spawn_dialer_in_group};
 pub use event_sink::{EventHandler, EventSink};
 #[cfg(feature = "fuzzing")]

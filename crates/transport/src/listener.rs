@@ -9,20 +9,17 @@ use std::{
 };
 
 use rustls::ServerConfig;
-use tokio::{
-    runtime::Handle,
-    sync::{OwnedSemaphorePermit, Semaphore, mpsc},
-    time::Instant,
-};
+use tokio::{runtime::Handle, sync::mpsc, time::Instant};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Acceptor, BoxedStream, Identity, Link, LinkEvent, LinkOptions, PeerKey, TaskGuard, TcpAcceptor,
+    Acceptor, BoxedStream, ConnectionPermit, ConnectionTable, Identity, Link, LinkEvent,
+    LinkOptions, PeerKey, TaskGuard, TcpAcceptor,
     connection::Connection,
     error::LinkError,
     get_max_unauthenticated_connections,
     handshake::{self, Session},
-    tcp::move_to_current_runtime,
+    tcp::{LISTEN_BACKLOG, move_to_current_runtime},
 };
 
 /// `accept` fails without blocking while the process has no free file descriptor.
@@ -152,10 +149,15 @@ impl Listener {
         mut acceptor: impl Acceptor,
         cancellation: &CancellationToken,
     ) {
-        let handshakes = Arc::new(Semaphore::new(self.options.max_pending_handshakes));
-        while let Ok(permit) = handshakes.clone().acquire_owned().await {
+        let max_handshakes = self.options.max_pending_handshakes;
+        // A full backlog of idle connections drains in a third of a queued dialer's timeout.
+        let backlog_fraction = max_handshakes as f64 / f64::from(LISTEN_BACKLOG);
+        let grace_period = (self.options.handshake_timeout / 3).mul_f64(backlog_fraction);
+        let mut handshakes = ConnectionTable::new(max_handshakes, grace_period);
+        loop {
             match acceptor.accept().await {
                 Ok((stream, address)) => {
+                    let permit = handshakes.admit_connection(Some(address.ip())).await;
                     let cancellation = cancellation.child_token();
                     tokio::spawn(
                         self.clone()
@@ -174,16 +176,18 @@ impl Listener {
         self: Arc<Self>,
         stream: BoxedStream,
         address: SocketAddr,
-        handshake_permit: OwnedSemaphorePermit,
+        handshake_permit: ConnectionPermit,
         cancellation: CancellationToken,
     ) {
         let handshake = handshake::limit_duration(
             &self.options,
             handshake::accept_session(stream, self.config.clone(), &self.options),
         );
+        let handshake = handshake_permit.closing.run_until_cancelled(handshake);
         let mut session = match cancellation.run_until_cancelled(handshake).await {
-            Some(Ok(session)) => session,
-            Some(Err(error)) => return self.log_handshake_failure(address, &error),
+            Some(Some(Ok(session))) => session,
+            Some(Some(Err(error))) => return self.log_handshake_failure(address, &error),
+            Some(None) => return self.log_handshake_failure(address, &LinkError::HandshakeEvicted),
             None => return,
         };
         drop(handshake_permit);

@@ -20,8 +20,8 @@ pub struct LinkOptions {
     pub idle_timeout: Duration,
     /// The timeout for connecting, the TLS handshake and the hello frames together.
     pub handshake_timeout: Duration,
-    /// Listener only: further unauthenticated connections wait in the kernel's backlog. A low
-    /// open-file limit lowers it.
+    /// Listener only: a further connection replaces an unfinished handshake. A low open-file limit
+    /// lowers it.
     pub max_pending_handshakes: usize,
     /// Listener only: a further link from the same key closes that key's oldest link.
     pub max_links_per_peer: usize,

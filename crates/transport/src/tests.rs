@@ -21,6 +21,7 @@ use tokio::{
 use crate::{handshake::connect_session, *};
 
 const EVENT_TIMEOUT: Duration = Duration::from_secs(600);
+const CLIENT_IP: [u8; 4] = [127, 0, 0, 1];
 const CLIENT_SEED: u8 = 1;
 const SERVER_SEED: u8 = 2;
 const OTHER_SEED: u8 = 3;
@@ -34,7 +35,7 @@ fn get_key(seed: u8) -> PeerKey {
 }
 
 struct MemoryNetwork {
-    incoming: mpsc::UnboundedSender<BoxedStream>,
+    incoming: mpsc::UnboundedSender<(BoxedStream, SocketAddr)>,
     /// Makes the existing streams half-open: they stay open and deliver nothing.
     partition: Arc<Notify>,
 }
@@ -50,7 +51,9 @@ impl Connector for MemoryNetwork {
                 () = partition.notified() => std::future::pending().await,
             }
         });
-        let result = self.incoming.send(Box::new(server));
+        let result = self
+            .incoming
+            .send((Box::new(server), (CLIENT_IP, 0).into()));
         Box::pin(async move {
             result.map_err(|_| io::ErrorKind::ConnectionRefused)?;
             Ok(Box::new(client) as BoxedStream)
@@ -58,10 +61,9 @@ impl Connector for MemoryNetwork {
     }
 }
 
-impl Acceptor for mpsc::UnboundedReceiver<BoxedStream> {
+impl Acceptor for mpsc::UnboundedReceiver<(BoxedStream, SocketAddr)> {
     async fn accept(&mut self) -> io::Result<(BoxedStream, SocketAddr)> {
-        let stream = self.recv().await.ok_or(io::ErrorKind::BrokenPipe)?;
-        Ok((stream, self.get_local_address()?))
+        Ok(self.recv().await.ok_or(io::ErrorKind::BrokenPipe)?)
     }
 
     fn get_local_address(&self) -> io::Result<SocketAddr> {
@@ -158,6 +160,20 @@ impl Server {
 
     async fn open_stream(&self) -> BoxedStream {
         self.network.connect("memory").await.unwrap()
+    }
+
+    /// Keeps `connection_count` silent connections open or queued, and replaces each closed one.
+    fn hold_idle_connections(&self, source_ip: [u8; 4], connection_count: usize) {
+        for _ in 0..connection_count {
+            let incoming = self.network.incoming.clone();
+            tokio::spawn(async move {
+                while !incoming.is_closed() {
+                    let (mut client, server) = duplex(1);
+                    let _ = incoming.send((Box::new(server), (source_ip, 0).into()));
+                    let _ = client.read_u8().await;
+                }
+            });
+        }
     }
 
     /// Completes the TLS handshake as an authorized client of link version 1, and writes `plaintext`.
@@ -389,8 +405,40 @@ async fn bounds_unauthenticated_connections() {
     let mut silent_stream = server.open_stream().await;
     let _stream = server.write_plaintext(HELLO).await;
     server.events.expect_connected().await;
-    assert!(started_at.elapsed() >= options.handshake_timeout);
     assert_eq!(silent_stream.read(&mut [0]).await.unwrap(), 0);
+    assert!(started_at.elapsed() < options.handshake_timeout);
+
+    let started_at = Instant::now();
+    assert_eq!(server.open_stream().await.read(&mut [0]).await.unwrap(), 0);
+    assert!(started_at.elapsed() >= options.handshake_timeout);
+}
+
+#[tokio::test(start_paused = true)]
+async fn first_dial_succeeds_behind_a_backlog_of_idle_connections() {
+    for max_pending_handshakes in [64, 2048] {
+        let options = LinkOptions {
+            max_pending_handshakes,
+            ..Default::default()
+        };
+        let mut server = Server::start(options.clone());
+        server.hold_idle_connections(CLIENT_IP, 8000);
+        sleep(Duration::from_secs(1)).await;
+        let started_at = Instant::now();
+        let client = server.connect_client(options.clone()).await;
+        assert!(started_at.elapsed() < options.handshake_timeout);
+        sleep(options.handshake_timeout).await;
+        assert!(!client.server_link.is_closed());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_connections_do_not_replace_a_slow_handshake_of_another_host() {
+    let mut server = Server::start(LinkOptions::default());
+    let mut stream = server.write_plaintext(&[]).await;
+    server.hold_idle_connections([127, 0, 0, 2], 8000);
+    sleep(Duration::from_secs(9)).await;
+    stream.write_all(HELLO).await.unwrap();
+    server.events.expect_connected().await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -508,12 +556,13 @@ async fn dialer_that_offers_no_version_receives_whole_frames() {
 #[tokio::test(start_paused = true)]
 async fn other_tasks_run_while_a_large_frame_is_written_or_read() {
     /// Its buffers hold the whole frame, so neither end ever has to wait.
-    struct BufferedNetwork(mpsc::UnboundedSender<BoxedStream>);
+    struct BufferedNetwork(mpsc::UnboundedSender<(BoxedStream, SocketAddr)>);
 
     impl Connector for BufferedNetwork {
         fn connect<'a>(&'a self, _address: &'a str) -> StreamFuture<'a> {
             let (client, server) = duplex(8 << 20);
-            assert!(self.0.send(Box::new(server)).is_ok());
+            let address = (CLIENT_IP, 0).into();
+            assert!(self.0.send((Box::new(server), address)).is_ok());
             Box::pin(async { Ok(Box::new(client) as BoxedStream) })
         }
     }

@@ -11,7 +11,7 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use crate::stream::{Acceptor, BoxedStream, Connector, StreamFuture};
 
 /// The kernel lowers this to `net.core.somaxconn`.
-const LISTEN_BACKLOG: u32 = 8192;
+pub(crate) const LISTEN_BACKLOG: u32 = 8192;
 const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(5);
 const KEEPALIVE_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// Replaces a connection before TCP's retransmission backoff makes it slow to recover.
