@@ -9,6 +9,7 @@ mod lost_evidence;
 mod monitoring;
 mod procedures;
 mod proxy;
+mod proxy_rules;
 mod registry;
 mod stalls;
 

@@ -4,7 +4,7 @@ use std::{
     fs,
     net::TcpListener,
     os::fd::OwnedFd,
-    path::PathBuf,
+    path::{Path, PathBuf},
     process::{Child, Command},
 };
 
@@ -30,7 +30,11 @@ pub struct Proxy {
 
 impl Proxy {
     pub fn start(cluster: &Cluster) -> Self {
-        let get_path = |name: &str| -> PathBuf { cluster.directory.join(name) };
+        Self::start_in(&cluster.directory, &cluster.gateway_urls)
+    }
+
+    pub fn start_in(directory: &Path, gateway_urls: &[String]) -> Self {
+        let get_path = |name: &str| -> PathBuf { directory.join(name) };
         let (certificate_file, key_file) = (get_path("proxy.pem"), get_path("proxy.pem.key"));
         #[rustfmt::skip]
         run_command("openssl", &[
@@ -41,7 +45,7 @@ impl Proxy {
         // HAProxy inherits the bound socket, so calls queue until it has started.
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let url = format!("https://{}{PATH_PREFIX}", listener.local_addr().unwrap());
-        let addresses = cluster.gateway_urls.iter().enumerate().map(|(index, url)| {
+        let addresses = gateway_urls.iter().enumerate().map(|(index, url)| {
             (
                 format!("FROSTPROOF_GATEWAY_{index}"),
                 url.trim_start_matches("http://"),

@@ -1,0 +1,235 @@
+//! `deploy/haproxy/haproxy.cfg` in front of scripted gateways, which fail at an exact point of a call.
+
+use std::{
+    collections::HashMap,
+    convert::Infallible,
+    future::pending,
+    sync::atomic::{AtomicUsize, Ordering::SeqCst},
+    time::Duration,
+};
+
+use anyhow::Result;
+use axum::{
+    Router,
+    body::{Body, Bytes},
+    extract::Query,
+    http::{StatusCode, header::CONTENT_LENGTH},
+    routing::{any, get},
+};
+use frostproof_lab::{
+    harness::{WAIT_TIMEOUT, wait_until},
+    http::create_client_builder,
+};
+use futures::{StreamExt, stream};
+use reqwest::{Client, Method, RequestBuilder, Response};
+use tokio::{net::TcpSocket, sync::RwLock, task::JoinSet, time::sleep};
+
+use super::proxy::Proxy;
+use crate::support::TestDirectory;
+
+const CHUNK_BYTES: usize = 64 << 10;
+const CHUNK_COUNT: usize = 256;
+const DOWNLOAD_BYTES: usize = CHUNK_COUNT * CHUNK_BYTES;
+
+struct Deployment {
+    proxy: Proxy,
+    http: Client,
+    _directory: TestDirectory,
+}
+
+impl Deployment {
+    fn start(gateways: [&Router; 3]) -> Result<Self> {
+        let directory = TestDirectory::create();
+        let mut urls = Vec::new();
+        for router in gateways {
+            let socket = TcpSocket::new_v4()?;
+            // Like a gateway, it keeps little unsent data in the kernel.
+            socket.set_send_buffer_size(CHUNK_BYTES as u32)?;
+            socket.bind(([127, 0, 0, 1], 0).into())?;
+            urls.push(format!("http://{}", socket.local_addr()?));
+            tokio::spawn(axum::serve(socket.listen(4096)?, router.clone()).into_future());
+        }
+        Ok(Self {
+            proxy: Proxy::start_in(&directory.get_path(), &urls),
+            http: (create_client_builder().http1_only())
+                .tls_danger_accept_invalid_certs(true)
+                .timeout(WAIT_TIMEOUT)
+                .build()?,
+            _directory: directory,
+        })
+    }
+
+    fn build_call(&self, method: Method, path: &str) -> RequestBuilder {
+        let url = format!("{}{path}", self.proxy.url);
+        (self.http.request(method, url)).header("Idempotency-Key", "key")
+    }
+
+    /// Repeats a GET after a 5xx, because any health check can fail on a loaded machine.
+    async fn get_response(&self, path: &str) -> Result<Response> {
+        let send_call = async || {
+            let response = self.build_call(Method::GET, path).send().await?;
+            Ok(response.error_for_status().ok())
+        };
+        wait_until("the call succeeds", send_call).await
+    }
+}
+
+/// Returns a gateway that passes every health check.
+fn create_gateway() -> Router {
+    Router::new().fallback(async || "ok")
+}
+
+fn create_chunk() -> Result<Bytes, Infallible> {
+    Ok(Bytes::from_static(&[0; CHUNK_BYTES]))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs haproxy and openssl"]
+async fn stock_tool_haproxy_serves_more_waiting_callers_than_it_has_connections() -> Result<()> {
+    const CALLER_COUNT: usize = 4400;
+    const CALLERS_PER_STEP: usize = 200;
+    static ARRIVALS: std::sync::Mutex<[bool; CALLER_COUNT]> =
+        std::sync::Mutex::new([false; CALLER_COUNT]);
+    frostproof_node::raise_open_file_limit()?;
+    let wait_for_stalled_group = async |Query(query): Query<HashMap<String, usize>>| {
+        ARRIVALS.lock().unwrap()[query["index"]] = true;
+        sleep(Duration::from_secs(query["wait"] as u64)).await;
+        StatusCode::ACCEPTED
+    };
+    let path = "/v1/groups/stalled/requests";
+    let gateway = create_gateway().route(path, any(wait_for_stalled_group));
+    let deployment = Deployment::start([&gateway; 3])?;
+    let mut callers = JoinSet::new();
+    let add_callers = async || {
+        let started_count = callers.len();
+        if ARRIVALS.lock().unwrap()[..started_count].contains(&false) {
+            return Ok(None);
+        }
+        for index in (started_count..CALLER_COUNT).take(CALLERS_PER_STEP) {
+            let path = format!("{path}?index={index}&wait=300");
+            let call = (deployment.build_call(Method::POST, &path)).timeout(2 * WAIT_TIMEOUT);
+            callers.spawn(async move {
+                let is_accepted = |response: Response| response.status() == 202;
+                while !(call.try_clone().unwrap().send().await).is_ok_and(is_accepted) {
+                    sleep(Duration::from_secs(1)).await;
+                }
+            });
+        }
+        Ok((started_count == CALLER_COUNT).then_some(()))
+    };
+    wait_until("every call has reached a gateway", add_callers).await?;
+    deployment.get_response("/v1/groups/healthy").await?;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs haproxy and openssl"]
+async fn stock_tool_haproxy_avoids_a_hung_gateway_while_none_is_ready() -> Result<()> {
+    static CHECK_COUNT: AtomicUsize = AtomicUsize::new(0);
+    let hung = Router::new().fallback(pending::<()>);
+    let fail_check = async || {
+        CHECK_COUNT.fetch_add(1, SeqCst);
+        StatusCode::SERVICE_UNAVAILABLE
+    };
+    let unready = create_gateway().route("/readyz", get(fail_check));
+    let deployment = Deployment::start([&hung, &unready, &unready])?;
+    // At one check in 30 ms, these outlast the three slow checks that the hung gateway must fail.
+    while CHECK_COUNT.load(SeqCst) < 600 {
+        deployment.get_response("/v1/status").await?;
+        sleep(Duration::from_millis(100)).await;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs haproxy and openssl"]
+async fn stock_tool_haproxy_repeats_no_call_that_ignores_its_key() -> Result<()> {
+    static CALL_COUNT: AtomicUsize = AtomicUsize::new(0);
+    let fail_call = async || {
+        CALL_COUNT.fetch_add(1, SeqCst);
+        StatusCode::SERVICE_UNAVAILABLE
+    };
+    let gateway = create_gateway().route("/v1/{*path}", any(fail_call));
+    let deployment = Deployment::start([&gateway; 3])?;
+    let mut sent_count = 0;
+    for (method, path) in [
+        (Method::POST, "/v1/tokens"),
+        (Method::DELETE, "/v1/tokens/0123"),
+        (Method::PUT, "/v1/manifest"),
+    ] {
+        let initial_count = CALL_COUNT.load(SeqCst);
+        let send_call = async || {
+            sent_count += 1;
+            deployment.build_call(method.clone(), path).send().await?;
+            Ok((CALL_COUNT.load(SeqCst) > initial_count).then_some(()))
+        };
+        wait_until("the call reaches a gateway", send_call).await?;
+        assert!(CALL_COUNT.load(SeqCst) <= sent_count, "{path} was repeated");
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs haproxy and openssl"]
+async fn stock_tool_haproxy_completes_a_download_across_a_pause() -> Result<()> {
+    /// The gateways are paused while the write lock is held.
+    static PAUSE: RwLock<()> = RwLock::const_new(());
+    static CHECK_COUNT: AtomicUsize = AtomicUsize::new(0);
+    let answer_check = async || {
+        CHECK_COUNT.fetch_add(1, SeqCst);
+        drop(PAUSE.read().await);
+    };
+    let send_bundle = async || {
+        let chunks = stream::iter(0..CHUNK_COUNT).then(async |_| {
+            drop(PAUSE.read().await);
+            create_chunk()
+        });
+        (
+            [(CONTENT_LENGTH, DOWNLOAD_BYTES)],
+            Body::from_stream(chunks),
+        )
+    };
+    let gateway = (Router::new().fallback(answer_check)).route("/v1/evidence/0", get(send_bundle));
+    let deployment = Deployment::start([&gateway; 3])?;
+    let response = deployment.get_response("/v1/evidence/0").await?;
+
+    let pause = PAUSE.write().await;
+    CHECK_COUNT.store(0, SeqCst);
+    let have_failed = async || Ok((CHECK_COUNT.load(SeqCst) >= 30).then_some(()));
+    wait_until("each gateway has failed the fast checks", have_failed).await?;
+    drop(pause);
+    assert_eq!(response.bytes().await?.len(), DOWNLOAD_BYTES);
+    Ok(())
+}
+
+/// A gateway sees a reader's progress only when the proxy's buffers accept data, which large socket
+/// buffers do too seldom for its stall timeout.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs haproxy and openssl"]
+async fn stock_tool_haproxy_buffers_little_of_a_download() -> Result<()> {
+    const MAX_BUFFERED_BYTES: usize = 5 << 20;
+    static SENT_BYTES: AtomicUsize = AtomicUsize::new(0);
+    let send_bundle = async || {
+        let chunks = stream::iter(1..=CHUNK_COUNT).map(|count| {
+            SENT_BYTES.fetch_max(count * CHUNK_BYTES, SeqCst);
+            create_chunk()
+        });
+        (
+            [(CONTENT_LENGTH, DOWNLOAD_BYTES)],
+            Body::from_stream(chunks),
+        )
+    };
+    let gateway = create_gateway().route("/v1/evidence/0", get(send_bundle));
+    let deployment = Deployment::start([&gateway; 3])?;
+    let response = deployment.get_response("/v1/evidence/0").await?;
+    let get_settled_count = async || {
+        let sent_bytes = SENT_BYTES.load(SeqCst);
+        sleep(Duration::from_secs(1)).await;
+        Ok((SENT_BYTES.load(SeqCst) == sent_bytes).then_some(sent_bytes))
+    };
+    let buffered_bytes = wait_until("the buffers are full", get_settled_count).await?;
+    println!("{buffered_bytes} bytes are buffered");
+    assert!(buffered_bytes <= MAX_BUFFERED_BYTES);
+    assert_eq!(response.bytes().await?.len(), DOWNLOAD_BYTES);
+    Ok(())
+}

@@ -1,0 +1,18 @@
+# The HAProxy file blocked, truncated and wrongly repeated calls
+
+Found by an independent model's check of the API. Each test is in `operations/proxy_rules.rs`, starts with `stock_tool_haproxy_`, and fails with the earlier file.
+
+| symptom | cause | fix | test |
+| --- | --- | --- | --- |
+| 2,000 connected callers got no response for 310 s. | Each call needs a slot in both tiers, and `maxconn` was only global. | Each frontend has its own limit. | `serves_more_waiting_callers_than_it_has_connections` |
+| 1,000 calls that waited for one stalled group blocked all groups, even after their callers had left. | A `wait` could hold any slot for 300 s. | Above half of the slots, `wait` is lowered to 2 s and connections are closed. `abortonclose` frees abandoned calls. | the same |
+| While no gateway was ready, calls went to a hung one. | The last backend had no checks. | It checks `/healthz`. | `avoids_a_hung_gateway_while_none_is_ready` |
+| A pause of 200 ms truncated a download. | `shutdown-sessions` also ends a response that has begun. | A small response is passed on whole. A large one is discarded and fetched again without the fast checks. | `completes_a_download_across_a_pause` |
+| A reader at 64 kB/s got 7.6 of 11.2 MB. | Socket buffers of megabytes accepted data so seldom that the gateway saw a stall. | They are limited to 256 KiB. The path held 8.0 MB, and now 3.7 MB. | `buffers_little_of_a_download` |
+| A revocation with an `Idempotency-Key` was repeated and got 404. | The list of paths not to repeat missed `/v1/tokens/ID`. | The file lists what may be repeated: `GET` and single submissions. | `repeats_no_call_that_ignores_its_key` |
+
+Rejected without a trial: a higher `maxconn` alone only moves the limit, and a limit for each group fails with several stalled groups and
+with `GET /v1/requests/ID`, which names none.
+
+Costs: a gateway builds a large response twice. A download moves at most about 512 KiB for each round trip. The proxy needs 18,000
+file descriptors. A busy proxy returns 202 before `wait` has passed. A reader must still drain one buffer of 256 KiB in about 10 s.
