@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, Result, anyhow};
 use frostproof_node::ReloadSignal;
 use frostproof_protocol::Manifest;
-use frostproof_provision::{EnrollmentFile, ManifestUpdate, publication::RegistryKeys};
+use frostproof_provision::{ManifestUpdate, publication::RegistryKeys};
 use tokio::sync::{mpsc, oneshot, watch};
 
 type Delivery = (Arc<Manifest>, oneshot::Sender<Result<()>>);
@@ -24,7 +24,6 @@ pub struct Reloads {
 #[derive(Clone)]
 pub struct Installer {
     pub(crate) registry_keys_path: PathBuf,
-    pub(crate) enrollment_path: PathBuf,
     manifest: watch::Sender<Arc<Manifest>>,
     deliveries: mpsc::Sender<Delivery>,
 }
@@ -45,7 +44,6 @@ impl Reloads {
         let (sender, deliveries) = mpsc::channel(1);
         let installer = Installer {
             registry_keys_path: RegistryKeys::get_path(key_file),
-            enrollment_path: EnrollmentFile::get_uploaded_path(key_file),
             manifest,
             deliveries: sender,
         };

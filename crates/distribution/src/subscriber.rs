@@ -4,6 +4,7 @@
 
 use std::{
     collections::BTreeMap,
+    path::PathBuf,
     sync::{Arc, Mutex, MutexGuard},
     time::Duration,
 };
@@ -40,7 +41,10 @@ pub struct Subscriber {
 }
 
 enum Recipient {
-    Signer(PublicKey),
+    Signer {
+        operator_key: PublicKey,
+        enrollment_path: PathBuf,
+    },
     Coordinator,
     Gateway(Arc<Publisher>),
 }
@@ -62,8 +66,18 @@ struct Transfer {
 }
 
 impl Subscriber {
-    pub fn start_for_signer(installer: Installer, operator_key: PublicKey) -> Arc<Self> {
-        Self::start(installer, Recipient::Signer(operator_key))
+    pub fn start_for_signer(
+        installer: Installer,
+        operator_key: PublicKey,
+        enrollment_path: PathBuf,
+    ) -> Arc<Self> {
+        Self::start(
+            installer,
+            Recipient::Signer {
+                operator_key,
+                enrollment_path,
+            },
+        )
     }
 
     pub fn start_for_coordinator(installer: Installer) -> Arc<Self> {
@@ -135,10 +149,12 @@ impl Subscriber {
     }
 
     fn send_enrollment(&self, link: Link) {
-        if !matches!(self.recipient, Recipient::Signer(_)) || link.get_version() < LinkVersion::V3 {
-            return;
-        }
-        let path = self.installer.enrollment_path.clone();
+        let path = match &self.recipient {
+            Recipient::Signer {
+                enrollment_path, ..
+            } if link.get_version() >= LinkVersion::V3 => enrollment_path.clone(),
+            _ => return,
+        };
         spawn_blocking(move || match EnrollmentFile::load(&path) {
             Ok(Some(file)) => send_message(&link, &ToPublisher::Enrollment(file.enrollment.into())),
             Ok(None) => {}
@@ -222,7 +238,7 @@ impl Subscriber {
         let current = self.installer.get_manifest();
         let loaded_serial = current.get_document().serial;
         let (signer_key, held_serial) = match &self.recipient {
-            Recipient::Signer(operator_key) => (Some(*operator_key), Some(loaded_serial)),
+            Recipient::Signer { operator_key, .. } => (Some(*operator_key), Some(loaded_serial)),
             Recipient::Coordinator => (None, Some(loaded_serial)),
             Recipient::Gateway(publisher) => (None, publisher.get_published_serial()),
         };

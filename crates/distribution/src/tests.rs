@@ -78,7 +78,11 @@ impl Signer {
         );
         let key = deployment.signer_keys[0].clone();
         Self {
-            subscriber: Subscriber::start_for_signer(reloads.get_installer(), get_public_key(&key)),
+            subscriber: Subscriber::start_for_signer(
+                reloads.get_installer(),
+                get_public_key(&key),
+                directory.path().join("node.enrollment.json"),
+            ),
             key,
             reloads,
             _directory: directory,

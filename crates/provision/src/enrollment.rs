@@ -28,10 +28,11 @@ pub struct EnrollmentFile {
 }
 
 impl EnrollmentFile {
-    /// Returns `node.enrollment.json` for `node.key`. It holds the last uploaded enrollment, which
-    /// the signer returns to gateways that have lost it.
-    pub fn get_uploaded_path(key_file: &Path) -> PathBuf {
-        key_file.with_extension("enrollment.json")
+    /// Returns `node.enrollment.json` for `node.key`, beside the approvals: the key may be on a read-only
+    /// mount. It holds the last uploaded enrollment, which the signer returns to gateways that have lost it.
+    pub fn get_uploaded_path(key_file: &Path, approvals_file: &Path) -> PathBuf {
+        let path = approvals_file.with_file_name(key_file.file_name().unwrap_or_default());
+        path.with_extension("enrollment.json")
     }
 
     /// Reads the file at `path`, unless it does not exist.

@@ -26,6 +26,7 @@ use frostproof_node::{
     serve_metrics, wait_for_shutdown,
 };
 use frostproof_protocol::{Manifest, get_public_key, wire::MAX_FRAME_BYTES};
+use frostproof_provision::EnrollmentFile;
 use frostproof_transport::{Identity, LinkOptions};
 use tokio::sync::{mpsc, watch};
 
@@ -116,7 +117,11 @@ async fn serve(
     let environment = Environment {
         manifest: manifest.clone(),
         metrics: metrics.clone(),
-        subscriber: Subscriber::start_for_signer(reloads.get_installer(), operator_key),
+        subscriber: Subscriber::start_for_signer(
+            reloads.get_installer(),
+            operator_key,
+            EnrollmentFile::get_uploaded_path(&config.key_file, &config.get_approvals_path()),
+        ),
         bundles,
         storage: storage.clone(),
         vm_generation,

@@ -85,7 +85,7 @@ impl Arguments {
             call_gateways(&self.connection, Some(&key), async |client| {
                 client.upload_enrollment(&file.enrollment).await
             })?;
-            file.save(&EnrollmentFile::get_uploaded_path(&self.secrets.key_file))?;
+            file.save(&self.get_uploaded_path())?;
             println!(
                 "Enrolled in {group_count} group(s). Each starts once all its members have enrolled."
             );
@@ -154,6 +154,10 @@ impl Arguments {
             .unwrap_or_else(|| Approvals::get_default_path(&self.secrets.key_file))
     }
 
+    fn get_uploaded_path(&self) -> PathBuf {
+        EnrollmentFile::get_uploaded_path(&self.secrets.key_file, &self.get_approvals_path())
+    }
+
     /// Returns the descriptors that the operator has approved or enrolled in before.
     fn list_accepted_hashes(
         &self,
@@ -161,8 +165,7 @@ impl Arguments {
         operator_key: &PublicKey,
     ) -> Result<HashSet<Hash>> {
         let earlier = read_earlier_output::<EnrollmentFile>(&self.output)?;
-        let uploaded =
-            EnrollmentFile::load(&EnrollmentFile::get_uploaded_path(&self.secrets.key_file))?;
+        let uploaded = EnrollmentFile::load(&self.get_uploaded_path())?;
         Ok((earlier.into_iter().chain(uploaded))
             .filter(|file| file.enrollment.verify(operator_key).is_ok())
             .flat_map(|file| file.enrollment.body.descriptor_hashes)
