@@ -1,9 +1,11 @@
 """The Python checker against the corpus, and against the Rust checker on variations of it."""
 
 import json
+import os
 import re
 import subprocess
 import sys
+import tracemalloc
 from pathlib import Path
 
 import pytest
@@ -177,3 +179,21 @@ def test_specification_and_python_checker_have_each_manifest_key_of_the_rust_che
     specification = (REPOSITORY_DIRECTORY / "docs/evidence.md").read_text()
     for text in [specification, json.dumps(Manifest.model_json_schema())]:
         assert [key for key in expected_keys if f'"{key}"' not in text] == []
+
+
+def test_unwritable_output_is_not_reported_as_not_proven():
+    bundle_file = CORPUS_DIRECTORY / "bundles/invalid-share.json"
+    command = [sys.executable, "-m", "frostproof.checker", "--manifest", MANIFEST_FILE, bundle_file]
+    read_descriptor, write_descriptor = os.pipe()
+    os.close(read_descriptor)
+    for destination, expected_status in [(write_descriptor, 0), ("/dev/full", 2)]:
+        with open(destination, "wb") as output:
+            assert subprocess.run(command, stdout=output).returncode == expected_status
+
+
+def test_small_manifest_needs_little_memory():
+    tracemalloc.start()
+    read_manifest(MANIFEST_FILE)
+    _, peak_bytes = tracemalloc.get_traced_memory()
+    tracemalloc.stop()
+    assert peak_bytes < 64 * 2**20

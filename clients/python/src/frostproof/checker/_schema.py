@@ -13,6 +13,7 @@ from pydantic import BaseModel, BeforeValidator, ConfigDict, Field, ValidationEr
 MAX_BUNDLE_BYTES = 16 * 2**20
 MAX_MANIFEST_BYTES = 512 * 2**20
 MAX_MEMBER_COUNT = 64
+_READ_BLOCK_BYTES = 2**20
 
 
 class UnreadableError(Exception):
@@ -253,8 +254,11 @@ def _parse_integer(text: str) -> int:
 def read_document(path: Path, model: type[ModelT], max_bytes: int) -> ModelT:
     """Parse the file at `path` as `model`, or raise `UnreadableError`."""
     try:
+        content = bytearray()
         with path.open("rb") as file:
-            content = file.read(max_bytes + 1)
+            # One read of `max_bytes` would allocate that much for a file of any size.
+            while len(content) <= max_bytes and (block := file.read(_READ_BLOCK_BYTES)):
+                content += block
         if len(content) > max_bytes:
             raise ValueError(f"the file exceeds {max_bytes} bytes")
         document = json.loads(
