@@ -3,6 +3,7 @@
 **Found by** an independent model's reading of the Rust client, and then reproduced on a cluster.
 
 **Symptom.** With the key `" v1"`, `Client::submit` and `Client::sign_batch` created two requests, and the first took the key `"v1"`.
+A later test by an independent model found that `submit` also rejected a key outside ASCII, which has the same fix.
 
 **Cause.** The single call carries the key in a header, and HTTP strips the white space around a header's value.
 

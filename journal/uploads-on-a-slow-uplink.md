@@ -13,7 +13,7 @@ By reading, probes waited behind an upload on its HTTP/2 connection, which cause
 - The Rust client times a download out only when it stalls.
 - A Rust batch uploads at most 8 MiB of statements at a time, so it succeeds wherever one largest payload does. Python uploads one chunk at a time.
 - Both poll an acknowledged request of over 2 KiB by its id.
-- Bodies of over 256 KiB have connections of their own in the Rust client.
+- Bodies of over 8 KiB have connections of their own in the Rust client.
 
 | uplink | files | protocol | time | uploaded, with headers | base64 |
 | --- | --- | --- | --- | --- | --- |

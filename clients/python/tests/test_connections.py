@@ -94,3 +94,20 @@ def test_forked_process_does_not_use_the_connections_of_its_parent():
         child_port = child_ports.get(timeout=TIMEOUT_SECONDS)
         child.join()
         assert child_port not in [parent_port, client.get_public_key("group-0")]
+
+
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [("no_proxy", "fd00::/8"), ("no_proxy", "[::1]"), ("all_proxy", "socks5://127.0.0.1:0")],
+)
+def test_proxy_variable_that_does_not_apply_is_ignored(monkeypatch, name, value):
+    with ThreadPoolExecutor() as executor, socket.create_server(("127.0.0.1", 0)) as proxy:
+        proxy.settimeout(TIMEOUT_SECONDS)
+        address = f"127.0.0.1:{proxy.getsockname()[1]}"
+        monkeypatch.setenv("no_proxy", "")
+        monkeypatch.setenv("https_proxy", address)
+        monkeypatch.setenv(name, value)
+        with Client(f"https://{address}", lookup_timeout_seconds=TIMEOUT_SECONDS) as client:
+            executor.submit(client.get_status)
+            with proxy.accept()[0] as connection:
+                assert connection.recv(2**16).startswith(b"CONNECT")

@@ -233,3 +233,26 @@ def test_revocation_whose_response_was_lost_succeeds_only_for_a_token_that_exist
         assert len(server.calls) == 3
         with pytest.raises(RejectedError, match="token_not_found"):
             client.revoke_token("mistyped")
+
+
+@pytest.mark.parametrize("is_batch_item", [False, True])
+def test_rejected_poll_leaves_the_outcome_unknown_and_names_the_request(
+    start_server, is_batch_item
+):
+    [pending] = create_signed_response(state="pending")[2]["results"]
+    problem = create_problem(401)
+    rejection = (200, {}, {"results": [problem] * 2}) if is_batch_item else (401, {}, problem)
+    server = start_server((200, {}, {"results": [pending] * 2}), rejection)
+    url = f"http://127.0.0.1:{server.server_port}"
+    with Client(url, pinned_keys={"group-0": bytes(32)}, response_timeout_seconds=60) as client:
+        error, _ = client.sign_batch([REQUEST] * 2)
+    assert isinstance(error, ClientTimeoutError)
+    assert error.request_id == pending["id"]
+
+
+def test_gateway_that_cannot_authorize_is_left_for_one_that_can(start_server):
+    problem = create_problem(403) | {"code": "authorization_required"}
+    unlisted_server = start_server(*[(200, {}, {"results": [problem]})] * 10)
+    sign_request(unlisted_server, start_server(create_signed_response()))
+    with pytest.raises(RejectedError, match="authorization_required"):
+        sign_request(unlisted_server, unlisted_server)

@@ -20,8 +20,8 @@ use tokio::time::{Instant, sleep_until};
 use crate::{
     Client, Error, Problem, RequestStatus, SignRequest, SignedRequest,
     http::{
-        Call, DEFAULT_RETRY_AFTER, LONG_POLL_SECONDS, MIN_POLL_INTERVAL, compute_deadline,
-        is_result_status, is_retryable_status,
+        AUTHORIZATION_REQUIRED, Call, DEFAULT_RETRY_AFTER, Gateways, LONG_POLL_SECONDS,
+        MIN_POLL_INTERVAL, compute_deadline, is_result_status, is_retryable_status,
     },
     signing::verify_result,
 };
@@ -47,6 +47,7 @@ struct Item<'a> {
     acknowledged_id: Option<RequestId>,
     /// Why the last submission was not acknowledged.
     last_problem: Option<Problem>,
+    authorization_retry_count: usize,
 }
 
 #[derive(Serialize)]
@@ -96,6 +97,7 @@ impl Client {
                     group_key,
                     acknowledged_id: None,
                     last_problem: None,
+                    authorization_retry_count: 0,
                 }),
                 Err(error) => on_result(index, Err(error)),
             }
@@ -205,7 +207,7 @@ impl Client {
         };
         let results: Vec<_> = (items.par_iter_mut().zip(bodies))
             .with_min_len(MIN_ITEMS_PER_THREAD)
-            .map(|(item, body)| item.handle_response(body))
+            .map(|(item, body)| item.handle_response(&self.gateways, body))
             .collect();
         for (item, result) in items.into_iter().zip(results) {
             match result {
@@ -238,7 +240,7 @@ impl Client {
                 items
                     .iter()
                     .flat_map(|item| &item.last_problem)
-                    .any(|problem| problem.status >= 500),
+                    .any(|problem| problem.status != 429),
             )
             .set_wait_until(deadline);
         let response = self.gateways.execute(&call, deadline).await?;
@@ -252,12 +254,16 @@ impl Client {
         }
         let has_status = |status: u16| results.iter().any(|body| body["status"] == status);
         let failover = &self.gateways.failover;
+        let is_unlisted = results
+            .iter()
+            .any(|body| body["code"] == AUTHORIZATION_REQUIRED);
         // A gateway that has lost the leader answers the batch with 200 and each item with 503.
-        let can_fail_over = has_status(503) && failover.report_failure(response.gateway_index);
+        let can_fail_over =
+            (has_status(503) || is_unlisted) && failover.report_failure(response.gateway_index);
         let mut retry_after = response.retry_after.unwrap_or(DEFAULT_RETRY_AFTER);
         if has_status(429) {
             failover.report_throttling(retry_after);
-        } else if can_fail_over {
+        } else if can_fail_over || is_unlisted && !has_status(503) {
             retry_after = Duration::ZERO;
         }
         Ok((results, retry_after.max(MIN_POLL_INTERVAL)))
@@ -271,19 +277,23 @@ impl Item<'_> {
     }
 
     /// Returns `None` if the request must be submitted again.
-    fn handle_response(&mut self, body: Value) -> Option<ItemResult> {
+    fn handle_response(&mut self, gateways: &Gateways, body: Value) -> Option<ItemResult> {
         let reject_body =
             |error: serde_json::Error| Some(Err(Error::InvalidResponse(error.to_string())));
         let problem = match Problem::deserialize(&body) {
             Ok(problem) => problem,
             Err(error) => return reject_body(error),
         };
-        if is_retryable_status(problem.status) {
+        if is_retryable_status(problem.status)
+            || gateways.take_authorization_retry(&problem, &mut self.authorization_retry_count)
+        {
             self.last_problem = Some(problem);
             return None;
         }
         if !is_result_status(problem.status) {
-            return Some(Err(Error::Rejected(problem)));
+            return Some(Err(
+                Error::Rejected(problem).attach_request_id(self.acknowledged_id)
+            ));
         }
         let status = match RequestStatus::deserialize(body) {
             Ok(status) => match status.require_request(self.request) {

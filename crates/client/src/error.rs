@@ -45,14 +45,20 @@ impl Error {
         }
     }
 
-    /// Records in a timeout that the request was acknowledged under `id`.
+    /// Records that the request was acknowledged under `id`. It can then be signed although a later
+    /// call is rejected, as when the token expires, so the outcome is unknown.
     pub(crate) fn attach_request_id(self, id: Option<RequestId>) -> Self {
-        match (self, id) {
-            (Self::Timeout { cause, .. }, Some(id)) => Self::Timeout {
-                id: Some(id),
-                cause: format!("request {id} was acknowledged, but has no result yet ({cause})"),
-            },
-            (error, _) => error,
+        let Some(id) = id else {
+            return self;
+        };
+        let cause = match self {
+            Self::Timeout { cause, .. } => cause,
+            Self::Rejected(_) | Self::Certificate(_) => self.to_string(),
+            _ => return self,
+        };
+        Self::Timeout {
+            id: Some(id),
+            cause: format!("request {id} was acknowledged, but has no result yet ({cause})"),
         }
     }
 }

@@ -13,8 +13,7 @@ use frostproof_protocol::json::parse_json;
 use futures::FutureExt;
 use reqwest::{
     Method, Url,
-    header::{AUTHORIZATION, CONTENT_TYPE, DATE, HeaderMap, HeaderValue, RETRY_AFTER},
-    redirect,
+    header::{CONTENT_TYPE, DATE, HeaderMap, HeaderValue, RETRY_AFTER},
 };
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::{Value, json};
@@ -22,8 +21,8 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::{
     ClientOptions, Error, Problem, SignRequest,
+    connections::Connections,
     failover::{AttemptOutcome, CallProfile, Failover, MAX_TIMEOUT},
-    tls::load_tls_config,
 };
 
 /// Short, because probes do not detect the loss of a single connection.
@@ -31,18 +30,17 @@ pub(crate) const LONG_POLL_SECONDS: u64 = 2;
 /// The least time between two polls of one request, should a gateway answer early.
 pub(crate) const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) const DEFAULT_RETRY_AFTER: Duration = Duration::from_secs(1);
+pub(crate) const AUTHORIZATION_REQUIRED: &str = "authorization_required";
 
 const MAX_RESPONSE_BYTES: usize = 128 << 20;
 /// Socket buffers and proxies hide an upload's progress from the client, so the gateway decides that
 /// it has stalled. The client allows for 128 kbit/s, up to the gateway's limit for a whole body.
 const UPLOAD_TIMEOUT_PER_BYTE: Duration = Duration::from_nanos(62_500);
 const MAX_UPLOAD_TIMEOUT: Duration = Duration::from_secs(120);
-const MAX_SMALL_BODY_BYTES: usize = 256 << 10;
 
 pub(crate) struct Gateways {
-    http: reqwest::Client,
-    /// For large bodies. Probes behind one on an HTTP/2 connection would make its gateway seem silent.
-    upload_http: reqwest::Client,
+    /// One for each of `urls`.
+    connections: Vec<Connections>,
     urls: Vec<Url>,
     pub failover: Failover,
 }
@@ -53,6 +51,7 @@ struct Failures {
     last_cause: Option<String>,
     /// By gateway index. They are kept apart, since no retry removes them.
     certificate_causes: BTreeMap<usize, String>,
+    authorization_retry_count: usize,
 }
 
 impl Failures {
@@ -193,25 +192,12 @@ impl Gateways {
         if urls.is_empty() {
             return Err(Error::Configuration("gateway_urls is empty".to_owned()));
         }
-        // An error means that the application has installed a provider, which then applies.
-        #[expect(
-            deprecated,
-            reason = "ring has no post-quantum key exchange, but needs no cmake"
-        )]
-        let _ = rustls::crypto::ring::default_provider().install_default();
-        let is_plaintext = urls.iter().all(|url| url.scheme() == "http");
-        let tls_config = match &options.ca_file {
-            Some(path) if !is_plaintext => Some(load_tls_config(path).map_err(|error| {
-                Error::Configuration(format!("ca_file {}: {error}", path.display()))
-            })?),
-            _ => None,
-        };
-        let http = create_http_client(options, is_plaintext, tls_config.clone())?;
-        let upload_http = create_http_client(options, is_plaintext, tls_config)?;
         let response_timeout = options.response_timeout.min(MAX_TIMEOUT);
-        let (probe_client, probe_urls) = (http.clone(), urls.clone());
+        let connections = Connections::create_all(options, &urls)?;
+        let (probe_connections, probe_urls) = (connections.clone(), urls.clone());
         let failover = Failover::new(urls.len(), response_timeout, move |index| {
-            let request = probe_client.get(join_path(&probe_urls[index], ["readyz"]));
+            let http = probe_connections[index].select_client(0);
+            let request = http.get(join_path(&probe_urls[index], ["readyz"]));
             // A proxy that does not forward this path answers 4xx, which shows only that it is alive.
             (request.timeout(response_timeout).send())
                 .then(async move |response| match response {
@@ -224,8 +210,7 @@ impl Gateways {
                 .boxed()
         });
         Ok(Self {
-            http,
-            upload_http,
+            connections,
             urls,
             failover,
         })
@@ -244,6 +229,15 @@ impl Gateways {
             let cause = lock_failures().describe_causes();
             Err(Error::Timeout { id: None, cause })
         })
+    }
+
+    /// Returns whether `problem` calls for another gateway, because the group does not list this one
+    /// as a requester. The count is bounded, since the group may list none.
+    pub fn take_authorization_retry(&self, problem: &Problem, retry_count: &mut usize) -> bool {
+        let is_retried =
+            problem.code == AUTHORIZATION_REQUIRED && *retry_count < 2 * (self.urls.len() - 1);
+        *retry_count += usize::from(is_retried);
+        is_retried
     }
 
     fn classify_result(
@@ -285,7 +279,9 @@ impl Gateways {
             }
         };
         let problem = Problem::parse(response.status, &response.body);
-        if !is_retryable_status(response.status) {
+        if !is_retryable_status(response.status)
+            && !self.take_authorization_retry(&problem, &mut failures.authorization_retry_count)
+        {
             return AttemptOutcome::Final(Err(Error::Rejected(problem)));
         }
         failures.last_cause = Some(format!("{url}: {problem}"));
@@ -307,10 +303,7 @@ impl Gateways {
         if !call.query.is_empty() {
             url.query_pairs_mut().extend_pairs(&call.query);
         }
-        let http = match call.body.len() {
-            ..=MAX_SMALL_BODY_BYTES => &self.http,
-            _ => &self.upload_http,
-        };
+        let http = self.connections[gateway_index].select_client(call.body.len());
         let request = (http.request(call.method.clone(), url))
             .headers(call.headers.clone())
             .body(call.body.clone());
@@ -336,34 +329,6 @@ impl Gateways {
             false => response,
         })
     }
-}
-
-fn create_http_client(
-    options: &ClientOptions,
-    is_plaintext: bool,
-    tls_config: Option<rustls::ClientConfig>,
-) -> Result<reqwest::Client, Error> {
-    let mut headers = HeaderMap::new();
-    if let Some(token) = &options.token {
-        let mut value = create_header_value("token", &format!("Bearer {}", token.trim()))?;
-        value.set_sensitive(true);
-        headers.insert(AUTHORIZATION, value);
-    }
-    let response_timeout = options.response_timeout.min(MAX_TIMEOUT);
-    let mut builder = reqwest::Client::builder()
-        .default_headers(headers)
-        .redirect(redirect::Policy::none())
-        .connect_timeout(response_timeout)
-        .http2_adaptive_window(true)
-        // Replaces a dead connection, which would otherwise carry every later call and probe.
-        .http2_keep_alive_interval(response_timeout);
-    if is_plaintext {
-        // A proxy would read the token, and no trust root is needed.
-        builder = builder.no_proxy().tls_certs_only([]);
-    } else if let Some(config) = tls_config {
-        builder = builder.tls_backend_preconfigured(config);
-    }
-    (builder.build()).map_err(|error| Error::Configuration(describe_error(&error)))
 }
 
 /// Reads the form of `Retry-After` that gateways send, a number of seconds.
@@ -420,12 +385,12 @@ fn parse_gateway_url(text: &str) -> Result<Url, Error> {
         })
 }
 
-fn create_header_value(name: &str, value: &str) -> Result<HeaderValue, Error> {
+pub(crate) fn create_header_value(name: &str, value: &str) -> Result<HeaderValue, Error> {
     HeaderValue::from_str(value)
         .map_err(|_| Error::Configuration(format!("{name} contains a control character")))
 }
 
-fn describe_error(error: &reqwest::Error) -> String {
+pub(crate) fn describe_error(error: &reqwest::Error) -> String {
     let causes = iter::successors(error.source(), |&cause| cause.source());
     match causes.last() {
         Some(root_cause) => format!("{error}: {root_cause}"),

@@ -21,6 +21,7 @@
 //! ```
 
 mod batch;
+mod connections;
 mod error;
 pub mod failover;
 mod http;

@@ -116,7 +116,8 @@ impl Client {
 fn create_submission(request: &SignRequest) -> Result<Call, Error> {
     validate_statement(&request.statement)?;
     // HTTP strips the white space around a header's value, which would yield another key.
-    if request.idempotency_key.trim_ascii() != request.idempotency_key {
+    let key = &request.idempotency_key;
+    if !key.is_ascii() || key.trim_ascii() != key {
         return Ok(Call::create_single_item_batch(request));
     }
     Call::new(Method::POST, &["groups", &request.group, "requests"])

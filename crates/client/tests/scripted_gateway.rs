@@ -478,3 +478,59 @@ async fn batch_reaches_the_third_gateway_past_two_that_are_ready_and_fail() {
     }))
     .await;
 }
+
+/// Answers a batch call with `body` as its one result, and any other call with `body`.
+fn create_item_response(call: &ReceivedCall, body: Value) -> Response {
+    create_response(match call.uri.path() {
+        "/v1/batches" => json!({"status": 200, "results": [body]}),
+        _ => body,
+    })
+}
+
+async fn sign_request(client: &Client, is_batch: bool) -> Result<SignedRequest, Error> {
+    if !is_batch {
+        return client.sign(&create_request("a"), TIMEOUT).await;
+    }
+    let mut results = Vec::new();
+    (client.sign_batch(&[create_request("a")], TIMEOUT, |_, result| {
+        results.push(result)
+    }))
+    .await;
+    results.remove(0)
+}
+
+#[tokio::test]
+async fn rejected_poll_leaves_the_outcome_unknown_and_names_the_request() {
+    for is_batch in [false, true] {
+        let (url, _) = start_gateway(|call, call_index| match call_index {
+            0 => create_item_response(call, create_pending_body()),
+            _ => create_response(create_problem_body(401)),
+        })
+        .await;
+        let result = sign_request(&create_client(&[&url]), is_batch).await;
+        assert!(
+            matches!(&result, Err(Error::Timeout { id: Some(REQUEST_ID), cause }) if cause.contains("HTTP 401")),
+            "{result:?}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn gateway_that_cannot_authorize_is_left_for_one_that_can() {
+    for is_batch in [false, true] {
+        let (unlisted_url, _) = start_gateway(|call, _| {
+            create_item_response(
+                call,
+                json!({"status": 403, "code": "authorization_required"}),
+            )
+        })
+        .await;
+        let (url, _) =
+            start_gateway(|call, _| create_item_response(call, create_signed_body(b"a"))).await;
+        sign_request(&create_client(&[&unlisted_url, &url]), is_batch)
+            .await
+            .unwrap();
+        let result = sign_request(&create_client(&[&unlisted_url, &unlisted_url]), is_batch).await;
+        assert!(matches!(result, Err(Error::Rejected(_))), "{result:?}");
+    }
+}

@@ -5,7 +5,13 @@ from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from ._errors import ClientTimeoutError, FrostproofError, InvalidResponseError, RejectedError
+from ._errors import (
+    CertificateError,
+    ClientTimeoutError,
+    FrostproofError,
+    InvalidResponseError,
+    RejectedError,
+)
 from ._gateways import Call, Gateways, Response, is_retryable_status, sleep_until
 from ._requests import SignRequest
 from ._responses import BatchResults, Problem, RequestStatus, parse_body
@@ -26,7 +32,8 @@ class _Item:
     acknowledged_id: str | None = None
     timeout_cause: str | None = None
     has_failed: bool = False
-    """Its last result was a 5xx."""
+    """Its last result calls for another gateway."""
+    authorization_retry_count: int = 0
 
     def is_polled_by_id(self) -> bool:
         is_large = self.message_bytes > _MAX_RESUBMITTED_MESSAGE_BYTES
@@ -62,7 +69,7 @@ def submit_requests(
             results.update((item.index, _convert_call_error(item, error)) for item in chunk)
             continue
         for item, body in zip(chunk, bodies, strict=True):
-            result = _handle_body(item, body, wait_for_result)
+            result = _handle_body(item, body, wait_for_result, gateways.count_urls())
             if result is not None:
                 results[item.index] = result
                 continue
@@ -71,7 +78,7 @@ def submit_requests(
             next_call_at = max(next_call_at, next_poll_at, retry_at)
         statuses = {body.status for body in bodies if isinstance(body, Problem)}
         # A gateway that has lost the leader answers the batch with 200 and each item with 503.
-        is_unavailable = max(statuses, default=0) >= 500
+        is_unavailable = any(item.has_failed for item in chunk)
         can_fail_over = is_unavailable and gateways.health.record_failure(response.gateway_index)
         if 429 in statuses:
             gateways.health.suspend_hedging(next_call_at)
@@ -128,14 +135,20 @@ def _exchange_chunk(
 
 
 def _handle_body(
-    item: _Item, body: RequestStatus | Problem, wait_for_result: bool
+    item: _Item, body: RequestStatus | Problem, wait_for_result: bool, gateway_count: int
 ) -> RequestStatus | FrostproofError | None:
     """Return `None` if `item` needs another call."""
     item.has_failed = isinstance(body, Problem) and body.status >= 500
     if isinstance(body, Problem):
         rejection = RejectedError(body.status, body.code, body.detail)
-        if not is_retryable_status(body.status):
-            return rejection
+        # The group may list another gateway as a requester, or none.
+        if body.code == "authorization_required" and item.authorization_retry_count < 2 * (
+            gateway_count - 1
+        ):
+            item.authorization_retry_count += 1
+            item.has_failed = True
+        elif not is_retryable_status(body.status):
+            return _convert_call_error(item, rejection)
         item.timeout_cause = str(rejection)
         return None
     expected = item.request.group, item.request.idempotency_key
@@ -151,4 +164,8 @@ def _handle_body(
 def _convert_call_error(item: _Item, error: FrostproofError) -> FrostproofError:
     if isinstance(error, ClientTimeoutError):
         return ClientTimeoutError(item.timeout_cause or error.cause, item.acknowledged_id)
+    # The request can be signed although a later call is rejected, as when the token expires.
+    if item.acknowledged_id is not None and isinstance(error, RejectedError | CertificateError):
+        cause = f"request {item.acknowledged_id} was acknowledged, but has no result yet ({error})"
+        return ClientTimeoutError(cause, item.acknowledged_id)
     return error

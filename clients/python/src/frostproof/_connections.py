@@ -44,7 +44,8 @@ class _Connection:
 class ConnectionPool:
     """Safe to share between the threads of one process."""
 
-    def __init__(self, create_http_client: Callable[[], httpx.Client]) -> None:
+    def __init__(self, create_http_client: Callable[[int], httpx.Client]) -> None:
+        """`create_http_client` takes a gateway's index."""
         self._create_http_client = create_http_client
         # Reentrant, because a signal handler may call `close`.
         self._lock = threading.RLock()
@@ -81,7 +82,9 @@ class ConnectionPool:
             if self._is_closed:
                 raise RuntimeError("the client is closed")
             idle = self._idle[gateway_index]
-            connection = idle.pop() if idle else _Connection(self._create_http_client())
+            connection = (
+                idle.pop() if idle else _Connection(self._create_http_client(gateway_index))
+            )
             self._in_use.add(connection)
             return connection
 

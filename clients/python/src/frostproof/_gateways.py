@@ -11,6 +11,7 @@ from functools import partial
 from os import PathLike
 from pathlib import Path
 from urllib.parse import quote
+from urllib.request import getproxies, proxy_bypass
 
 import httpx
 
@@ -95,17 +96,28 @@ class Gateways:
                 raise ValueError("token is empty, or has a character outside printable ASCII")
             headers["Authorization"] = f"Bearer {token}"
         self._response_timeout_seconds = response_timeout_seconds
-        self._create_http_client = partial(
-            httpx.Client,
-            headers=headers,
-            verify=_create_tls_context(ca_file),
-            # A proxy would read the token of a call without TLS.
-            trust_env=all(url.startswith("https:") for url in self._urls),
-        )
-        # An invalid proxy setting raises here, not on the thread of a probe.
-        self._create_http_client().close()
+        self._headers, self._tls_context = headers, _create_tls_context(ca_file)
+        # A proxy would read the token of a call without TLS.
+        is_encrypted = all(url.startswith("https:") for url in self._urls)
+        self._proxies = [
+            _find_proxy(httpx.URL(url)) if is_encrypted else None for url in self._urls
+        ]
+        # A proxy that needs a missing package raises here, not on the thread of a probe.
+        for index in range(len(self._urls)):
+            self._create_http_client(index).close()
         self._states: dict[int, _ProcessState] = {}
         self._is_closed = False
+
+    def count_urls(self) -> int:
+        return len(self._urls)
+
+    def _create_http_client(self, index: int) -> httpx.Client:
+        return httpx.Client(
+            headers=self._headers,
+            verify=self._tls_context,
+            proxy=self._proxies[index],
+            trust_env=False,
+        )
 
     def _get_state(self) -> _ProcessState:
         """Return this process's state. A fork copies the parent's sockets and held locks."""
@@ -220,6 +232,18 @@ def _validate_url(text: str) -> str:
     if url.scheme not in ("http", "https") or not url.host or url.query or url.fragment:
         raise ValueError(message)
     return str(url).rstrip("/")
+
+
+def _find_proxy(url: httpx.URL) -> httpx.Proxy | None:
+    """The HTTP library's own look-up fails on variables that do not apply to `url`."""
+    proxies = getproxies()
+    proxy = proxies.get("https") or proxies.get("all")
+    if not proxy or proxy_bypass(url.host) or proxy_bypass(url.netloc.decode()):
+        return None
+    try:
+        return httpx.Proxy(proxy if "://" in proxy else f"http://{proxy}")
+    except httpx.InvalidURL as error:
+        raise ValueError(f"HTTPS_PROXY or ALL_PROXY is not a URL: {error}") from error
 
 
 def _encode_path_segment(segment: str) -> str:

@@ -112,7 +112,7 @@ async fn batch_survives_a_paused_and_then_killed_gateway() {
 async fn spaces_around_an_idempotency_key_are_part_of_it_in_every_call() {
     let harness = Harness::start_default();
     let client = Client::new(harness.create_client_options()).unwrap();
-    for key in [" v1", "v1 ", "v1"] {
+    for key in [" v1", "v1 ", "v1", "café"] {
         let statement = Statement::Dsse {
             payload_type: "text/plain".to_owned(),
             payload: key.into(),

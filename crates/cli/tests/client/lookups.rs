@@ -91,7 +91,7 @@ fn token_works_in_its_groups_until_it_is_revoked() {
     harness.run_command("public-key --group group-0", 0);
 }
 
-fn start_with_https(certificate_file: String, key_file: String) -> Harness {
+pub fn start_with_https(certificate_file: String, key_file: String) -> Harness {
     let mut harness = Harness::start_with(|options| {
         let settings = toml::toml! {
             [http.tls]

@@ -3,6 +3,7 @@
 mod arguments;
 mod audit;
 mod cancellation;
+mod connections;
 mod evidence;
 mod existing_signatures;
 mod formats;

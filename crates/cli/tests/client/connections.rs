@@ -1,0 +1,92 @@
+//! Connections that are slow to open or silently lost, and proxies.
+
+use std::{fs, time::Duration};
+
+use frostproof_client::Client;
+use frostproof_provision::files::{Access, replace_file};
+use tokio::{
+    io::copy_bidirectional,
+    net::{TcpListener, TcpStream},
+    sync::watch,
+    time::sleep,
+};
+
+use crate::{harness::*, lookups::start_with_https};
+
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Returns a client of one HTTPS gateway behind a relay that delays each new connection. A message
+/// to the channel makes the open connections silent.
+async fn start_with_relay(
+    connect_delay: Duration,
+    lookup_timeout: Duration,
+) -> (Harness, Client, watch::Sender<()>) {
+    let certified = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let [certificate_file, key_file] = ["certificate.pem", "key.pem"]
+        .map(|name| directory.path().join(name).display().to_string());
+    fs::write(&certificate_file, certified.cert.pem()).unwrap();
+    let key_pem = certified.signing_key.serialize_pem();
+    replace_file(key_file.as_ref(), Access::Secret, key_pem.as_bytes()).unwrap();
+    let harness = start_with_https(certificate_file.clone(), key_file);
+
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut options = harness.create_client_options();
+    let address = options.gateway_urls[0].replace("https://", "");
+    options.gateway_urls = vec![format!("https://{}", listener.local_addr().unwrap())];
+    options.ca_file = Some(certificate_file.into());
+    (options.response_timeout, options.lookup_timeout) = (RESPONSE_TIMEOUT, lookup_timeout);
+    let silence_sender = watch::Sender::new(());
+    let relay_sender = silence_sender.clone();
+    tokio::spawn(async move {
+        while let Ok((mut client, _)) = listener.accept().await {
+            let (address, mut silence) = (address.clone(), relay_sender.subscribe());
+            tokio::spawn(async move {
+                sleep(connect_delay).await;
+                let mut gateway = TcpStream::connect(address).await.unwrap();
+                tokio::select! {
+                    biased;
+                    _ = silence.changed() => std::future::pending().await,
+                    _ = copy_bidirectional(&mut client, &mut gateway) => {}
+                }
+            });
+        }
+    });
+    (harness, Client::new(options).unwrap(), silence_sender)
+}
+
+#[tokio::test]
+async fn connection_may_take_longer_than_the_response_timeout() {
+    let (_harness, client, _silence_sender) = start_with_relay(2 * RESPONSE_TIMEOUT, TIMEOUT).await;
+    client.get_status().await.unwrap();
+}
+
+#[tokio::test]
+async fn silently_lost_connection_is_replaced_before_the_default_keep_alive_timeout() {
+    let (_harness, client, silence_sender) =
+        start_with_relay(Duration::ZERO, Duration::from_secs(20)).await;
+    client.get_status().await.unwrap();
+    silence_sender.send_replace(());
+    client.get_status().await.unwrap();
+}
+
+#[test]
+fn http_url_beside_an_https_url_uses_no_proxy() {
+    let harness = Harness::start_default();
+    let proxy = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    proxy.set_nonblocking(true).unwrap();
+    let url = &harness.cluster.gateway_urls[0];
+    let mut command = harness.create_command(&format!(
+        "status --url {url},{}",
+        url.replace("http:", "https:")
+    ));
+    command.env_clear().env("FROSTPROOF_TOKEN", &harness.token);
+    command.env(
+        "http_proxy",
+        format!("http://{}", proxy.local_addr().unwrap()),
+    );
+    let mut process = command.stdout(std::process::Stdio::null()).spawn().unwrap();
+    wait_until(|| proxy.accept().is_ok() || process.try_wait().unwrap().is_some());
+    process.kill().unwrap();
+    assert!(process.wait().unwrap().success());
+}

@@ -1,0 +1,106 @@
+//! The connection pools of a client, and their settings.
+
+use std::time::Duration;
+
+use reqwest::{
+    Url,
+    header::{AUTHORIZATION, HeaderMap},
+    redirect,
+};
+
+use crate::{
+    ClientOptions, Error,
+    failover::MAX_TIMEOUT,
+    http::{create_header_value, describe_error},
+    tls::load_tls_config,
+};
+
+const MAX_SMALL_BODY_BYTES: usize = 8 << 10;
+/// An attempt's own timeout, which doubles, normally ends it first.
+const RESPONSE_TIMEOUTS_PER_CONNECT_TIMEOUT: u32 = 10;
+const UPLOAD_PING_TIMEOUT: Duration = Duration::from_secs(20);
+
+#[derive(Clone)]
+pub(crate) struct Connections {
+    small_bodies: reqwest::Client,
+    /// Probes and pings wait behind a large body on an HTTP/2 connection, as if it were lost.
+    large_bodies: reqwest::Client,
+}
+
+impl Connections {
+    /// Returns one for each of `urls`.
+    pub fn create_all(options: &ClientOptions, urls: &[Url]) -> Result<Vec<Self>, Error> {
+        // An error means that the application has installed a provider, which then applies.
+        #[expect(
+            deprecated,
+            reason = "ring has no post-quantum key exchange, but needs no cmake"
+        )]
+        let _ = rustls::crypto::ring::default_provider().install_default();
+        let plaintext = Self::new(options, true, None)?;
+        if urls.iter().all(|url| url.scheme() == "http") {
+            return Ok(vec![plaintext; urls.len()]);
+        }
+        let tls_config = options.ca_file.as_ref().map(|path| {
+            load_tls_config(path).map_err(|error| {
+                Error::Configuration(format!("ca_file {}: {error}", path.display()))
+            })
+        });
+        let encrypted = Self::new(options, false, tls_config.transpose()?)?;
+        let select_connections = |url: &Url| match url.scheme() {
+            "http" => plaintext.clone(),
+            _ => encrypted.clone(),
+        };
+        Ok(urls.iter().map(select_connections).collect())
+    }
+
+    fn new(
+        options: &ClientOptions,
+        is_plaintext: bool,
+        tls_config: Option<rustls::ClientConfig>,
+    ) -> Result<Self, Error> {
+        let create_client = |ping_timeout| {
+            create_http_client(options, is_plaintext, tls_config.clone(), ping_timeout)
+        };
+        Ok(Self {
+            small_bodies: create_client(options.response_timeout.min(MAX_TIMEOUT))?,
+            large_bodies: create_client(UPLOAD_PING_TIMEOUT)?,
+        })
+    }
+
+    pub fn select_client(&self, body_bytes: usize) -> &reqwest::Client {
+        match body_bytes {
+            ..=MAX_SMALL_BODY_BYTES => &self.small_bodies,
+            _ => &self.large_bodies,
+        }
+    }
+}
+
+fn create_http_client(
+    options: &ClientOptions,
+    is_plaintext: bool,
+    tls_config: Option<rustls::ClientConfig>,
+    ping_timeout: Duration,
+) -> Result<reqwest::Client, Error> {
+    let mut headers = HeaderMap::new();
+    if let Some(token) = &options.token {
+        let mut value = create_header_value("token", &format!("Bearer {}", token.trim()))?;
+        value.set_sensitive(true);
+        headers.insert(AUTHORIZATION, value);
+    }
+    let response_timeout = options.response_timeout.min(MAX_TIMEOUT);
+    let mut builder = reqwest::Client::builder()
+        .default_headers(headers)
+        .redirect(redirect::Policy::none())
+        .connect_timeout(response_timeout * RESPONSE_TIMEOUTS_PER_CONNECT_TIMEOUT)
+        .http2_adaptive_window(true)
+        // Replaces a dead connection, which would otherwise carry every later call and probe.
+        .http2_keep_alive_interval(response_timeout)
+        .http2_keep_alive_timeout(ping_timeout);
+    if is_plaintext {
+        // A proxy would read the token, and no trust root is needed.
+        builder = builder.no_proxy().tls_certs_only([]);
+    } else if let Some(config) = tls_config {
+        builder = builder.tls_backend_preconfigured(config);
+    }
+    (builder.build()).map_err(|error| Error::Configuration(describe_error(&error)))
+}
