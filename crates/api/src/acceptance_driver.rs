@@ -33,7 +33,6 @@ impl Api {
         requests: Vec<Result<NewRequest, Problem>>,
     ) -> impl Future<Output = Vec<Answer>> + use<> {
         let (manifest, reader) = (self.get_manifest(), &self.context.reader);
-        let disk_check = self.disk_monitor.check_disk_space();
         let unlisted_groups =
             Vec::from_iter(requests.iter().enumerate().filter_map(|(index, request)| {
                 let group = &request.as_ref().ok()?.group;
@@ -55,32 +54,23 @@ impl Api {
             });
             match submission {
                 Err(problem) => drop(sender.send(Err(problem))),
-                Ok(submission)
-                    if call_size == CallSize::Large
-                        && let Some(answer) =
-                            submission.find_finished_request(reader, &manifest) =>
-                {
-                    drop(sender.send(answer))
-                }
-                Ok(mut submission) => {
-                    if let Err(problem) = &disk_check {
-                        submission.reject_request(problem);
-                    }
-                    submissions.push((sender, submission));
-                }
+                Ok(submission) => submissions.push((sender, submission)),
             }
             receiver.map(|answer| {
                 answer
                     .map_err(|_| Problem::new(ErrorCode::Unavailable, "this gateway is stopping"))?
             })
         }));
-        self.update_acceptor(|acceptor| {
-            for (sender, submission) in submissions {
-                acceptor.handle_submission(sender, call_size, submission);
-            }
-        });
+        let reads_disk = |(_, submission): &(_, Submission)| submission.may_be_stored(reader);
+        if call_size == CallSize::Large || !submissions.iter().any(reads_disk) {
+            self.start_submissions(call_size, std::mem::take(&mut submissions));
+        }
         let (api, received_at) = (self.clone(), caller.received_at);
         async move {
+            if !submissions.is_empty() {
+                api.run_blocking(move |api| api.start_submissions(call_size, submissions))
+                    .await;
+            }
             let mut answers = answers.await;
             if !unlisted_groups.is_empty() {
                 Box::pin(api.confirm_unknown_groups(&mut answers, unlisted_groups, received_at))
@@ -88,6 +78,32 @@ impl Api {
             }
             answers
         }
+    }
+
+    /// Answers the retries of finished requests, and passes the rest to the acceptor.
+    fn start_submissions(
+        self: &Arc<Self>,
+        call_size: CallSize,
+        submissions: Vec<(AnswerSender, Submission)>,
+    ) {
+        let (manifest, reader) = (self.get_manifest(), &self.context.reader);
+        let disk_check = self.disk_monitor.check_disk_space();
+        let mut unfinished = Vec::with_capacity(submissions.len());
+        for (sender, mut submission) in submissions {
+            if let Some(answer) = submission.find_finished_request(reader, &manifest) {
+                drop(sender.send(answer));
+                continue;
+            }
+            if let Err(problem) = &disk_check {
+                submission.reject_request(problem);
+            }
+            unfinished.push((sender, submission));
+        }
+        self.update_acceptor(|acceptor| {
+            for (sender, submission) in unfinished {
+                acceptor.handle_submission(sender, call_size, submission);
+            }
+        });
     }
 
     /// Replaces `group_not_found` for each group that the cluster had used by `instant`.

@@ -33,6 +33,11 @@ impl StoreReader {
         self.working_set.lock().expect("lock is not poisoned")
     }
 
+    /// Returns true for each stored request, and for a few other ids.
+    pub fn may_contain_request(&self, id: &RequestId) -> bool {
+        self.backend.may_contain_id(&Table::RequestId.build_key(id))
+    }
+
     pub fn get_request(&self, id: &RequestId) -> io::Result<Option<RequestStatus>> {
         match self.backend.read(&Table::RequestId.build_key(id))? {
             Some(sequence) => self.get_request_by_sequence(sequence),

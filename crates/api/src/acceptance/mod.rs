@@ -20,7 +20,7 @@ use std::{
     time::Duration,
 };
 
-use frostproof_protocol::{Group, RequestId};
+use frostproof_protocol::{Group, Name, Priority, RequestId};
 use frostproof_store::{LoadTable, Outcome, RequestHeader, RequestOrigin, Response, StoreReader};
 
 pub use self::{
@@ -66,7 +66,12 @@ pub struct Acceptor<Call> {
     /// The requests that are queued or proposed, each with the call that submitted it and the
     /// calls that repeated its idempotency key.
     uncommitted: HashMap<RequestId, (WaitingCall<Call>, Vec<WaitingCall<Call>>)>,
+    /// The load of those requests, until the store counts them.
     uncommitted_loads: LoadTable,
+    /// The group, priority and size of each proposed request in `uncommitted_loads`.
+    proposed_loads: HashMap<RequestId, (Name, Priority, usize)>,
+    /// The store's `accepted_count` at the last `release_applied_loads`.
+    checked_accepted_count: u64,
     /// Indexed by `TrafficClass`.
     queues: [ProposalQueue; TrafficClass::ALL.len()],
     /// The calls that arrive during one look-up share the next one, and its read barrier.
@@ -82,6 +87,8 @@ impl<Call> Acceptor<Call> {
             reader,
             uncommitted: HashMap::new(),
             uncommitted_loads: LoadTable::default(),
+            proposed_loads: HashMap::new(),
+            checked_accepted_count: 0,
             queues: TrafficClass::ALL.map(ProposalQueue::new),
             next_look_up: Vec::new(),
             is_look_up_running: false,
@@ -133,6 +140,7 @@ impl<Call> Acceptor<Call> {
         result: Result<Vec<Response>, Problem>,
         commit_duration: Duration,
     ) {
+        let class = proposal.permit.class;
         match proposal.compute_pause(commit_duration, &self.reader) {
             Some(pause) if result.is_ok() => self
                 .outputs
@@ -141,22 +149,20 @@ impl<Call> Acceptor<Call> {
         }
         let mut responses = result.iter().flatten();
         for proposed in proposal.requests {
-            let request = proposed.request.clone();
-            let (header, size_bytes) = (&request.header, request.statement.get_size_bytes());
-            self.uncommitted_loads
-                .remove_request(&header.group, header.priority, size_bytes);
+            let id = proposed.request.header.id;
+            self.release_proposed_load(id);
             match &result {
                 Ok(_) if proposed.is_stored => self.handle_response(proposed, Response::Unchanged),
                 Ok(_) => self.handle_response(
                     proposed,
                     *responses.next().expect("each command has a response"),
                 ),
-                Err(problem) => self.fail_calls(header.id, problem),
+                Err(problem) => self.fail_calls(id, problem),
             }
         }
         // Otherwise the queued requests would wait for one timeout for each window of them.
         if let Err(problem) = &result {
-            while let Some(request) = self.queues.iter_mut().find_map(ProposalQueue::pop_request) {
+            while let Some(request) = self.queues[class as usize].pop_request() {
                 let ValidRequest {
                     id, group, fields, ..
                 } = request;
@@ -190,6 +196,14 @@ impl<Call> Acceptor<Call> {
             .iter_mut()
             .find_map(ProposalQueue::poll_proposal)
         {
+            for ValidRequest {
+                id, group, fields, ..
+            } in &proposal.requests
+            {
+                let size_bytes = fields.statement.get_size_bytes();
+                (self.proposed_loads)
+                    .insert(*id, (group.get_id().clone(), fields.priority, size_bytes));
+            }
             return Some(Output::Propose(proposal));
         }
         if self.is_look_up_running || self.next_look_up.is_empty() {
@@ -199,8 +213,19 @@ impl<Call> Acceptor<Call> {
         Some(Output::LookUp(LookUp(mem::take(&mut self.next_look_up))))
     }
 
-    /// A request is pending in the store before it leaves `uncommitted_loads`, unless this gateway lags.
     fn admit_request(&mut self, request: ValidRequest) -> Result<ValidRequest, Problem> {
+        while let Err(problem) = self.check_limits(&request) {
+            if !self.release_applied_loads() {
+                return Err(problem);
+            }
+        }
+        let ValidRequest { group, fields, .. } = &request;
+        let size_bytes = fields.statement.get_size_bytes();
+        (self.uncommitted_loads).add_request(group.get_id(), fields.priority, size_bytes);
+        Ok(request)
+    }
+
+    fn check_limits(&self, request: &ValidRequest) -> Result<(), Problem> {
         let (group, priority) = (request.group.get_id(), request.fields.priority);
         let size_bytes = request.fields.statement.get_size_bytes();
         let (pending_total, pending_group) = self.reader.get_pending_loads(group);
@@ -209,10 +234,26 @@ impl<Call> Acceptor<Call> {
             pending_total + uncommitted_total,
             pending_group + uncommitted_group,
         );
-        self.limits.check_request(priority, size_bytes, loads)?;
-        self.uncommitted_loads
-            .add_request(group, priority, size_bytes);
-        Ok(request)
+        self.limits.check_request(priority, size_bytes, loads)
+    }
+
+    /// A request is pending in the store before its proposal ends, unless this gateway lags.
+    /// Returns whether any request was counted twice.
+    fn release_applied_loads(&mut self) -> bool {
+        let accepted_count = self.reader.get_totals().accepted_count;
+        if mem::replace(&mut self.checked_accepted_count, accepted_count) == accepted_count {
+            return false;
+        }
+        let ids = self.proposed_loads.keys().copied();
+        let applied_ids = Vec::from_iter(ids.filter(|id| self.reader.is_pending(id)));
+        (applied_ids.iter()).for_each(|id| self.release_proposed_load(*id));
+        !applied_ids.is_empty()
+    }
+
+    fn release_proposed_load(&mut self, id: RequestId) {
+        if let Some((group, priority, size_bytes)) = self.proposed_loads.remove(&id) {
+            (self.uncommitted_loads).remove_request(&group, priority, size_bytes);
+        }
     }
 
     fn handle_response(&mut self, proposed: ProposedRequest, response: Response) {

@@ -75,7 +75,7 @@ pub(super) struct ProposalQueue {
 /// Requests for one log entry.
 pub struct Proposal {
     permit: WindowPermit,
-    requests: Vec<ValidRequest>,
+    pub(super) requests: Vec<ValidRequest>,
 }
 
 pub struct AuthorizedProposal {

@@ -102,12 +102,20 @@ impl Submission {
         }
     }
 
-    /// Reads the disk. Without this check, the retry of a finished request passes through the log.
+    pub(crate) fn may_be_stored(&self, reader: &StoreReader) -> bool {
+        self.has_idempotency_key && reader.may_contain_request(&self.id)
+    }
+
+    /// Reads the disk. Without this check, the retry of a finished request counts against the
+    /// admission limits and passes through the log.
     pub(crate) fn find_finished_request(
         &self,
         reader: &StoreReader,
         manifest: &Manifest,
     ) -> Option<Answer> {
+        if !self.may_be_stored(reader) {
+            return None;
+        }
         let stored = reader.get_request(&self.id).ok()??;
         (stored.outcome.is_some())
             .then(|| acknowledge_replay(stored, self.statement_hash, manifest))

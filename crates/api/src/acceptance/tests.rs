@@ -284,3 +284,30 @@ fn later_commit_of_two_gateways_in_one_millisecond_is_replayed() {
         [true, false]
     );
 }
+
+#[test]
+fn request_counts_once_between_its_apply_and_the_end_of_its_proposal() {
+    let mut harness = Harness::new(create_group_limit(2));
+    harness.submit_request(CallSize::Small, 0, "a", 1);
+    harness.apply_commands(harness.proposals[0].create_commands().collect());
+    for key in ["b", "c"] {
+        harness.submit_request(CallSize::Small, 0, key, 1);
+    }
+    harness.run_until_idle();
+    assert_eq!(
+        harness.summarize_answers(),
+        [Ok(false), Ok(false), Err(429)]
+    );
+}
+
+#[test]
+fn failed_commit_of_a_large_payload_fails_no_queued_small_call() {
+    let mut harness = Harness::new(AdmissionLimits::default());
+    harness.submit_request(CallSize::Large, 0, "large", WINDOW_BYTES);
+    (0..40).for_each(|key| harness.submit_request(CallSize::Small, 1, key, 40_000));
+    let proposal = harness.proposals.pop_front().unwrap();
+    let result = Err(Problem::from_unavailable("timeout"));
+    (harness.acceptor).handle_commit(proposal, result, COMMIT_DURATION);
+    harness.run_until_idle();
+    assert_eq!(harness.summarize_answers()[1..], [Ok(false); 40]);
+}

@@ -196,3 +196,27 @@ async fn unread_responses_count_against_a_budget_until_they_are_dropped() {
     let wait_for_release = async { while client.get(&path).await.status != 200 {} };
     (timeout(TEST_TIMEOUT, wait_for_release).await).expect("the budget is released");
 }
+
+#[tokio::test]
+async fn repeated_small_batch_completes_although_its_replays_would_fill_the_group() {
+    let (cluster, leader, _) = start_cluster(AdmissionLimits {
+        max_pending_requests_per_group: 1,
+        ..Default::default()
+    })
+    .await;
+    let items = ["a", "b", "c"].map(|key| {
+        merge_fields(
+            create_dsse_body(key),
+            json!({"group": "group-0", "idempotency_key": key}),
+        )
+    });
+    for index in 0..items.len() {
+        let reply = leader
+            .client
+            .post("/v1/batches", json!({"requests": items}))
+            .await;
+        let result = &reply.json["results"][index];
+        assert_eq!(result["status"], 202);
+        cluster.sign_request(get_id(result));
+    }
+}

@@ -125,6 +125,12 @@ impl Backend for DiskBackend {
         }
     }
 
+    fn may_contain_id(&self, key: &[u8]) -> bool {
+        let generation = self.get_generation();
+        generation.write_buffer.get(key).is_some()
+            || generation.engine.read_id_filter().may_contain(key)
+    }
+
     fn scan(&self, range: Range<Key>, order: Order) -> Entries {
         self.create_range_view(range).into_entries(order)
     }

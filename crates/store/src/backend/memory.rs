@@ -41,6 +41,10 @@ impl Backend for MemoryBackend {
             .cloned())
     }
 
+    fn may_contain_id(&self, key: &[u8]) -> bool {
+        !matches!(self.get(key), Ok(None))
+    }
+
     fn scan(&self, range: Range<Key>, order: Order) -> Entries {
         let map = self.entries.read().expect("lock is not poisoned");
         let entries: Vec<_> = map

@@ -52,6 +52,8 @@ impl Order {
 
 pub trait Backend: Send + Sync + 'static {
     fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>>;
+    /// Reads no disk, and may err only towards true. `key` is of `Table::RequestId`.
+    fn may_contain_id(&self, key: &[u8]) -> bool;
     fn scan(&self, range: Range<Key>, order: Order) -> Entries;
     /// Atomic, and not yet durable on return.
     fn write(&self, batch: WriteBatch) -> io::Result<()>;
