@@ -100,6 +100,7 @@ impl Api {
             unfinished.push((sender, submission));
         }
         self.update_acceptor(|acceptor| {
+            acceptor.set_cluster_view(self.context.cluster_view.borrow().clone());
             for (sender, submission) in unfinished {
                 acceptor.handle_submission(sender, call_size, submission);
             }

@@ -1,8 +1,8 @@
 //! Decides whether a new request fits beside those that are unfinished.
 //!
-//! The upper half of the cluster's limits is reserved for groups with little load, so that groups
-//! that are busy, or that cannot sign, do not block the others. The same rule applies again to the
-//! backfill requests alone, with lower limits.
+//! The more load a group has, the less of the cluster's limits it may fill, so that groups that are
+//! busy, or that cannot sign, do not block the others. The same rule applies again to the backfill
+//! requests alone, with lower limits.
 
 use frostproof_flow::subtract_reserve;
 use frostproof_protocol::Priority;
@@ -13,27 +13,36 @@ use crate::{
     problem::{ErrorCode, Problem},
 };
 
-/// A group below this fraction of its limits may use the reserved half. The smaller it is, the more
-/// groups must be stuck to fill that half.
+/// Only a group below this fraction of its limits may use the upper half of the cluster's.
 const LIGHT_GROUP_DIVISOR: usize = 64;
+
+/// What the limits need to know of a new request.
+pub(super) struct AdmissionRequest {
+    pub priority: Priority,
+    pub size_bytes: usize,
+    /// Whether the leader reports that its group lacks members.
+    pub is_group_stalled: bool,
+    /// Of the manifest.
+    pub group_count: usize,
+}
 
 impl AdmissionLimits {
     /// `total` and `group` are the loads without the new request.
     pub(super) fn check_request(
         &self,
-        priority: Priority,
-        size_bytes: usize,
+        request: &AdmissionRequest,
         (total, group): (PriorityLoads, PriorityLoads),
     ) -> Result<(), Problem> {
-        if priority == Priority::Backfill {
-            self.check_loads(size_bytes, total.backfill, group.backfill, subtract_reserve)?;
+        if request.priority == Priority::Backfill {
+            self.check_loads(request, total.backfill, group.backfill, subtract_reserve)?;
         }
-        self.check_loads(size_bytes, total.all, group.all, |limit| limit)
+        self.check_loads(request, total.all, group.all, |limit| limit)
     }
 
+    /// Each array holds a request count and a size in bytes.
     fn check_loads(
         &self,
-        size_bytes: usize,
+        request: &AdmissionRequest,
         total: PendingLoad,
         group: PendingLoad,
         scale_limit: fn(usize) -> usize,
@@ -43,16 +52,31 @@ impl AdmissionLimits {
             self.max_pending_bytes_per_group,
         ]
         .map(scale_limit);
-        let mut total_limits = [self.max_pending_requests, self.max_pending_bytes].map(scale_limit);
-        let [light_count, light_bytes] = group_limits.map(|limit| limit / LIGHT_GROUP_DIVISOR);
-        if group.request_count > light_count || group.size_bytes > light_bytes {
-            total_limits = total_limits.map(|limit| limit.div_ceil(2));
-        }
-        for (code, owner, load, [max_count, max_bytes]) in [
+        let cluster_limits = [self.max_pending_requests, self.max_pending_bytes].map(scale_limit);
+        let light_limits = group_limits.map(|limit| limit / LIGHT_GROUP_DIVISOR);
+        let is_heavy = group.request_count > light_limits[0] || group.size_bytes > light_limits[1];
+        let [total, group] = [total, group]
+            .map(|load| [load.request_count + 1, load.size_bytes + request.size_bytes]);
+        let total_limits = [0, 1].map(|index| {
+            let (limit, load) = (cluster_limits[index], group[index]);
+            // Each group has an equal share of the reserve, which no other group can take.
+            let share = ((limit - subtract_reserve(limit)) / request.group_count).max(1);
+            let reserved = if load <= share {
+                0
+            } else if is_heavy || request.is_group_stalled {
+                limit / 2
+            } else if load > light_limits[index] {
+                (limit / 4).max(share * (request.group_count - 1))
+            } else {
+                share * (request.group_count - 1)
+            };
+            limit - reserved.min(limit / 2)
+        });
+        for (code, owner, [request_count, size_bytes], [max_count, max_bytes]) in [
             (ErrorCode::GroupOverloaded, "the group", group, group_limits),
             (ErrorCode::Overloaded, "the cluster", total, total_limits),
         ] {
-            if load.request_count >= max_count || load.size_bytes + size_bytes > max_bytes {
+            if request_count > max_count || size_bytes > max_bytes {
                 let detail = format_args!(
                     "{owner} has reached the limit for this request of {max_count} pending requests or {max_bytes} pending bytes"
                 );
@@ -69,41 +93,71 @@ mod tests {
 
     use super::*;
 
-    /// Fills one group after another, none of which ever signs, and returns what each got in.
-    /// `get_priority` takes the group's index.
-    fn fill_groups(get_priority: fn(usize) -> Priority, size_bytes: usize) -> Vec<usize> {
+    const GROUP_COUNT: usize = 4000;
+
+    /// Fills one group after another, none of which ever signs or is reported as stalled, and returns
+    /// what each got in. `get_request` takes the group's index, and returns a priority and a size.
+    fn fill_groups_with(get_request: impl Fn(usize) -> (Priority, usize)) -> Vec<usize> {
         let (limits, mut loads) = (AdmissionLimits::default(), LoadTable::default());
         let fill_group = |index| {
-            let (group, priority) = (
-                format!("group-{index}").parse().unwrap(),
-                get_priority(index),
-            );
+            let group = format!("group-{index}").parse().unwrap();
+            let (priority, size_bytes) = get_request(index);
+            let request = AdmissionRequest {
+                priority,
+                size_bytes,
+                is_group_stalled: false,
+                group_count: GROUP_COUNT,
+            };
             while limits
-                .check_request(priority, size_bytes, loads.get_loads(&group))
+                .check_request(&request, loads.get_loads(&group))
                 .is_ok()
             {
                 loads.add_request(&group, priority, size_bytes);
             }
             loads.get_loads(&group).1.all.request_count
         };
-        (0..)
-            .map(fill_group)
-            .take_while(|count| *count > 0)
-            .collect()
+        (0..GROUP_COUNT).map(fill_group).collect()
+    }
+
+    fn fill_groups(get_priority: fn(usize) -> Priority, size_bytes: usize) -> Vec<usize> {
+        fill_groups_with(|index| (get_priority(index), size_bytes))
     }
 
     #[test]
     fn stuck_groups_leave_capacity_for_other_groups() {
         let counts = fill_groups(|_| Priority::Normal, 4096);
         assert_eq!(counts[..3], [12_000, 4000, 188]);
-        assert_eq!((counts.len(), counts.iter().sum()), (88, 32_000));
+        // The shares of the first 65 groups stay unused.
+        assert_eq!(
+            (counts.iter().min(), counts.iter().sum()),
+            (Some(&1), 31_935)
+        );
     }
 
     #[test]
     fn bounds_pending_bytes() {
         let counts = fill_groups(|_| Priority::Normal, 1 << 20);
         assert_eq!(counts[..3], [128, 128, 3]);
-        assert_eq!(counts.iter().sum::<usize>(), 512);
+        assert_eq!(counts.iter().sum::<usize>(), 448);
+    }
+
+    #[test]
+    fn thousands_of_stuck_groups_leave_bytes_for_a_smaller_request() {
+        for (stuck_bytes, last_bytes) in
+            [(8 << 20, 2 << 20), (1 << 20, 16 << 10), (20_000, 16 << 10)]
+        {
+            let counts = fill_groups_with(|index| {
+                (
+                    Priority::Normal,
+                    if index + 1 < GROUP_COUNT {
+                        stuck_bytes
+                    } else {
+                        last_bytes
+                    },
+                )
+            });
+            assert_ne!(counts.last(), Some(&0), "{stuck_bytes}");
+        }
     }
 
     #[test]
@@ -120,7 +174,7 @@ mod tests {
             fill_groups(|_| Priority::Backfill, 4096)
                 .iter()
                 .sum::<usize>(),
-            28_000
+            27_938
         );
     }
 

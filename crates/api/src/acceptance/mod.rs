@@ -21,17 +21,20 @@ use std::{
 };
 
 use frostproof_protocol::{Group, Name, Priority, RequestId};
-use frostproof_store::{LoadTable, Outcome, RequestHeader, RequestOrigin, Response, StoreReader};
+use frostproof_store::{
+    ClusterView, LoadTable, Outcome, RequestHeader, RequestOrigin, Response, StoreReader,
+};
 
+use self::{
+    admission::AdmissionRequest,
+    look_up::WaitingCall,
+    proposal::{ProposalQueue, ProposedRequest, TrafficClass},
+    submission::ValidRequest,
+};
 pub use self::{
     look_up::LookUp,
     proposal::{AuthorizedProposal, CallSize, PAUSE_FACTOR, Proposal, WINDOW_BYTES, WindowPermit},
     submission::{Authorizer, Submission},
-};
-use self::{
-    look_up::WaitingCall,
-    proposal::{ProposalQueue, ProposedRequest, TrafficClass},
-    submission::ValidRequest,
 };
 use crate::{
     AdmissionLimits, authentication::create_revoked_problem,
@@ -63,6 +66,7 @@ pub enum Output<Call> {
 pub struct Acceptor<Call> {
     limits: AdmissionLimits,
     reader: StoreReader,
+    cluster_view: Arc<ClusterView>,
     /// The requests that are queued or proposed, each with the call that submitted it and the
     /// calls that repeated its idempotency key.
     uncommitted: HashMap<RequestId, (WaitingCall<Call>, Vec<WaitingCall<Call>>)>,
@@ -85,6 +89,7 @@ impl<Call> Acceptor<Call> {
         Self {
             limits,
             reader,
+            cluster_view: Arc::default(),
             uncommitted: HashMap::new(),
             uncommitted_loads: LoadTable::default(),
             proposed_loads: HashMap::new(),
@@ -94,6 +99,10 @@ impl<Call> Acceptor<Call> {
             is_look_up_running: false,
             outputs: VecDeque::new(),
         }
+    }
+
+    pub fn set_cluster_view(&mut self, view: Arc<ClusterView>) {
+        self.cluster_view = view;
     }
 
     pub fn handle_submission(&mut self, call: Call, call_size: CallSize, submission: Submission) {
@@ -226,15 +235,21 @@ impl<Call> Acceptor<Call> {
     }
 
     fn check_limits(&self, request: &ValidRequest) -> Result<(), Problem> {
-        let (group, priority) = (request.group.get_id(), request.fields.priority);
-        let size_bytes = request.fields.statement.get_size_bytes();
+        let group = request.group.get_id();
+        let availability = (self.cluster_view).get_availability(&request.group, &self.reader);
+        let request = AdmissionRequest {
+            priority: request.fields.priority,
+            size_bytes: request.fields.statement.get_size_bytes(),
+            is_group_stalled: availability.count_spare_members() < 0,
+            group_count: request.group_count,
+        };
         let (pending_total, pending_group) = self.reader.get_pending_loads(group);
         let (uncommitted_total, uncommitted_group) = self.uncommitted_loads.get_loads(group);
         let loads = (
             pending_total + uncommitted_total,
             pending_group + uncommitted_group,
         );
-        self.limits.check_request(priority, size_bytes, loads)
+        self.limits.check_request(&request, loads)
     }
 
     /// A request is pending in the store before its proposal ends, unless this gateway lags.

@@ -165,6 +165,7 @@ impl Proposal {
                 token,
                 call_id,
                 accepted_at_unix_ms,
+                ..
             } = request;
             let header = RequestHeader {
                 id,

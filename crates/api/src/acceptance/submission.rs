@@ -30,6 +30,8 @@ pub struct Submission {
 pub(super) struct ValidRequest {
     pub id: RequestId,
     pub group: Arc<Group>,
+    /// Of the manifest.
+    pub group_count: usize,
     pub fields: NewRequest,
     pub statement_hash: Hash,
     pub token: Arc<TokenRecord>,
@@ -80,6 +82,7 @@ impl Submission {
             Ok(ValidRequest {
                 id,
                 group,
+                group_count: manifest.get_groups().len(),
                 fields,
                 statement_hash,
                 token: token.clone(),

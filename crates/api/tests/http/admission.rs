@@ -1,6 +1,7 @@
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use frostproof_api::{AdmissionLimits, HttpOptions};
+use frostproof_store::{ClusterView, Outage, OutageKind};
 use reqwest::Method;
 use serde_json::json;
 use tokio::time::timeout;
@@ -99,8 +100,9 @@ async fn counts_proposals_in_flight() {
         .post("/v1/batches", json!({"requests": vec![item; 50]}))
         .await;
     assert_eq!(reply.headers["retry-after"], "1");
-    assert_eq!(reply.json["results"][10]["status"], 429);
-    assert_eq!(cluster.reader.get_totals().accepted_count, 10);
+    assert_eq!(reply.json["results"][8]["status"], 429);
+    // One request is reserved for each of the two other groups.
+    assert_eq!(cluster.reader.get_totals().accepted_count, 8);
 }
 
 #[tokio::test]
@@ -219,4 +221,33 @@ async fn repeated_small_batch_completes_although_its_replays_would_fill_the_grou
         assert_eq!(result["status"], 202);
         cluster.sign_request(get_id(result));
     }
+}
+
+#[tokio::test]
+async fn groups_that_cannot_sign_leave_half_of_the_bytes_to_other_groups() {
+    let (cluster, leader, _) = start_cluster(AdmissionLimits {
+        max_pending_bytes: 1_000_000,
+        ..Default::default()
+    })
+    .await;
+    let outage = Outage {
+        state: OutageKind::Silent,
+        reason: None,
+        since_unix_ms: 1,
+    };
+    let group = cluster.fixture.manifest.get_group("group-0").unwrap();
+    let outages = (group.member_names.iter()).map(|name| (name.clone(), outage.clone()));
+    cluster.cluster_view.send_replace(Arc::new(ClusterView {
+        stalled_groups: [(group.get_id().clone(), outages.collect())].into(),
+        ..Default::default()
+    }));
+    let body = create_dsse_body(vec![0; 100_000]);
+    let submit_request = async |group| {
+        leader
+            .client
+            .post(&format!("/v1/groups/{group}/requests"), &body)
+            .await
+    };
+    while submit_request("group-0").await.status == 202 {}
+    submit_request("group-1").await.expect_status(202);
 }
