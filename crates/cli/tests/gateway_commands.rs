@@ -195,8 +195,14 @@ fn restore_refuses_a_directory_that_has_lost_its_log() {
         supervisor.kill_node(&node.name).unwrap();
     }
     shell.run(&format!(
-        "rm -r {data_dir}; {restore} backup; rm -r {data_dir}/log/log; mv {data_dir} old"
+        "rm -r {data_dir}; {restore} backup; mv {data_dir} old"
     ));
-    shell.assert_failure(&format!("{restore} old"), "may lack acknowledged requests");
-    shell.run(&format!("{restore} old --accept-data-loss"));
+    // Without its journal, the state is that of the backup, and the log is of the restored cluster.
+    shell.run("cp -r old earlier; rm earlier/state/generation-*/index/*.jnl");
+    shell.assert_failure(&format!("{restore} earlier"), "different incarnations");
+    for removed_path in ["old/log/log", "old/log"] {
+        shell.run(&format!("rm -r {data_dir} {removed_path}"));
+        shell.assert_failure(&format!("{restore} old"), "may lack acknowledged requests");
+        shell.run(&format!("{restore} old --accept-data-loss"));
+    }
 }

@@ -52,6 +52,12 @@ pub async fn restore(
     check_cluster_id(config, old_identity)?;
     if log_identity == Some(old_identity) {
         apply_remaining_entries(&log, &applier, old_identity).await?;
+    } else if log_identity.is_some() {
+        return Err(Error::IdentityMismatch(
+            "its log and its state are of different incarnations, so the state lacks the log's \
+             requests: use another gateway's directory or a backup"
+                .to_owned(),
+        ));
     }
 
     // An earlier manifest could make a stolen key a voter again.

@@ -136,6 +136,9 @@ pub async fn restore_source(
     replica_config.data_dir = log_directory;
     let store = if source.is_dir() {
         for name in names {
+            if name == LOG_DIRECTORY_NAME && !source.join(name).try_exists()? {
+                continue;
+            }
             copy_directory(&source.join(name), &staging.get_path().join(name))
                 .with_context(|| format!("cannot copy its directory {name}"))?;
         }
