@@ -10,7 +10,7 @@ stopped all further deletion.
 
 **Fix.** Each gateway sends its wall time every second on the links that carry editions between gateways, where 0.2.0 drops unknown frames. The
 cutoff is a time that a majority of recent readings has passed. A stored time is the own clock's unless the majority differs by a minute; without a majority
-it is the latest known. That covers outcomes, cancellations, and acceptance times with their deadlines.
+a finish time is the latest known. At first acceptance times were too; a second model's check showed that this postponed deadlines after a clock's correction.
 A single gateway uses its monotonic clock as the second one. No command changes.
 
 **Not chosen.** The monotonic clock alone, in every cluster: it cannot detect a clock that is wrong from the boot, and it delays retention after each
@@ -19,7 +19,7 @@ restart. Skipping a stored finish time that is in the future: the cutoff would a
 **Cost.** Deletion comes a minute later, and pauses until a majority of gateways is upgraded and reaches each other's `listen` address. A single gateway
 deletes nothing for ten minutes after its start.
 
-**What remains.** A single gateway believes a clock that stays wrong beyond those ten minutes, or for an hour after a step. A future finish time, from
+**What remains.** A single gateway believes a clock that is ahead beyond those ten minutes or for a whole retention period, and a restart makes it forget a step. A future finish time, from
 0.2.0, a single gateway or clocks without a majority, still delays deletion. A gateway that has not yet received any peer's time stores its own; it redials
 every 200 ms. A leader of an earlier release behaves as before.
 

@@ -48,7 +48,7 @@ impl Api {
                     &manifest,
                     reader,
                     &self.authorizer,
-                    self.context.clock.get_event_unix_ms(),
+                    self.context.clock.get_unix_ms(),
                     &mut rand::rng(),
                 )
             });

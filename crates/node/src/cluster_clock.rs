@@ -4,7 +4,7 @@
 use std::{
     collections::BTreeMap,
     sync::{Mutex, MutexGuard},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use frostproof_protocol::PublicKey;
@@ -40,6 +40,9 @@ struct Readings {
     last_step: Reading,
     /// Without peers, the monotonic clock is the second clock. It continues this reading.
     reference: Reading,
+    /// Like `reference`, but it follows a step only after the whole retention period, because
+    /// requests may have been stored with a time from before the step.
+    retention_reference: Reading,
 }
 
 impl Default for ClusterClock {
@@ -62,15 +65,22 @@ impl ClusterClock {
         self.update_readings().record_peer_time(key, unix_ms)
     }
 
-    /// Returns the time to store with an event that happens now. It is the own clock's unless the
-    /// peers contradict that, and the later one where no majority decides.
+    /// Returns the own clock's time unless a majority of the clocks contradicts it.
+    pub fn get_unix_ms(&self) -> u64 {
+        self.update_readings().get_unix_ms()
+    }
+
+    /// Returns the time to store with an event that starts a retention period. Where no majority
+    /// decides, it is the later time.
     pub fn get_event_unix_ms(&self) -> u64 {
         self.update_readings().get_event_unix_ms()
     }
 
     /// Returns a time that has passed on a majority of the clocks, or `None` if too few are known.
-    pub fn get_confirmed_unix_ms(&self) -> Option<u64> {
-        self.update_readings().get_confirmed_unix_ms()
+    pub fn get_confirmed_unix_ms(&self, retention: Duration) -> Option<u64> {
+        let mut readings = self.update_readings();
+        let limit_unix_ms = readings.update_retention_limit(retention);
+        Some(readings.get_confirmed_unix_ms()?.min(limit_unix_ms))
     }
 
     fn update_readings(&self) -> MutexGuard<'_, Readings> {
@@ -108,6 +118,7 @@ impl Readings {
             own,
             last_step: own,
             reference: own,
+            retention_reference: own,
         }
     }
 
@@ -128,6 +139,27 @@ impl Readings {
             });
         }
         self.own.agrees_with(unix_ms)
+    }
+
+    fn get_unix_ms(&self) -> u64 {
+        let times = self.list_times(i64::MAX);
+        let differing_count = (times.iter())
+            .filter(|unix_ms| !self.own.agrees_with(**unix_ms))
+            .count();
+        match differing_count >= self.get_majority_count() {
+            true => self.get_event_unix_ms(),
+            false => self.own.unix_ms,
+        }
+    }
+
+    fn update_retention_limit(&mut self, retention: Duration) -> u64 {
+        if self.last_step.get_age_ms(self.own) >= retention.as_millis() as i64 {
+            self.retention_reference = self.own;
+        }
+        match self.peers.is_empty() {
+            true => self.retention_reference.extrapolate_unix_ms(self.own),
+            false => u64::MAX,
+        }
     }
 
     fn get_event_unix_ms(&self) -> u64 {
@@ -218,6 +250,34 @@ mod tests {
                 assert_nothing_expires_early(&create_readings(own, &[Some(peer), None]));
             }
         }
+    }
+
+    #[test]
+    fn only_a_majority_overrides_the_own_time() {
+        let [right, wrong] = [START_UNIX_MS, WRONG_TIMES[1]];
+        assert_eq!(
+            create_readings(wrong, &[Some(right); 2]).get_unix_ms(),
+            right
+        );
+        assert_eq!(
+            create_readings(right, &[Some(wrong), None]).get_unix_ms(),
+            right
+        );
+        let mut readings = create_readings(wrong, &[]);
+        let corrected_unix_ms = advance_clock(&mut readings, 1000, right);
+        assert_eq!(readings.get_unix_ms(), corrected_unix_ms);
+    }
+
+    #[test]
+    fn single_gateway_keeps_what_finished_before_a_forward_step() {
+        let retention = Duration::from_hours(24);
+        let retention_ms = retention.as_millis() as i64;
+        let mut readings = create_readings(0, &[]);
+        advance_clock(&mut readings, 0, START_UNIX_MS);
+        advance_clock(&mut readings, retention_ms - 1, START_UNIX_MS);
+        assert!(readings.update_retention_limit(retention) < retention_ms as u64);
+        let unix_ms = advance_clock(&mut readings, retention_ms, START_UNIX_MS);
+        assert_eq!(readings.update_retention_limit(retention), unix_ms);
     }
 
     #[test]

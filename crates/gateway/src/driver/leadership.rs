@@ -242,7 +242,7 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
             return;
         };
         let (unix_ms, totals) = (
-            self.inputs.clock.get_confirmed_unix_ms(),
+            self.inputs.clock.get_confirmed_unix_ms(retention),
             self.inputs.reader.get_totals(),
         );
         match unix_ms {
