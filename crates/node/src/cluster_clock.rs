@@ -281,6 +281,28 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: a single gateway confirms a clock that stays ahead")]
+    fn known_issue_single_gateway_starts_with_a_clock_that_stays_ahead() {
+        let mut readings = create_readings(WRONG_TIMES[1], &[]);
+        advance_clock(&mut readings, START_CONFIRMATION_MS, WRONG_TIMES[1]);
+        assert!(
+            readings.get_confirmed_unix_ms() <= Some(START_UNIX_MS + START_CONFIRMATION_MS as u64),
+            "known issue: a single gateway confirms a clock that stays ahead"
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: a finish time in the future delays retention")]
+    fn known_issue_one_of_two_clocks_is_ahead() {
+        let readings = create_readings(START_UNIX_MS, &[Some(WRONG_TIMES[1])]);
+        assert_eq!(
+            readings.get_event_unix_ms(),
+            START_UNIX_MS,
+            "known issue: a finish time in the future delays retention"
+        );
+    }
+
+    #[test]
     fn no_time_is_confirmed_without_recent_readings_of_a_majority() {
         let readings = create_readings(START_UNIX_MS, &[None, None]);
         assert_eq!(readings.get_confirmed_unix_ms(), None);
