@@ -4,8 +4,9 @@ import { getParameter, setParameter } from "./route.js";
 
 /** @typedef {Node | string} Content */
 /**
- * A view with `setParameters` is kept when only the parameters in the URL change.
- * @typedef {{root: HTMLElement, update: () => void | Promise<void>,
+ * A view with `setParameters` is kept when only the parameters in the URL change. One that fetches its own data
+ * has `clear`, which removes that data until the next `update`.
+ * @typedef {{root: HTMLElement, update: () => void | Promise<void>, clear?: () => void,
  *   setParameters?: (parameters: URLSearchParams) => void}} View
  */
 

@@ -77,7 +77,8 @@ function showRoute() {
 
 function updateView() {
   const updatedView = view;
-  if (updatedView) refreshUnlessBusy(updatedView, () => reportResult("view", updatedView.update(), () => view === updatedView));
+  if (updatedView?.clear && !state?.status) updatedView.clear();
+  else if (updatedView) refreshUnlessBusy(updatedView, () => reportResult("view", updatedView.update(), () => view === updatedView));
 }
 
 /** @param {State} polledState The loop ends when another token replaces it. */

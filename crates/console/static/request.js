@@ -6,7 +6,7 @@
 import { fetchJson, getLatencyMs } from "./api.js";
 import {
   createBadge, createBlock, createElement, createFieldList, createLink, createNote, createPanel, createSpan,
-  createTable, createTime, createUserText, formatDuration, saveFile, updateChildren,
+  createTable, createTime, createUserText, formatDuration, saveFile, updateChildren, NOT_LOADED_TEXT,
 } from "./dom.js";
 
 export const STATE_CLASS_NAMES = { pending: "warning", signed: "good", refused: "critical" };
@@ -22,12 +22,23 @@ export function createRequestView(_state, parameters) {
   const id = parameters.get("id") ?? "";
   const root = createBlock("");
   let isFinished = false;
+  function clear() {
+    isFinished = false;
+    updateChildren(root, createNote(NOT_LOADED_TEXT));
+  }
   async function update() {
     if (isFinished) return;
     /** @type {SigningRequest} */
-    const request = await fetchJson(["requests", id]);
+    let request;
     /** @type {{coordinator: ?string, items: Attempt[]}} */
-    const attempts = await fetchJson(["requests", id, "attempts"]);
+    let attempts;
+    try {
+      request = await fetchJson(["requests", id]);
+      attempts = await fetchJson(["requests", id, "attempts"]);
+    } catch (error) {
+      clear();
+      throw error;
+    }
     /** @type {[string, Content][]} */
     const fields = [
       ["State", createStateBadge(request)],
@@ -53,7 +64,7 @@ export function createRequestView(_state, parameters) {
           "Attempts are recorded for signed requests only.")));
     isFinished = request.state !== "pending";
   }
-  return { root, update };
+  return { root, update, clear };
 }
 
 /** @param {Attempt} attempt */

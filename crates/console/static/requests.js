@@ -6,11 +6,13 @@
 import { fetchJson, getLatencyMs } from "./api.js";
 import {
   createBlock, createElement, createLink, createNote, createPanel, createSpan, createTable, createTime, createUserText,
-  formatCount, formatDuration, NOT_LOADED_TEXT,
+  formatCount, formatDuration, updateChildren, NOT_LOADED_TEXT,
 } from "./dom.js";
 import { createStateBadge, STATE_CLASS_NAMES } from "./request.js";
 
 const PAGE_SIZE = 25;
+
+/** @typedef {{items: SigningRequest[], next_cursor: ?string}} Page */
 
 /**
  * Loads the view again even if the URL stays the same.
@@ -46,7 +48,8 @@ export function createRequestsView(_state, parameters) {
   const results = createBlock("");
   /** @type {Record<string, string>} */
   let query = {};
-  let isLoaded = false;
+  /** @type {?Page} */
+  let shownPage = null;
 
   /** @param {URLSearchParams} newParameters */
   function setParameters(newParameters) {
@@ -57,29 +60,34 @@ export function createRequestsView(_state, parameters) {
       // Paging must not discard what the user has typed.
       if (query[name] !== previousQuery[name]) field.value = query[name];
     }
-    isLoaded = false;
+    shownPage = null;
     results.replaceChildren(createNote("Loading…"));
   }
 
-  /** Loads each query once, because polling would replace the rows under the pointer. */
+  function clear() {
+    shownPage = null;
+    updateChildren(results, createNote(NOT_LOADED_TEXT));
+  }
+
+  /** Loads each query once and then only its pending rows, because new rows would move those under the pointer. */
   async function update() {
-    if (isLoaded) return;
-    const requestedQuery = query;
+    const [requestedQuery, previousPage] = [query, shownPage];
     const isCurrent = () => query === requestedQuery && results.isConnected;
-    /** @type {{items: SigningRequest[], next_cursor: ?string}} */
+    /** @type {Page} */
     let page = { items: [], next_cursor: query.cursor };
     try {
+      if (previousPage) page = { ...previousPage, items: await Promise.all(previousPage.items.map(refreshRequest)) };
       // The gateway bounds the work of one call, so a page before the last may be empty.
       while (isCurrent() && page.items.length === 0 && page.next_cursor !== null) {
         page = await fetchJson(["requests"], { ...query, cursor: page.next_cursor, limit: `${PAGE_SIZE}` });
       }
     } catch (error) {
-      if (isCurrent()) results.replaceChildren(createNote(NOT_LOADED_TEXT));
+      if (isCurrent()) clear();
       throw error;
     }
     if (!isCurrent()) return;
-    isLoaded = true;
-    results.replaceChildren(
+    shownPage = page;
+    updateChildren(results,
       createTable(["Id", "Group", "State", "Idempotency key", "Release", "Accepted", "Latency", "Attempts"], page.items.map(createCells)),
       createBlock("controls",
         createElement("button", { onclick: () => showQuery(query) }, "Refresh"),
@@ -87,7 +95,15 @@ export function createRequestsView(_state, parameters) {
   }
 
   setParameters(parameters);
-  return { root: createPanel("Requests", form, results), update, setParameters };
+  return { root: createPanel("Requests", form, results), update, clear, setParameters };
+}
+
+/**
+ * @param {SigningRequest} request
+ * @returns {Promise<SigningRequest>}
+ */
+async function refreshRequest(request) {
+  return request.state === "pending" ? fetchJson(["requests", request.id], { envelope: "false" }) : request;
 }
 
 /** @param {SigningRequest} request */
