@@ -78,11 +78,11 @@ async function testRequests() {
   await row.waitFor();
   assert.deepEqual(await row.locator("bdi").allTextContents(), [request.key, request.release]);
   await inspectPage("requests-with-markup");
+  const attemptsResponse = page.waitForResponse(new RegExp(`/v1/requests/${request.id}/attempts`));
   await row.getByRole("link").first().click();
   await getRows("Attempts").first().waitFor();
   assert.deepEqual(await page.locator("dd bdi").allTextContents(), [request.key, request.release]);
-  const response = await fetch(`${url}/v1/requests/${request.id}/attempts`, { headers: { Authorization: `Bearer ${token}` } });
-  const { items } = await response.json();
+  const { items } = await (await attemptsResponse).json();
   assert.equal(await getRows("Attempts").count(), items.length);
   assert.deepEqual((await getRows("Attempts").first().locator(".badge").allTextContents()).sort(), items[0].selected.sort());
   await inspectPage("request");
@@ -115,6 +115,7 @@ async function testOutageAndSignOut() {
   });
   await waitForError("its boot gate is waiting for peer gateway-2");
   await page.unrouteAll({ behavior: "wait" });
+  await page.context().unrouteAll({ behavior: "wait" });
   await page.context().setOffline(true);
   await waitForError("does not answer");
   await page.context().setOffline(false);

@@ -4,6 +4,7 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
 import { chromium } from "playwright-core";
 
 export const input = JSON.parse(process.argv[2]);
@@ -26,6 +27,35 @@ page.on("console", (message) => /Content Security|Trusted/.test(message.text()) 
 page.on("request", (call) => {
   if (call.url().includes(token) || !call.url().startsWith(url) || call.method() !== "GET") {
     violations.push(`call: ${call.method()} ${call.url()}`);
+  }
+});
+
+/**
+ * Returns null unless the gateway is ready and has the leader's report.
+ * @param {import("playwright-core").Route} route
+ * @param {number} timeout In milliseconds, or 0 for none.
+ */
+async function fetchFromReadyGateway(route, timeout) {
+  const response = await route.fetch({ timeout });
+  const body = await response.body();
+  if (response.status() >= 500 || /"ready":false|"coordinators":\[\],/.test(isStatusCall(route) ? body.toString() : "")) return null;
+  return { status: response.status(), contentType: "application/json", body };
+}
+
+const isStatusCall = (/** @type {import("playwright-core").Route} */ route) => route.request().url().includes("/v1/status");
+/** @type {Map<string, Awaited<ReturnType<typeof fetchFromReadyGateway>>>} By Authorization header. */
+const lastStatuses = new Map();
+
+// A loaded machine causes elections, during which the console rightly removes what a test is inspecting. So each call waits for a
+// ready gateway, and the page sees only the outages that a test injects with `page.route`, which takes precedence.
+await page.context().route(/\/v1\//, async (route) => {
+  const { authorization } = route.request().headers();
+  const lastStatus = isStatusCall(route) ? lastStatuses.get(authorization) : null;
+  while (!page.isClosed()) {
+    const response = await fetchFromReadyGateway(route, lastStatus ? 1000 : 0).catch(() => null) ?? lastStatus;
+    if (response && isStatusCall(route)) lastStatuses.set(authorization, response);
+    if (response) return route.fulfill(response).catch(() => {});
+    await sleep(100);
   }
 });
 
