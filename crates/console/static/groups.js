@@ -8,8 +8,12 @@ import {
   createSearchInput, createSpan, createTable, createTime, createUserText, formatCount, updateChildren, NOT_LOADED_TEXT,
 } from "./dom.js";
 
-/** @param {number} spareCount */
+/** Groups that cannot sign form one bucket. */
+const getSpareBucket = (/** @type {GroupState} */ { spareCount }) => spareCount && Math.max(-1, spareCount);
+
+/** @param {?number} spareCount */
 function describeSpareCount(spareCount) {
+  if (spareCount === null) return { text: "unknown", className: "muted" };
   if (spareCount < 0) return { text: "cannot sign", className: "critical" };
   return { text: `${spareCount} spare`, className: ["critical", "warning", "warning"][spareCount] ?? "good" };
 }
@@ -27,10 +31,10 @@ const getSlowNames = (/** @type {State} */ state) => new Set(state.status?.clust
 /** @param {?GroupState[]} groups Sorted by `spareCount`. */
 export function createSpareDistribution(groups) {
   if (!groups) return createNote(NOT_LOADED_TEXT);
-  /** @type {Map<number, number>} */
+  /** @type {Map<?number, number>} */
   const groupCounts = new Map();
   for (const group of groups.filter(({ retired }) => !retired)) {
-    const spareCount = Math.max(-1, group.spareCount);
+    const spareCount = getSpareBucket(group);
     groupCounts.set(spareCount, (groupCounts.get(spareCount) ?? 0) + 1);
   }
   const cells = [...groupCounts].flatMap(([spareCount, groupCount]) => {
@@ -54,7 +58,7 @@ export function createGroupsView(state, parameters) {
   const listGroups = () => {
     const text = search.value.trim();
     return state.groups?.filter((group) =>
-      (spare === null || (!group.retired && `${Math.max(-1, group.spareCount)}` === spare))
+      (spare === null || (!group.retired && `${getSpareBucket(group)}` === spare))
       && (group.id.includes(text) || group.members.some(({ name }) => name === text)));
   };
   const table = createPagedTable("page", ["Group", "Spare members", "Threshold", "Unavailable", "Slow"], listGroups, (group) => {
@@ -89,7 +93,7 @@ export function createGroupView(state, parameters) {
         createLink(name, "groups", { search: name }),
         createUserText(organization),
         outage ? createBadge("critical", describeOutage(outage)) : slowNames.has(name) ? createBadge("warning", "slow") : "",
-        outage ? createTime(outage.since_unix_ms) : "",
+        outage?.since_unix_ms ? createTime(outage.since_unix_ms) : "",
       ];
     });
     updateChildren(root,

@@ -7,7 +7,7 @@ import {
   createTable, createTime, formatCount, formatDuration, updateChildren,
 } from "./dom.js";
 import { createSpareDistribution } from "./groups.js";
-import { HISTORY_MS } from "./state.js";
+import { getLeaderReport, HISTORY_MS } from "./state.js";
 
 const SVG_NAMESPACE = "http://www.w3.org/2000/svg";
 const PAGE_SIZE = 8;
@@ -64,9 +64,6 @@ export function createOverview(state) {
   return { root, update };
 }
 
-/** Every report lists the coordinators, so an empty one means that the leader has not reported yet. */
-const getLeaderReport = (/** @type {State} */ { status }) => (status?.cluster.coordinators.length ? status.cluster : null);
-
 /** @param {State} state */
 function listCheaters({ exclusions, bans }) {
   if (!exclusions || !bans) return null;
@@ -88,7 +85,7 @@ function createProblemPanel(state) {
   const problems = Object.entries(report?.offline_gateways ?? {}).map(([name, outage]) =>
     [`${name} is down since `, createTime(outage.since_unix_ms)]);
   if (report?.coordinators.every((entry) => !entry.is_connected)) problems.push(["No coordinator is connected"]);
-  const groups = state.groups?.filter(({ retired, spareCount }) => !retired && spareCount < 0) ?? [];
+  const groups = state.groups?.filter(({ retired, spareCount }) => !retired && spareCount !== null && spareCount < 0) ?? [];
   for (const { id, outages, members } of groups.slice(0, PAGE_SIZE)) {
     problems.push([createLink(id, "groups/detail", { id }), ` cannot sign: ${outages.size} of ${members.length} members are unavailable`]);
   }
@@ -100,10 +97,11 @@ function createProblemPanel(state) {
 function createTiles(state) {
   const { status } = state;
   const oldestUnixMs = status?.oldest_pending_unix_ms;
+  const period = status?.is_counted_from_start ? " since this gateway started" : "";
   /** @type {[string, Content, string][]} */
   const tiles = [
     ["Signatures/s", formatCount(status?.signatures_per_second),
-      `${formatCount(status?.signed_request_count)} signed, ${formatCount(status?.refused_request_count)} refused`],
+      `${formatCount(status?.signed_request_count)} signed, ${formatCount(status?.refused_request_count)} refused${period}`],
     ["Latency p50", formatDuration(status?.p50_wait_ms), `p99 ${formatDuration(status?.p99_wait_ms)}`],
     ["Longest wait", formatDuration(status?.max_wait_ms), "in the last 5 min"],
     ["Pending", formatCount(status?.pending_request_count),

@@ -9,7 +9,7 @@ export const POLL_INTERVAL_MS = 1500;
 const STATUS_TIMEOUT_MS = 3000;
 
 /** @typedef {{unixMs: number, rate?: number, p50Ms?: ?number, p99Ms?: ?number}} Sample */
-/** @typedef {Group & {outages: Map<string, Outage>, spareCount: number}} GroupState */
+/** @typedef {Group & {outages: Map<string, Outage>, spareCount: ?number}} GroupState `spareCount` is null if unknown. */
 
 /** The field of the status that changes with each list. */
 const VERSION_FIELDS = /** @type {const} */ ({
@@ -36,9 +36,9 @@ export class State {
       this.status = status;
     } catch (error) {
       this.status = null;
-      this.#publishLists();
       throw error;
     } finally {
+      this.#publishLists();
       this.#addSample();
     }
   }
@@ -77,6 +77,9 @@ export class State {
   }
 }
 
+/** Every report lists the coordinators, so an empty one means that the leader has not reported yet. */
+export const getLeaderReport = (/** @type {{status: ?Status}} */ { status }) => (status?.cluster.coordinators.length ? status.cluster : null);
+
 /** @param {Status} status */
 function describeReadiness(status) {
   if (status.boot_gate !== "open") return `its boot gate is ${status.boot_gate}`;
@@ -89,13 +92,14 @@ function describeReadiness(status) {
  * @param {Status} status
  * @returns {GroupState[]}
  */
-function joinOutages(groups, exclusions, { cluster }) {
+function joinOutages(groups, exclusions, status) {
+  const { cluster } = status;
   const offlineSigners = new Map(Object.entries(cluster.offline_signers));
   const stalledGroups = new Map(Object.entries(cluster.stalled_groups));
   const outagesById = new Map(groups.map(({ id, members }) => {
     const outages = new Map(Object.entries(stalledGroups.get(id) ?? {}));
-    for (const { name } of members) {
-      const outage = offlineSigners.get(name);
+    for (const { name, reason } of members) {
+      const outage = reason === "retired" ? { state: "offline", reason, since_unix_ms: 0 } : offlineSigners.get(name);
       if (outage) outages.set(name, outage);
     }
     return [id, outages];
@@ -105,6 +109,8 @@ function joinOutages(groups, exclusions, { cluster }) {
   }
   return groups.map((group) => {
     const outages = outagesById.get(group.id) ?? new Map();
-    return { ...group, outages, spareCount: group.members.length - outages.size - group.threshold };
-  }).sort((left, right) => Number(left.retired) - Number(right.retired) || left.spareCount - right.spareCount);
+    const spareCount = group.members.length - outages.size - group.threshold;
+    // Without a report, the count is only an upper bound.
+    return { ...group, outages, spareCount: getLeaderReport({ status }) || spareCount < 0 ? spareCount : null };
+  }).sort((left, right) => Number(left.retired) - Number(right.retired) || (left.spareCount ?? 0) - (right.spareCount ?? 0));
 }

@@ -40,7 +40,7 @@ async function testListThatCannotBeLoaded() {
 
 async function testIdleFigures() {
   await openView("Overview");
-  await page.locator(".tiles", { hasText: /^Signatures\/s01 signed, 0 refusedLatency p50–p99 –/ }).waitFor();
+  await page.locator(".tiles", { hasText: /^Signatures\/s01 signed, 0 refused since this gateway startedLatency p50–p99 –/ }).waitFor();
   const expected = waitMs < 120_000 ? `${(waitMs / 1000).toFixed(1)} s` : `${Math.round(waitMs / 60_000)} min`;
   await getTile("Longest wait").getByText(expected, { exact: true }).waitFor();
   await inspectPage("overview-idle");

@@ -1,7 +1,7 @@
 // Follows a pending request to its cause: six members are offline. One gateway is down too.
 
 import assert from "node:assert/strict";
-import { getPanel, getRows, input, inspectPage, page, runTests, signIn } from "./driver.js";
+import { getPanel, getRows, input, inspectPage, openView, page, runTests, signIn, waitForError } from "./driver.js";
 
 /** @type {{url: string, token: string}} */
 const { url, token } = input;
@@ -22,4 +22,37 @@ async function testStalledGroup() {
   await page.getByText(/needs 10 members and lacks 1; offline: signer-/).waitFor();
 }
 
-await runTests([testStalledGroup]);
+async function testRequestViewsDuringOutage() {
+  const state = page.locator("#view .badge", { hasText: "pending" });
+  for (const navigate of [() => page.reload(), () => openView("Requests").then(() => getRows("Requests").waitFor())]) {
+    await navigate();
+    await state.waitFor();
+    await page.route(/\/v1\//, () => {});
+    await waitForError("does not answer");
+    assert.equal(await state.count(), 0, "a request's old state is shown");
+    await page.unrouteAll();
+    await state.waitFor();
+  }
+}
+
+async function testPendingRowFinishes() {
+  const id = (await getRows("Requests").getByRole("link").first().getAttribute("href"))?.split("id=")[1];
+  const cancelRequest = () => fetch(`${url}/v1/requests/${id}/cancel`, { method: "POST", headers: { Authorization: `Bearer ${token}` } });
+  while ((await cancelRequest()).status === 503);
+  await getRows("Requests").filter({ hasText: "refused" }).waitFor();
+}
+
+async function testMissingLeaderReport() {
+  const cluster = {
+    connected_signer_count: 0, coordinators: [], slow_signers: [], offline_gateways: {}, offline_signers: {}, stalled_groups: {},
+  };
+  await page.route(/\/v1\/status/, async (route) => route.fulfill({ json: { ...await (await route.fetch()).json(), cluster } }));
+  await openView("Overview");
+  await page.reload();
+  assert.equal(await getPanel("Groups by spare members").getByRole("link").innerText(), "unknown");
+  await getPanel("Groups by spare members").getByRole("link").click();
+  await getRows("Groups").filter({ hasText: "unknown" }).nth(3).waitFor();
+  await page.unrouteAll({ behavior: "wait" });
+}
+
+await runTests([testStalledGroup, testRequestViewsDuringOutage, testPendingRowFinishes, testMissingLeaderReport]);
