@@ -155,3 +155,26 @@ tests:
       - expr: count(ALERTS{alertname="FrostproofGatewayDown",alertstate="firing"})
         eval_time: 80m
         exp_samples: [{value: 1}]
+  # No gateway is scraped. A signing organization, which has no such job, gets no alert.
+  - interval: 1m
+    input_series:
+      - {series: 'up{instance="a",job="frostproof-gateway"}', values: _x20 1x20 0x40}
+      - {series: 'up{instance="b",job="frostproof-gateway"}', values: _x20 0x60}
+      - {series: 'up{instance="c",job="frostproof-signer"}', values: 0x80}
+    alert_rule_test: [{eval_time: 10m, alertname: FrostproofNoLeader}, {eval_time: 40m, alertname: FrostproofNoLeader}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="FrostproofNoLeader",alertstate="firing"})
+        eval_time: 80m
+        exp_samples: [{value: 1}]
+  # Gateway b is cut off, and still holds a request as pending.
+  - interval: 1m
+    input_series:
+      - {series: 'frostproof_gateway_oldest_pending_age_seconds{instance="a"}', values: 0x40 90x40}
+      - {series: 'frostproof_gateway_oldest_pending_age_seconds{instance="b"}', values: 0+60x80}
+      - {series: 'frostproof_gateway_ready{instance="a"}', values: 1x80}
+      - {series: 'frostproof_gateway_ready{instance="b"}', values: 0x80}
+    alert_rule_test: [{eval_time: 40m, alertname: FrostproofOldPendingRequest}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="FrostproofOldPendingRequest",alertstate="firing"})
+        eval_time: 80m
+        exp_samples: [{value: 1}]

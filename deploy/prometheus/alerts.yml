@@ -2,8 +2,9 @@
 groups:
   - name: frostproof-registry
     rules:
+      # A gateway that is not ready may hold an old state.
       - alert: FrostproofOldPendingRequest
-        expr: max(frostproof_gateway_oldest_pending_age_seconds) > 60
+        expr: max(frostproof_gateway_oldest_pending_age_seconds unless on (instance) frostproof_gateway_ready == 0) > 60
         for: 2m
         labels: {severity: critical}
         annotations:
@@ -31,7 +32,7 @@ groups:
           summary: "{{ $value }} gateways are down or cut off from the leader"
           description: "frostproof status names them. Restart or replace them before another fails."
       - alert: FrostproofNoLeader
-        expr: max(frostproof_gateway_is_leader) == 0
+        expr: max(frostproof_gateway_is_leader) == 0 or max(up{job="frostproof-gateway"}) == 0
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -79,7 +80,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Gateways keep rejecting requests with 429 or 503"
-          description: "Check the pending requests against the limits in http.admission."
+          description: "For 429, check the pending requests against the limits in http.admission. The body of a 503 names its cause."
       # A replaced gateway counts up from 0, so the next two alerts compare the maximum with its own past.
       - record: frostproof:gateway_exclusions:max
         expr: max(frostproof_gateway_exclusions)
@@ -127,9 +128,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} cannot sign"
-          description: "It has no link to the gateway leader or to a coordinator."
+          description: "It has no link to the gateway leader or to a coordinator, or it cannot write its audit log."
       - alert: FrostproofSignerAuditLogFailing
-        expr: increase(frostproof_signer_audit_log_errors_total[5m]) > 0
+        expr: increase(frostproof_signer_audit_log_errors_total[5m]) > 0 or frostproof_signer_audit_log_available == 0
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} cannot write its audit log"

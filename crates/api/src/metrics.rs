@@ -18,7 +18,9 @@ use prometheus_client::{
     registry::Registry,
 };
 
-use crate::problem::Problem;
+const SUBMISSION_ROUTES: [&str; 2] = ["/v1/groups/{group}/requests", "/v1/batches"];
+/// Signed, pending and refused. A batch counts its rejected items itself.
+const ACKNOWLEDGEMENT_STATUSES: [u16; 3] = [200, 202, 409];
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
 struct CallLabels {
@@ -55,10 +57,8 @@ impl ApiMetrics {
         metrics
     }
 
-    pub(crate) fn record_rejection(&self, problem: &Problem) {
-        self.rejections
-            .get_or_create(&[("status", problem.get_status())])
-            .inc();
+    pub(crate) fn record_rejection(&self, status: u16) {
+        self.rejections.get_or_create(&[("status", status)]).inc();
     }
 }
 
@@ -81,6 +81,12 @@ pub(crate) async fn record_call(
         route: route.as_str().to_owned(),
         status: response.status().as_u16(),
     };
+    if method == "POST"
+        && SUBMISSION_ROUTES.contains(&route.as_str())
+        && !ACKNOWLEDGEMENT_STATUSES.contains(&labels.status)
+    {
+        metrics.record_rejection(labels.status);
+    }
     metrics
         .call_duration
         .get_or_create(&labels)

@@ -1,13 +1,37 @@
 //! The signer's Prometheus metrics. Every label has a fixed set of values.
 
-use std::fmt::Debug;
+use std::{
+    fmt::{self, Debug},
+    sync::Arc,
+};
 
 use prometheus_client::{
-    metrics::{counter::Counter, family::Family, gauge::Gauge},
+    encoding::{EncodeMetric, MetricEncoder},
+    metrics::{MetricType, counter::Counter, family::Family, gauge::Gauge},
     registry::Registry,
 };
 
 type ReasonCounters = Family<[(&'static str, String); 1], Counter>;
+
+/// A gauge of 0 or 1 that is evaluated at each scrape, because a hung disk causes no event.
+#[derive(Clone)]
+pub(crate) struct ConditionGauge(pub Arc<dyn Fn() -> bool + Send + Sync>);
+
+impl Debug for ConditionGauge {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("ConditionGauge")
+    }
+}
+
+impl EncodeMetric for ConditionGauge {
+    fn encode(&self, mut encoder: MetricEncoder) -> fmt::Result {
+        encoder.encode_gauge(&i64::from(self.0()))
+    }
+
+    fn metric_type(&self) -> MetricType {
+        MetricType::Gauge
+    }
+}
 
 /// Clones share their values.
 #[derive(Clone, Debug, Default)]
@@ -29,6 +53,7 @@ pub struct Metrics {
     pub banned_coordinators: Gauge,
     pub connected_coordinators: Gauge,
     pub manifest_serial: Gauge,
+    /// The exported gauge also requires an available audit log.
     pub ready: Gauge,
 }
 
@@ -41,7 +66,11 @@ impl Metrics {
         count_reason(&self.policy_declines, reason);
     }
 
-    pub fn build_registry(&self) -> Registry {
+    pub(crate) fn build_registry(
+        &self,
+        ready: ConditionGauge,
+        audit_log_available: ConditionGauge,
+    ) -> Registry {
         let mut registry = Registry::with_prefix("frostproof");
         macro_rules! register {
             ($registry:ident, $($field:ident: $help:literal,)*) => {
@@ -71,8 +100,10 @@ impl Metrics {
             banned_coordinators: "Coordinators with a proof of equivocation",
             connected_coordinators: "Coordinators with an established link",
             manifest_serial: "Serial number of the loaded manifest",
-            ready: "1 once exclusions are fetched and a coordinator holds commitments",
         );
+        signer.register("ready", "1 while /readyz answers 200", ready);
+        let help = "0 while writes to the audit log fail or hang";
+        signer.register("audit_log_available", help, audit_log_available);
         registry
     }
 }

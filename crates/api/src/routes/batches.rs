@@ -144,7 +144,7 @@ impl BatchCall {
                     BatchResult::Acknowledged(Box::new(RequestView::new(api, *request, statement)))
                 }
                 (Err(problem), _) => {
-                    api.context.metrics.record_rejection(&problem);
+                    api.context.metrics.record_rejection(problem.get_status());
                     retry_after = problem.get_retry_after_header().or(retry_after.take());
                     BatchResult::Rejected(problem)
                 }

@@ -52,36 +52,31 @@ pub(super) async fn submit_request(
     body: Body,
 ) -> Result<Response, Problem> {
     let deadline = query.compute_deadline(caller.received_at)?;
-    let submit = async {
-        let idempotency_key = parse_idempotency_key(&headers)?;
-        let (bytes, body_permit) = api.read_body(&caller, body, MAX_REQUEST_BODY_BYTES).await?;
-        let call_size = CallSize::from_body_bytes(bytes.len());
-        let submitter = caller.clone();
-        let (statement, answers) = api
-            .run_job(call_size, move |api| {
-                let request = NewRequest::parse_single(&bytes, group, idempotency_key)?;
-                let statement = query.needs_statement().then(|| request.statement.clone());
-                Ok::<_, Problem>((
-                    statement,
-                    api.submit_requests(&submitter, call_size, vec![Ok(request)]),
-                ))
-            })
-            .await?;
-        let mut answers = answers.await;
-        let is_replayed = answers.iter().flatten().any(|request| request.is_replayed);
-        // Admission bounds the payloads of new requests, but not the copies that retries hold.
-        let _retained_permit = is_replayed.then_some(body_permit);
-        api.wait_for_outcomes(&caller, &mut answers, deadline).await;
-        let request = answers.remove(0)?;
-        Ok(api
-            .run_job(call_size, |api| {
-                RequestView::new(api, *request, statement).into_response()
-            })
-            .await)
-    };
-    submit
-        .await
-        .inspect_err(|problem| api.context.metrics.record_rejection(problem))
+    let idempotency_key = parse_idempotency_key(&headers)?;
+    let (bytes, body_permit) = api.read_body(&caller, body, MAX_REQUEST_BODY_BYTES).await?;
+    let call_size = CallSize::from_body_bytes(bytes.len());
+    let submitter = caller.clone();
+    let (statement, answers) = api
+        .run_job(call_size, move |api| {
+            let request = NewRequest::parse_single(&bytes, group, idempotency_key)?;
+            let statement = query.needs_statement().then(|| request.statement.clone());
+            Ok::<_, Problem>((
+                statement,
+                api.submit_requests(&submitter, call_size, vec![Ok(request)]),
+            ))
+        })
+        .await?;
+    let mut answers = answers.await;
+    let is_replayed = answers.iter().flatten().any(|request| request.is_replayed);
+    // Admission bounds the payloads of new requests, but not the copies that retries hold.
+    let _retained_permit = is_replayed.then_some(body_permit);
+    api.wait_for_outcomes(&caller, &mut answers, deadline).await;
+    let request = answers.remove(0)?;
+    Ok(api
+        .run_job(call_size, |api| {
+            RequestView::new(api, *request, statement).into_response()
+        })
+        .await)
 }
 
 fn parse_idempotency_key(headers: &HeaderMap) -> Result<Option<String>, Problem> {

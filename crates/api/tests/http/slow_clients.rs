@@ -87,6 +87,12 @@ async fn waiting_calls_of_one_token_are_bounded_and_block_no_other_token() {
         calls.next().await.unwrap().expect_status(503);
     }
     other_client.get("/v1/groups").await.expect_status(200);
+    for path in ["/v1/groups/group-0/requests", "/v1/batches"] {
+        client.post(path, Value::Null).await.expect_status(503);
+    }
+    let metrics = other_client.get("/metrics").await.text;
+    let expected_line = "frostproof_http_rejected_requests_total{status=\"503\"} 2\n";
+    assert!(metrics.contains(expected_line), "{metrics}");
     cluster.sign_request(get_id(&request));
     while let Some(response) = calls.next().await {
         response.expect_status(200);

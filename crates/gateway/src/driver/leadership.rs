@@ -9,7 +9,7 @@ use frostproof_protocol::{
     wire::{GatewayToSigner, decode_message, encode_message},
 };
 use frostproof_replication::{HandoverPriority, Replica, Status};
-use frostproof_store::{ClusterView, Command, StoreEvent, StoreReader};
+use frostproof_store::{ClusterView, Command, RefusalCode, RequestResult, StoreEvent, StoreReader};
 use frostproof_transport::LinkEvent;
 use tokio::{
     sync::{
@@ -91,11 +91,7 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
         let links = LinkTable::default();
         let (gateway, store_events) = inputs.create_standby(&links);
         Self {
-            view_publisher: ViewPublisher::new(
-                inputs.replica.clone(),
-                inputs.reader.clone(),
-                inputs.cluster_view.clone(),
-            ),
+            view_publisher: ViewPublisher::new(inputs.replica.clone(), inputs.cluster_view.clone()),
             actions: Actions::default(),
             inputs,
             links,
@@ -276,6 +272,16 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
         };
         match &event {
             _ if self.term.is_none() => {}
+            // Any gateway proposes a cancellation. The dispatcher counts the other refusals.
+            StoreEvent::Finished { outcome, .. } => {
+                if let RequestResult::Refused {
+                    code: RefusalCode::Cancelled,
+                    ..
+                } = outcome.result
+                {
+                    self.inputs.metrics.refused_requests.inc();
+                }
+            }
             StoreEvent::Excluded(record) => {
                 tracing::warn!(group = %record.group, member = %record.member, evidence_id = %record.evidence_id, "member excluded");
             }

@@ -7,18 +7,20 @@ use frostproof_protocol::{
     Name,
     wire::{decode_message, encode_message},
 };
-use frostproof_replication::Replica;
-use frostproof_store::{ClusterView, Outage, StoreReader};
+use frostproof_replication::{Replica, Status};
+use frostproof_store::{ClusterView, Outage};
 use tokio::sync::watch;
 
 use crate::{Gateway, Now, reports::create_offline_outage};
 
 /// Also how long a leader or a follower must be missing before the view shows it.
 const PUBLICATION_INTERVAL: Duration = Duration::from_secs(1);
+/// Outlasts a dialer's longest backoff and its handshake. For this long after the gateway's start,
+/// a missing link says nothing about the peer.
+const RECONNECT_PERIOD: Duration = Duration::from_secs(5);
 
 pub(super) struct ViewPublisher {
     replica: Replica,
-    reader: StoreReader,
     sender: watch::Sender<Arc<ClusterView>>,
     /// The last view of any leader, which passes the start of each outage on to the next.
     last_view: Arc<ClusterView>,
@@ -30,14 +32,9 @@ pub(super) struct ViewPublisher {
 }
 
 impl ViewPublisher {
-    pub(super) fn new(
-        replica: Replica,
-        reader: StoreReader,
-        sender: watch::Sender<Arc<ClusterView>>,
-    ) -> Self {
+    pub(super) fn new(replica: Replica, sender: watch::Sender<Arc<ClusterView>>) -> Self {
         Self {
             replica,
-            reader,
             sender,
             last_view: Arc::default(),
             last_report: Bytes::new(),
@@ -79,6 +76,12 @@ impl ViewPublisher {
         }
         (self.link_count, self.updated_at) = (gateway.get_link_count(), now.monotonic);
         let (mut view, previous) = (gateway.create_cluster_view(now), &self.last_view);
+        let lacks_links = !view.offline_signers.is_empty() || !view.has_coordinator();
+        if lacks_links && now.monotonic < RECONNECT_PERIOD {
+            self.replica.publish_leader_report(Bytes::new());
+            self.sender.send_replace(Arc::default());
+            return;
+        }
         view.offline_gateways = self.list_offline_gateways(now);
         keep_start_times(&mut view.offline_gateways, &previous.offline_gateways);
         keep_start_times(&mut view.offline_signers, &previous.offline_signers);
@@ -93,18 +96,11 @@ impl ViewPublisher {
     }
 
     fn update_missing_voters(&mut self, now: Now) {
-        // A follower of release 0.1.0 sends no report.
-        if self.reader.get_command_version() < 2 {
-            return;
-        }
         // The monitor updates the status under its own lock, so no borrow may span this call.
         let reports = self.replica.get_follower_reports();
         let status = self.replica.watch_status().borrow().clone();
-        self.missing_voters = (status.voter_names.keys())
-            .filter(|&&id| {
-                Some(id) != status.leader_index && reports.iter().all(|report| report.0 != id)
-            })
-            .map(|id| (*id, *self.missing_voters.get(id).unwrap_or(&now)))
+        self.missing_voters = (list_missing_voters(&status, &reports).into_iter())
+            .map(|id| (id, *self.missing_voters.get(&id).unwrap_or(&now)))
             .collect();
     }
 
@@ -120,8 +116,33 @@ impl ViewPublisher {
     }
 }
 
+/// A follower of release 0.1.0 sends no report, so its link is the only sign that it runs.
+fn list_missing_voters(status: &Status, reports: &[(usize, Bytes)]) -> Vec<usize> {
+    (status.voter_names.keys().copied())
+        .filter(|id| Some(*id) != status.leader_index && !status.unmonitored_ids.contains(id))
+        .filter(|id| reports.iter().all(|(sender_id, _)| sender_id != id))
+        .collect()
+}
+
 fn keep_start_times(outages: &mut BTreeMap<Name, Outage>, previous: &BTreeMap<Name, Outage>) {
     for (name, outage) in outages {
         outage.since_unix_ms = previous.get(name).unwrap_or(outage).since_unix_ms;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_voter_without_a_link_is_missing_during_an_upgrade() {
+        let status = Status {
+            leader_index: Some(0),
+            voter_names: Arc::new((0..4).map(|id| (id, format!("gateway-{id}"))).collect()),
+            common_feature_version: 1,
+            unmonitored_ids: vec![2],
+            ..Status::default()
+        };
+        assert_eq!(list_missing_voters(&status, &[(1, Bytes::new())]), [3]);
     }
 }

@@ -220,6 +220,10 @@ impl FailoverDriver<'_> {
         status.common_feature_version = (self.peers.list_members().iter())
             .map(|(_, peer)| peer.get_feature_version())
             .fold(FEATURE_VERSION, u32::min);
+        status.unmonitored_ids = (self.peers.list_members().iter())
+            .filter(|(_, peer)| get_link_state(peer) == LinkState::Unmonitored)
+            .map(|(id, _)| *id)
+            .collect();
     }
 }
 

@@ -39,7 +39,7 @@ use self::{
     standby::{BlockingCall, run_with_standby},
     storage::Storage,
 };
-use crate::{Config, Hooks, Metrics, Signer, SignerOptions};
+use crate::{Config, Hooks, Metrics, Signer, SignerOptions, metrics::ConditionGauge};
 
 const RELOAD_RETRY_DELAY: Duration = Duration::from_secs(5);
 
@@ -76,8 +76,12 @@ async fn serve(
     let _metrics_server = match config.metrics_listen {
         Some(listen) => {
             let (ready, storage) = (metrics.ready.clone(), storage.clone());
-            let is_ready = move || ready.get() == 1 && storage.is_available(Instant::now());
-            Some(serve_metrics(listen, Arc::new(metrics.build_registry()), is_ready).await?)
+            let is_log_available = move || storage.is_available(Instant::now());
+            let log_gauge = ConditionGauge(Arc::new(is_log_available.clone()));
+            let is_ready = move || ready.get() == 1 && is_log_available();
+            let ready_gauge = ConditionGauge(Arc::new(is_ready.clone()));
+            let registry = metrics.build_registry(ready_gauge, log_gauge);
+            Some(serve_metrics(listen, Arc::new(registry), is_ready).await?)
         }
         None => None,
     };

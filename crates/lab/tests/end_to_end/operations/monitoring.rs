@@ -1,13 +1,14 @@
-use std::{collections::BTreeSet, fs, os::unix::process::CommandExt, process::Command};
+use std::{collections::BTreeSet, fs, os::unix::process::CommandExt, process::Command, slice};
 
 use anyhow::Result;
-use frostproof::cluster::{ProcessGroup, reserve_ports};
+use frostproof::cluster::{NodeRole, ProcessGroup, reserve_ports};
 use frostproof_client::Statement;
 use frostproof_lab::{
     harness::{WAIT_TIMEOUT, wait_until},
     http::create_client_builder,
     stats::{Scraper, sum_metric},
 };
+use frostproof_signer::audit::AUDIT_DIRECTORY;
 use serde_json::{Value, json};
 
 use super::{create_cheaters, create_request, exhaust_group, get_repository_path, run_command};
@@ -72,6 +73,60 @@ async fn cluster_exports_every_metric_of_the_alerts_dashboard_and_manual() {
     // A request that a leader change interrupts is counted by both leaders.
     assert!(sum_metric(&text, "frostproof_gateway_signing_duration_seconds_count") >= 5);
     assert!(sum_metric(&text, "frostproof_gateway_refused_requests_total") >= 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cancellation_counts_as_a_refusal() -> Result<()> {
+    let cluster = TestCluster::start(json!([])).await;
+    for name in cluster.list_node_names(NodeRole::Coordinator) {
+        cluster.kill_node(name)?;
+    }
+    let scraper = Scraper::new()?;
+    // Nobody counts a cancellation that commits during a change of leader.
+    let cancel_request = async || {
+        let request = create_request("group-0", "cancelled");
+        let id = cluster.client.submit(&request, WAIT_TIMEOUT).await?;
+        cluster.client.cancel_request(&id).await?;
+        let texts = scraper.scrape_nodes(&cluster.cluster.nodes).await;
+        let text = String::from_iter(texts.into_iter().flatten());
+        Ok((sum_metric(&text, "frostproof_gateway_refused_requests_total") > 0).then_some(()))
+    };
+    wait_until("a refusal is counted", cancel_request).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn signer_with_a_hung_audit_log_reports_it() -> Result<()> {
+    let cluster = TestCluster::start(json!([])).await;
+    let signer = cluster.cluster.get_node("signer-0")?;
+    cluster.kill_node(&signer.name)?;
+    // Reading a FIFO that nobody writes to blocks forever.
+    for entry in signer.data_dir.join(AUDIT_DIRECTORY).read_dir()? {
+        let path = entry?.path();
+        if path
+            .extension()
+            .is_some_and(|extension| extension == "jsonl")
+        {
+            fs::remove_file(&path)?;
+            run_command("mkfifo", &[&path])?;
+        }
+    }
+    cluster.restart_node(&signer.name)?;
+    let scraper = Scraper::new()?;
+    let scrape_connected_signer = async || {
+        let text = scraper
+            .scrape_nodes(slice::from_ref(signer))
+            .await
+            .remove(0);
+        Ok(text.filter(|text| sum_metric(text, "frostproof_signer_connected_coordinators") > 0))
+    };
+    wait_until("the signer is connected", &scrape_connected_signer).await?;
+    cluster.sign_release("group-0", 5).await?;
+    let text = wait_until("the signer is connected", &scrape_connected_signer).await?;
+    for name in ["ready", "audit_log_available"] {
+        let line = format!("\nfrostproof_signer_{name} 0\n");
+        assert!(text.contains(&line), "{name} is not 0:\n{text}");
+    }
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]

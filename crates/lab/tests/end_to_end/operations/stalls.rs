@@ -1,5 +1,7 @@
 //! Every gateway says why a request is not signed.
 
+use std::time::{Duration, Instant};
+
 use anyhow::Result;
 use frostproof::cluster::NodeRole;
 use frostproof_lab::{
@@ -173,5 +175,26 @@ async fn slow_member_is_listed_while_every_signature_needs_it() -> Result<()> {
     cluster
         .sign_until("group-0", "signer-14 is listed with its delay", find_entry)
         .await;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restarted_gateways_report_no_outage_until_signers_could_reconnect() -> Result<()> {
+    let cluster = TestCluster::start(json!([])).await;
+    let gateways = cluster.list_node_names(NodeRole::Gateway);
+    gateways
+        .iter()
+        .try_for_each(|name| cluster.kill_node(name))?;
+    (0..6).try_for_each(|index| cluster.pause_node(&format!("signer-{index}")))?;
+    let restarted_at = Instant::now();
+    gateways
+        .iter()
+        .try_for_each(|name| cluster.restart_node(name))?;
+    let find_outage = async || {
+        let status = cluster.client.get_status().await.ok();
+        Ok(status.filter(|status| status.other_fields["unavailable_group_count"] == 4))
+    };
+    wait_until("the groups are unavailable", find_outage).await?;
+    assert!(restarted_at.elapsed() >= Duration::from_secs(5));
     Ok(())
 }
