@@ -7,11 +7,7 @@ mod client_commands;
 pub mod cluster;
 mod commands;
 
-use std::{
-    ffi::OsString,
-    io::{self, Write},
-    process::ExitCode,
-};
+use std::{ffi::OsString, process::ExitCode};
 
 pub use allocator::RoleAllocator;
 use clap::{Parser, Subcommand};
@@ -54,8 +50,7 @@ pub fn run_from(arguments: impl IntoIterator<Item = impl Into<OsString> + Clone>
         Command::Manifest(command) => command.run(),
     };
     result.unwrap_or_else(|error| {
-        // `eprintln!` would panic if standard error is closed.
-        let _ = writeln!(io::stderr(), "error: {error:#}");
+        frostproof_node::report_exit_error(&error);
         ExitCode::FAILURE
     })
 }

@@ -206,3 +206,25 @@ fn restore_refuses_a_directory_that_has_lost_its_log() {
         shell.run(&format!("{restore} old --accept-data-loss"));
     }
 }
+
+#[test]
+fn node_with_json_logs_reports_its_exit_error_as_json() {
+    let mut shell = Shell::start();
+    let supervisor = start_cluster(&mut shell, &[Format::Dsse]);
+    let config_path = &supervisor.get_cluster().nodes[0].config;
+    let mut config: toml::Table = fs::read_to_string(config_path).unwrap().parse().unwrap();
+    config.insert("log".to_owned(), toml::toml! { format = "json" }.into());
+    let json_config_path = config_path.with_file_name("json.toml");
+    fs::write(&json_config_path, config.to_string()).unwrap();
+    // The running gateway holds the data directory.
+    let output = (Command::new(PROGRAM).args(["gateway", "--config"]))
+        .arg(json_config_path)
+        .output()
+        .unwrap();
+    let log = String::from_utf8(output.stderr).unwrap();
+    let line: serde_json::Value = serde_json::from_str(log.lines().last().unwrap()).expect(&log);
+    assert!(
+        !output.status.success() && line["error"].is_string(),
+        "{log}"
+    );
+}

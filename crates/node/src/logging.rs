@@ -1,6 +1,10 @@
 //! Structured logs on standard error.
 
-use std::io::{self, IsTerminal};
+use std::{
+    fmt::Display,
+    io::{self, IsTerminal, Write},
+    sync::OnceLock,
+};
 
 use serde::{Deserialize, Serialize};
 use tracing_subscriber::{
@@ -10,6 +14,8 @@ use tracing_subscriber::{
 };
 
 use crate::log_writer::LogWriter;
+
+static INSTALLED_FORMAT: OnceLock<LogFormat> = OnceLock::new();
 
 /// The `[log]` table of a node's configuration.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,11 +71,21 @@ pub fn init_logging(config: &LogConfig) {
         .with_writer(LogWriter::start(io::stderr()))
         .with_ansi(io::stderr().is_terminal());
     // The only failure is a logger that is already installed.
-    let _ = match config.format {
+    let _ = match INSTALLED_FORMAT.get_or_init(|| config.format) {
         LogFormat::Text => registry.with(layer).try_init(),
         LogFormat::Json => registry.with(layer.json().flatten_event(true)).try_init(),
     };
     if let Some(error) = parse_error {
         tracing::warn!(%error, "ignoring invalid RUST_LOG");
+    }
+}
+
+/// Writes the error that ends the process to standard error, as JSON if the logs are.
+pub fn report_exit_error(error: &impl Display) {
+    if INSTALLED_FORMAT.get() == Some(&LogFormat::Json) {
+        tracing::error!(error = format!("{error:#}"), "exiting");
+    } else {
+        // `eprintln!` would panic if standard error is closed.
+        let _ = writeln!(io::stderr(), "error: {error:#}");
     }
 }

@@ -19,7 +19,7 @@ fn main() -> ExitCode {
     match config.and_then(|config| run(config, NoHooks)) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            frostproof_node::report_exit_error(&error);
             ExitCode::FAILURE
         }
     }
