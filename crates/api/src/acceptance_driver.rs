@@ -216,7 +216,7 @@ impl Api {
 
     async fn commit_proposal(self: Arc<Self>, proposal: Proposal) {
         let (proposal, commands) = self
-            .run_job(proposal.get_call_size(), |api| {
+            .run_job(None, proposal.get_call_size(), |api| {
                 let proposal = proposal.authorize_requests(&api.authorizer, &api.context.reader);
                 let commands = proposal
                     .create_commands()

@@ -125,6 +125,13 @@ pub(crate) async fn authenticate_token(
     })
 }
 
+impl Api {
+    /// Judges by the local token table, which may lag.
+    pub fn is_token_valid(&self, token_hash: &Hash) -> bool {
+        (self.context.reader.get_token(token_hash)).is_some_and(|token| check_expiry(token).is_ok())
+    }
+}
+
 fn check_expiry(token: Arc<TokenRecord>) -> Result<Arc<TokenRecord>, Problem> {
     let expiry = token.limits.expires_at_unix_ms;
     let Some(age_ms) = expiry.and_then(|unix_ms| get_unix_ms().checked_sub(unix_ms)) else {

@@ -25,7 +25,7 @@ pub struct HttpOptions {
     pub max_connections: NonZeroU32,
     /// The memory for request bodies that are in use, and as much again for unread responses.
     pub max_buffered_body_bytes: u32,
-    /// The memory for calls in progress, with the part of their bodies that is exempt from the above.
+    /// The memory for calls until their responses are written, with the part of their bodies that is exempt from the above.
     pub max_call_memory_bytes: u32,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tls: Option<TlsFiles>,

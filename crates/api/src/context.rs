@@ -7,7 +7,10 @@ use std::{
     time::Duration,
 };
 
-use axum::Router;
+use axum::{
+    Router,
+    response::{IntoResponse, Response as HttpResponse},
+};
 use bytes::Bytes;
 use frostproof_distribution::Publisher;
 use frostproof_protocol::{Group, Manifest, Name, PublicKey, RequestId, SigningKey};
@@ -25,7 +28,7 @@ use crate::{
     disk_space::DiskMonitor,
     group_binding::resolve_group,
     isolation::{ISOLATED_CAUSE, IsolationMonitor},
-    job_queue::JobQueue,
+    job_queue::{JobOwner, JobQueue},
     memory_budget::MemoryBudget,
     problem::{ErrorCode, Problem},
 };
@@ -60,7 +63,10 @@ pub(crate) struct Api {
     /// How many jobs of large calls run at once. The other half of the threads' cores stays free
     /// for small calls, replication and dispatch.
     pub max_job_count: usize,
+    /// The three queues bound the blocking threads, each of which holds about a megabyte of heap.
     job_queue: Arc<JobQueue>,
+    read_queue: Arc<JobQueue>,
+    list_queue: Arc<JobQueue>,
     /// Uploads commit one at a time, so each is checked against its signer's previous one.
     /// Holds the earliest time of each signer's next upload of public shares.
     pub upload_lock: tokio::sync::Mutex<HashMap<PublicKey, Instant>>,
@@ -87,6 +93,8 @@ impl Api {
             ),
             max_job_count,
             job_queue: JobQueue::new(max_job_count),
+            read_queue: JobQueue::new(2 * thread_count),
+            list_queue: JobQueue::new(max_job_count),
             upload_lock: Default::default(),
             barrier: ReadBarrier::new(context.replica.clone(), isolation.clone()),
             isolation,
@@ -176,23 +184,30 @@ impl Api {
         Err(Problem::new(ErrorCode::Unavailable, detail))
     }
 
-    /// Runs `work`, which may read the disk, off the threads that serve connections.
+    /// Runs `work`, which reads a few records from the disk, off the threads that serve connections.
     pub async fn run_blocking<T: Send + 'static>(
         self: &Arc<Self>,
         work: impl FnOnce(&Arc<Self>) -> T + Send + 'static,
     ) -> T {
         let api = self.clone();
-        match tokio::task::spawn_blocking(move || work(&api)).await {
-            Ok(value) => value,
-            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-            // The runtime is shutting down, and drops this task too.
-            Err(_) => std::future::pending().await,
-        }
+        self.read_queue.run_job(None, move || work(&api)).await
+    }
+
+    /// Builds a response from many records. It is encoded and charged before the next job starts.
+    pub async fn run_list_job<T: IntoResponse>(
+        self: &Arc<Self>,
+        caller: Caller,
+        work: impl FnOnce(&Arc<Self>, &Caller) -> Result<T, Problem> + Send + 'static,
+    ) -> Result<HttpResponse, Problem> {
+        let (api, token_hash) = (self.clone(), caller.token.token_hash);
+        let job = move || api.charge_response(token_hash, work(&api, &caller)?.into_response());
+        self.list_queue.run_job(Some(token_hash), job).await
     }
 
     /// Runs a computation on this thread for a small call, and in its turn elsewhere for a large one.
     pub async fn run_job<T: Send + 'static>(
         self: &Arc<Self>,
+        owner: JobOwner,
         call_size: CallSize,
         work: impl FnOnce(&Arc<Self>) -> T + Send + 'static,
     ) -> T {
@@ -200,6 +215,6 @@ impl Api {
             return work(self);
         }
         let api = self.clone();
-        self.job_queue.run_job(move || work(&api)).await
+        self.job_queue.run_job(owner, move || work(&api)).await
     }
 }

@@ -7,13 +7,14 @@ use axum::{
     extract::{FromRequestParts, MatchedPath, Request, State},
     http::{Method, request::Parts},
 };
+use frostproof_protocol::Statement;
 use serde::{Deserialize, de::DeserializeOwned};
 use tokio::time::Instant;
 use utoipa::IntoParams;
 
 use crate::problem::Problem;
 
-const MAX_WAIT_SECONDS: f64 = 300.0;
+pub(crate) const MAX_WAIT_SECONDS: f64 = 300.0;
 const DEFAULT_PAGE_SIZE: usize = 100;
 const MAX_PAGE_SIZE: usize = 1000;
 /// These count as absent, so `?cursor=` requests the first page.
@@ -94,8 +95,14 @@ pub(crate) struct WaitQuery {
 }
 
 impl WaitQuery {
-    pub fn needs_statement(&self) -> bool {
+    pub fn has_envelope(&self) -> bool {
         self.envelope != Some(false)
+    }
+
+    /// Returns `statement` if the response is built from it.
+    pub fn retain_statement(&self, statement: &Statement) -> Option<Statement> {
+        let has_digest = matches!(statement, Statement::Sshsig { .. } | Statement::Minisign(_));
+        (has_digest || self.has_envelope()).then(|| statement.clone())
     }
 
     pub fn compute_deadline(&self, received_at: Instant) -> Result<Instant, Problem> {

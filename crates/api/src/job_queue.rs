@@ -1,23 +1,32 @@
-//! Runs the jobs of large calls in order of arrival, on a bounded number of blocking threads.
+//! Runs jobs in equal turns for each token, on a bounded number of blocking threads.
 //!
 //! A worker takes the next job itself. A semaphore would assign the free permit to a waiting call,
 //! and nothing would run until that call's busy thread polled it (`journal/overload.md`).
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, HashMap},
     panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
     sync::{Arc, Mutex, MutexGuard},
 };
 
+use frostproof_protocol::Hash;
 use tokio::sync::oneshot;
 
 type Job = Box<dyn FnOnce() + Send>;
+/// A token's hash. All jobs without one share their turns.
+pub(crate) type JobOwner = Option<Hash>;
+/// A round and a sequence number.
+type JobKey = (u64, u64);
 
 pub(crate) struct JobQueue(Mutex<QueueState>);
 
 struct QueueState {
-    /// By sequence number. Each belongs to a waiting call.
-    jobs: BTreeMap<u64, Job>,
+    /// Each belongs to a waiting call.
+    jobs: BTreeMap<JobKey, (JobOwner, Job)>,
+    /// No value is zero.
+    job_counts: HashMap<JobOwner, u64>,
+    /// Of the job that started last.
+    round: u64,
     next_sequence: u64,
     /// How many more workers may start.
     spare_worker_count: usize,
@@ -26,13 +35,15 @@ struct QueueState {
 /// Removes the job from the queue when its call ends, since the call's memory permits end too.
 struct QueuedJob<'a> {
     queue: &'a JobQueue,
-    sequence: u64,
+    key: JobKey,
 }
 
 impl JobQueue {
     pub fn new(max_worker_count: usize) -> Arc<Self> {
         Arc::new(Self(Mutex::new(QueueState {
             jobs: BTreeMap::new(),
+            job_counts: HashMap::new(),
+            round: 0,
             next_sequence: 0,
             spare_worker_count: max_worker_count,
         })))
@@ -41,21 +52,23 @@ impl JobQueue {
     /// Dropping the future drops `work`, unless it has started.
     pub async fn run_job<T: Send + 'static>(
         self: &Arc<Self>,
+        owner: JobOwner,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         let (sender, receiver) = oneshot::channel();
-        let _queued_job = self.push_job(Box::new(|| {
-            let _ = sender.send(catch_unwind(AssertUnwindSafe(work)));
-        }));
+        let _queued_job = self.push_job(
+            owner,
+            Box::new(|| {
+                let _ = sender.send(catch_unwind(AssertUnwindSafe(work)));
+            }),
+        );
         let result = receiver.await.expect("a job stays queued until it runs");
         result.unwrap_or_else(|panic| resume_unwind(panic))
     }
 
-    fn push_job(self: &Arc<Self>, job: Job) -> QueuedJob<'_> {
+    fn push_job(self: &Arc<Self>, owner: JobOwner, job: Job) -> QueuedJob<'_> {
         let mut state = self.lock_state();
-        let sequence = state.next_sequence;
-        state.next_sequence += 1;
-        state.jobs.insert(sequence, job);
+        let key = state.insert_job(owner, job);
         if state.spare_worker_count > 0 {
             state.spare_worker_count -= 1;
             drop(state);
@@ -66,16 +79,16 @@ impl JobQueue {
                 }
             });
         }
-        QueuedJob {
-            queue: self,
-            sequence,
-        }
+        QueuedJob { queue: self, key }
     }
 
     /// After `None`, the calling worker must end.
     fn pop_job(&self) -> Option<Job> {
         let mut state = self.lock_state();
-        let job = state.jobs.pop_first().map(|(_, job)| job);
+        let job = (state.jobs.keys().next().copied()).and_then(|key| {
+            state.round = key.0;
+            state.remove_job(key)
+        });
         state.spare_worker_count += usize::from(job.is_none());
         job
     }
@@ -85,10 +98,30 @@ impl JobQueue {
     }
 }
 
+impl QueueState {
+    fn insert_job(&mut self, owner: JobOwner, job: Job) -> JobKey {
+        let job_count = self.job_counts.entry(owner).or_default();
+        *job_count += 1;
+        let key = (self.round + *job_count, self.next_sequence);
+        self.next_sequence += 1;
+        self.jobs.insert(key, (owner, job));
+        key
+    }
+
+    fn remove_job(&mut self, key: JobKey) -> Option<Job> {
+        let (owner, job) = self.jobs.remove(&key)?;
+        match self.job_counts[&owner] - 1 {
+            0 => self.job_counts.remove(&owner),
+            job_count => self.job_counts.insert(owner, job_count),
+        };
+        Some(job)
+    }
+}
+
 impl Drop for QueuedJob<'_> {
     fn drop(&mut self) {
         // The job's body is freed after the lock is released.
-        let _job = self.queue.lock_state().jobs.remove(&self.sequence);
+        let _job = self.queue.lock_state().remove_job(self.key);
     }
 }
 
@@ -105,22 +138,40 @@ mod tests {
         let queue = JobQueue::new(1);
         let (start_sender, start_receiver) = oneshot::channel();
         let (end_sender, end_receiver) = mpsc::channel();
-        let queued_job = queue.push_job(Box::new(move || {
-            start_sender.send(()).unwrap();
-            end_receiver.recv().unwrap_err();
-        }));
+        let queued_job = queue.push_job(
+            None,
+            Box::new(move || {
+                start_sender.send(()).unwrap();
+                end_receiver.recv().unwrap_err();
+            }),
+        );
         start_receiver.await.unwrap();
         drop(queued_job);
         (queue, end_sender)
     }
 
     #[tokio::test]
+    async fn backlog_of_one_token_puts_one_job_ahead_of_another_token() {
+        let (queue, end_sender) = create_blocked_queue().await;
+        let (order_sender, order_receiver) = mpsc::channel();
+        let _queued_jobs = [1, 1, 1, 2].map(|owner| {
+            let sender = order_sender.clone();
+            queue.push_job(
+                Some(Hash([owner; 32])),
+                Box::new(move || sender.send(owner).unwrap()),
+            )
+        });
+        drop((order_sender, end_sender));
+        assert_eq!(Vec::from_iter(order_receiver), [1, 2, 1, 1]);
+    }
+
+    #[tokio::test]
     async fn call_that_is_not_polled_delays_no_later_job() {
         let (queue, end_sender) = create_blocked_queue().await;
-        let mut stalled_call = pin!(queue.run_job(|| 1));
+        let mut stalled_call = pin!(queue.run_job(None, || 1));
         assert_eq!(stalled_call.as_mut().now_or_never(), None);
         drop(end_sender);
-        let later_call = tokio::time::timeout(Duration::from_secs(60), queue.run_job(|| 2));
+        let later_call = tokio::time::timeout(Duration::from_secs(60), queue.run_job(None, || 2));
         assert_eq!(later_call.await, Ok(2));
         assert_eq!(stalled_call.now_or_never(), Some(1));
     }
@@ -130,7 +181,7 @@ mod tests {
         let (queue, _end_sender) = create_blocked_queue().await;
         let body = Arc::new(());
         let weak_body = Arc::downgrade(&body);
-        let mut call = Box::pin(queue.run_job(move || drop(body)));
+        let mut call = Box::pin(queue.run_job(None, move || drop(body)));
         assert_eq!(call.as_mut().now_or_never(), None);
         assert_eq!(weak_body.strong_count(), 1);
         drop(call);

@@ -10,6 +10,7 @@ mod barrier;
 mod body;
 mod command_log;
 mod config;
+mod connection_monitor;
 mod context;
 mod disk_space;
 mod extract;
@@ -29,6 +30,7 @@ mod routes;
 mod server;
 mod threads;
 mod tls;
+mod unread_body;
 
 pub use authentication::{create_admin_token_command, generate_token};
 pub use command_log::{CommandLog, LogError};

@@ -17,7 +17,7 @@ use tokio::{
     time::Sleep,
 };
 
-const LINGER_TIMEOUT: Duration = Duration::from_secs(5);
+pub(crate) const LINGER_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A stream whose shutdown discards input until the client closes or [`LINGER_TIMEOUT`] passes.
 pub(crate) struct LingeringStream {

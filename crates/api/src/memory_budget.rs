@@ -46,7 +46,7 @@ impl MemoryBudget {
 
     /// Returns the most that a token may hold while the others hold `other_bytes`.
     pub fn compute_token_limit(&self, other_bytes: usize) -> usize {
-        subtract_reserve(self.capacity_bytes - other_bytes)
+        subtract_reserve(self.capacity_bytes.saturating_sub(other_bytes))
     }
 
     fn lock_usage(&self) -> MutexGuard<'_, Usage> {
@@ -57,6 +57,11 @@ impl MemoryBudget {
 impl MemoryPermit {
     /// Returns whether the permit now covers `size_bytes`.
     pub fn try_grow(&mut self, size_bytes: usize) -> bool {
+        self.grow(size_bytes, false)
+    }
+
+    /// With `may_exceed`, it succeeds even beyond the token's limit, and later permits are refused.
+    pub fn grow(&mut self, size_bytes: usize, may_exceed: bool) -> bool {
         let added_bytes = size_bytes.saturating_sub(self.size_bytes);
         if added_bytes == 0 {
             return true;
@@ -67,10 +72,11 @@ impl MemoryPermit {
             .get(&self.token_hash)
             .copied()
             .unwrap_or(0);
-        if own_bytes + added_bytes
-            > self
-                .budget
-                .compute_token_limit(usage.total_bytes - own_bytes)
+        if !may_exceed
+            && own_bytes + added_bytes
+                > self
+                    .budget
+                    .compute_token_limit(usage.total_bytes - own_bytes)
         {
             return false;
         }

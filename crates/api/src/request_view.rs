@@ -58,7 +58,7 @@ pub(crate) struct RequestView {
     finished_at_unix_ms: Option<u64>,
 }
 
-/// Omitted in lists and with `envelope=false`.
+/// Omitted in lists.
 #[derive(Default, Serialize, ToSchema)]
 struct StatementFields {
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -140,7 +140,7 @@ struct SignedFields {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
     envelope: Option<DsseEnvelope>,
-    /// The text file of an `sshsig`, `openpgp` or minisign `comment` signature. Omitted in lists.
+    /// The text file of an `sshsig`, `openpgp` or minisign `comment` signature. Omitted like `envelope`.
     #[serde(skip_serializing_if = "Option::is_none")]
     signature_file: Option<String>,
 }
@@ -174,7 +174,12 @@ impl RequestState {
 
 impl RequestView {
     /// Without `statement`, the view omits the fields that are built from it.
-    pub fn new(api: &Api, request: Acknowledged, statement: Option<Statement>) -> Self {
+    pub fn new(
+        api: &Api,
+        request: Acknowledged,
+        statement: Option<Statement>,
+        has_envelope: bool,
+    ) -> Self {
         let Acknowledged {
             header,
             origin,
@@ -195,7 +200,7 @@ impl RequestView {
                 signed.signature = Some(STANDARD.encode(signature.0));
                 signed.key_id = Some(compute_key_id(key));
                 signed.attempt_count = Some(attempt_count);
-                match &statement {
+                match statement.as_ref().filter(|_| has_envelope) {
                     Some(Statement::Dsse {
                         payload_type,
                         payload,

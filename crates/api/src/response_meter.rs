@@ -1,26 +1,19 @@
-//! Bounds the memory of calls in progress, and the memory and the time of responses that clients have
-//! not read. A short call can yield a large payload, on each of thousands of streams.
+//! Bounds the memory of calls in progress, and of responses that clients have not read. A short call
+//! can yield a large payload, on each of thousands of streams.
 
-use std::{
-    convert::Infallible,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
-};
+use std::{sync::Arc, time::Duration};
 
 use axum::{
-    Extension,
-    body::{Body, Bytes, HttpBody},
+    body::{Body, BodyDataStream, Bytes, HttpBody},
     extract::{Request, State},
     http::header,
     middleware::Next,
     response::Response,
 };
 use frostproof_protocol::Hash;
-use futures::{TryStreamExt, stream};
-use tokio::{sync::oneshot, time::timeout};
-use tokio_util::sync::CancellationToken;
+use futures::{StreamExt, stream};
+use tokio::{sync::mpsc, time::timeout};
+use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use crate::{
     authentication::hash_bearer_token,
@@ -28,113 +21,164 @@ use crate::{
     context::Api,
     memory_budget::MemoryPermit,
     problem::{ErrorCode, Problem},
-    server::STALL_TIMEOUT,
 };
 
 /// What a waiting call holds beside its body: its task, its futures and its HTTP/2 stream.
 const CALL_BYTES: usize = 8 << 10;
+/// So much of the headers, and later of the response, is part of `CALL_BYTES`.
+const INCLUDED_BYTES: usize = 2 << 10;
+/// A connection takes a large response in slices of this size, and buffers about one of them.
+pub(crate) const SLICE_BYTES: usize = 32 << 10;
+const SLICE_TIMEOUT: Duration = Duration::from_secs(15);
 /// The owner of all calls whose token this gateway does not know.
 const UNKNOWN_TOKEN_HASH: Hash = Hash([0; 32]);
 
-/// A request extension. Cancelling the token closes the request's connection.
-#[derive(Clone)]
-pub(crate) struct ConnectionCloser(pub CancellationToken);
-
-/// Lives until the connection has written the response's last byte, or has ended.
-struct Transfer {
+/// A response extension that the connection holds until it has written the response.
+pub(crate) struct CallCharge {
     _permit: MemoryPermit,
-    _end_sender: oneshot::Sender<Infallible>,
+    /// A shutdown waits for a large response.
+    _call: Option<TaskTrackerToken>,
 }
 
-struct MeteredBytes {
-    bytes: Bytes,
-    _transfer: Arc<Transfer>,
+/// The extension of a large response that the response budget covers.
+#[derive(Clone)]
+struct ResponseCharge {
+    _permit: Arc<MemoryPermit>,
 }
 
-impl AsRef<[u8]> for MeteredBytes {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
+impl Api {
+    pub fn charge_call(&self, owner: Hash, size_bytes: usize) -> Result<MemoryPermit, Problem> {
+        let mut permit = self.call_budget.create_permit(owner);
+        match permit.try_grow(size_bytes) {
+            true => Ok(permit),
+            false => Err(create_call_memory_problem()),
+        }
     }
+
+    /// Does nothing for a response that is small or already charged.
+    pub fn charge_response(
+        &self,
+        owner: Hash,
+        mut response: Response,
+    ) -> Result<Response, Problem> {
+        let size_bytes = get_body_bytes(&response).saturating_sub(SMALL_BODY_BYTES);
+        if size_bytes == 0 || response.extensions().get::<ResponseCharge>().is_some() {
+            return Ok(response);
+        }
+        let mut permit = self.response_budget.create_permit(owner);
+        // A response that exceeds the whole budget is sent alone.
+        if !permit.try_grow(size_bytes.min(self.response_budget.compute_token_limit(0))) {
+            let detail = "unread responses fill this token's part of http.max_buffered_body_bytes";
+            return Err(Problem::new(ErrorCode::Unavailable, detail));
+        }
+        response.extensions_mut().insert(ResponseCharge {
+            _permit: Arc::new(permit),
+        });
+        Ok(response)
+    }
+}
+
+/// Not 429: the request may be a retry of a stored one.
+fn create_call_memory_problem() -> Problem {
+    let detail = "other calls fill this token's part of http.max_call_memory_bytes";
+    Problem::new(ErrorCode::Unavailable, detail)
+}
+
+fn get_body_bytes(response: &Response) -> usize {
+    (response.headers().get(header::CONTENT_LENGTH))
+        .and_then(|value| value.to_str().ok()?.parse().ok())
+        .unwrap_or(response.body().size_hint().lower() as usize)
+}
+
+fn compute_call_bytes(request: &Request) -> usize {
+    let body_bytes = (request.body().size_hint().upper()).map_or(SMALL_BODY_BYTES, |size_bytes| {
+        size_bytes.min(SMALL_BODY_BYTES as u64) as usize
+    });
+    let header_bytes: usize = (request.headers().iter())
+        .map(|(name, value)| name.as_str().len() + value.len())
+        .chain(
+            request
+                .uri()
+                .path_and_query()
+                .map(|path| path.as_str().len()),
+        )
+        .sum();
+    CALL_BYTES + header_bytes.saturating_sub(INCLUDED_BYTES) + body_bytes
 }
 
 /// Also counts the call as in progress, for a shutdown.
 pub(crate) async fn meter_response(
     State(api): State<Arc<Api>>,
-    Extension(closer): Extension<ConnectionCloser>,
     request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
-    let _call = api.calls.token();
+    let call = api.calls.token();
     let token_hash = (request.headers().get(header::AUTHORIZATION)).and_then(hash_bearer_token);
-    let owner = (token_hash.filter(|hash| api.context.reader.get_token(hash).is_some()))
-        .unwrap_or(UNKNOWN_TOKEN_HASH);
-    let body_bytes = (request.body().size_hint().upper()).map_or(SMALL_BODY_BYTES, |size_bytes| {
-        size_bytes.min(SMALL_BODY_BYTES as u64) as usize
-    });
-    let mut call_permit = api.call_budget.create_permit(owner);
-    // A call without a token, such as a probe, waits for nothing.
-    if token_hash.is_some() && !call_permit.try_grow(CALL_BYTES + body_bytes) {
-        // Not 429: the request has not been read, so it may be a retry of a stored one.
-        let detail = "other calls fill this token's part of http.max_call_memory_bytes";
-        return Err(Problem::new(ErrorCode::Unavailable, detail));
-    }
+    let valid_hash = token_hash.filter(|hash| api.is_token_valid(hash));
+    // A call without a token, such as a probe, is never refused.
+    let call_bytes = token_hash.map_or(0, |_| compute_call_bytes(&request));
+    let mut permit = api.charge_call(valid_hash.unwrap_or(UNKNOWN_TOKEN_HASH), call_bytes)?;
+    // Such a response may hold an acknowledgement, or a token that is shown only once.
+    let has_effect = !request.method().is_safe();
     let response = next.run(request).await;
-    let size_bytes = (response.headers().get(header::CONTENT_LENGTH))
-        .and_then(|value| value.to_str().ok()?.parse().ok())
-        .unwrap_or(response.body().size_hint().lower() as usize);
-    if size_bytes <= SMALL_BODY_BYTES {
+    let size_bytes = get_body_bytes(&response);
+    if size_bytes > INCLUDED_BYTES {
+        // An encoder's buffer is up to half empty. Of a large response, this covers four slices.
+        if !permit.grow(
+            CALL_BYTES + 2 * size_bytes.min(SMALL_BODY_BYTES),
+            has_effect,
+        ) {
+            return Err(create_call_memory_problem());
+        }
+    } else if valid_hash.is_none() {
+        // Unread rejections must not use up the memory of new tokens and of signers.
         return Ok(response);
     }
-
-    let budget = &api.response_budget;
     // The call may have waited for a token that another gateway had just issued.
-    let mut permit = budget.create_permit(token_hash.unwrap_or(UNKNOWN_TOKEN_HASH));
-    // A response that exceeds the whole budget is sent alone.
-    if !permit.try_grow((size_bytes - SMALL_BODY_BYTES).min(budget.compute_token_limit(0))) {
-        let detail = "unread responses fill this token's part of http.max_buffered_body_bytes";
-        return Err(Problem::new(ErrorCode::Unavailable, detail));
-    }
-    let (end_sender, end) = oneshot::channel();
-    let transfer = Arc::new(Transfer {
+    let mut response = api.charge_response(token_hash.unwrap_or(UNKNOWN_TOKEN_HASH), response)?;
+    let charge = response.extensions_mut().remove::<ResponseCharge>();
+    response.extensions_mut().insert(Arc::new(CallCharge {
         _permit: permit,
-        _end_sender: end_sender,
-    });
-    let has_progress = Arc::new(AtomicBool::new(false));
-    api.calls
-        .spawn(close_on_stall(closer, has_progress.clone(), end));
-
-    let (mut parts, body) = response.into_parts();
-    parts
-        .headers
-        .insert(header::CONTENT_LENGTH, size_bytes.into());
-    let slices = (body.into_data_stream())
-        .map_ok(|frame| stream::iter(split_frame(frame).map(Ok::<_, axum::Error>)))
-        .try_flatten()
-        .map_ok(move |bytes| {
-            has_progress.store(true, Ordering::Relaxed);
-            Bytes::from_owner(MeteredBytes {
-                bytes,
-                _transfer: transfer.clone(),
-            })
-        });
-    Ok(Response::from_parts(parts, Body::from_stream(slices)))
+        _call: charge.is_some().then_some(call),
+    }));
+    let Some(charge) = charge else {
+        return Ok(response);
+    };
+    (response.headers_mut()).insert(header::CONTENT_LENGTH, size_bytes.into());
+    Ok(response.map(|body| {
+        let (sender, receiver) = mpsc::channel(1);
+        tokio::spawn(send_slices(body.into_data_stream(), sender, charge));
+        receive_slices(receiver, size_bytes)
+    }))
 }
 
-/// The connection takes the next slice only as the client reads, which reveals its progress.
-fn split_frame(mut frame: Bytes) -> impl Iterator<Item = Bytes> {
-    std::iter::from_fn(move || {
-        (!frame.is_empty()).then(|| frame.split_to(frame.len().min(SMALL_BODY_BYTES)))
-    })
-}
-
-async fn close_on_stall(
-    closer: ConnectionCloser,
-    has_progress: Arc<AtomicBool>,
-    mut end: oneshot::Receiver<Infallible>,
+/// Frees `frames` when the client stalls. A slice is a copy, since the connection may keep it.
+async fn send_slices(
+    mut frames: BodyDataStream,
+    sender: mpsc::Sender<Bytes>,
+    _charge: ResponseCharge,
 ) {
-    while timeout(STALL_TIMEOUT, &mut end).await.is_err() {
-        if !has_progress.swap(false, Ordering::Relaxed) {
-            return closer.0.cancel();
+    while let Some(Ok(frame)) = frames.next().await {
+        for slice in frame.chunks(SLICE_BYTES) {
+            let Ok(Ok(permit)) = timeout(SLICE_TIMEOUT, sender.reserve()).await else {
+                return;
+            };
+            permit.send(Bytes::copy_from_slice(slice));
         }
     }
+}
+
+fn receive_slices(receiver: mpsc::Receiver<Bytes>, size_bytes: usize) -> Body {
+    let slices = stream::try_unfold(
+        (receiver, size_bytes),
+        |(mut receiver, remaining_bytes)| async move {
+            if remaining_bytes == 0 {
+                return Ok(None);
+            }
+            let slice = receiver.recv().await.ok_or("the client stopped reading")?;
+            let state = (receiver, remaining_bytes - slice.len());
+            Ok::<_, &str>(Some((slice, state)))
+        },
+    );
+    Body::from_stream(slices)
 }

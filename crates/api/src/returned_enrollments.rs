@@ -44,7 +44,7 @@ async fn commit_enrollment(api: &Arc<Api>, enrollment: Signed<Enrollment>) -> Re
     let create_command = move |api: &Arc<Api>| create_enrollment_command(api, signer, enrollment);
     // Nearly always it is stored already, which needs no call to the leader.
     if api
-        .run_job(CallSize::Large, create_command.clone())
+        .run_job(None, CallSize::Large, create_command.clone())
         .await?
         .is_some()
     {

@@ -4,16 +4,13 @@ use std::{
     io,
     net::SocketAddr,
     pin::pin,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
+    sync::{Arc, atomic::AtomicUsize},
     time::Duration,
 };
 
 use axum::{
     Router,
-    body::HttpBody,
+    body::{Body, HttpBody},
     http::{HeaderValue, Request, Version, header},
     response::Response,
 };
@@ -31,17 +28,19 @@ use hyper_util::{
     server::conn::auto,
     service::TowerToHyperService,
 };
-use tokio::{
-    net::TcpStream,
-    runtime::Handle,
-    time::{sleep, timeout},
-};
+use tokio::{net::TcpStream, runtime::Handle, time::timeout};
 use tokio_util::{sync::DropGuard, task::TaskTracker};
 
 use crate::{
-    ApiContext, HttpConfig, authentication::hash_bearer_token, context::Api,
-    lingering_stream::LingeringStream, response_meter::ConnectionCloser, threads::start_threads,
+    ApiContext, HttpConfig,
+    connection_monitor::ConnectionMonitor,
+    context::Api,
+    extract::MAX_WAIT_SECONDS,
+    lingering_stream::LingeringStream,
+    response_meter::SLICE_BYTES,
+    threads::start_threads,
     tls::TlsServer,
+    unread_body::{discard_body, recover_unread_body},
 };
 
 /// How long a client may make no progress: in the TLS handshake, before its first request, in a
@@ -107,6 +106,7 @@ impl ApiServer {
             tls,
             service: TowerToHyperService::new(crate::routes::build_router(api.clone())),
             tasks: TaskTracker::new(),
+            uncharged_response_count: Arc::default(),
             api,
         });
         let accept_loop = server.clone().accept_connections(listener, runtimes);
@@ -185,6 +185,7 @@ struct Server {
     tls: Option<TlsServer>,
     service: TowerToHyperService<Router>,
     tasks: TaskTracker,
+    uncharged_response_count: Arc<AtomicUsize>,
     api: Arc<Api>,
 }
 
@@ -207,12 +208,6 @@ impl Server {
         }
     }
 
-    fn has_known_token(&self, request: &Request<Incoming>) -> bool {
-        (request.headers().get(header::AUTHORIZATION))
-            .and_then(hash_bearer_token)
-            .is_some_and(|token_hash| self.api.context.reader.get_token(&token_hash).is_some())
-    }
-
     async fn serve_connection(
         &self,
         stream: TcpStream,
@@ -233,22 +228,27 @@ impl Server {
             }
             None => Box::new(stream),
         };
-        let has_request = AtomicBool::new(false);
-        let is_authenticated = AtomicBool::new(false);
-        let service = service_fn(|mut request: Request<Incoming>| {
-            has_request.store(true, Ordering::Relaxed);
-            if !is_authenticated.load(Ordering::Relaxed) && self.has_known_token(&request) {
-                is_authenticated.store(true, Ordering::Relaxed);
+        let monitor = ConnectionMonitor::new(
+            permit.closing.clone(),
+            self.uncharged_response_count.clone(),
+        );
+        let service = service_fn(|request: Request<Incoming>| {
+            let call = monitor.start_call();
+            if monitor.record_token(&self.api, request.headers()) {
                 permit.mark_authenticated();
             }
-            request
-                .extensions_mut()
-                .insert(ConnectionCloser(permit.closing.clone()));
-            let has_http1_body =
-                request.version() < Version::HTTP_2 && !request.body().is_end_stream();
+            let mut request = request.map(Body::new);
+            let has_body = !request.body().is_end_stream();
+            let is_http1 = request.version() < Version::HTTP_2;
+            let unread_body =
+                (has_body && !is_http1).then(|| recover_unread_body(request.body_mut()));
             self.service.call(request).map_ok(move |mut response| {
-                if has_http1_body {
+                if has_body && is_http1 {
                     close_after_rejection(&mut response);
+                }
+                let (response, record_progress) = call.track_response(response);
+                if let Some(body) = unread_body.and_then(|mut receiver| receiver.try_recv().ok()) {
+                    tokio::spawn(discard_body(body, record_progress));
                 }
                 response
             })
@@ -257,19 +257,19 @@ impl Server {
         let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service));
         // A child token has its own lock, so connections do not contend when they poll it.
         let shutdown = self.api.shutdown.child_token();
-        let first_request_timeout = async {
-            sleep(STALL_TIMEOUT).await;
-            if has_request.load(Ordering::Relaxed) {
-                std::future::pending().await
-            }
-        };
         tokio::select! {
             biased;
             result = connection.as_mut() => return result,
-            () = first_request_timeout => return Err("no request received".into()),
-            () = shutdown.cancelled() => connection.as_mut().graceful_shutdown(),
+            result = monitor.watch_connection(&self.api) => result?,
+            () = shutdown.cancelled() => {}
         }
-        connection.await
+        connection.as_mut().graceful_shutdown();
+        // Outlasts the longest wait and the transfer of its response.
+        timeout(
+            Duration::from_secs_f64(MAX_WAIT_SECONDS) + IDLE_TIMEOUT,
+            connection,
+        )
+        .await?
     }
 }
 
@@ -277,9 +277,12 @@ fn configure_http() -> auto::Builder<TokioExecutor> {
     let mut http = auto::Builder::new(TokioExecutor::new());
     http.http1()
         .timer(TokioTimer::new())
+        // This also bounds the headers.
+        .max_buf_size(SLICE_BYTES)
         .header_read_timeout(IDLE_TIMEOUT);
     http.http2()
         .timer(TokioTimer::new())
+        .max_send_buf_size(SLICE_BYTES)
         .keep_alive_interval(IDLE_TIMEOUT)
         .max_concurrent_streams(MAX_CONCURRENT_STREAMS);
     http

@@ -14,9 +14,6 @@ pub(crate) fn start_threads(thread_count: usize) -> io::Result<(Vec<Handle>, Dro
     let start_thread = |_| {
         let runtime = Builder::new_current_thread()
             .thread_name("http-job")
-            // More than the jobs of large calls take. Each thread holds about a megabyte of heap, and
-            // under overload every queued read would start one (`journal/gateway-memory.md`).
-            .max_blocking_threads(thread_count + 1)
             .enable_all()
             .build()?;
         let (handle, stop) = (runtime.handle().clone(), guard.token().clone());
@@ -28,31 +25,4 @@ pub(crate) fn start_threads(thread_count: usize) -> io::Result<(Vec<Handle>, Dro
         .map(start_thread)
         .collect::<io::Result<_>>()?;
     Ok((runtimes, guard))
-}
-
-#[cfg(test)]
-mod tests {
-    use std::{
-        collections::HashSet,
-        sync::{Arc, RwLock},
-    };
-
-    use super::*;
-
-    #[test]
-    fn queued_reads_share_a_bounded_number_of_threads() {
-        let (runtimes, _guard) = start_threads(2).unwrap();
-        let disk = Arc::new(RwLock::new(()));
-        let stall = disk.write().unwrap();
-        let reads = Vec::from_iter((0..100).map(|_| {
-            let disk = disk.clone();
-            runtimes[0].spawn_blocking(move || {
-                drop(disk.read());
-                thread::current().id()
-            })
-        }));
-        drop(stall);
-        let thread_ids = futures::executor::block_on(futures::future::try_join_all(reads));
-        assert!(HashSet::<_>::from_iter(thread_ids.unwrap()).len() <= 3);
-    }
 }

@@ -27,6 +27,10 @@ use crate::{
 };
 
 const MAX_BATCH_BODY_BYTES: usize = 64 << 20;
+/// What a waiting item holds beside its statement: its header or problem, and its futures.
+const ITEM_BYTES: usize = 2 << 10;
+/// A small body holds more items than this only if they are nearly empty.
+const MAX_SMALL_CALL_ITEM_COUNT: usize = 1000;
 
 #[derive(ToSchema)]
 #[expect(
@@ -76,12 +80,20 @@ pub(super) async fn submit_batch(
 ) -> Result<Response, Problem> {
     let deadline = query.compute_deadline(caller.received_at)?;
     let (bytes, _body_permit) = api.read_body(&caller, body, MAX_BATCH_BODY_BYTES).await?;
-    let call_size = CallSize::from_body_bytes(bytes.len());
-    let chunks = api
-        .run_job(call_size, move |_| {
-            split_batch(&bytes).map(group_into_chunks)
+    let mut call_size = CallSize::from_body_bytes(bytes.len());
+    let token_hash = caller.token.token_hash;
+    let (item_count, chunks, _item_permit) = api
+        .run_job(Some(token_hash), call_size, move |api| {
+            let items = split_batch(&bytes)?;
+            // The largest batch fits into any budget.
+            let max_bytes = api.call_budget.compute_token_limit(0) / 2;
+            let permit = api.charge_call(token_hash, (items.len() * ITEM_BYTES).min(max_bytes))?;
+            Ok::<_, Problem>((items.len(), group_into_chunks(items), permit))
         })
         .await?;
+    if item_count > MAX_SMALL_CALL_ITEM_COUNT {
+        call_size = CallSize::Large;
+    }
     let call = BatchCall {
         job_permits: Semaphore::new(api.max_job_count),
         api,
@@ -110,22 +122,17 @@ fn group_into_chunks(items: Vec<Bytes>) -> Vec<Vec<Bytes>> {
 
 impl BatchCall {
     async fn process_chunk(&self, items: Vec<Bytes>) -> EncodedChunk {
-        let (caller, needs_statement) = (self.caller.clone(), self.query.needs_statement());
+        let (caller, query) = (self.caller.clone(), self.query);
         let call_size = self.call_size;
         let (statements, answers) = self
             .run_job(move |api| {
                 let requests =
                     Vec::from_iter(items.iter().map(|item| NewRequest::parse_batch_item(item)));
-                let statements = Vec::from_iter(requests.iter().map(|request| {
-                    Some(
-                        request
-                            .as_ref()
-                            .ok()
-                            .filter(|_| needs_statement)?
-                            .statement
-                            .clone(),
-                    )
-                }));
+                let statements = Vec::from_iter(
+                    requests
+                        .iter()
+                        .map(|request| query.retain_statement(&request.as_ref().ok()?.statement)),
+                );
                 (
                     statements,
                     api.submit_requests(&caller, call_size, requests),
@@ -139,16 +146,17 @@ impl BatchCall {
 
         self.run_job(move |api| {
             let mut retry_after = None;
-            let results = answers.into_iter().zip(statements).map(|item| match item {
-                (Ok(request), statement) => {
-                    BatchResult::Acknowledged(Box::new(RequestView::new(api, *request, statement)))
-                }
-                (Err(problem), _) => {
-                    api.context.metrics.record_rejection(problem.get_status());
-                    retry_after = problem.get_retry_after_header().or(retry_after.take());
-                    BatchResult::Rejected(problem)
-                }
-            });
+            let results =
+                answers.into_iter().zip(statements).map(|item| match item {
+                    (Ok(request), statement) => BatchResult::Acknowledged(Box::new(
+                        RequestView::new(api, *request, statement, query.has_envelope()),
+                    )),
+                    (Err(problem), _) => {
+                        api.context.metrics.record_rejection(problem.get_status());
+                        retry_after = problem.get_retry_after_header().or(retry_after.take());
+                        BatchResult::Rejected(problem)
+                    }
+                });
             let array = serde_json::to_vec(&Vec::from_iter(results)).expect("all keys are strings");
             let array = Bytes::from(array.into_boxed_slice());
             EncodedChunk {
@@ -164,7 +172,9 @@ impl BatchCall {
         work: impl FnOnce(&Arc<Api>) -> T + Send + 'static,
     ) -> T {
         let _permit = self.job_permits.acquire().await;
-        self.api.run_job(self.call_size, work).await
+        self.api
+            .run_job(Some(self.caller.token.token_hash), self.call_size, work)
+            .await
     }
 }
 

@@ -95,7 +95,7 @@ pub(super) async fn list_equivocations(
 }
 
 /// Returns the bundle and, for an exclusion, its group.
-async fn load_evidence(
+fn load_evidence(
     api: &Api,
     caller: &Caller,
     id: &str,
@@ -107,7 +107,6 @@ async fn load_evidence(
         )
     };
     let evidence_id: Hash = id.parse().map_err(|_| create_not_found())?;
-    api.barrier.synchronize(caller.received_at).await?;
     let evidence = api
         .context
         .reader
@@ -146,11 +145,15 @@ pub(super) async fn get_evidence(
     caller: Caller,
     Path(evidence_id): Path<String>,
 ) -> Result<impl IntoResponse, Problem> {
-    let (evidence, _) = load_evidence(&api, &caller, &evidence_id).await?;
-    Ok((
-        [(header::CONTENT_TYPE, "application/json")],
-        encode_bundle_json(&evidence),
-    ))
+    api.barrier.synchronize(caller.received_at).await?;
+    api.run_list_job(caller, move |api, caller| {
+        let (evidence, _) = load_evidence(api, caller, &evidence_id)?;
+        Ok((
+            [(header::CONTENT_TYPE, "application/json")],
+            encode_bundle_json(&evidence),
+        ))
+    })
+    .await
 }
 
 /// Get the manifest extract that a bundle is checked against
@@ -166,8 +169,9 @@ pub(super) async fn get_evidence_manifest(
     caller: Caller,
     Path(evidence_id): Path<String>,
 ) -> Result<impl IntoResponse, Problem> {
-    let (_, group_id) = load_evidence(&api, &caller, &evidence_id).await?;
-    api.run_blocking(move |api| {
+    api.barrier.synchronize(caller.received_at).await?;
+    api.run_list_job(caller, move |api, caller| {
+        let (_, group_id) = load_evidence(api, caller, &evidence_id)?;
         let (manifest, reader) = (api.get_manifest(), &api.context.reader);
         let mut extract = extract_manifest(&manifest, &group_id);
         if let Some(id) = group_id {
@@ -177,7 +181,7 @@ pub(super) async fn get_evidence_manifest(
                     reader.find_enrollment(&manifest, &signer.key, &group.descriptor_hash)?;
             }
         }
-        Ok(Json(extract).into_response())
+        Ok(Json(extract))
     })
     .await
 }

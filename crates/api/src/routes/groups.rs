@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use axum::{Json, extract::State};
+use axum::{Json, extract::State, response::Response};
 use frostproof_formats::{KeyFormat, compute_key_id, encode_public_key};
 use frostproof_protocol::Group;
 use serde::{Deserialize, Serialize};
@@ -146,9 +146,9 @@ pub(super) async fn list_groups(
     State(api): State<Arc<Api>>,
     caller: Caller,
     Query(query): Query<ListQuery>,
-) -> Result<Json<Page<GroupView>>, Problem> {
+) -> Result<Response, Problem> {
     api.barrier.synchronize(caller.received_at).await?;
-    api.run_blocking(move |api| {
+    api.run_list_job(caller, move |api, caller| {
         let (manifest, reader) = (api.get_manifest(), &api.context.reader);
         let mut ids = BTreeSet::from_iter(reader.list_bound_groups());
         ids.extend(manifest.get_groups().keys().cloned());
@@ -157,9 +157,9 @@ pub(super) async fn list_groups(
             caller.can_access(id).then_some(id)
         })?;
         page.try_map(|id| Ok(GroupView::new(api, &*resolve_group(&manifest, reader, id)?)))
+            .map(Json)
     })
     .await
-    .map(Json)
 }
 
 /// Get a group

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use axum::{Json, body::Body, extract::State};
+use axum::{Json, body::Body, extract::State, response::Response};
 use frostproof_protocol::{Enrollment, PublicKey, Signed, get_public_key};
 use frostproof_provision::PublicShares;
 use serde::Serialize;
@@ -148,9 +148,10 @@ pub(super) async fn publish_manifest(
 )]
 pub(super) async fn get_manifest_status(
     State(api): State<Arc<Api>>,
-    _: Admin,
-) -> Json<ManifestStatus> {
-    Json(api.run_blocking(|api| ManifestStatus::new(api)).await)
+    Admin(caller): Admin,
+) -> Result<Response, Problem> {
+    api.run_list_job(caller, |api, _| Ok(Json(ManifestStatus::new(api))))
+        .await
 }
 
 #[derive(Serialize, ToSchema)]
@@ -174,9 +175,9 @@ pub(super) async fn list_uploads(
     State(api): State<Arc<Api>>,
     Admin(caller): Admin,
     Query(query): Query<PageQuery>,
-) -> Result<Json<Page<Uploads>>, Problem> {
+) -> Result<Response, Problem> {
     api.barrier.synchronize(caller.received_at).await?;
-    api.run_blocking(move |api| {
+    api.run_list_job(caller, move |api, _| {
         let manifest = api.get_manifest();
         let mut keys = Vec::from_iter(
             manifest

@@ -60,29 +60,35 @@ pub(super) async fn get_request(
 ) -> Result<Response, Problem> {
     let deadline = query.compute_deadline(caller.received_at)?;
     let stored = load_request(&api, &caller, &id).await?;
-    let sequence = query.needs_statement().then_some(stored.sequence);
+    let sequence = stored.sequence;
     let mut answers = [Acknowledged::from_stored(stored, &api.get_manifest()).map(Box::new)];
     api.wait_for_outcomes(&caller, &mut answers, deadline).await;
     let [answer] = answers;
-    build_response(&api, *answer?, sequence).await
+    build_response(&api, &caller, *answer?, sequence, query.has_envelope()).await
 }
 
 /// Reads the statement at `sequence`. That comes last, so that waiting calls hold no payloads.
 async fn build_response(
     api: &Arc<Api>,
+    caller: &Caller,
     request: Acknowledged,
-    sequence: Option<u64>,
+    sequence: u64,
+    has_envelope: bool,
 ) -> Result<Response, Problem> {
-    let Some(sequence) = sequence.filter(|_| request.outcome.is_some()) else {
-        let statement = sequence
-            .and_then(|_| api.context.reader.get_pending_request(&request.header.id))
-            .map(|pending| pending.statement.clone());
-        return Ok(RequestView::new(api, request, statement).into_response());
-    };
-    api.run_job(CallSize::Large, move |api| {
+    if request.outcome.is_none()
+        && let Some(pending) = api.context.reader.get_pending_request(&request.header.id)
+    {
+        let statement = Some(pending.statement.clone());
+        return Ok(RequestView::new(api, request, statement, has_envelope).into_response());
+    }
+    let token_hash = caller.token.token_hash;
+    api.run_job(Some(token_hash), CallSize::Large, move |api| {
         let statement = (api.context.reader.get_statement(sequence)?)
             .ok_or_else(|| create_not_found(&request.header.id.to_string()))?;
-        Ok(RequestView::new(api, request, Some(statement)).into_response())
+        api.charge_response(
+            token_hash,
+            RequestView::new(api, request, Some(statement), has_envelope).into_response(),
+        )
     })
     .await
 }
@@ -132,8 +138,10 @@ pub(super) async fn cancel_request(
     let sequence = stored.sequence;
     build_response(
         &api,
+        &caller,
         Acknowledged::from_stored(stored, &api.get_manifest())?,
-        Some(sequence),
+        sequence,
+        true,
     )
     .await
 }
@@ -241,7 +249,7 @@ pub(super) async fn list_requests(
     State(api): State<Arc<Api>>,
     caller: Caller,
     Query(query): Query<ListQuery>,
-) -> Result<Json<Page<RequestView>>, Problem> {
+) -> Result<Response, Problem> {
     let page_size = validate_page_size(query.limit)?;
     api.barrier.synchronize(caller.received_at).await?;
     let group = match &query.group {
@@ -263,7 +271,7 @@ pub(super) async fn list_requests(
             RequestState::Refused => frostproof_store::RequestState::Refused,
         }),
     };
-    api.run_blocking(move |api| {
+    api.run_list_job(caller, move |api, caller| {
         let page = api.context.reader.list_requests(
             &filter,
             query.cursor,
@@ -276,6 +284,7 @@ pub(super) async fn list_requests(
                 api,
                 Acknowledged::from_stored(status, &manifest)?,
                 None,
+                false,
             ))
         });
         Ok(Json(Page {

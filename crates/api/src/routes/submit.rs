@@ -55,11 +55,11 @@ pub(super) async fn submit_request(
     let idempotency_key = parse_idempotency_key(&headers)?;
     let (bytes, body_permit) = api.read_body(&caller, body, MAX_REQUEST_BODY_BYTES).await?;
     let call_size = CallSize::from_body_bytes(bytes.len());
-    let submitter = caller.clone();
+    let (owner, submitter) = (Some(caller.token.token_hash), caller.clone());
     let (statement, answers) = api
-        .run_job(call_size, move |api| {
+        .run_job(owner, call_size, move |api| {
             let request = NewRequest::parse_single(&bytes, group, idempotency_key)?;
-            let statement = query.needs_statement().then(|| request.statement.clone());
+            let statement = query.retain_statement(&request.statement);
             Ok::<_, Problem>((
                 statement,
                 api.submit_requests(&submitter, call_size, vec![Ok(request)]),
@@ -73,8 +73,8 @@ pub(super) async fn submit_request(
     api.wait_for_outcomes(&caller, &mut answers, deadline).await;
     let request = answers.remove(0)?;
     Ok(api
-        .run_job(call_size, |api| {
-            RequestView::new(api, *request, statement).into_response()
+        .run_job(owner, call_size, move |api| {
+            RequestView::new(api, *request, statement, query.has_envelope()).into_response()
         })
         .await)
 }

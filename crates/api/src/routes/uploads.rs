@@ -108,7 +108,7 @@ pub(crate) async fn commit_upload(
         let detail = "uploads need every gateway to run release 0.2";
         return Err(Problem::new(ErrorCode::Unavailable, detail));
     }
-    let Some(command) = api.run_job(CallSize::Large, create_command).await? else {
+    let Some(command) = api.run_job(None, CallSize::Large, create_command).await? else {
         return Ok(());
     };
     if let Command::SavePublicShares(record) = &command {

@@ -443,3 +443,33 @@ async fn omits_the_envelope_on_request() {
         .await;
     assert_eq!(reply.json["results"], json!([expected]));
 }
+
+#[tokio::test]
+async fn envelope_false_keeps_the_fields_of_a_digest() {
+    let (cluster, leader, _) = Cluster::start(Default::default()).await;
+    let client = &leader.client;
+    let digest = format!("{}=", "A".repeat(43));
+    let body = json!({"format": "sshsig", "namespace": "file", "hash_algorithm": "sha256", "digest": digest});
+    let signed = client.submit_request("group-0", "key", &body, 0).await.json;
+    cluster.sign_request(get_id(&signed));
+    let item = merge_fields(
+        body.clone(),
+        json!({"group": "group-0", "idempotency_key": "key"}),
+    );
+    let batch = json!({"requests": [item]});
+    for request in [
+        client
+            .post("/v1/groups/group-0/requests?envelope=false", body)
+            .await
+            .json,
+        client
+            .get(&format!("/v1/requests/{}?envelope=false", get_id(&signed)))
+            .await
+            .json,
+        client.post("/v1/batches?envelope=false", batch).await.json["results"][0].take(),
+    ] {
+        assert_eq!(request["digest_hex"], "0".repeat(64));
+        assert_eq!(request["namespace"], "file");
+        assert_eq!(request.get("signature_file"), None);
+    }
+}

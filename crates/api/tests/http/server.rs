@@ -213,3 +213,38 @@ async fn answers_a_probe_while_the_callers_runtime_is_blocked() {
     stream.read_to_string(&mut response).unwrap();
     assert!(response.ends_with("ready\n"), "{response}");
 }
+
+#[tokio::test]
+async fn rejects_large_headers() {
+    let (_cluster, leader, _) = Cluster::start(Default::default()).await;
+    let call = leader
+        .client
+        .build_anonymous(reqwest::Method::GET, "/healthz");
+    // The connection may close before the client has sent everything.
+    if let Ok(response) = call.header("Cookie", "a".repeat(200_000)).send().await {
+        assert_eq!(response.status(), 431);
+    }
+}
+
+#[tokio::test]
+async fn early_rejection_over_http2_does_not_reset_the_upload() {
+    let (_cluster, leader, _) = Cluster::start(Default::default()).await;
+    let stream = tokio::net::TcpStream::connect(leader.server.get_local_address());
+    let (mut sender, connection) = h2::client::handshake(stream.await.unwrap()).await.unwrap();
+    tokio::spawn(connection);
+    let request = hyper::Request::post(format!("{}/v1/batches", leader.client.url));
+    let (response, mut upload) = sender
+        .send_request(request.body(()).unwrap(), false)
+        .unwrap();
+    let response = response.await.unwrap();
+    assert_eq!(response.status(), 401);
+    // More than the stream's window.
+    for _ in 0..200 {
+        upload.reserve_capacity(16 << 10);
+        let capacity = std::future::poll_fn(|context| upload.poll_capacity(context)).await;
+        let size_bytes = capacity.expect("the stream is open").unwrap();
+        upload
+            .send_data(vec![b' '; size_bytes].into(), false)
+            .unwrap();
+    }
+}

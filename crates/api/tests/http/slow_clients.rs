@@ -2,10 +2,11 @@
 
 use std::{num::NonZeroU32, time::Duration};
 
-use frostproof_api::HttpOptions;
+use frostproof_api::{HttpOptions, create_admin_token_command};
+use frostproof_store::Command;
 use futures::{StreamExt, stream::FuturesUnordered};
 use reqwest::Method;
-use serde_json::Value;
+use serde_json::{Value, json};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
@@ -140,4 +141,126 @@ async fn idle_connections_without_a_token_are_replaced_and_one_with_a_token_is_n
     leader.client.get("/v1/groups").await.expect_status(200);
     assert_eq!(streams[1].read(&mut [0]).await.unwrap(), 0);
     call_health(&mut streams[0], ADMIN_TOKEN).await;
+}
+
+async fn start_with_call_memory(max_call_memory_bytes: u32) -> (Cluster, Gateway, Gateway) {
+    Cluster::start(HttpOptions {
+        max_call_memory_bytes,
+        ..Default::default()
+    })
+    .await
+}
+
+async fn wait_for_status(client: &Client, path: &str, status: u16) {
+    let wait = async {
+        while client.get(path).await.status != status {
+            sleep(Duration::from_millis(200)).await;
+        }
+    };
+    timeout(TEST_TIMEOUT, wait).await.unwrap();
+}
+
+#[tokio::test]
+async fn items_of_waiting_batches_count_against_the_call_memory() {
+    let (cluster, leader, _) = start_with_call_memory(4 << 20).await;
+    let mut items = vec![json!(0); 10_000];
+    items[0] = merge_fields(create_dsse_body("release"), json!({"group": "group-0"}));
+    let batch = json!({"requests": items});
+    let submit_batch = |path| leader.client.post(path, &batch);
+    tokio::select! {
+        reply = submit_batch("/v1/batches?wait=300") => panic!("the first batch ended: {}", reply.status),
+        reply = async {
+            cluster.wait_until_pending(1).await;
+            submit_batch("/v1/batches").await
+        } => assert_eq!(reply.status, 503),
+    }
+    assert_eq!(cluster.reader.get_totals().accepted_count, 1);
+}
+
+#[tokio::test]
+async fn unread_small_responses_count_against_the_call_memory_until_a_timeout() {
+    let (cluster, leader, _) = start_with_call_memory(1 << 20).await;
+    let path = sign_payload(&cluster, &leader.client, 45_000).await;
+    let mut responses = vec![get_without_reading(&leader.client, &path).await];
+    while responses.last().unwrap().status() == 200 {
+        assert!(responses.len() < 100);
+        responses.push(get_without_reading(&leader.client, &path).await);
+    }
+    wait_for_status(&leader.client, &path, 200).await;
+}
+
+#[tokio::test]
+async fn unread_response_without_a_token_loses_its_connection() {
+    let (_cluster, leader, _) = Cluster::start(Default::default()).await;
+    let stream = TcpStream::connect(leader.server.get_local_address())
+        .await
+        .unwrap();
+    let handshake = h2::client::Builder::new()
+        .initial_window_size(0)
+        .handshake::<_, &[u8]>(stream);
+    let (mut sender, connection) = handshake.await.unwrap();
+    let request = hyper::Request::get(format!("{}/unknown", leader.client.url));
+    let _call = sender
+        .send_request(request.body(()).unwrap(), true)
+        .unwrap();
+    assert!(timeout(TEST_TIMEOUT, connection).await.is_ok());
+}
+
+#[tokio::test]
+async fn stalled_stream_frees_its_memory_and_ends_no_other_call_of_its_connection() {
+    let options = HttpOptions {
+        max_buffered_body_bytes: 1_000_000,
+        ..Default::default()
+    };
+    let (cluster, leader, _) = Cluster::start(options).await;
+    let client = &leader.client;
+    let path = sign_payload(&cluster, client, 500_000).await;
+    let pending = (client
+        .post("/v1/groups/group-0/requests", create_dsse_body(""))
+        .await)
+        .expect_status(202);
+    let builder = create_client_builder()
+        .http2_prior_knowledge()
+        .http2_initial_stream_window_size(16 << 10);
+    let connection = builder.build().unwrap();
+    let fetch_path =
+        |path: &str| connection.execute(client.build_call(Method::GET, path).build().unwrap());
+    let stalled_response = fetch_path(&path).await.unwrap();
+    let wait_path = format!("/v1/requests/{}?wait=300", get_id(&pending));
+    let (response, ()) = tokio::join!(fetch_path(&wait_path), async {
+        wait_for_status(client, &path, 200).await;
+        cluster.sign_request(get_id(&pending));
+    });
+    assert_eq!(response.unwrap().status(), 200);
+    assert!(stalled_response.bytes().await.is_err());
+}
+
+#[tokio::test]
+async fn connection_whose_token_has_expired_is_replaced() {
+    let options = HttpOptions {
+        max_connections: NonZeroU32::MIN,
+        ..Default::default()
+    };
+    let (cluster, leader, _) = Cluster::start(options).await;
+    let token = "expiring";
+    let Command::AddToken(mut record) = create_admin_token_command(token) else {
+        unreachable!()
+    };
+    record.limits.expires_at_unix_ms = Some(frostproof_node::get_unix_ms() + 2000);
+    cluster.commit_command(Command::AddToken(record));
+    let head = format!("GET /healthz HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\r\n");
+    // The first connection shows the token before its expiry, and the second afterwards.
+    let mut streams = Vec::new();
+    for _ in 0..3 {
+        let mut stream = TcpStream::connect(leader.server.get_local_address())
+            .await
+            .unwrap();
+        stream.write_all(head.as_bytes()).await.unwrap();
+        // Shorter than the timeout of an idle connection.
+        timeout(Duration::from_secs(100), stream.read_u8())
+            .await
+            .unwrap()
+            .unwrap();
+        streams.push(stream);
+    }
 }

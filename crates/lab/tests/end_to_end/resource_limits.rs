@@ -18,10 +18,10 @@ use crate::support::{PROGRAM, TestDirectory};
 const OPEN_FILE_LIMIT: usize = 512;
 
 /// Starts a cluster whose only gateway has `OPEN_FILE_LIMIT`.
-async fn start_cluster(directory: &TestDirectory) -> Harness {
+async fn start_cluster(directory: &TestDirectory, topology: Topology) -> Harness {
     let topology = Topology {
         gateways: 1,
-        ..Topology::default()
+        ..topology
     };
     let placement = Placement::default();
     let cluster = create_cluster(
@@ -59,7 +59,7 @@ async fn post_batch(harness: &Harness, body: impl Into<reqwest::Body>) -> reqwes
 async fn idle_connections_on_every_listener_leave_the_gateway_serving() {
     frostproof_node::raise_open_file_limit().unwrap();
     let directory = TestDirectory::create();
-    let harness = start_cluster(&directory).await;
+    let harness = start_cluster(&directory, Topology::default()).await;
     let gateway = harness.cluster.get_node("gateway-0").unwrap();
     let config = frostproof_gateway::Config::load(&gateway.config).unwrap();
     let mut idle_streams = Vec::new();
@@ -89,7 +89,7 @@ async fn idle_connections_on_every_listener_leave_the_gateway_serving() {
 async fn malformed_body_costs_memory_in_proportion_to_its_size() {
     const BODY_BYTES: usize = 60 << 20;
     let directory = TestDirectory::create();
-    let harness = start_cluster(&directory).await;
+    let harness = start_cluster(&directory, Topology::default()).await;
     // An error message escapes each of these characters in six bytes.
     let string = format!("\"{}\"", "\u{7f}".repeat(BODY_BYTES));
     for (template, expected_status) in [
@@ -106,6 +106,11 @@ async fn malformed_body_costs_memory_in_proportion_to_its_size() {
         assert_eq!(response.status(), expected_status, "{template}");
         assert!(response.bytes().await.unwrap().len() < 4096, "{template}");
     }
+    assert_peak_memory_below(&harness, 5 * BODY_BYTES);
+}
+
+#[cfg(target_os = "linux")]
+fn assert_peak_memory_below(harness: &Harness, max_bytes: usize) {
     let pid = harness.cluster.get_node("gateway-0").unwrap().pid.unwrap();
     let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
     let peak = status
@@ -113,17 +118,46 @@ async fn malformed_body_costs_memory_in_proportion_to_its_size() {
         .find_map(|line| line.strip_prefix("VmHWM:"))
         .unwrap();
     let peak_kib: usize = peak.trim_end_matches("kB").trim().parse().unwrap();
-    assert!(
-        peak_kib << 10 < 5 * BODY_BYTES,
-        "the peak is {peak_kib} KiB"
-    );
+    assert!(peak_kib << 10 < max_bytes, "the peak is {peak_kib} KiB");
 }
 
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn burst_of_list_calls_stays_within_the_memory_budgets() {
+    let directory = TestDirectory::create();
+    let topology = Topology {
+        groups: 500,
+        ..Topology::default()
+    };
+    let harness = start_cluster(&directory, topology).await;
+    let client = create_client_builder()
+        .http2_prior_knowledge()
+        .build()
+        .unwrap();
+    let url = format!("{}/v1/groups?limit=500", harness.cluster.gateway_urls[0]);
+    let list_groups = async |_| {
+        let response = client
+            .get(&url)
+            .bearer_auth(&harness.cluster.token)
+            .send()
+            .await?;
+        let mut response = response.error_for_status()?;
+        while response.chunk().await?.is_some() {}
+        reqwest::Result::Ok(())
+    };
+    assert!(
+        join_all((0..1000).map(list_groups))
+            .await
+            .iter()
+            .any(Result::is_ok)
+    );
+    assert_peak_memory_below(&harness, 1 << 30);
+}
 #[tokio::test(flavor = "multi_thread")]
 async fn sigterm_during_the_largest_batch_yields_a_whole_response() {
     const ITEM_COUNT: usize = 10_000;
     let directory = TestDirectory::create();
-    let harness = start_cluster(&directory).await;
+    let harness = start_cluster(&directory, Topology::default()).await;
     let payload = STANDARD.encode([b'x'; 4000]);
     let item = json!({"group": "group-0", "format": "dsse", "payload_type": "text/plain", "payload": payload});
     let body = format!(
