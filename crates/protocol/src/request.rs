@@ -29,6 +29,11 @@ impl PayloadLimit {
         *self == Self::default()
     }
 
+    /// Holds the message of one payload, and leaves room in a frame for the rest of the largest bundle.
+    pub const fn get_message_bytes(self) -> usize {
+        self.0 + (32 << 10)
+    }
+
     /// Holds one payload with a package, a header and the signatures of the largest group.
     pub const fn get_frame_bytes(self) -> usize {
         self.0 + (64 << 10)

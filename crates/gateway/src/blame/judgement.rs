@@ -103,7 +103,7 @@ impl Judgement {
     /// default limit, the group's limit, and the limit under which the round's request was accepted.
     fn is_receivable(&self) -> io::Result<bool> {
         let package = &self.transcript.package;
-        let is_within = |limit: PayloadLimit| package.message.len() <= limit.get_frame_bytes();
+        let is_within = |limit: PayloadLimit| package.message.len() <= limit.get_message_bytes();
         if is_within(self.group.max_payload_bytes.max(PayloadLimit::default())) {
             return Ok(true);
         }

@@ -6,7 +6,7 @@ use std::{collections::HashSet, sync::Arc};
 
 use frostproof_evidence::verify_exclusion;
 use frostproof_flow::{Cost, FairQueue, compute_cost};
-use frostproof_protocol::{ExclusionBundle, Manifest, Name, PublicKey};
+use frostproof_protocol::{ExclusionBundle, Manifest, Name, PayloadLimit, PublicKey};
 use frostproof_store::{Command, MemberKey, StoreReader};
 
 use super::Blame;
@@ -113,6 +113,7 @@ impl Blame {
     ) {
         let returned = &mut self.returned_exclusions;
         if returned.queue.count_items(&sender) == 0
+            && bundle.proof.package.message.len() <= PayloadLimit::MAX.get_message_bytes()
             && returned.queue.get_total_cost() < MAX_QUEUED_COST
             && returned
                 .find_new_accused(context, &sender, &bundle)

@@ -121,3 +121,23 @@ fn round_counter_that_a_json_number_may_not_hold_opens_no_case() {
         assert_eq!(harness.reader.get_open_case_count(), expected_count);
     }
 }
+
+#[test]
+fn message_that_leaves_no_room_for_the_accusations_in_a_frame_stores_nothing() {
+    for limit in [PayloadLimit::default(), PayloadLimit::MAX] {
+        let mut harness = Harness::new();
+        set_payload_limit(&mut harness, limit);
+        let round = create_round(&harness, limit.get_frame_bytes() - 1800);
+        let proof = round.create_invalid_proof(0);
+        submit_transcript(&mut harness, &round, &proof);
+        if limit == PayloadLimit::MAX {
+            let bundle = Box::new(round.create_bundle(proof));
+            harness.send_as_signer(get_node_key("signer-2"), SignerToGateway::Exclusion(bundle));
+        }
+        assert_eq!(harness.reader.get_totals().evidence_bytes, 0);
+
+        let round = create_round(&harness, limit.0 + 1024);
+        submit_transcript(&mut harness, &round, &round.create_invalid_proof(0));
+        assert_eq!(harness.reader.get_open_case_count(), 1);
+    }
+}
