@@ -89,6 +89,10 @@ impl Candidates {
         let failed_mask = request.since_dispatch.failed_mask | progress.overdue_mask;
         let describe_member = |(member, signer_index): (MemberIndex, usize)| {
             let signer = &signers[signer_index];
+            // P4: only a leader knows whether a cheater is still a member, and it repeats the dispatch.
+            if signer.is_cheater() && request.is_spoiled_by(member) {
+                return None;
+            }
             let link = signer
                 .get_ready_link()
                 .filter(|_| !has_member(barred_mask, member))?;

@@ -405,23 +405,18 @@ impl Gateway {
         let isolation = self.is_isolated.then_some(Stall {
             needs_coordinator: true,
             group: None,
+            skipped_mask: 0,
             age: Duration::ZERO,
         });
         let groups = dispatcher.list_stalled_groups().map(|stalled| Stall {
             needs_coordinator: true,
             group: manifest.get_group(&stalled.group).map(Arc::as_ref),
+            skipped_mask: 0,
             // With a clock that is behind, an age of zero would end each of this gateway's terms
             // before its coordinators could answer.
             age: Duration::from_millis(now.unix_ms.abs_diff(stalled.since_unix_ms)),
         });
-        let cases = self
-            .blame
-            .iter_overdue_cases()
-            .map(|descriptor_hash| Stall {
-                needs_coordinator: false,
-                group: manifest.get_group_by_hash(descriptor_hash).map(Arc::as_ref),
-                age: Duration::ZERO,
-            });
+        let cases = self.blame.iter_overdue_cases(manifest);
         let stalls = isolation.into_iter().chain(groups).chain(cases);
         self.handover
             .select_successor(&self.context, own_index, reports, stalls)

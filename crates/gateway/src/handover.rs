@@ -36,6 +36,8 @@ pub(crate) struct Stall<'a> {
     pub(crate) needs_coordinator: bool,
     /// Its members fetch the exclusions from the leader before they sign, and answer its cases.
     pub(crate) group: Option<&'a Group>,
+    /// The members of `group` that it does not need.
+    pub(crate) skipped_mask: u64,
     /// Across leaders.
     pub(crate) age: Duration,
 }
@@ -79,9 +81,10 @@ impl Reachability {
         (self.coordinators.iter()).any(|key| !own.coordinators.contains(key))
     }
 
-    fn has_other_member(&self, context: &Context, group: &Group) -> bool {
+    fn has_other_member(&self, context: &Context, group: &Group, skipped_mask: u64) -> bool {
         self.manifest_serial == context.manifest.get_document().serial
-            && (group.descriptor.members.iter())
+            && (group.descriptor.iter_members())
+                .filter_map(|(index, member)| (skipped_mask >> index & 1 == 0).then_some(member))
                 .filter(|member| !context.connected_signers.contains(&member.operator_key))
                 .filter_map(|member| context.manifest.get_peer(&member.operator_key))
                 .any(|peer| self.has_signer(peer.index))
@@ -187,9 +190,9 @@ impl Handover {
         {
             for (index, report) in &reports {
                 if stall.needs_coordinator && report.has_other_coordinator(own)
-                    || stall
-                        .group
-                        .is_some_and(|group| report.has_other_member(context, group))
+                    || stall.group.is_some_and(|group| {
+                        report.has_other_member(context, group, stall.skipped_mask)
+                    })
                 {
                     candidates.push(*index);
                     confirmation_time = (stall.age / 4).clamp(CONFIRMATION_TIME, confirmation_time);

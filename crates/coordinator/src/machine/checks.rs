@@ -74,6 +74,9 @@ impl Coordinator {
             self.compute_suspect_mask(attempt),
             self.compute_reported_mask(attempt),
         );
+        for member in iter_members(reported_mask) {
+            self.fail_member(now, round_counter, member, Failure::SuspectedShare);
+        }
         let attempt = &mut self.attempts[round_counter];
         attempt.unchecked_mask &= !reported_mask;
         attempt.has_culprit |= reported_mask != 0;

@@ -83,6 +83,14 @@ impl Request {
         self.failures.get(&member).map_or(0, |(count, _)| *count)
     }
 
+    /// Returns whether a share of `member` has spoiled an attempt since the last dispatch.
+    pub fn is_spoiled_by(&self, member: MemberIndex) -> bool {
+        has_member(
+            self.distrusted_mask & self.since_dispatch.failed_mask,
+            member,
+        )
+    }
+
     pub fn is_backoff_over(&self, now: Duration) -> bool {
         self.backoff_ends_at.is_some_and(|time| time <= now)
     }

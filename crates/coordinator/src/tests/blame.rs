@@ -10,7 +10,7 @@ use super::{
     network::{Cryptography, Network, create_single_set_config, ms},
     scripted_signer::Behavior,
 };
-use crate::{Event, member_mask::has_member};
+use crate::{Event, Input, member_mask::has_member};
 
 /// Members 0 to 9 are the first choice.
 fn start_network() -> Network {
@@ -203,6 +203,35 @@ fn accused_joins_no_attempt_of_its_group_until_its_case_is_closed_or_overdue() {
         network.run_for(ms(2500));
         assert_eq!(network.signed_count, 1);
     }
+}
+
+#[test]
+fn proven_cheater_spoils_no_further_attempt_until_a_leader_repeats_the_dispatch() {
+    let mut network = start_network();
+    network.set_behavior(0..1, Behavior::InvalidShare);
+    network.set_behavior(10..15, Behavior::Decline);
+    network.submit_requests(0, 1);
+    for expected_count in 1..=2 {
+        network.run_for(ms(20_000));
+        assert_eq!(network.signers[0].package_count, expected_count);
+        network.dispatch_request(0, 0);
+    }
+}
+
+/// A late member makes the check precede the aggregation, which then has no suspect's share to explain it.
+#[test]
+fn share_that_is_skipped_as_already_reported_counts_as_a_failure() {
+    let mut network = start_network();
+    network.set_behavior(0..1, Behavior::InvalidShare);
+    for index in 10..15 {
+        network.deliver_input(0, Input::Disconnected(network.get_signer_key(index)));
+    }
+    network.submit_requests(0, 1);
+    network.run_for(ms(50));
+    network.signers[1].busy_until = network.now + ms(200);
+    network.submit_requests(0, 1);
+    network.run_for(ms(5000));
+    assert_eq!(network.signers[0].package_count, 2);
 }
 
 #[test]

@@ -5,13 +5,13 @@ use std::{sync::Arc, time::Duration};
 use frostproof_evidence::{ProvenInvalid, verify_accusation};
 use frostproof_flow::{Cost, compute_cost};
 use frostproof_protocol::{
-    Accusation, ExclusionBundle, Group, Hash, PublicKey, Signed, Transcript,
+    Accusation, ExclusionBundle, Group, Hash, Manifest, PublicKey, Signed, Transcript,
     wire::{CaseAnswer, GatewayToCoordinator, OBJECTION_TIMEOUT},
 };
 use frostproof_store::{CaseKey, CaseRecord, Command, MemberKey};
 
 use super::{Blame, Judgement, Source, proposals::ProposalKind};
-use crate::{Document, context::Context};
+use crate::{Document, context::Context, handover::Stall};
 
 const MIN_RESEND_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_RESEND_INTERVAL: Duration = Duration::from_secs(60);
@@ -28,6 +28,7 @@ pub(super) struct CaseState {
     is_exclusion_submitted: bool,
     /// `None` until this leader has judged a case that it inherited.
     conviction: Option<ProvenInvalid>,
+    is_inherited: bool,
     accusations: Vec<Signed<Accusation>>,
     /// These two masks include the accused, whose answer is never awaited.
     accuser_mask: u64,
@@ -48,6 +49,7 @@ impl CaseState {
             is_decided: false,
             early_dismissal: None,
             is_exclusion_submitted: false,
+            is_inherited: conviction.is_none(),
             conviction,
             accusations: Vec::new(),
             accuser_mask: accused_mask,
@@ -211,13 +213,26 @@ impl Blame {
         }
     }
 
-    /// Returns the descriptor hash of each case that lacks accusations and had to be sent again.
-    pub(crate) fn iter_overdue_cases(&self) -> impl Iterator<Item = &Hash> {
+    /// Returns the cases that lack accusations and had to be sent again.
+    pub(crate) fn iter_overdue_cases<'a>(
+        &self,
+        manifest: &'a Manifest,
+    ) -> impl Iterator<Item = Stall<'a>> {
         (self.cases.iter())
             .filter(|(_, case)| {
                 case.send_count > 1 && case.is_collecting() && !case.is_awaiting_objections
             })
-            .map(|(key, _)| &key.accused.descriptor_hash)
+            .map(|(key, case)| Stall {
+                needs_coordinator: false,
+                group: (manifest.get_group_by_hash(&key.accused.descriptor_hash)).map(Arc::as_ref),
+                skipped_mask: case.answered_mask,
+                // A case has no stored time. Short terms would keep restarting every other timer.
+                age: if case.is_inherited {
+                    Duration::MAX
+                } else {
+                    Duration::ZERO
+                },
+            })
     }
 
     /// Makes the cases due that lack this signer's answer. A case without a send timer is due already.

@@ -120,8 +120,10 @@ impl Dispatcher {
             .find_or_add_index(&context.manifest, &request.header.group);
         self.groups[group_index].request_count += 1;
         self.refusals.add_deadline(&request.header);
-        let previous =
-            (self.requests).insert(id, PendingRequest::new(sequence, request, group_index));
+        let previous = (self.requests).insert(
+            id,
+            PendingRequest::new(sequence, request, group_index, !self.is_leading),
+        );
         assert!(
             previous.is_none(),
             "the store accepts a pending request once"
@@ -211,6 +213,12 @@ impl Dispatcher {
                 continue;
             };
             match select_coordinator(&self.coordinators, group, pending, batch_index) {
+                // P4: without the proof of a cheater, each further coordinator would select it again.
+                Selection::Coordinator(_)
+                    if pending.has_delayed_reports(&self.coordinators, context.now.monotonic) =>
+                {
+                    self.queue.pause_owner(&lane)
+                }
                 Selection::Coordinator(index) => {
                     let Request { header, statement } = &*pending.request;
                     let dispatch = GatewayToCoordinator::Dispatch(Box::new(Dispatch {
@@ -219,8 +227,12 @@ impl Dispatcher {
                         statement: statement.clone(),
                         authorization: header.authorization,
                         // Backfill gets no covering sets. A probe will probably fail, and a burst, as
-                        // after a failover, leaves no capacity to spare.
-                        priority: if group.breaker.is_open() || is_burst {
+                        // after a failover, leaves no capacity to spare. An earlier dispatch may have used
+                        // the attempts that P4 allows a cheater.
+                        priority: if group.breaker.is_open()
+                            || is_burst
+                            || pending.may_have_attempts()
+                        {
                             Priority::Backfill
                         } else {
                             header.priority

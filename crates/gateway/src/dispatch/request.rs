@@ -32,6 +32,8 @@ pub(super) struct PendingRequest {
     /// The latest dispatch to each coordinator.
     pub dispatches: Vec<DispatchRecord>,
     pub dispatch_count: u32,
+    /// An earlier leader may have sent it to any coordinator.
+    is_inherited: bool,
     pub has_failed: bool,
     /// From then on, the circuit breaker releases it for one dispatch at a time.
     pub was_suspended: bool,
@@ -120,7 +122,12 @@ impl DispatchRecord {
 }
 
 impl PendingRequest {
-    pub(super) fn new(sequence: u64, request: Arc<Request>, group_index: GroupIndex) -> Self {
+    pub(super) fn new(
+        sequence: u64,
+        request: Arc<Request>,
+        group_index: GroupIndex,
+        is_inherited: bool,
+    ) -> Self {
         Self {
             key: RequestKey {
                 sequence,
@@ -131,6 +138,7 @@ impl PendingRequest {
             stage: Stage::Held,
             dispatches: Vec::new(),
             dispatch_count: 0,
+            is_inherited,
             has_failed: false,
             was_suspended: false,
             is_reauthorized: false,
@@ -157,6 +165,18 @@ impl PendingRequest {
     /// Returns whether the next dispatch probes a group that has not signed since its last failure.
     pub(super) fn is_probe_of_stall(&self, group: &GroupState) -> bool {
         self.stage == Stage::Queued { is_probe: true } && group.working_coordinator.is_none()
+    }
+
+    pub(super) fn may_have_attempts(&self) -> bool {
+        self.is_inherited || self.dispatch_count > 0
+    }
+
+    /// Returns whether an outage at this gateway may hold back a proof about one of its attempts.
+    pub(super) fn has_delayed_reports(&self, coordinators: &Coordinators, now: Duration) -> bool {
+        self.may_have_attempts()
+            && (!coordinators.is_any_heard(now)
+                || (coordinators.iter_recovering(now))
+                    .any(|index| self.is_inherited || self.find_dispatch(index).is_some()))
     }
 
     pub(super) fn get_lane(&self) -> Lane {

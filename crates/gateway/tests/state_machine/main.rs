@@ -2,6 +2,8 @@
 
 mod blame;
 mod case_admission;
+mod case_handovers;
+mod cheater_attempts;
 mod cluster_view;
 mod coordinator_model;
 mod dispatch;

@@ -128,20 +128,37 @@ impl BlameCheck<'_> {
             let required_count = group.descriptor.get_required_accuser_count();
             (available_count >= required_count).then_some(required_count)
         };
-        let mut observed = BTreeMap::new();
+        let (mut observed, mut observation_times) = (BTreeMap::new(), BTreeMap::new());
         for (&accused, accusations) in &self.accusations {
             let mut accusers = BTreeMap::<_, BTreeSet<_>>::new();
+            let mut accusations = accusations.clone();
+            accusations.sort_by_key(|item| item.unix_ms);
             for item in accusations.iter().filter(|item| !self.is_spared(item)) {
-                accusers
-                    .entry(item.round)
-                    .or_default()
-                    .insert(&item.accuser);
-            }
-            let count = accusers.values().map(BTreeSet::len).max().unwrap_or(0);
-            if get_required_count(accused).is_some_and(|required_count| count >= required_count) {
-                observed.insert(accused, format!("{count} honest members"));
+                let names = accusers.entry(item.round).or_default();
+                names.insert(&item.accuser);
+                if get_required_count(accused).is_some_and(|count| names.len() >= count) {
+                    observed.insert(accused, format!("{} honest members", names.len()));
+                }
+                // A new leader asks for each accusation again, which a crashed member cannot repeat.
+                let reliable_count = (names
+                    .iter()
+                    .filter(|name| self.conditions.is_reliable(name)))
+                .count();
+                if get_required_count(accused).is_some_and(|count| reliable_count >= count) {
+                    observation_times.entry(accused).or_insert(item.unix_ms);
+                }
             }
         }
+        let coordinators = self.manifest.get_document().coordinators.iter();
+        let malicious_keys: HashSet<_> = (coordinators
+            .filter(|entry| !self.conditions.is_honest(&entry.name)))
+        .map(|entry| entry.key.to_string())
+        .collect();
+        (self.digest.cheater_attempts).check_all_coordinators(
+            |key| !malicious_keys.contains(key),
+            &observation_times,
+            report,
+        );
         for Observation {
             cheater,
             coordinator,

@@ -1,5 +1,6 @@
 //! P4: unless S2 requires it, an honest coordinator lets one cheater spoil at most three attempts
-//! of a dispatch, whether or not it has seen an invalid share yet.
+//! of a dispatch, whether or not it has seen an invalid share yet. Once f + 1 honest members have
+//! accused the cheater, that limit holds for the request over all coordinators, without exception.
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -8,7 +9,10 @@ use frostproof_protocol::{Group, Manifest, Name};
 
 use super::{
     CheckReport, NodeRecords, Promise,
-    digest::{RoundFingerprint, compute_round_fingerprint},
+    digest::{
+        Membership, RequestFingerprint, RoundFingerprint, compute_fingerprint,
+        compute_round_fingerprint,
+    },
     nodes::get_process_id,
 };
 
@@ -18,6 +22,8 @@ const MAX_SPOILED_COUNT: usize = 3;
 pub(super) struct CheaterAttempts {
     /// Each invalid share's round and sender.
     invalid_shares: Vec<(RoundFingerprint, Name)>,
+    /// The coordinator's key in hex and the time of each invalid share, by sender and request.
+    spoiled_requests: BTreeMap<(Membership, RequestFingerprint), Vec<(String, u64)>>,
     /// Only those with more than `MAX_SPOILED_COUNT` attempts.
     dispatches: Vec<Dispatch>,
 }
@@ -43,6 +49,15 @@ impl CheaterAttempts {
                 .envelopes
                 .iter()
                 .filter(|item| item.injected_invalid);
+            for item in envelopes.clone() {
+                let cheater = (item.group.clone(), name.clone());
+                let coordinator_key = item.round_id.split(':').next().unwrap_or_default();
+                (self
+                    .spoiled_requests
+                    .entry((cheater, compute_fingerprint(&[&item.request_id.0]))))
+                .or_default()
+                .push((coordinator_key.to_owned(), item.unix_ms));
+            }
             self.invalid_shares.extend(
                 envelopes.map(|item| (compute_round_fingerprint(&item.round_id), name.clone())),
             );
@@ -76,7 +91,33 @@ impl CheaterAttempts {
 
     pub fn merge(&mut self, other: Self) {
         self.invalid_shares.extend(other.invalid_shares);
+        self.spoiled_requests.extend(other.spoiled_requests);
         self.dispatches.extend(other.dispatches);
+    }
+
+    /// `observation_times` has the time of each cheater's accusation by f + 1 honest members.
+    pub fn check_all_coordinators(
+        &self,
+        is_honest_key: impl Fn(&str) -> bool,
+        observation_times: &BTreeMap<&Membership, u64>,
+        report: &mut CheckReport,
+    ) {
+        for ((cheater @ (group, member), _), shares) in &self.spoiled_requests {
+            let shares = shares.iter().filter(|(key, _)| is_honest_key(key));
+            let observed_ms = observation_times.get(cheater).copied().unwrap_or(u64::MAX);
+            let count = (shares.clone().filter(|(_, unix_ms)| *unix_ms > observed_ms)).count();
+            if count > MAX_SPOILED_COUNT {
+                let description = format!(
+                    "{member} spoiled {count} attempts of one request after f + 1 members of {group} had accused it"
+                );
+                report.add_violation(Promise::P4Spoiled, description);
+            } else if shares.count() > MAX_SPOILED_COUNT {
+                report.add_note(
+                    "requests with over three spoiled attempts, some before the accusations",
+                    1,
+                );
+            }
+        }
     }
 
     /// S2 requires a cheater if fewer than t members for which `is_cheater` is false are usable.

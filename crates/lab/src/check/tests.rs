@@ -392,6 +392,27 @@ fn fourth_attempt_with_an_unseen_cheater_breaks_p4_unless_no_other_set_exists() 
 }
 
 #[test]
+fn fourth_spoiled_attempt_after_the_accusations_breaks_p4_at_any_coordinators() {
+    for (first_ms, count, expected) in [
+        (OBSERVED_MS + 20, 3, &[][..]),
+        (OBSERVED_MS + 20, 4, &[P4Spoiled]),
+        (OBSERVED_MS - 20, 4, &[]),
+    ] {
+        assert_broken(expected, |test| {
+            for index in 0..count {
+                let node = format!("coordinator-{}", index + 1);
+                let attempt = test.add_attempt(&node, first_ms + u64::from(index), 0);
+                attempt.usable_mask = 0x3ff;
+                let round_id = attempt.round_id.clone();
+                let envelope = test.add_envelope("signer-0", 10 + index);
+                (envelope.round_id, envelope.injected_invalid) = (round_id, true);
+                envelope.unix_ms = first_ms + u64::from(index);
+            }
+        });
+    }
+}
+
+#[test]
 fn restarted_observer_is_limited_only_once_the_case_is_delivered() {
     for (delay_ms, expected) in [(20, &[][..]), (100, &[P4Attempts])] {
         assert_broken(expected, |test| {

@@ -1,6 +1,6 @@
 //! Notices a silent coordinator, from the heartbeats that it sends to every gateway.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use frostproof_flow::LatencyEstimator;
 use frostproof_protocol::wire::COORDINATOR_STATUS_INTERVAL_MS;
@@ -11,6 +11,8 @@ pub(in crate::dispatch) const HEARTBEAT_INTERVAL: Duration =
 pub(in crate::dispatch) const MAX_SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A stall is remembered for this multiple of its length, so through the several of one overload.
 const STALL_MEMORY_FACTOR: u32 = 32;
+/// TCP's backoff delays a link's recovery by up to the length of its outage. This bounds that wait.
+const MAX_RECOVERY_TIME: Duration = Duration::from_secs(5);
 
 /// Runs only while messages of some coordinator arrive. When all seem silent, the cause is more
 /// likely this gateway's pause or its network, and none of them is blamed.
@@ -18,11 +20,17 @@ const STALL_MEMORY_FACTOR: u32 = 32;
 pub(super) struct SilenceClock {
     elapsed: Duration,
     last_message_at: Duration,
+    /// From the end of the last silence of all coordinators until all their links should have recovered.
+    recovery_period: Range<Duration>,
 }
 
 impl SilenceClock {
     pub(super) fn record_message(&mut self, now: Duration) {
-        self.elapsed += (now.saturating_sub(self.last_message_at)).min(HEARTBEAT_INTERVAL);
+        let gap = now.saturating_sub(self.last_message_at);
+        if gap > 3 * HEARTBEAT_INTERVAL && !self.elapsed.is_zero() {
+            self.recovery_period = now..now + gap.min(MAX_RECOVERY_TIME);
+        }
+        self.elapsed += gap.min(HEARTBEAT_INTERVAL);
         self.last_message_at = now;
     }
 }
@@ -32,6 +40,8 @@ pub(super) struct Liveness {
     heartbeat_gaps: LatencyEstimator<32>,
     last_heartbeat_at: Duration,
     pub last_message_at: Duration,
+    /// Its first message in or after the clock's recovery period.
+    recovered_at: Duration,
     /// The reading of the [`SilenceClock`] at the last message.
     last_message_reading: Duration,
     /// The reading at which the longest recent silence, other than an outage, will be forgotten.
@@ -44,6 +54,7 @@ impl Liveness {
             heartbeat_gaps: LatencyEstimator::with_latency(HEARTBEAT_INTERVAL),
             last_heartbeat_at: now,
             last_message_at: now,
+            recovered_at: Duration::ZERO,
             last_message_reading: clock.elapsed,
             stall_expiry_reading: Duration::ZERO,
         }
@@ -52,6 +63,9 @@ impl Liveness {
     /// Returns whether the message ends an outage, and not only a short stall.
     pub(super) fn record_message(&mut self, clock: &SilenceClock) -> bool {
         let silence = clock.elapsed - self.last_message_reading;
+        if self.last_message_at < clock.recovery_period.start {
+            self.recovered_at = clock.last_message_at;
+        }
         self.last_message_at = clock.last_message_at;
         self.last_message_reading = clock.elapsed;
         let is_outage = silence >= MAX_SILENCE_TIMEOUT;
@@ -77,6 +91,13 @@ impl Liveness {
     /// Returns whether the coordinator has been silent while others were heard.
     pub(super) fn is_silent(&self, clock: &SilenceClock, min_timeout: Duration) -> bool {
         clock.elapsed >= self.last_message_reading + self.get_timeout(min_timeout)
+    }
+
+    /// Returns whether messages that it sent during a silence of all coordinators may still arrive.
+    pub(super) fn is_recovering(&self, clock: &SilenceClock, now: Duration) -> bool {
+        clock.recovery_period.contains(&now)
+            && (self.last_message_at < clock.recovery_period.start
+                || now < self.recovered_at + HEARTBEAT_INTERVAL)
     }
 
     pub(super) fn is_heard(&self, now: Duration, min_timeout: Duration) -> bool {

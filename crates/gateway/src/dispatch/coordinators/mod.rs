@@ -153,6 +153,17 @@ impl Coordinators {
         (self.states.iter().enumerate()).filter(|(_, state)| state.is_connected && !state.is_silent)
     }
 
+    pub(super) fn is_any_heard(&self, now: Duration) -> bool {
+        (self.iter_responsive()).any(|(_, state)| state.liveness.is_heard(now, Duration::ZERO))
+    }
+
+    /// Returns the coordinators whose messages from a silence of all coordinators may still arrive.
+    pub(super) fn iter_recovering(&self, now: Duration) -> impl Iterator<Item = CoordinatorIndex> {
+        (0..self.states.len()).filter(move |index| {
+            self[*index].is_connected && self[*index].liveness.is_recovering(&self.clock, now)
+        })
+    }
+
     /// Returns the coordinators whose links work in both directions, as far as is known.
     pub(super) fn iter_reachable(
         &self,
