@@ -100,3 +100,49 @@ fn header_of_a_member_that_was_paused_for_an_hour_still_bans_its_coordinator() {
     report_header(&mut harness, "signer-2", other);
     assert_eq!(harness.reader.list_bans().len(), 1);
 }
+
+#[test]
+#[should_panic(expected = "known issue: a member is excluded for an equivocated round")]
+fn known_issue_holder_that_is_silent_beyond_the_timeout_stops_no_exclusion() {
+    let mut harness = Harness::new();
+    open_case(&mut harness);
+    harness.advance_clock(2 * OBJECTION_TIMEOUT_MS);
+    report_equivocation(&mut harness, 0);
+    assert_eq!(harness.reader.list_bans().len(), 1);
+    assert!(
+        get_exclusion_count(&harness) == 0,
+        "known issue: a member is excluded for an equivocated round"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a silent member keeps a banned coordinator's case open")]
+fn known_issue_silent_member_delays_the_exclusion_after_a_ban() {
+    let mut harness = Harness::new();
+    open_case(&mut harness);
+    report_equivocation(&mut harness, 1);
+    harness.advance_clock(3 * OBJECTION_TIMEOUT_MS);
+    assert_eq!(harness.reader.list_bans().len(), 1);
+    assert!(
+        get_exclusion_count(&harness) == 1,
+        "known issue: a silent member keeps a banned coordinator's case open"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: accusations of different terms do not add up")]
+fn known_issue_leader_change_discards_accusations() {
+    let mut harness = Harness::new();
+    let round = create_round(&harness, b"m", 0);
+    let proof = round.create_invalid_proof(0);
+    submit_transcript(&mut harness, &round, &proof);
+    send_accusations(&mut harness, &round, &proof, 1..4);
+    harness.advance_clock(OBJECTION_TIMEOUT_MS);
+    harness.change_leader();
+    send_accusations(&mut harness, &round, &proof, 4..7);
+    harness.advance_clock(2 * OBJECTION_TIMEOUT_MS);
+    assert!(
+        get_exclusion_count(&harness) == 1,
+        "known issue: accusations of different terms do not add up"
+    );
+}
