@@ -93,6 +93,7 @@ fn build_configs(directory: &Path) -> io::Result<Vec<ReplicaConfig>> {
         listen: addresses[node_index],
         signing_key: keys[node_index].clone(),
         peers_serial: 1,
+        revoked_keys: Vec::new(),
         cluster_id: [0; 32],
         settings: ReplicaSettings::default(),
     };

@@ -40,6 +40,8 @@ pub struct ReplicaConfig {
     pub peers: Vec<Peer>,
     /// Increases with every change to `peers`.
     pub peers_serial: u64,
+    /// No request or response of these keys counts, even while they are members.
+    pub revoked_keys: Vec<[u8; 32]>,
     pub listen: SocketAddr,
     pub signing_key: SigningKey,
     pub cluster_id: [u8; 32],

@@ -1,6 +1,7 @@
-//! What the boot gate keeps beside the log: the fences, and whether the disk is known to lack data.
+//! What the boot gate keeps beside the log: the fences, whether the disk is known to lack data, and
+//! the public key under which it was last used.
 //!
-//! The file holds a version byte, a [`Record`] and their CRC-32.
+//! Each of the two files holds a version byte, a [`Record`] or that key, and their CRC-32.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -13,16 +14,23 @@ use parking_lot::Mutex;
 use crate::membership::PublicKey;
 
 pub(crate) const GATE_FILE_NAME: &str = "gate";
+pub(crate) const KEY_FILE_NAME: &str = "key";
 const FORMAT_VERSION: u8 = 1;
 
-/// Declares that the disk of the replica with `key` is lost. That replica stores the fence only on an
-/// empty disk, so reporting it proves that the replica has discarded its old state.
+/// Declares that the disk of the replica with `key` is lost. That replica stores the fence only on a
+/// disk that is empty or of another incarnation, so reporting it proves that it lacks the lost state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Fence {
     pub incarnation: u128,
     pub key: PublicKey,
     /// Random per declaration.
     pub declaration_id: u128,
+}
+
+impl Fence {
+    fn applies_to(&self, key: &PublicKey, incarnation: Option<u128>) -> bool {
+        self.key == *key && incarnation.is_none_or(|incarnation| incarnation == self.incarnation)
+    }
 }
 
 pub(crate) type Fences = BTreeSet<Fence>;
@@ -42,32 +50,18 @@ pub(crate) struct GateRecord {
     durable: Mutex<Record>,
     /// The fences that their own replicas have reported since this one started.
     lifted_fences: Mutex<Fences>,
+    disk_key: Mutex<Option<PublicKey>>,
 }
 
 impl GateRecord {
     pub fn open(directory: &Path) -> io::Result<Self> {
-        let path = directory.join(GATE_FILE_NAME);
-        let record = match fs::read(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Record::default(),
-            bytes => match bytes?.split_last_chunk() {
-                Some((content @ [FORMAT_VERSION, fields @ ..], checksum))
-                    if *checksum == crc32fast::hash(content).to_le_bytes() =>
-                {
-                    borsh::from_slice(fields)?
-                }
-                _ => {
-                    return Err(io::Error::other(format!(
-                        "{} is damaged, or has a format version other than {FORMAT_VERSION}",
-                        path.display()
-                    )));
-                }
-            },
-        };
+        let record = read_value(&directory.join(GATE_FILE_NAME))?.unwrap_or_default();
         Ok(Self {
             directory: directory.to_owned(),
             writer: Mutex::default(),
             durable: Mutex::new(record),
             lifted_fences: Mutex::default(),
+            disk_key: Mutex::new(read_value(&directory.join(KEY_FILE_NAME))?),
         })
     }
 
@@ -83,26 +77,74 @@ impl GateRecord {
         if record == *self.durable.lock() {
             return Ok(());
         }
-        let mut bytes = borsh::to_vec(&(FORMAT_VERSION, &record))?;
-        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-        let mut file = tempfile::NamedTempFile::new_in(&self.directory)?;
-        file.write_all(&bytes)?;
-        file.as_file().sync_all()?;
-        file.persist(self.directory.join(GATE_FILE_NAME))?;
-        File::open(&self.directory)?.sync_all()?;
+        write_value(&self.directory, GATE_FILE_NAME, &record)?;
         *self.durable.lock() = record;
         Ok(())
     }
 
-    /// Nothing but probes passes between this replica and a fenced one.
-    pub fn is_fenced(&self, key: &PublicKey) -> bool {
-        let is_in_force =
-            |fence: &Fence| fence.key == *key && !self.lifted_fences.lock().contains(fence);
-        self.durable.lock().fences.iter().any(is_in_force)
+    /// Returns the key under which the disk last passed the gate. Release 0.2.0 did not record it.
+    pub fn get_disk_key(&self) -> Option<PublicKey> {
+        *self.disk_key.lock()
     }
 
-    /// `fences` are those that the replica with `key` holds.
-    pub fn lift_fences(&self, key: &PublicKey, fences: &Fences) {
-        (self.lifted_fences.lock()).extend(fences.iter().filter(|fence| fence.key == *key));
+    /// Blocks until the change is durable.
+    pub fn set_disk_key(&self, key: PublicKey) -> io::Result<()> {
+        if self.get_disk_key() != Some(key) {
+            write_value(&self.directory, KEY_FILE_NAME, &key)?;
+            *self.disk_key.lock() = Some(key);
+        }
+        Ok(())
     }
+
+    /// Nothing but probes passes between this replica and a fenced one. A fence applies only within
+    /// its incarnation, or to all if `incarnation` is not known.
+    pub fn is_fenced(&self, key: &PublicKey, incarnation: Option<u128>) -> bool {
+        self.has_other_fence(key, incarnation, &self.lifted_fences.lock())
+    }
+
+    /// Like `is_fenced`, with exactly `lifted_fences` lifted.
+    pub fn has_other_fence(
+        &self,
+        key: &PublicKey,
+        incarnation: Option<u128>,
+        lifted_fences: &Fences,
+    ) -> bool {
+        (self.durable.lock().fences.iter())
+            .any(|fence| fence.applies_to(key, incarnation) && !lifted_fences.contains(fence))
+    }
+
+    /// `fences` are those that the replica with `key` and `incarnation` holds.
+    pub fn lift_fences(&self, key: &PublicKey, incarnation: Option<u128>, fences: &Fences) {
+        let own_fences = fences
+            .iter()
+            .filter(|fence| fence.applies_to(key, incarnation));
+        self.lifted_fences.lock().extend(own_fences);
+    }
+}
+
+fn read_value<T: BorshDeserialize>(path: &Path) -> io::Result<Option<T>> {
+    match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        bytes => match bytes?.split_last_chunk() {
+            Some((content @ [FORMAT_VERSION, fields @ ..], checksum))
+                if *checksum == crc32fast::hash(content).to_le_bytes() =>
+            {
+                borsh::from_slice(fields).map(Some)
+            }
+            _ => Err(io::Error::other(format!(
+                "{} is damaged, or has a format version other than {FORMAT_VERSION}",
+                path.display()
+            ))),
+        },
+    }
+}
+
+fn write_value(directory: &Path, file_name: &str, value: &impl BorshSerialize) -> io::Result<()> {
+    let mut bytes = borsh::to_vec(&(FORMAT_VERSION, value))?;
+    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+    let mut file = tempfile::NamedTempFile::new_in(directory)?;
+    file.write_all(&bytes)?;
+    file.as_file().sync_all()?;
+    file.persist(directory.join(file_name))?;
+    File::open(directory)?.sync_all()
 }

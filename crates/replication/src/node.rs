@@ -16,7 +16,7 @@ use crate::failover::FailoverHandle;
 use crate::membership::PublicKey;
 use crate::peer_table::PeerTable;
 use crate::proposal_queue::Proposal;
-use crate::rpc::{IncomingBatches, PeerDialer};
+use crate::rpc::{IncomingBatches, LinkIdentity, PeerDialer};
 use crate::status::StatusPublisher;
 use crate::storage::Storage;
 use crate::{GateState, ReplicaConfig, Status};
@@ -57,7 +57,7 @@ impl Node {
             PeerDialer::new(&config.signing_key, &config.settings, connector),
         );
         peers.update(storage.get_membership());
-        Self {
+        let node = Self {
             peers: Arc::new(peers),
             lost_keys: Default::default(),
             status: StatusPublisher::default(),
@@ -71,7 +71,25 @@ impl Node {
             snapshot_installation: Mutex::default(),
             staging_window: ByteWindow::new(),
             staged_batches: IncomingBatches::default(),
-        }
+        };
+        node.publish_link_identity();
+        node
+    }
+
+    /// Call it after storing the cluster's identity or a fence.
+    pub fn publish_link_identity(&self) {
+        let identity = self.storage.log.lock_index().metadata.identity;
+        let mut own_fences = self.storage.gate.get_record().fences;
+        own_fences.retain(|fence| fence.key == self.peers.own_key);
+        let link_identity = identity.map(|identity| LinkIdentity {
+            incarnation: identity.incarnation,
+            own_fences,
+        });
+        self.peers.dialer.link_identity.send_replace(link_identity);
+    }
+
+    pub fn is_fenced(&self, key: &PublicKey) -> bool {
+        (self.storage.gate).is_fenced(key, self.peers.dialer.get_incarnation())
     }
 
     /// Calls `attempt` with the current leader's index until it succeeds or `deadline` passes.

@@ -30,8 +30,6 @@ pub(crate) struct PeerTable {
     pub dialer: PeerDialer,
     pub own_key: PublicKey,
     pub configured: watch::Sender<PeerList>,
-    /// Refused even while they are members.
-    pub revoked_keys: watch::Sender<Vec<PublicKey>>,
     /// Supplies the keys until the log has them.
     pub initial_membership: Arc<Membership>,
     state: Mutex<State>,
@@ -39,6 +37,9 @@ pub(crate) struct PeerTable {
 
 impl PeerTable {
     pub fn new(config: &ReplicaConfig, dialer: PeerDialer) -> Self {
+        dialer
+            .revoked_keys
+            .send_replace(config.revoked_keys.clone());
         Self {
             dialer,
             own_key: config.peers[config.node_index].public_key,
@@ -46,7 +47,6 @@ impl PeerTable {
                 serial: config.peers_serial,
                 peers: config.peers.clone(),
             }),
-            revoked_keys: watch::Sender::default(),
             initial_membership: Arc::new(Membership::new(&config.peers, 0)),
             state: Mutex::default(),
         }
@@ -116,8 +116,7 @@ impl PeerTable {
     /// This replica's own key is that of its operator's commands.
     pub fn is_authorized(&self, key: &PublicKey) -> bool {
         *key == self.own_key
-            || (self.state.lock().clients.contains_key(key)
-                && !self.revoked_keys.borrow().contains(key))
+            || (self.state.lock().clients.contains_key(key) && !self.dialer.is_revoked(key))
     }
 
     /// Returns `None` for this replica.

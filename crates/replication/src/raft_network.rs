@@ -43,6 +43,7 @@ impl RaftNetworkFactory<TypeConfig> for RaftNetwork {
         RaftPeer {
             client: self.peers.connect(peer),
             storage: self.storage.clone(),
+            incarnation: self.peers.dialer.get_incarnation(),
             is_for_heartbeats: false,
             window: ByteWindow::new(),
         }
@@ -59,6 +60,7 @@ impl RaftNetworkFactory<TypeConfig> for RaftNetwork {
 pub(crate) struct RaftPeer {
     client: Arc<PeerClient>,
     storage: Arc<Storage>,
+    incarnation: Option<u128>,
     is_for_heartbeats: bool,
     /// Paces a follower's catch-up, which shares the leader's thread and uplink with its heartbeats.
     window: ByteWindow,
@@ -85,7 +87,7 @@ impl From<AppendEntriesRequest<TypeConfig>> for Append {
 impl RaftPeer {
     /// Called after each response: no vote or acknowledgement of a lost replica may count.
     fn check_fence(&self, response: Response) -> Result<Response, CallError> {
-        match self.storage.gate.is_fenced(&self.client.public_key) {
+        match (self.storage.gate).is_fenced(&self.client.public_key, self.incarnation) {
             true => Err(CallError::Failed(format!(
                 "peer {} was declared lost",
                 self.client.name

@@ -146,7 +146,7 @@ impl Replica {
             running,
             request_timeout: node.config.settings.request_timeout,
             failover: node.failover.clone(),
-            revoked_keys: node.peers.revoked_keys.clone(),
+            revoked_keys: node.peers.dialer.revoked_keys.clone(),
             configured_peers: node.peers.configured.clone(),
         };
         tokio::spawn(async move {
@@ -207,7 +207,7 @@ impl Replica {
             .unwrap_or_else(|_| Err(ReadBarrierError(STOPPED_CAUSE.to_owned())))
     }
 
-    /// Refuses all requests from `keys`, so that a leader with a stolen key cannot prevent its removal.
+    /// Replaces `config.revoked_keys`. A leader with a stolen key thus cannot prevent its removal.
     pub fn set_revoked_keys(&self, keys: Vec<[u8; 32]>) {
         self.revoked_keys.send_replace(keys);
     }

@@ -98,7 +98,9 @@ pub async fn restore(
             .await?;
     }
     applier.persist_state()?;
-    GateRecord::open(&config.data_dir)?.update_record(|record| *record = Default::default())?;
+    let gate = GateRecord::open(&config.data_dir)?;
+    gate.update_record(|record| *record = Default::default())?;
+    gate.set_disk_key(config.peers[config.node_index].public_key)?;
     Ok(log.write_records_blocking(&[
         Record::Reset {
             purged: Some(log_id),

@@ -7,6 +7,7 @@ use frostproof_transport::{Link, LinkEvent, SendError};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use openraft::raft::{AppendEntriesRequest, AppendError, TransferLeaderRequest, VoteRequest};
+use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
@@ -15,10 +16,8 @@ use crate::error::CallError;
 use crate::node::Node;
 use crate::proposal_queue::submit_proposal;
 use crate::rpc::RESPONSE_TIMEOUT;
-use crate::rpc::messages::{
-    NOTIFICATION_ID, decode_frame, encode_frame, encode_version_announcement,
-};
-use crate::rpc::{Append, OperatorRequest, Request, Response};
+use crate::rpc::messages::{NOTIFICATION_ID, decode_frame, encode_announcements, encode_frame};
+use crate::rpc::{Append, LinkIdentity, OperatorRequest, Request, Response};
 use crate::snapshot_transfer::{SnapshotExport, install_leader_snapshot};
 use crate::types::{Payload, TypeConfig};
 use crate::{Error, catch_up, gate, proposals, read_barrier};
@@ -28,6 +27,50 @@ const MAX_REQUESTS_IN_FLIGHT: usize = 4096;
 struct Session {
     link: Link,
     snapshot: SnapshotExport,
+    sender_identity: Mutex<Option<LinkIdentity>>,
+}
+
+impl Session {
+    /// Fails unless the sender shares this replica's incarnation and was not declared lost.
+    fn check_sender(&self, node: &Node, request: &Request) -> Result<(), CallError> {
+        let reject = |cause: &str| Err(CallError::Rejected(cause.to_owned()));
+        let key = self.link.get_peer_key();
+        let own_incarnation = node.peers.dialer.get_incarnation();
+        let identity = self.sender_identity.lock();
+        let is_fenced = match &*identity {
+            Some(identity) if own_incarnation.is_some_and(|own| own != identity.incarnation) => {
+                return reject("the sender was restored or initialized separately");
+            }
+            Some(LinkIdentity {
+                incarnation,
+                own_fences,
+            }) => (node.storage.gate).has_other_fence(&key, Some(*incarnation), own_fences),
+            None if key == node.peers.own_key => false,
+            None => {
+                // The sender is empty or of an earlier release. Only the link to it tells which.
+                let is_known = node.peers.find_client(&key).is_some_and(|client| {
+                    let peer = client.data.get_peer_identity();
+                    !peer.supports_identify && peer.incarnation == own_incarnation
+                });
+                let is_for_gate = matches!(
+                    request,
+                    Request::AcceptDeclaration(_)
+                        | Request::CommitEmptyEntry
+                        | Request::Fetch { .. }
+                        | Request::OpenSnapshot
+                        | Request::ReadSnapshot
+                );
+                if !is_known && !is_for_gate {
+                    return reject("the sender is not known to have this replica's incarnation");
+                }
+                node.is_fenced(&key)
+            }
+        };
+        match is_fenced {
+            true => reject("the sender was declared lost"),
+            false => Ok(()),
+        }
+    }
 }
 
 /// Returns only when a request hits a local storage error.
@@ -46,12 +89,15 @@ pub(crate) async fn serve_requests(node: &Node, mut events: mpsc::Receiver<LinkE
         };
         match event {
             Some(LinkEvent::Connected(link)) => {
-                let _ = link.send(encode_version_announcement());
+                for frame in encode_announcements() {
+                    let _ = link.send(frame);
+                }
                 sessions.insert(
                     link.get_id(),
                     Arc::new(Session {
                         link,
                         snapshot: SnapshotExport::default(),
+                        sender_identity: Mutex::default(),
                     }),
                 );
             }
@@ -93,7 +139,12 @@ async fn answer_request(
     request: Request,
 ) -> Result<(), Error> {
     let peer_key = session.link.get_peer_key();
+    let sender_check = session.check_sender(node, &request);
     let result = match request {
+        Request::Identify(identity) => {
+            *session.sender_identity.lock() = Some(identity);
+            return Ok(());
+        }
         Request::Probe => Ok(Response::Probe(gate::answer_probe(node))),
         Request::DetailedProbe(fences) => Ok(Response::DetailedProbe(Box::new(
             gate::answer_detailed_probe(node, &fences).await?,
@@ -103,9 +154,7 @@ async fn answer_request(
                 .await
                 .map(|()| Response::Done)
         }
-        _ if peer_key != node.peers.own_key && node.storage.gate.is_fenced(&peer_key) => Err(
-            CallError::Rejected("the sender was declared lost".to_owned()),
-        ),
+        _ if sender_check.is_err() => sender_check.map(|()| Response::Done),
         Request::AcceptDeclaration(fences) => {
             gate::accept_declaration(node, &fences).await?;
             Ok(Response::Done)

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use crate::applier::Applier;
 use crate::blocking::run_blocking;
 use crate::error::CallError;
-use crate::gate_record::{GATE_FILE_NAME, GateRecord};
+use crate::gate_record::{GATE_FILE_NAME, GateRecord, KEY_FILE_NAME};
 use crate::log::{LogStore, Record};
 use crate::membership::Membership;
 use crate::snapshot_space::SnapshotSpace;
@@ -46,7 +46,15 @@ pub fn initialize(config: &ReplicaConfig, initial_commands: Vec<Bytes>) -> Resul
     // A replica that was started before any cluster existed leaves these, with an empty log.
     for entry in fs::read_dir(&config.data_dir)? {
         let name = entry?.file_name();
-        if name != LOCK_FILE_NAME && name != LOG_DIRECTORY_NAME && name != GATE_FILE_NAME {
+        if [
+            LOCK_FILE_NAME,
+            LOG_DIRECTORY_NAME,
+            GATE_FILE_NAME,
+            KEY_FILE_NAME,
+        ]
+        .iter()
+        .all(|expected| name != *expected)
+        {
             return Err(not_empty());
         }
     }
@@ -193,6 +201,7 @@ impl Storage {
             if is_single_replica {
                 return Err(Error::NotInitialized(config.data_dir.clone()));
             }
+            self.record_disk_key(config).await?;
             if self.log.lock_index().get_last_log_id().is_some() {
                 self.log
                     .write_records(vec![Record::Reset { purged: None }])
@@ -224,6 +233,14 @@ impl Storage {
         let gate = self.gate.clone();
         run_blocking(move || gate.update_record(|record| record.is_incomplete = is_incomplete))
             .await
+    }
+
+    pub async fn record_disk_key(&self, config: &ReplicaConfig) -> io::Result<()> {
+        let (gate, key) = (
+            self.gate.clone(),
+            config.peers[config.node_index].public_key,
+        );
+        run_blocking(move || gate.set_disk_key(key)).await
     }
 
     /// Returns the last membership in the log, committed or not.

@@ -120,11 +120,15 @@ pub(super) async fn wait_for_replica_config(
 }
 
 pub(super) fn update_peers(replica: &Replica, manifest: &Manifest) {
-    let document = manifest.get_document();
-    let stolen = (document.requesters.iter())
-        .filter(|entry| entry.former_gateway == Some(FormerGateway::Stolen));
-    replica.set_revoked_keys(stolen.map(|entry| entry.key.0).collect());
-    replica.set_peers(document.serial, list_peers(manifest));
+    replica.set_revoked_keys(list_stolen_keys(manifest));
+    replica.set_peers(manifest.get_document().serial, list_peers(manifest));
+}
+
+fn list_stolen_keys(manifest: &Manifest) -> Vec<[u8; 32]> {
+    (manifest.get_document().requesters.iter())
+        .filter(|entry| entry.former_gateway == Some(FormerGateway::Stolen))
+        .map(|entry| entry.key.0)
+        .collect()
 }
 
 fn list_peers(manifest: &Manifest) -> Vec<Peer> {
@@ -159,6 +163,7 @@ fn build_replica_config(
         node_index: own_entry.index,
         peers: list_peers(manifest),
         peers_serial: document.serial,
+        revoked_keys: list_stolen_keys(manifest),
         listen: config.replication_listen,
         signing_key,
         cluster_id: Hash::digest(document.deployment_id.as_bytes()).0,

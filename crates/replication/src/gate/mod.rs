@@ -13,6 +13,7 @@
 //! - **G6.** G1 may omit a replica that an operator has declared lost since this start.
 
 mod declaration;
+mod history;
 mod new_entry;
 mod probe;
 mod sweep;
@@ -34,6 +35,8 @@ use crate::types::{Ballot, ClusterIdentity, LogId, Vote};
 use crate::{Error, GateState};
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// Only an operator ends a mismatch, and each attempt may add an entry to the leader's log.
+const MISMATCH_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// The input of G3 and G4.
 struct RecoveryPlan {
@@ -41,6 +44,8 @@ struct RecoveryPlan {
     ballot: Option<Ballot>,
     /// The log id to reach, and the peer that holds it.
     target: Option<(LogId, Arc<PeerClient>)>,
+    /// The target was committed after this start (G5), so no entry on this disk may follow it.
+    is_target_new: bool,
 }
 
 /// Returns the identity and this replica's node id, once it may take part in Raft.
@@ -56,6 +61,7 @@ pub(crate) async fn pass_gate(node: &Node) -> Result<(ClusterIdentity, usize), E
             node.update_peers();
             if let Some(node_id) = node.peers.find_node_id(&node.peers.own_key) {
                 node.storage.set_incomplete(false).await?;
+                node.storage.record_disk_key(&node.config).await?;
                 return Ok((plan.identity, node_id));
             }
             node.set_gate_state(GateState::WaitingForMembership);
@@ -70,9 +76,23 @@ async fn recover(node: &Node, plan: &RecoveryPlan) -> Result<bool, Error> {
     if log.lock_index().metadata.identity.is_none() {
         log.write_records(vec![Record::Identity(plan.identity)])
             .await?;
+        node.publish_link_identity();
+    }
+    let last_log_id = log.lock_index().get_last_log_id();
+    if let Some((target, source)) = &plan.target {
+        let Ok(is_same) = history::has_same_history(node, source, *target).await else {
+            return Ok(false);
+        };
+        if !is_same || (plan.is_target_new && last_log_id >= Some(*target)) {
+            node.set_gate_state(GateState::PeerMismatch {
+                peer: source.name.clone(),
+                cause: "it and this replica have committed different histories; move aside the data directory of the one whose history is to be discarded".to_owned(),
+            });
+            tokio::time::sleep(MISMATCH_RETRY_DELAY).await;
+            return Ok(false);
+        }
     }
     persist_ballot(log, plan.ballot).await?;
-    let last_log_id = log.lock_index().get_last_log_id();
     let Some((target, source)) =
         (plan.target.as_ref()).filter(|(target, _)| Some(*target) > last_log_id)
     else {

@@ -8,6 +8,7 @@ use tokio::time::timeout;
 use crate::Error;
 use crate::blocking::run_blocking;
 use crate::gate_record::Fences;
+use crate::membership::PublicKey;
 use crate::node::Node;
 use crate::rpc::{DetailedProbe, PeerClient, ProbeResponse, Request, Response};
 
@@ -58,16 +59,29 @@ pub(super) async fn store_fences(node: &Node, fences: &Fences) -> Result<(), Err
     let mut fences = fences - &gate.get_record().fences;
     if let Some(incarnation) = answer_probe(node).incarnation {
         fences.retain(|fence| fence.incarnation == incarnation || fence.key == node.peers.own_key);
-        if (fences.iter())
-            .any(|fence| fence.incarnation == incarnation && fence.key == node.peers.own_key)
-        {
+        if (fences.iter()).any(|fence| {
+            fence.incarnation == incarnation && may_have_written_disk(node, &fence.key)
+        }) {
             return Err(Error::DeclaredLost);
         }
     }
     if !fences.is_empty() {
         run_blocking(move || gate.update_record(|record| record.fences.extend(fences))).await?;
+        node.publish_link_identity();
     }
     Ok(())
+}
+
+/// A re-keyed replica may keep its disk.
+fn may_have_written_disk(node: &Node, key: &PublicKey) -> bool {
+    let own_key = node.peers.own_key;
+    *key == own_key
+        || match node.storage.gate.get_disk_key() {
+            Some(disk_key) => *key == disk_key,
+            None => node.storage.get_membership().is_some_and(|membership| {
+                membership.has_keys() && membership.find_node_id(&own_key).is_none()
+            }),
+        }
 }
 
 /// Returns `None` if the peer does not answer.
@@ -79,9 +93,11 @@ pub(super) async fn probe_peer(
         return Ok(None);
     };
     store_fences(node, &probe.record.fences).await?;
-    node.storage
-        .gate
-        .lift_fences(&client.public_key, &probe.record.fences);
+    node.storage.gate.lift_fences(
+        &client.public_key,
+        probe.summary.incarnation,
+        &probe.record.fences,
+    );
     if let Some(membership) = &probe.membership
         && answer_probe(node).can_join(&probe.summary)
     {
@@ -125,7 +141,7 @@ pub(crate) async fn probe_periodically(node: &Node) -> Error {
         let lacks_leader = node.raft.get().is_some() && node.status.borrow().leader_index.is_none();
         let clients = node.peers.list_clients();
         let probes = (clients.iter())
-            .filter(|client| lacks_leader || node.storage.gate.is_fenced(&client.public_key))
+            .filter(|client| lacks_leader || node.is_fenced(&client.public_key))
             .filter(|client| client.get_feature_version() >= 2)
             .map(|client| probe_peer(node, client));
         if let Err(error) = try_join_all(Vec::from_iter(probes)).await {

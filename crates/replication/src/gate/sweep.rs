@@ -35,7 +35,7 @@ pub(super) async fn plan_recovery(node: &Node) -> Result<RecoveryPlan, Error> {
 
 async fn sweep_twice(node: &Node) -> Result<RecoveryPlan, SweepError> {
     let mut lost_keys = node.lost_keys.lock().clone();
-    lost_keys.retain(|key| node.storage.gate.is_fenced(key));
+    lost_keys.retain(|key| node.is_fenced(key));
     let first_sweep = Sweep::run(node, &lost_keys).await?;
     let sweep = Sweep::run(node, &lost_keys).await?;
     let get_boot_id = |probe: &DetailedProbe| probe.summary.boot_id;
@@ -53,6 +53,7 @@ async fn sweep_twice(node: &Node) -> Result<RecoveryPlan, SweepError> {
     Ok(RecoveryPlan {
         identity: sweep.find_identity(node)?,
         ballot: ballots.flatten().max(),
+        is_target_new: false,
         target: (sweep.peers.iter())
             .filter_map(|(client, probe)| Some((probe.summary.last_log_id?, client.clone())))
             .max_by_key(|(log_id, _)| *log_id),
@@ -74,9 +75,21 @@ impl Sweep {
             let Some(peer) = peers.find(|peer| !visited_keys.contains(&peer.public_key)) else {
                 return Ok(sweep);
             };
+            // It may hold the only copy of a commit, so G1 cannot omit it without a declaration.
+            if node.peers.dialer.is_revoked(&peer.public_key) {
+                return Err(SweepError::Blocked(GateState::PeerMismatch {
+                    peer: peer.name.clone(),
+                    cause: "its key is listed as stolen; unless a leader lets this replica in, declare it lost".to_owned(),
+                }));
+            }
             let client = node.peers.connect(peer);
             match probe_peer(node, &client).await.map_err(SweepError::Fatal)? {
-                Some(probe) if !node.storage.gate.is_fenced(&peer.public_key) => {
+                Some(probe)
+                    if !node
+                        .storage
+                        .gate
+                        .is_fenced(&peer.public_key, probe.summary.incarnation) =>
+                {
                     sweep.peers.push((client, probe))
                 }
                 _ => {

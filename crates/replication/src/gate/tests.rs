@@ -9,7 +9,7 @@ use tempfile::TempDir;
 use tokio::sync::mpsc;
 
 use crate::log::{LogStore, Record};
-use crate::rpc::messages::{decode_frame, encode_frame};
+use crate::rpc::messages::{LINK_PROBE_ID, decode_frame, encode_frame};
 use crate::rpc::{ProbeResponse, Request, Response};
 use crate::storage_contract_tests::PositionMachine;
 use crate::types::{Ballot, ClusterIdentity, Entry, LogId, Payload, Vote};
@@ -56,7 +56,10 @@ async fn spawn_scripted_peer(node_index: u32, script: &'static [(u128, u64)]) ->
                     let Ok((request_id, Request::Probe)) = decode_frame(&frame) else {
                         continue;
                     };
-                    let &(boot_id, term) = steps.next().unwrap();
+                    let (boot_id, term) = match request_id {
+                        LINK_PROBE_ID => script[0],
+                        _ => *steps.next().unwrap(),
+                    };
                     let response = Response::Probe(ProbeResponse {
                         cluster_id: [0; 32],
                         replica_count: 3,
@@ -85,6 +88,7 @@ async fn start_replica(directory: &TempDir, other_peers: &[Peer]) -> Replica {
         node_index: 0,
         peers: [&[build_peer(0, "127.0.0.1:0".to_owned())], other_peers].concat(),
         peers_serial: 1,
+        revoked_keys: Vec::new(),
         listen: ([127, 0, 0, 1], 0).into(),
         signing_key: build_key(0),
         cluster_id: [0; 32],

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use tokio::sync::watch;
 
-use super::connection::{PeerConnection, PeerDialer};
+use super::connection::PeerConnection;
+use super::dialer::PeerDialer;
 use super::messages::{Request, Response};
 use super::staging::OutgoingBatches;
 use crate::config::Peer;

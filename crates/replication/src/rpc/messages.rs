@@ -20,6 +20,8 @@ pub const FEATURE_VERSION: u32 = 3;
 
 /// A request with this id gets no response.
 pub(crate) const NOTIFICATION_ID: u64 = 0;
+/// The id of the probes with which a dialer learns the listener's incarnation.
+pub(crate) const LINK_PROBE_ID: u64 = u64::MAX;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum Request {
@@ -75,6 +77,17 @@ pub(crate) enum Request {
     Stage(u128, CommandBatch),
     /// Feature version 2. Like `Append`, with blanks for the payloads that were staged.
     AppendStaged(Append, Vec<StagedEntry>),
+    /// A notification, only to a listener that has announced its support. It precedes all other
+    /// requests of a replica with an incarnation, except probes.
+    Identify(LinkIdentity),
+}
+
+/// What a listener compares with its own state before each request of the link.
+#[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct LinkIdentity {
+    pub incarnation: u128,
+    /// The sender's fences against its own key, which tell it from a lost machine with that key.
+    pub own_fences: Fences,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -191,13 +204,14 @@ pub(crate) struct AppliedBatch {
     pub responses: Vec<Bytes>,
 }
 
-/// The first frame that a listener sends. A replica of version 1 decodes it as the response to no
-/// call, and drops it.
-pub(crate) fn encode_version_announcement() -> Bytes {
-    encode_frame(
-        NOTIFICATION_ID,
-        &Response::ReadIndex(FEATURE_VERSION.into()),
-    )
+/// The first frames that a listener sends: its feature version, and its support of
+/// `Request::Identify`. An earlier release decodes them as responses to no call, and drops them.
+pub(crate) fn encode_announcements() -> [Bytes; 2] {
+    [
+        Response::ReadIndex(FEATURE_VERSION.into()),
+        Response::TransferAccepted,
+    ]
+    .map(|response| encode_frame(NOTIFICATION_ID, &response))
 }
 
 pub(crate) fn encode_frame(request_id: u64, message: &impl BorshSerialize) -> Bytes {

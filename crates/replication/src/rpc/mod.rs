@@ -3,14 +3,16 @@
 
 mod client;
 mod connection;
+mod dialer;
 pub(crate) mod messages;
 mod staging;
 
 pub(crate) use client::PeerClient;
-pub(crate) use connection::{PeerConnection, PeerDialer, RESPONSE_TIMEOUT};
+pub(crate) use connection::{PeerConnection, RESPONSE_TIMEOUT};
+pub(crate) use dialer::PeerDialer;
 pub(crate) use messages::{
-    Append, AppliedBatch, DetailedProbe, FetchResponse, OperatorRequest, ProbeResponse, Request,
-    Response,
+    Append, AppliedBatch, DetailedProbe, FetchResponse, LinkIdentity, OperatorRequest,
+    ProbeResponse, Request, Response,
 };
 pub(crate) use staging::{IncomingBatches, StageRequest};
 

@@ -20,7 +20,7 @@ async fn declare_lost(
 }
 
 /// Repeats the declaration until its result has the `expected` text, since links may still be opening.
-async fn expect_declaration(
+pub async fn expect_declaration(
     cluster: &Cluster,
     index: usize,
     lost_indexes: &[usize],

@@ -230,8 +230,10 @@ async fn malformed_frame_closes_only_its_link() {
         let Some(LinkEvent::Connected(link)) = limit_duration("link", events.recv()).await else {
             panic!("expected a link")
         };
-        let announcement = limit_duration("version announcement", events.recv()).await;
-        assert!(matches!(announcement, Some(LinkEvent::Frame(..))));
+        for _ in 0..2 {
+            let announcement = limit_duration("announcement", events.recv()).await;
+            assert!(matches!(announcement, Some(LinkEvent::Frame(..))));
+        }
         link.send(frame.into()).unwrap();
         assert!(matches!(
             limit_duration("disconnection", events.recv()).await,

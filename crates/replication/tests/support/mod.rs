@@ -169,6 +169,7 @@ pub fn build_configs(directory: &Path, addresses: &[String]) -> Vec<ReplicaConfi
         node_index,
         peers: (0..addresses.len()).map(build_peer).collect(),
         peers_serial: 1,
+        revoked_keys: Vec::new(),
         listen: ([127, 0, 0, 1], 0).into(),
         signing_key: keys[node_index].clone(),
         cluster_id: [7; 32],

@@ -1,0 +1,21 @@
+# A running gateway of the old cluster joined the restored one
+
+**Found by** two independent models' checks, of recovery and of the core.
+
+**Symptom.** A gateway was unreachable during a restore, and was declared lost. When it resumed, it joined and led the restored cluster
+with the old log. It honoured revoked tokens, and what it acknowledged was on no other disk. The same happened without a declaration when a
+new machine had taken over its key.
+
+**Cause.** Only the boot gate compared incarnations, so nothing separated two replicas that had both passed it. A replica also stored a
+fence of another incarnation, and its peers took the report of that fence as proof of an empty disk.
+
+**Fix.** Both ends of each link compare incarnations before every request but a probe. A fence applies, and is lifted, only within its
+incarnation. The dialer also names its own fences, so a lost machine stays refused after an empty one with its key has rejoined.
+
+**Rejected.** An exit on a fence of another incarnation: the old cluster could then stop a restored gateway with the same key. So the old
+gateway keeps running, without a leader. An incarnation in each frame: it closes the links of earlier releases.
+
+**Cost.** A new link is usable one round trip later. The protocol has one more announcement and one more request, which earlier releases
+never receive. Two machines that share a key and both run 0.2.0 or earlier cannot be told apart.
+
+**Tests.** `running_replica_of_another_incarnation_*` in `crates/replication/tests/operations/foreign_peers.rs`.
