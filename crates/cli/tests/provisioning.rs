@@ -317,3 +317,11 @@ if [ "$(id -u)" = 0 ]; then chown 65534 shares.json; fi"#,
     shell.run("mv volume unmounted");
     shell.assert_failure("frostproof keys import second", "shares.json: No such file");
 }
+
+#[test]
+fn setup_commands_do_not_wait_for_the_lock_of_a_data_directory() {
+    let mut shell = import_group();
+    let _lock = frostproof_node::lock_data_directory(&shell.get_directory().join("s0")).unwrap();
+    shell.run("(cd s0 && frostproof keys import packages)");
+    shell.run(&format!("{BUILD} --draft; enroll s0"));
+}

@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeSet,
-    fs::{File, Metadata, Permissions},
+    fs::{File, Permissions},
     io::{self, Read, Write},
     os::unix::fs::{MetadataExt, PermissionsExt, fchown},
     path::{Path, PathBuf},
@@ -21,6 +21,7 @@ use crate::{
 
 /// The `version` field of every file of this crate except the manifest, which has its own.
 pub(crate) const FILE_VERSION: u32 = 1;
+const LOCK_FILE_NAME: &str = ".frostproof.lock";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Access {
@@ -155,41 +156,76 @@ pub fn write_json(path: &Path, access: Access, value: &impl Serialize) -> Result
         &target,
         access,
         &encode_json(value),
-        |file| set_access(file, access, previous.as_ref()),
+        |file| set_access(file, access, previous.as_ref(), fchown),
         |file| file.persist(&target),
     )
     .with_path(path)
 }
 
-/// Returns the path without symbolic links and the metadata, if the file exists. A dangling link
+/// Writes indented JSON with [`replace_file`]. Nodes use this, since their systemd unit forbids `fchown`.
+pub(crate) fn replace_json(path: &Path, value: &impl Serialize) -> Result<()> {
+    replace_file(path, Access::Public, &encode_json(value))
+}
+
+struct FileAttributes {
+    uid: u32,
+    gid: u32,
+    mode: u32,
+}
+
+/// Returns the path without symbolic links and the attributes, if the file exists. A dangling link
 /// is an error: its volume may not be mounted.
-fn resolve_file(path: &Path) -> io::Result<(PathBuf, Option<Metadata>)> {
+fn resolve_file(path: &Path) -> io::Result<(PathBuf, Option<FileAttributes>)> {
     if !path.is_symlink() && !path.try_exists()? {
         return Ok((path.to_owned(), None));
     }
-    Ok((path.canonicalize()?, Some(path.metadata()?)))
+    let metadata = path.metadata()?;
+    let attributes = FileAttributes {
+        uid: metadata.uid(),
+        gid: metadata.gid(),
+        mode: metadata.mode() & 0o777,
+    };
+    Ok((path.canonicalize()?, Some(attributes)))
 }
 
 /// Ignores the umask, since a node may run as another user than the command that writes its files.
-fn set_access(file: &File, access: Access, previous: Option<&Metadata>) -> io::Result<()> {
+fn set_access<'a>(
+    file: &'a File,
+    access: Access,
+    previous: Option<&FileAttributes>,
+    change_owner: impl Fn(&'a File, Option<u32>, Option<u32>) -> io::Result<()>,
+) -> io::Result<()> {
     let mode = previous
-        .map(|metadata| metadata.mode() & 0o777)
+        .map(|previous| previous.mode)
         .filter(|mode| access == Access::Public || is_private_mode(*mode, false, true))
         .unwrap_or(access.get_mode());
-    if let Some((uid, gid)) = previous.map(|metadata| (metadata.uid(), metadata.gid()))
-        && let Err(error) = fchown(file, Some(uid), Some(gid))
-        && mode & 0o444 != 0o444
-    {
-        return Err(io::Error::other(format!(
-            "cannot keep the owner {uid} and the group {gid}: {error}"
-        )));
+    if let Some(&FileAttributes { uid, gid, .. }) = previous {
+        let current = file.metadata()?;
+        // A system call filter refuses even a call that would change nothing.
+        if uid != current.uid()
+            && let Err(error) = change_owner(file, Some(uid), None)
+            && mode & 0o444 != 0o444
+        {
+            return Err(io::Error::other(format!(
+                "cannot keep the owner {uid}: {error}"
+            )));
+        }
+        if gid != current.gid()
+            && let Err(error) = change_owner(file, None, Some(gid))
+            && !matches!(mode & 0o044, 0 | 0o044)
+        {
+            return Err(io::Error::other(format!(
+                "cannot keep the group {gid}: {error}"
+            )));
+        }
     }
     file.set_permissions(Permissions::from_mode(mode))
 }
 
 /// Waits for an exclusive lock on the directories of `paths`, which ends with the returned files.
 ///
-/// A command holds it from reading a file to replacing it. A lock on the file would not survive the rename.
+/// A command holds it from reading a file to replacing it. A lock on the file would not survive the rename,
+/// and a running node locks its `data_dir` itself, so the lock is on an empty file in the directory.
 pub fn lock_directories(paths: &[&Path]) -> Result<Vec<File>> {
     // Sorted, so that two commands cannot deadlock.
     let mut directories = BTreeSet::new();
@@ -198,12 +234,23 @@ pub fn lock_directories(paths: &[&Path]) -> Result<Vec<File>> {
             resolve_file(path).and_then(|(target, _)| create_parent(&target)?.canonicalize());
         directories.insert(directory.with_path(path)?);
     }
-    let lock_directory = |path: PathBuf| {
-        let directory = File::open(&path).with_path(&path)?;
-        directory.lock().with_path(&path)?;
-        Ok(directory)
-    };
-    directories.into_iter().map(lock_directory).collect()
+    (directories.iter())
+        .map(|directory| lock_file(&directory.join(LOCK_FILE_NAME)))
+        .collect()
+}
+
+fn lock_file(path: &Path) -> Result<File> {
+    if let Err(error) = create_file(path, Access::Public, &[])
+        && !path.exists()
+    {
+        return Err(error);
+    }
+    // NFS locks only a writable descriptor, but another user may have created the file.
+    let file = (File::options().write(true).open(path))
+        .or_else(|_| File::open(path))
+        .with_path(path)?;
+    file.lock().with_path(path)?;
+    Ok(file)
 }
 
 pub(crate) fn encode_json(value: &impl Serialize) -> Zeroizing<Vec<u8>> {
@@ -223,7 +270,7 @@ pub fn create_file(path: &Path, access: Access, bytes: &[u8]) -> Result<()> {
         path,
         access,
         bytes,
-        |file| set_access(file, access, None),
+        |file| set_access(file, access, None, fchown),
         |file| file.persist_noclobber(path),
     )
     .with_path(path)
@@ -270,7 +317,30 @@ pub(crate) fn list_json_files(directory: &Path) -> Result<Vec<PathBuf>> {
 
 #[cfg(test)]
 mod tests {
-    use super::is_private_mode;
+    use super::*;
+
+    #[test]
+    fn refused_chown_is_an_error_only_if_a_reader_would_lose_access() {
+        let file = tempfile::tempfile().unwrap();
+        let metadata = file.metadata().unwrap();
+        for (mode, has_other_owner, has_other_group, expected) in [
+            (0o600, false, false, true),
+            (0o440, false, false, true),
+            (0o600, false, true, true),
+            (0o644, true, true, true),
+            (0o600, true, false, false),
+            (0o440, false, true, false),
+        ] {
+            let previous = FileAttributes {
+                uid: metadata.uid() ^ u32::from(has_other_owner),
+                gid: metadata.gid() ^ u32::from(has_other_group),
+                mode,
+            };
+            let refuse_chown = |_, _, _| Err(io::ErrorKind::PermissionDenied.into());
+            let result = set_access(&file, Access::Public, Some(&previous), refuse_chown);
+            assert_eq!(result.is_ok(), expected, "{mode:o}: {result:?}");
+        }
+    }
 
     #[test]
     fn only_a_group_of_the_process_may_read_a_secret() {

@@ -13,7 +13,9 @@ use crate::{
     Error, Result, SecretShare,
     approvals::Approvals,
     error::{ResultExt, ensure},
-    files::{Access, FILE_VERSION, read_file, read_optional_json, replace_file, write_json},
+    files::{
+        Access, FILE_VERSION, read_file, read_optional_json, replace_file, replace_json, write_json,
+    },
     update::{EditionSummary, EditionView},
     validate_manifest,
     validation::validate_entries,
@@ -187,11 +189,12 @@ fn load_edition<T, E: From<Error>>(
         document_hash: summary.document_hash,
         view,
     };
-    if recorded_details.as_ref() != Some(&details) {
-        write_json(&details_path, Access::Public, &details)?;
-    }
     if recorded.as_ref() != Some(&summary) {
-        write_json(&record_path, Access::Public, &summary)?;
+        replace_json(&details_path, &details)?;
+        replace_json(&record_path, &summary)?;
+    } else if recorded_details.as_ref() != Some(&details) {
+        // An upgraded node must start on a full disk. The summary suffices, and each load tries again.
+        let _ = replace_json(&details_path, &details);
     }
     Ok(accepted)
 }

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Extractor, MAX_MANIFEST_BYTES, Result,
     error::{ResultExt, ensure},
-    files::{Access, FILE_VERSION, hash_json, read_file, read_optional_json, write_json},
+    files::{Access, FILE_VERSION, hash_json, read_file, read_optional_json, replace_json},
     map_in_parallel,
 };
 
@@ -218,7 +218,7 @@ impl Signatures {
     }
 
     pub fn save(&self, directory: &Path) -> Result<()> {
-        write_json(&directory.join(SIGNATURES_FILE_NAME), Access::Public, self)
+        replace_json(&directory.join(SIGNATURES_FILE_NAME), self)
     }
 }
 

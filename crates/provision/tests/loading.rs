@@ -322,3 +322,19 @@ fn oversized_manifest_is_refused() {
     file.as_file().set_len(MAX_MANIFEST_BYTES + 1).unwrap();
     assert_error(load_manifest(file.path()), "larger than the limit");
 }
+
+#[test]
+fn start_with_the_recorded_edition_needs_no_write() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("manifest.json");
+    save_manifest(&path, &generate_deployment(1).document).unwrap();
+    load_node_manifest(&path, directory.path(), None, Result::<_>::Ok).unwrap();
+    // Release 0.2.0 did not write this file.
+    let details_path = directory.path().join("loaded-edition-details.json");
+    fs::remove_file(&details_path).unwrap();
+    let block_write = |_| {
+        fs::create_dir(&details_path).unwrap();
+        Result::<_>::Ok(())
+    };
+    load_node_manifest(&path, directory.path(), None, block_write).unwrap();
+}
