@@ -12,7 +12,9 @@ pub enum Error {
     InvalidConfig(String),
     #[error("cannot initialize a cluster in {0}: the directory is not empty")]
     DirectoryNotEmpty(PathBuf),
-    #[error("{0} holds no cluster: initialize it before the first start")]
+    #[error(
+        "{0} holds no cluster: initialize it before the first start or, if the cluster exists and has grown, install its latest manifest"
+    )]
     NotInitialized(PathBuf),
     #[error("cannot import commands into {0}: the cluster has already elected a leader")]
     AlreadyStarted(PathBuf),

@@ -4,6 +4,7 @@ mod backup;
 mod clock_exchange;
 mod command_version;
 mod documents;
+mod editions;
 mod leadership;
 mod link_events;
 mod operator;
@@ -24,7 +25,7 @@ use frostproof_node::{
     raise_open_file_limit, serve_metrics, wait_for_shutdown,
 };
 use frostproof_protocol::{Manifest, PublicKey, wire::MAX_FRAME_BYTES};
-use frostproof_provision::{load_node_manifest, load_signing_key};
+use frostproof_provision::load_signing_key;
 use frostproof_replication::Replica;
 use frostproof_store::Store;
 use frostproof_transport::{Authorizer, Identity, LinkOptions, spawn_listener};
@@ -217,8 +218,7 @@ async fn serve(
             result = &mut driver_task => return Ok(result?),
             reload = reloads.wait_for_reload() => {
                 // This blocks only the main thread, which serves no traffic.
-                let update = Some(&reload.update);
-                let result = load_node_manifest(&config.manifest, &config.data_dir, update, anyhow::Ok);
+                let result = editions::reload_manifest(&config.manifest, &config.data_dir, &reload.update);
                 reload.finish(result.inspect(|manifest| {
                     update_peers(&replica, manifest);
                 }));

@@ -15,6 +15,7 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
+use super::editions::{reload_manifest, update_installed_manifest};
 use crate::Config;
 
 pub(super) const STATE_DIRECTORY_NAME: &str = "state";
@@ -87,6 +88,7 @@ pub(super) fn load_initial_manifest(
     let result = load_node_manifest(&config.manifest, &config.data_dir, None, |manifest| {
         build_replica_config(config, &manifest, node_key.clone())
             .inspect_err(|_| unrecorded = Some(manifest.clone()))?;
+        update_installed_manifest(&config.manifest, &config.data_dir, &manifest);
         Ok(manifest)
     });
     unrecorded.map_or(result, Ok)
@@ -113,8 +115,7 @@ pub(super) async fn wait_for_replica_config(
                 config.manifest.display()
             );
         };
-        let update = Some(&reload.update);
-        let result = load_node_manifest(&config.manifest, &config.data_dir, update, anyhow::Ok);
+        let result = reload_manifest(&config.manifest, &config.data_dir, &reload.update);
         reload.finish(result);
     }
 }

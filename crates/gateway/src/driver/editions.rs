@@ -1,0 +1,159 @@
+//! Loads a gateway's editions, and keeps their list of gateways outside `data_dir`.
+//!
+//! That list tells the boot gate whom to ask, so it must survive a rollback or loss of `data_dir`.
+
+use std::{path::Path, sync::Arc};
+
+use anyhow::{Context, ensure};
+use frostproof_protocol::{FormerGateway, Manifest, ManifestDocument, PublicKey};
+use frostproof_provision::{ManifestUpdate, load_node_manifest, read_manifest, save_manifest};
+
+/// Loads the edition of `update`, or else the newer one of the gateway's files.
+pub(super) fn reload_manifest(
+    manifest_path: &Path,
+    data_dir: &Path,
+    update: &ManifestUpdate,
+) -> anyhow::Result<Arc<Manifest>> {
+    load_node_manifest(manifest_path, data_dir, Some(update), |manifest| {
+        let (current, next) = (update.current.get_document(), manifest.get_document());
+        if update.delivered.is_none() || current.gateways == next.gateways {
+            return Ok(manifest);
+        }
+        check_gateway_remains(current, next)?;
+        let result = install_edition(manifest_path, data_dir, next);
+        if current.gateways.len() == 1 && next.gateways.len() > 1 {
+            // With an old `data_dir` and the old file, this gateway would ask nobody and lead alone.
+            result.with_context(|| {
+                format!(
+                    "an edition that adds peers to a single gateway must be stored outside its data_dir: install it by hand as {}, and publish it again",
+                    manifest_path.display()
+                )
+            })?;
+        } else {
+            log_failure(result);
+        }
+        Ok(manifest)
+    })
+}
+
+/// Release 0.2.0 did not update the file, and the operator's tools may have put an old one back.
+pub(super) fn update_installed_manifest(manifest_path: &Path, data_dir: &Path, loaded: &Manifest) {
+    let loaded = loaded.get_document();
+    let is_outdated = |installed: Manifest| installed.get_document().gateways != loaded.gateways;
+    if read_manifest(manifest_path).is_ok_and(is_outdated) {
+        log_failure(install_edition(manifest_path, data_dir, loaded));
+    }
+}
+
+/// Nodes fetch editions only from listed gateways, so they could not receive a correction.
+/// Revoking a stolen key takes precedence.
+fn check_gateway_remains(
+    current: &ManifestDocument,
+    next: &ManifestDocument,
+) -> anyhow::Result<()> {
+    let is_current = |key: PublicKey| current.gateways.iter().any(|entry| entry.key == key);
+    ensure!(
+        next.gateways.iter().any(|entry| is_current(entry.key))
+            || (next.requesters.iter())
+                .any(|entry| entry.former_gateway == Some(FormerGateway::Stolen)
+                    && is_current(entry.key)),
+        "serial {} keeps no gateway key of serial {}: add the new gateways in one edition, and remove the old ones in the next",
+        next.serial,
+        current.serial
+    );
+    Ok(())
+}
+
+fn install_edition(
+    manifest_path: &Path,
+    data_dir: &Path,
+    edition: &ManifestDocument,
+) -> anyhow::Result<()> {
+    ensure!(
+        !manifest_path
+            .canonicalize()?
+            .starts_with(data_dir.canonicalize()?),
+        "manifest {} is inside data_dir",
+        manifest_path.display()
+    );
+    if read_manifest(manifest_path)?.get_document().serial < edition.serial {
+        save_manifest(manifest_path, edition)?;
+    }
+    Ok(())
+}
+
+fn log_failure(result: anyhow::Result<()>) {
+    if let Err(error) = result {
+        let error = format!("{error:#}");
+        tracing::error!(
+            error,
+            "the manifest file lists other gateways than the loaded edition; install that edition by hand, since an old or empty data_dir needs it"
+        );
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{fs, ops::Range};
+
+    use frostproof_evidence::fixture::{Fixture, derive_node_key};
+    use frostproof_protocol::{GatewayEntry, get_public_key};
+    use frostproof_provision::read_node_manifest;
+    use tempfile::TempDir;
+
+    use super::*;
+
+    fn build_edition(serial: u64, gateway_indexes: Range<u16>) -> Arc<Manifest> {
+        let build_entry = |index| {
+            let name = format!("gateway-{index}");
+            GatewayEntry {
+                key: get_public_key(&derive_node_key(&name)),
+                address: format!("{name}:7000"),
+                replication_address: format!("{name}:7001"),
+                name: name.parse().unwrap(),
+            }
+        };
+        let document = ManifestDocument {
+            serial,
+            gateways: gateway_indexes.map(build_entry).collect(),
+            signers: Vec::new(),
+            groups: Vec::new(),
+            ..Fixture::new(1, 15, 10, 15).manifest.get_document().clone()
+        };
+        Arc::new(Manifest::new(document).unwrap())
+    }
+
+    /// Delivers serial 2 to a single gateway, and returns the serial that an empty `data_dir` starts with.
+    fn deliver_edition(manifest_name: &str, gateway_indexes: Range<u16>) -> anyhow::Result<u64> {
+        let directory = TempDir::new()?;
+        let [manifest_path, data_dir] =
+            [manifest_name, "data"].map(|name| directory.path().join(name));
+        let update = ManifestUpdate {
+            current: build_edition(1, 0..1),
+            delivered: Some(build_edition(2, gateway_indexes)),
+        };
+        fs::create_dir(&data_dir)?;
+        save_manifest(&manifest_path, update.current.get_document())?;
+        reload_manifest(&manifest_path, &data_dir, &update)?;
+        let (manifest, _) = read_node_manifest(&manifest_path, &directory.path().join("empty"))?;
+        Ok(manifest.get_document().serial)
+    }
+
+    #[test]
+    fn added_gateways_survive_the_loss_of_the_data_directory() {
+        assert_eq!(deliver_edition("manifest.json", 0..3).unwrap(), 2);
+        assert_eq!(deliver_edition("manifest.json", 0..1).unwrap(), 1);
+    }
+
+    #[test]
+    fn single_gateway_refuses_peers_that_a_rollback_would_remove() {
+        let error = deliver_edition("data/manifest.json", 0..3).unwrap_err();
+        assert!(error.to_string().contains("install it by hand"), "{error}");
+    }
+
+    #[test]
+    fn edition_that_keeps_no_gateway_is_refused() {
+        let error = deliver_edition("manifest.json", 1..2).unwrap_err();
+        assert!(error.to_string().contains("keeps no gateway"), "{error}");
+    }
+}
