@@ -8,8 +8,8 @@ use std::{
 
 use frostproof_api::acceptance::Authorizer;
 use frostproof_protocol::{
-    Manifest, PublicKey, Role, SignerEntry, SigningKey,
-    wire::{CoordinatorToGateway, SignerToGateway},
+    Manifest, Name, PublicKey, Role, SignerEntry, SigningKey,
+    wire::{CoordinatorToGateway, DeclineReason, SignerToGateway},
 };
 use frostproof_store::{ClusterView, StoreEvent, StoreReader};
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -249,8 +249,16 @@ impl Gateway {
                 request_id,
                 offline_mask,
                 declined_mask,
+                decline_reasons,
                 ..
             } => {
+                if decline_reasons
+                    .iter()
+                    .any(|entry| entry.1 == DeclineReason::Unauthorized)
+                {
+                    self.dispatcher
+                        .record_declined_requester(context, request_id);
+                }
                 let mask = offline_mask | declined_mask;
                 self.dispatcher
                     .handle_blocked(context, index, request_id, mask);
@@ -420,6 +428,12 @@ impl Gateway {
         let stalls = isolation.into_iter().chain(groups).chain(cases);
         self.handover
             .select_successor(&self.context, own_index, reports, stalls)
+    }
+
+    /// Returns the gateways that should lead, since they can authorize pending requests of a
+    /// replaced key and this one cannot.
+    pub fn list_needed_requesters(&self) -> BTreeSet<Name> {
+        self.dispatcher.list_needed_requesters(&self.context)
     }
 
     /// Returns whether a handover would interrupt any signing, as of the last `select_successor`.

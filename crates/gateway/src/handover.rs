@@ -73,6 +73,15 @@ impl LinkProbe {
 }
 
 impl Reachability {
+    /// Adds coordinators that the gateway may reach although it has not heard them.
+    pub(crate) fn add_coordinators(&mut self, keys: impl IntoIterator<Item = PublicKey>) {
+        self.coordinators.extend(keys);
+    }
+
+    pub(crate) fn can_dispatch(&self, manifest_serial: u64) -> bool {
+        !self.coordinators.is_empty() && self.manifest_serial >= manifest_serial
+    }
+
     fn has_signer(&self, index: usize) -> bool {
         (self.signer_bits.get(index / 8)).is_some_and(|byte| byte >> (index % 8) & 1 == 1)
     }

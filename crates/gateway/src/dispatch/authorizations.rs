@@ -4,13 +4,49 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use frostproof_protocol::{FormerGateway, RequestId};
+use frostproof_protocol::{FormerGateway, Group, Name, RequestId};
 use frostproof_store::{RefusalCode, Request, RequestResult};
 
-use super::Dispatcher;
+use super::{Dispatcher, FULL_TIMEOUT};
 use crate::context::Context;
 
+/// Returns the names of the group's requesters that are other gateways.
+fn iter_other_gateways<'a>(
+    context: &'a Context,
+    group: &'a Group,
+) -> impl Iterator<Item = &'a Name> {
+    let own_key = context.authorizer.get_public_key();
+    (context.manifest.get_document().gateways.iter())
+        .filter(move |entry| entry.key != own_key && group.requester_keys.contains(&entry.key))
+        .map(|entry| &entry.name)
+}
+
 impl Dispatcher {
+    /// Members have declined the request's requester. Returns true if that key is only this
+    /// gateway's substitute, and another gateway may have one that they allow.
+    pub(crate) fn record_declined_requester(&mut self, context: &Context, id: RequestId) -> bool {
+        let has_alternative = (self
+            .requests
+            .get(&id)
+            .filter(|pending| pending.is_reauthorized))
+        .and_then(|pending| self.groups[pending.group_index].entry.as_ref())
+        .is_some_and(|group| iter_other_gateways(context, group).next().is_some());
+        self.unauthorized_ids.extend(has_alternative.then_some(id));
+        has_alternative
+    }
+
+    /// Returns nothing at the start of a term, so that each leader has time to refuse expired requests.
+    pub(crate) fn list_needed_requesters(&self, context: &Context) -> BTreeSet<Name> {
+        if context.now.monotonic < self.coordinators.term_started_at + 2 * FULL_TIMEOUT {
+            return BTreeSet::new();
+        }
+        let indexes = (self.unauthorized_ids.iter()).map(|id| self.requests[id].group_index);
+        (BTreeSet::from_iter(indexes).into_iter())
+            .filter_map(|index| self.groups[index].entry.as_ref())
+            .flat_map(|group| iter_other_gateways(context, group).cloned())
+            .collect()
+    }
+
     /// Called after a change of the manifest.
     pub(crate) fn check_authorizations(&mut self, context: &mut Context) {
         let requesters = context.manifest.get_document().requesters.iter();
@@ -88,6 +124,8 @@ impl Dispatcher {
                     self.requests
                         .entry(id)
                         .and_modify(|pending| pending.is_reauthorized = true);
+                } else {
+                    self.unauthorized_ids.insert(id);
                 }
             }
             Some(FormerGateway::Stolen) | None => {}

@@ -17,7 +17,7 @@ mod terms;
 mod trials;
 
 use std::{
-    collections::{HashMap, VecDeque},
+    collections::{BTreeSet, HashMap, VecDeque},
     sync::Arc,
     time::Duration,
 };
@@ -85,6 +85,8 @@ pub(crate) struct Dispatcher {
     hedges: Hedges,
     timers: Timers<Timer>,
     refusals: Refusals,
+    /// Requests of a replaced key for which the group or its members do not accept this gateway's.
+    unauthorized_ids: BTreeSet<RequestId>,
     checks: VecDeque<SignatureCheck>,
 }
 
@@ -104,6 +106,7 @@ impl Dispatcher {
             hedges: Hedges::default(),
             timers: Timers::default(),
             refusals: Refusals::default(),
+            unauthorized_ids: BTreeSet::new(),
             checks: VecDeque::new(),
         }
     }
@@ -363,6 +366,7 @@ impl Dispatcher {
         let successor = group.tried_terms.remove_request(&pending);
         self.hedges.remove(pending.group_index, &request_id);
         self.timers.cancel(Timer::Request(request_id));
+        self.unauthorized_ids.remove(&request_id);
         self.refusals.remove_deadline(&pending.request.header);
         while let Some(record) =
             (pending.dispatches.iter()).find(|record| record.get_state() != DispatchState::Closed)

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use frostproof_formats::build_message;
 use frostproof_frost::SignatureVerifier;
 use frostproof_protocol::{
-    MemberIndex, Name, PolicyDecline, RequestId, Signature, Signed,
+    MemberIndex, Name, PolicyDecline, PolicyReason, RequestId, Signature, Signed,
     wire::{AttemptSummary, GatewayToCoordinator, MAX_ATTEMPT_SUMMARY_COUNT},
 };
 use frostproof_store::{Request, RequestResult};
@@ -171,6 +171,13 @@ impl Dispatcher {
             let (group_index, key, was_suspended) =
                 (pending.group_index, pending.key, pending.was_suspended);
             let terms = get_terms(pending);
+            if declines
+                .iter()
+                .any(|entry| entry.1 == PolicyReason::RequesterNotAllowed)
+                && self.record_declined_requester(context, id)
+            {
+                return self.fail_dispatch(context, id, index, DispatchState::Closed);
+            }
             self.refuse_request(context, id, result);
             // A refusal is no failure of the group. It does not show that t members work either,
             // so the circuit stays as it is, and the backlog moves as probes.

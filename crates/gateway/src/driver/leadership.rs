@@ -10,7 +10,7 @@ use frostproof_protocol::{
 };
 use frostproof_replication::{HandoverPriority, Replica, Status};
 use frostproof_store::{ClusterView, Command, RefusalCode, RequestResult, StoreEvent, StoreReader};
-use frostproof_transport::LinkEvent;
+use frostproof_transport::{LinkEvent, LinkVersion};
 use tokio::{
     sync::{
         mpsc::{UnboundedReceiver, error::TryRecvError},
@@ -26,7 +26,7 @@ use super::{
     term::{Term, receive_verdicts},
     view_publisher::ViewPublisher,
 };
-use crate::{Gateway, Hooks, Metrics, Now, Output, REACHABILITY_INTERVAL};
+use crate::{Gateway, Hooks, Metrics, Now, Output, REACHABILITY_INTERVAL, Reachability};
 
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
 /// The links' tasks share the driver's thread, and write between two passes.
@@ -195,6 +195,7 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
 
     fn compare_reachability(&mut self) {
         let (now, replica) = (self.inputs.get_now(), &self.inputs.replica);
+        let manifest = self.inputs.manifest.borrow().clone();
         if self.term.is_none() {
             self.view_publisher.receive_view(now);
             for key in self.gateway.select_ping_targets(now, |signer| {
@@ -203,25 +204,55 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
                 self.links
                     .send_message(&key, &EncodedMessage::new(GatewayToSigner::Ping));
             }
-            return replica
-                .publish_follower_report(encode_message(self.gateway.update_reachability(now)));
+            let mut report = self.gateway.update_reachability(now).clone();
+            // A coordinator of version 0.1 sends nothing to a follower, so its open link has to do.
+            report.add_coordinators(
+                self.view_publisher
+                    .iter_lost_coordinators(&manifest)
+                    .filter(|key| {
+                        (self.links.get_link(key))
+                            .is_some_and(|link| link.get_version() == LinkVersion::V1)
+                    }),
+            );
+            return replica.publish_follower_report(encode_message(&report));
         }
         let Some(node_id) = replica.watch_status().borrow().leader_index else {
             return self.view_publisher.receive_view(now);
         };
         self.view_publisher.publish_view(now, &mut self.gateway);
-        let reports = (replica.get_follower_reports().into_iter())
-            .filter_map(|(index, report)| Some((index, decode_message(&report).ok()?)));
+        // A follower of version 0.1 reports nothing. It is worth a try once the leader has no coordinator.
+        let mut assumed_report = Reachability::default();
+        if !self.view_publisher.has_coordinator() {
+            assumed_report.add_coordinators(self.view_publisher.iter_lost_coordinators(&manifest));
+        }
+        let reports = Vec::from_iter((replica.get_follower_reports().into_iter()).filter_map(
+            |(index, report)| match report.is_empty() {
+                true => Some((index, assumed_report.clone())),
+                false => Some((index, decode_message(&report).ok()?)),
+            },
+        ));
+        let voter_names = replica.watch_status().borrow().voter_names.clone();
+        let needed_names = self.gateway.list_needed_requesters();
+        let requester_index = (reports.iter())
+            .filter(|(_, report)| report.can_dispatch(manifest.get_document().serial))
+            .map(|(index, _)| *index)
+            .filter(|index| {
+                voter_names
+                    .get(index)
+                    .is_some_and(|name| needed_names.contains(name.as_str()))
+            })
+            .min_by_key(|index| index.wrapping_sub(node_id));
         if let Some(index) = self
             .gateway
-            .select_successor(now, node_id, reports.collect())
+            .select_successor(now, node_id, reports)
+            .or(requester_index)
             && let Some(term) = &mut self.term
         {
             // The replica drops requests during its backoff, so they repeat while the cause lasts.
             if term.requested_successor.replace(index) != Some(index) {
                 tracing::warn!(
                     index,
-                    "another gateway reaches a coordinator or member that this one lacks; transferring leadership"
+                    "another gateway has a coordinator, member, edition or requester key that this one lacks; transferring leadership"
                 );
             }
             let priority = match self.gateway.is_signing() {

@@ -3,12 +3,15 @@
 use std::sync::Arc;
 
 use frostproof_protocol::{
-    Authorization, Canonical, FormerGateway, Manifest, ManifestDocument, PublicKey, RequestId,
-    RequesterEntry, verify_signature, wire::CoordinatorToGateway,
+    Authorization, Canonical, FormerGateway, GatewayEntry, Manifest, ManifestDocument, PublicKey,
+    RequestId, RequesterEntry, verify_signature, wire::CoordinatorToGateway,
 };
 use frostproof_store::{RefusalCode, RequestResult};
 
-use crate::harness::{Harness, get_node_key};
+use crate::{
+    coordinator_model::report_policy_declines,
+    harness::{Harness, get_node_key},
+};
 
 fn retire_key(former_gateway: Option<FormerGateway>) -> (Harness, [RequestId; 2]) {
     retire_key_and_edit(former_gateway, |_| {})
@@ -145,4 +148,48 @@ fn leader_whose_manifest_changes_the_group_key_authorizes_nothing_again() {
     let mut requester_keys =
         (harness.dispatches.iter()).map(|(_, dispatch)| dispatch.authorization.requester_key);
     assert!(requester_keys.all(|key| key != get_node_key("leader")));
+}
+
+/// Lists `gateway-0` as a requester of the group, beside the leader.
+fn list_other_gateway(document: &mut ManifestDocument) {
+    document.gateways.push(GatewayEntry {
+        name: "gateway-0".parse().unwrap(),
+        key: get_node_key("gateway-0"),
+        address: "localhost:1".parse().unwrap(),
+        replication_address: "localhost:2".parse().unwrap(),
+    });
+    let gateway = &document.gateways[0];
+    document.groups[1].requesters.push(gateway.name.clone());
+    document.requesters.push(RequesterEntry {
+        name: gateway.name.clone(),
+        key: gateway.key,
+        retired: false,
+        former_gateway: None,
+    });
+}
+
+fn list_needed_gateways(harness: &mut Harness) -> Vec<String> {
+    harness.advance_clock(10_000);
+    let names = harness.gateway.list_needed_requesters();
+    names.iter().map(ToString::to_string).collect()
+}
+
+#[test]
+fn leader_that_the_group_does_not_list_asks_for_a_gateway_that_it_lists() {
+    let (mut harness, _) = retire_key_and_edit(Some(FormerGateway::Replaced), |document| {
+        document.groups[1].requesters.pop();
+        list_other_gateway(document);
+    });
+    assert_eq!(list_needed_gateways(&mut harness), ["gateway-0"]);
+}
+
+#[test]
+fn policy_that_omits_the_leader_refuses_no_request_of_a_replaced_key() {
+    let (mut harness, ids) = retire_key_and_edit(Some(FormerGateway::Replaced), list_other_gateway);
+    assert!(list_needed_gateways(&mut harness).is_empty());
+    while let Some(dispatch) = harness.dispatches.pop_front() {
+        report_policy_declines(&mut harness, &dispatch, 0..6);
+    }
+    assert_eq!(ids.map(|id| harness.get_result(id)), [None, None]);
+    assert_eq!(list_needed_gateways(&mut harness), ["gateway-0"]);
 }

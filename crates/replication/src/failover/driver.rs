@@ -202,14 +202,7 @@ impl FailoverDriver<'_> {
         let has_applied_own_entry =
             (metrics.last_applied).is_some_and(|log_id| log_id.leader_id == ballot);
 
-        // openraft orders ballots by (term, node id), and two of them may win in one term.
-        // Until the membership has keys, a replica of feature version 1 may lead next.
-        let membership = metrics.membership_config.membership();
-        let node_id_limit = match membership.nodes().any(|(_, node)| node.is_some()) {
-            true => NODE_ID_LIMIT,
-            false => membership.nodes().count() as u64,
-        };
-        status.term = ballot.term * node_id_limit + ballot.node_id;
+        status.term = compute_term(metrics);
         status.leader_index = has_leader.then_some(ballot.node_id as usize);
         status.leading_term =
             (is_leader && has_leader && has_applied_own_entry && status.gate.is_open())
@@ -227,6 +220,18 @@ impl FailoverDriver<'_> {
     }
 }
 
+/// openraft orders ballots by (term, node id), and two of them may win in one term.
+fn compute_term(metrics: &RaftMetrics<TypeConfig>) -> u64 {
+    // Until a membership with keys is committed, a replica that lacks it may lead next.
+    let committed = metrics.committed_membership_config.membership();
+    let node_id_limit = match committed.nodes().any(|(_, node)| node.is_some()) {
+        true => NODE_ID_LIMIT,
+        false => metrics.membership_config.nodes().count() as u64,
+    };
+    let ballot = metrics.vote.leader_id;
+    ballot.term * node_id_limit + ballot.node_id
+}
+
 fn get_link_state(peer: &PeerClient) -> LinkState {
     if !peer.data.is_connected() || !peer.control.is_connected() {
         LinkState::Disconnected
@@ -234,5 +239,31 @@ fn get_link_state(peer: &PeerClient) -> LinkState {
         LinkState::Unmonitored
     } else {
         LinkState::Monitored
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use openraft::StoredMembership;
+
+    use super::*;
+    use crate::Peer;
+
+    #[test]
+    fn term_grows_with_the_first_membership_that_has_keys_only_once_it_is_committed() {
+        let store =
+            |membership: Membership| Arc::new(StoredMembership::new(None, (&membership).into()));
+        let peers = [0, 1, 2].map(|byte| Peer {
+            name: String::new(),
+            address: String::new(),
+            public_key: [byte; 32],
+        });
+        let mut metrics = RaftMetrics::<TypeConfig>::new_initial(1);
+        metrics.vote.leader_id.term = 3;
+        metrics.committed_membership_config = store(Membership::from_voter_ids(&[0, 1, 2]));
+        metrics.membership_config = store(Membership::new(&peers, 1));
+        assert_eq!(compute_term(&metrics), 10);
+        metrics.committed_membership_config = metrics.membership_config.clone();
+        assert_eq!(compute_term(&metrics), 3 * NODE_ID_LIMIT + 1);
     }
 }

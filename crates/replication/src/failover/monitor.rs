@@ -402,20 +402,26 @@ impl ClusterMonitor {
         if let Some((index, _)) = successors.into_iter().find(is_suitable) {
             return Some(index);
         }
-        let accepts_any = !matches!(cause, HandoverCause::Slow | HandoverCause::Requested(..));
-        let is_unmonitored =
-            |index: &usize| self.is_reachable(*index) && self.get_peer_state(*index).is_none();
-        self.peers
-            .keys()
-            .copied()
-            .find(is_unmonitored)
-            .filter(|_| accepts_any)
+        self.iter_unmonitored_peers().find(|index| match cause {
+            HandoverCause::Requested(target, _) => *index == target,
+            HandoverCause::Slow => false,
+            HandoverCause::Shutdown | HandoverCause::DiskBlocked => true,
+        })
+    }
+
+    fn iter_unmonitored_peers(&self) -> impl Iterator<Item = usize> {
+        (self.peers.keys().copied())
+            .filter(|index| self.is_reachable(*index) && self.get_peer_state(*index).is_none())
     }
 
     pub fn list_follower_reports(&self) -> Vec<(usize, Bytes)> {
         (self.list_successors().into_iter())
             .map(|(index, heartbeat)| (index, heartbeat.follower_report.clone()))
             .filter(|(_, report)| !report.is_empty())
+            .chain(
+                self.iter_unmonitored_peers()
+                    .map(|index| (index, Bytes::new())),
+            )
             .collect()
     }
 

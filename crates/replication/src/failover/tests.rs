@@ -312,3 +312,20 @@ fn followers_of_version_1_form_a_majority_and_take_over_at_a_shutdown() {
         })
     );
 }
+
+#[test]
+fn follower_of_version_1_takes_over_on_request() {
+    let mut leader = Leader::start();
+    leader.link_state = LinkState::Unmonitored;
+    assert_eq!((0..200).find_map(|_| leader.run_tick(0)), None);
+    assert_eq!(
+        leader.monitor.list_follower_reports(),
+        [1, 2].map(|index| (index, Bytes::new()))
+    );
+    let (successor, cause) = (2, HandoverCause::Requested(2, Urgent));
+    leader.monitor.request_handover(cause);
+    assert_eq!(
+        leader.run_tick(0),
+        Some(Action::HandOver { successor, cause })
+    );
+}
