@@ -1,5 +1,6 @@
 //! Bounds the size of the log.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use openraft::LogIdOptionExt;
@@ -7,7 +8,9 @@ use openraft::async_runtime::WatchReceiver;
 
 use crate::Error;
 use crate::applier::Raft;
+use crate::error::CallError;
 use crate::node::Node;
+use crate::types::{LogId, get_next_index};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -65,5 +68,29 @@ async fn request_purge(node: &Node, raft: &Raft) {
     }
     if let Some(last_index) = purge_end.min(persisted_end).checked_sub(1) {
         let _ = raft.trigger().purge_log(last_index).await;
+        (node.storage.purge_end_index).fetch_max(last_index + 1, Ordering::Relaxed);
+    }
+}
+
+/// Only applied entries can be purged, so a follower takes no more while it has a whole log to apply.
+/// Entries after `committed` do not count, since their commit may need further entries.
+pub(crate) fn check_apply_backlog(node: &Node, committed: Option<LogId>) -> Result<(), CallError> {
+    let applied = node.storage.applier.get_applied_log_id();
+    let index = node.storage.log.lock_index();
+    let [applied_bytes, committed_bytes] =
+        [applied, committed].map(|log_id| index.get_prefix_bytes(get_next_index(log_id)));
+    let settings = &node.config.settings;
+    match committed_bytes.saturating_sub(applied_bytes) {
+        size_bytes
+            if size_bytes
+                > settings
+                    .max_log_bytes
+                    .saturating_sub(settings.retained_log_bytes) =>
+        {
+            Err(CallError::Rejected(format!(
+                "{size_bytes} bytes of committed entries are not applied yet"
+            )))
+        }
+        _ => Ok(()),
     }
 }

@@ -58,6 +58,7 @@ pub struct ReplicaSettings {
     pub max_failure_timeout: Duration,
     /// Raft's own timer starts a pre-vote after 1.67 to 2 times this long without contact from the
     /// leader. It covers peers that send no heartbeats, and a leader whose Raft task is blocked.
+    /// A leader accepts no command if the round trip to its majority is longer than this.
     pub leader_lease: Duration,
     /// How long a proposal or read barrier is retried.
     pub request_timeout: Duration,
@@ -76,7 +77,7 @@ impl Default for ReplicaSettings {
         Self {
             min_failure_timeout: Duration::from_millis(50),
             max_failure_timeout: Duration::from_millis(500),
-            leader_lease: Duration::from_millis(375),
+            leader_lease: Duration::from_millis(750),
             request_timeout: Duration::from_secs(5),
             retained_log_bytes: 128 << 20,
             max_log_bytes: 1 << 30,
@@ -104,7 +105,7 @@ impl ReplicaSettings {
             // openraft's lease is `election_timeout_max`, and the election timeout follows it.
             election_timeout_min: lease_ms * 2 / 3,
             election_timeout_max: lease_ms,
-            heartbeat_interval: lease_ms / 8,
+            heartbeat_interval: lease_ms / 16,
             enable_pre_vote: Some(true),
             // The boot gate makes a reverted log safe. A restarted leader has no claim to lead.
             allow_log_reversion: Some(true),

@@ -1,6 +1,7 @@
 //! openraft's network interface over [`PeerClient`].
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use futures::{Stream, StreamExt};
 use openraft::base::{BoxFuture, BoxStream};
@@ -117,6 +118,14 @@ impl RaftPeer {
     }
 
     async fn send_append(&self, request: Request) -> RpcResult<AppendResult<TypeConfig>> {
+        // openraft postpones a purge until the streams below it end, which that of a slow peer never does.
+        if let Request::Append(append) | Request::AppendStaged(append, _) = &request
+            && let Some(entry) = append.entries.first()
+            && entry.log_id.index < self.storage.purge_end_index.load(Ordering::Relaxed)
+        {
+            let cause = format!("peer {} lags by more than max_log_bytes", self.client.name);
+            return Err(CallError::Rejected(cause).into());
+        }
         match self.check_fence(self.get_append_connection().call(request).await?)? {
             Response::Appended(log_id) => Ok(Ok(log_id.map(Into::into))),
             Response::Conflict { log_id, hint } => Ok(Err(AppendError::Conflict {

@@ -1,11 +1,12 @@
 //! Linearizable reads with Raft's ReadIndex, which relies on no clock.
 
-use openraft::ReadPolicy;
+use openraft::{LinearizerOption, ReadPolicy};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 
 use crate::ReadBarrierError;
 use crate::applier::Raft;
+use crate::config::LEADER_TIMEOUT;
 use crate::error::CallError;
 use crate::node::Node;
 use crate::rpc::{Request, Response};
@@ -54,8 +55,11 @@ async fn get_read_index(node: &Node, raft: &Raft, leader_index: usize) -> Result
 
 /// Confirms with a majority that this replica leads, and returns its commit index.
 pub(crate) async fn get_local_read_index(raft: &Raft) -> Result<u64, CallError> {
-    let result = raft.get_read_log_id(ReadPolicy::ReadIndex).await;
+    // The confirmation needs up to two round trips, each of which may exceed the default timeout.
+    let option =
+        LinearizerOption::from(ReadPolicy::ReadIndex).with_wait_timeout(2 * LEADER_TIMEOUT);
+    let result = raft.get_read_linearizer(option).await;
     result
-        .map(|(read_log_id, _)| read_log_id.index())
+        .map(|linearizer| linearizer.read_log_id().index())
         .map_err(|error| CallError::Rejected(error.to_string()))
 }

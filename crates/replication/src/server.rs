@@ -12,6 +12,7 @@ use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 use crate::applier::Raft;
+use crate::compaction::check_apply_backlog;
 use crate::error::CallError;
 use crate::node::Node;
 use crate::proposal_queue::submit_proposal;
@@ -324,6 +325,7 @@ async fn handle_append(node: &Node, raft: &Raft, append: Append) -> Result<Respo
     // A new leader's blank entry is accepted, so that reads keep working.
     if (entries.iter()).any(|entry| matches!(entry.payload, Payload::Commands(_))) {
         node.storage.check_free_space()?;
+        check_apply_backlog(node, committed)?;
     }
     let request = AppendEntriesRequest::<TypeConfig> {
         vote: vote.into(),

@@ -4,6 +4,7 @@ use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -135,6 +136,8 @@ pub(crate) struct Storage {
     pub log: LogStore,
     pub applier: Applier,
     pub gate: Arc<GateRecord>,
+    /// Raft has been asked to purge the entries below this index.
+    pub purge_end_index: AtomicU64,
     directory: PathBuf,
     reserved_bytes: u64,
     snapshot_space: SnapshotSpace,
@@ -184,6 +187,7 @@ impl Storage {
             log,
             applier: Applier::open(machine)?,
             gate,
+            purge_end_index: AtomicU64::default(),
             directory: config.data_dir.clone(),
             reserved_bytes: config.settings.reserved_disk_bytes,
             snapshot_space: SnapshotSpace::default(),

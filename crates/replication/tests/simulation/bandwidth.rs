@@ -116,14 +116,15 @@ async fn run_clients(replica: &Replica, node_index: usize, results: &Results) {
     tokio::join!(futures::future::join_all(large_clients), small_client);
 }
 
-/// Starts three replicas with default settings, each of which runs `run_client` with its node
+/// Starts three replicas, each of which runs `run_client` with its node
 /// index. Also returns the count of the bytes that they have sent.
 fn start_replicas(
     directory: &Path,
+    settings: ReplicaSettings,
     run_client: impl AsyncFn(&Replica, usize) + Clone + 'static,
 ) -> (Sim<'static>, Arc<AtomicUsize>) {
     let mut configs = build_configs(directory, &list_addresses(3));
-    (configs.iter_mut()).for_each(|config| config.settings = ReplicaSettings::default());
+    (configs.iter_mut()).for_each(|config| config.settings = settings.clone());
     initialize(&configs[0], Vec::new()).unwrap();
     let mut sim = turmoil::Builder::new()
         .rng_seed(0)
@@ -161,9 +162,11 @@ fn backlog_of_large_commands_is_sent_once_and_does_not_delay_small_ones() {
     let directory = tempfile::TempDir::new().unwrap();
     let results = Rc::<Results>::default();
     let client_results = results.clone();
-    let (mut sim, sent_bytes) = start_replicas(directory.path(), async move |replica, index| {
-        run_clients(replica, index, &client_results).await
-    });
+    let (mut sim, sent_bytes) = start_replicas(
+        directory.path(),
+        ReplicaSettings::default(),
+        async move |replica, index| run_clients(replica, index, &client_results).await,
+    );
     while results.large_commit_count.get() < LARGE_COMMAND_COUNT {
         assert!(sim.elapsed() < Duration::from_secs(40));
         sim.step().unwrap();
@@ -193,23 +196,27 @@ fn leader_sends_one_window_of_a_backlog_until_the_follower_acknowledges_it() {
         leader_index.clone(),
         is_committed.clone(),
     );
-    let (mut sim, sent_bytes) = start_replicas(directory.path(), async move |replica, index| {
-        let (is_backlog_due, leader_index, is_committed) = &shared;
-        while !is_backlog_due.get() {
-            let status = replica.watch_status().borrow().clone();
-            if status.leading_term.is_some() {
-                leader_index.set(Some(index));
+    let (mut sim, sent_bytes) = start_replicas(
+        directory.path(),
+        ReplicaSettings::default(),
+        async move |replica, index| {
+            let (is_backlog_due, leader_index, is_committed) = &shared;
+            while !is_backlog_due.get() {
+                let status = replica.watch_status().borrow().clone();
+                if status.leading_term.is_some() {
+                    leader_index.set(Some(index));
+                }
+                sleep(Duration::from_millis(1)).await;
             }
-            sleep(Duration::from_millis(1)).await;
-        }
-        if leader_index.get() == Some(index) {
-            let commands = (0..BACKLOG_MIB as u64 * 256).map(|id| build_command(id, 4096));
-            try_join_all(commands.map(|command| replica.propose(command)))
-                .await
-                .unwrap();
-            is_committed.set(true);
-        }
-    });
+            if leader_index.get() == Some(index) {
+                let commands = (0..BACKLOG_MIB as u64 * 256).map(|id| build_command(id, 4096));
+                try_join_all(commands.map(|command| replica.propose(command)))
+                    .await
+                    .unwrap();
+                is_committed.set(true);
+            }
+        },
+    );
     while leader_index.get().is_none() || sim.elapsed() < Duration::from_secs(10) {
         sim.step().unwrap();
     }
@@ -224,4 +231,47 @@ fn leader_sends_one_window_of_a_backlog_until_the_follower_acknowledges_it() {
     }
     let sent_mib = sent_bytes.load(Ordering::Relaxed) >> 20;
     assert!(sent_mib <= BACKLOG_MIB + 5, "{sent_mib} MiB");
+}
+
+#[test]
+fn leader_purges_its_log_beside_a_slow_follower() {
+    let directory = tempfile::TempDir::new().unwrap();
+    let configs = build_configs(directory.path(), &list_addresses(3));
+    let (leader_index, commit_count) = (Rc::new(Cell::new(None)), Rc::new(Cell::new(0)));
+    let shared = (leader_index.clone(), commit_count.clone());
+    let settings = configs[0].settings.clone();
+    let (mut sim, _) = start_replicas(directory.path(), settings, async move |replica, index| {
+        let (leader_index, commit_count) = &shared;
+        while replica.read_barrier().await.is_err() {}
+        sleep(Duration::from_secs(10)).await;
+        while leader_index.get().is_none() && replica.watch_status().borrow().leading_term.is_none()
+        {
+            sleep(Duration::from_millis(10)).await;
+        }
+        leader_index.set(leader_index.get().or(Some(index)));
+        while leader_index.get() == Some(index) {
+            let result = replica.propose(build_command(1, LARGE_BYTES)).await;
+            commit_count.update(|count| count + u64::from(result.is_ok()));
+        }
+    });
+    while leader_index.get().is_none() {
+        sim.step().unwrap();
+    }
+    let leader_index = leader_index.get().unwrap();
+    let [leader, follower] = [leader_index, (leader_index + 1) % 3].map(get_node_name);
+    sim.set_link_latency(leader, follower, Duration::from_secs(1));
+    let count_segments = || {
+        let entries = std::fs::read_dir(configs[leader_index].data_dir.join("log")).unwrap();
+        entries
+            .filter(|entry| entry.as_ref().unwrap().path().extension() == Some("segment".as_ref()))
+            .count()
+    };
+    // Each command fills a segment.
+    let is_purged = (30..150).any(|expected_count| {
+        while commit_count.get() < expected_count {
+            sim.step().unwrap();
+        }
+        count_segments() < 10
+    });
+    assert!(is_purged, "{} segments", count_segments());
 }

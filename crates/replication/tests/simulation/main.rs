@@ -68,6 +68,29 @@ fn follower_that_cannot_hear_the_leader_causes_no_election() {
     assert_eq!(cluster.get_status(leader).leading_term, term);
 }
 
+/// Returns the fewest commits and reads that any replica completes in 30 s.
+fn count_rounds_with_latency(latency: Duration) -> usize {
+    let mut cluster = Cluster::launch(3, 6);
+    (0..3).for_each(|index| cluster.set_latency(index, latency));
+    cluster.run_for(Duration::from_secs(10));
+    let initial_counts = [0, 1, 2].map(|index| cluster.get_round_count(index));
+    cluster.run_for(Duration::from_secs(30));
+    let counts = (0..3).map(|index| cluster.get_round_count(index) - initial_counts[index]);
+    counts.min().unwrap()
+}
+
+#[test]
+fn replicas_serve_with_a_round_trip_of_400_ms() {
+    assert!(count_rounds_with_latency(Duration::from_millis(200)) > 5);
+}
+
+#[test]
+#[should_panic(expected = "known issue: no command commits")]
+fn known_issue_leader_commits_nothing_with_a_round_trip_above_its_lease() {
+    let round_count = count_rounds_with_latency(Duration::from_millis(400));
+    assert!(round_count > 0, "known issue: no command commits");
+}
+
 #[test]
 fn cut_off_follower_catches_up_from_a_snapshot_under_load() {
     let mut cluster = Cluster::launch(3, 3);
