@@ -76,6 +76,10 @@ impl Api {
                 Box::pin(api.confirm_unknown_groups(&mut answers, unlisted_groups, received_at))
                     .await;
             }
+            let problems = answers
+                .iter_mut()
+                .filter_map(|answer| answer.as_mut().err());
+            api.replace_outdated_rejections(&manifest, problems);
             answers
         }
     }

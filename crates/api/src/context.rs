@@ -1,6 +1,7 @@
 //! The state that all handlers share.
 
 use std::{
+    cell::LazyCell,
     collections::HashMap,
     path::PathBuf,
     sync::{Arc, Mutex},
@@ -117,7 +118,32 @@ impl Api {
         if self.context.reader.get_group_binding(id).is_none() {
             self.barrier.synchronize(instant).await?;
         }
-        resolve_group(&self.get_manifest(), &self.context.reader, id)
+        let manifest = self.get_manifest();
+        let mut group = resolve_group(&manifest, &self.context.reader, id);
+        self.replace_outdated_rejections(&manifest, group.as_mut().err());
+        group
+    }
+
+    /// Makes the rejections that follow from `manifest` retryable, if another gateway has a later edition.
+    pub fn replace_outdated_rejections<'a>(
+        &self,
+        manifest: &Manifest,
+        problems: impl IntoIterator<Item = &'a mut Problem>,
+    ) {
+        let serial = manifest.get_document().serial;
+        let is_outdated = LazyCell::new(|| {
+            let serials = self.context.publisher.list_loaded_serials();
+            (manifest.get_document().gateways.iter())
+                .any(|gateway| serials.get(&gateway.key) > Some(&serial))
+        });
+        for problem in problems {
+            if problem.get_code().depends_on_manifest() && *is_outdated {
+                let detail = format!(
+                    "another gateway has a later edition than serial {serial}, by which {problem}"
+                );
+                *problem = Problem::new(ErrorCode::ManifestMismatch, detail);
+            }
+        }
     }
 
     /// Returns the request as it was at some time after `instant`, if `is_visible` accepts its group.

@@ -44,6 +44,18 @@ pub(crate) enum ErrorCode {
 }
 
 impl ErrorCode {
+    pub fn depends_on_manifest(self) -> bool {
+        matches!(
+            self,
+            Self::GroupNotFound
+                | Self::GroupRetired
+                | Self::FormatNotAllowed
+                | Self::AuthorizationRequired
+                | Self::InvalidAuthorization
+                | Self::PayloadTooLarge
+        )
+    }
+
     fn get_status(self) -> StatusCode {
         match self {
             Self::MalformedRequest | Self::ManifestRefused => StatusCode::BAD_REQUEST,

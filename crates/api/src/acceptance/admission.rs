@@ -161,6 +161,17 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: unreported stuck groups block a large request")]
+    fn known_issue_unreported_stuck_groups_block_a_large_request() {
+        let counts = fill_groups(|_| Priority::Normal, 1 << 20);
+        assert_ne!(
+            counts.last(),
+            Some(&0),
+            "known issue: unreported stuck groups block a large request"
+        );
+    }
+
+    #[test]
     fn backfill_leaves_capacity_for_normal_requests() {
         let get_priority = |index| {
             if index < 2 {

@@ -181,6 +181,41 @@ async fn signer_with_the_whole_manifest_accepts_a_delivered_extract() {
     wait_for_serial(&cluster, 2).await.unwrap();
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn gateway_with_an_older_edition_gives_no_final_rejection() {
+    let cluster = TestCluster::start(json!([])).await;
+    let config = &cluster.cluster.get_node("gateway-2").unwrap().config;
+    std::fs::remove_file(config.with_file_name("registry.pub")).unwrap();
+    let (urls, token) = (&cluster.cluster.gateway_urls, &cluster.cluster.token);
+    let client = Client::new(ClientOptions::new([&urls[0]], Some(token))).unwrap();
+    let edition = sign_edition(&cluster, |_| ()).unwrap();
+    let publish = async || Ok(client.publish_manifest(&edition).await.ok());
+    wait_until("a majority has the edition", publish)
+        .await
+        .unwrap();
+    let http = frostproof_lab::http::create_client_builder()
+        .build()
+        .unwrap();
+    for (url, expected_code) in [
+        (&urls[2], "manifest_mismatch"),
+        (&urls[0], "group_not_found"),
+    ] {
+        let submission = http.post(format!("{url}/v1/groups/added/requests"));
+        for call in [
+            http.get(format!("{url}/v1/groups/added/public-key")),
+            submission
+                .bearer_auth(token)
+                .body(r#"{"format": "raw", "payload": ""}"#),
+        ] {
+            let has_code = async || {
+                let text = call.try_clone().unwrap().send().await?.text().await?;
+                Ok(text.contains(expected_code).then_some(()))
+            };
+            wait_until(expected_code, has_code).await.unwrap();
+        }
+    }
+}
+
 /// A starting coordinator's links connect together, so its driver handles their events in one batch.
 #[tokio::test(flavor = "multi_thread")]
 async fn restarted_coordinator_reports_its_serial_to_every_gateway() {
