@@ -172,7 +172,7 @@ struct NamePattern {
     whole: WildMatch,
     /// A verifier accepts `allowed-1/other.tgz` for the file `other.tgz`.
     last_component: WildMatch,
-    /// The pattern is a URI itself, or does not restrict the file's name.
+    /// The pattern is a URI itself, perhaps with a wildcard in its scheme, or does not restrict the file's name.
     allows_any_file: bool,
 }
 
@@ -182,7 +182,7 @@ impl NamePattern {
         Self {
             whole: WildMatch::new(text),
             last_component: WildMatch::new(last_component),
-            allows_any_file: !is_file_name(text) || last_component == "*",
+            allows_any_file: !is_file_name(text) || text.contains("://") || last_component == "*",
         }
     }
 

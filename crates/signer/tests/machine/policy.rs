@@ -101,7 +101,7 @@ fn group_rule_replaces_only_the_same_default_rule() {
 #[test]
 fn requires_every_name_to_match_and_at_least_one_name() {
     let mut harness = start_with_policy(
-        "default.name_patterns = ['left-pad-*.tgz', 'is-od?', '*.jar', 'pkg:npm/a@1.*', '?']",
+        "default.name_patterns = ['left-pad-*.tgz', 'is-od?', '*.jar', 'pkg:npm/a@1.*', '?', 'http*://host/*.tgz']",
     );
     let mut request_subjects = |subjects: &str| {
         let statement = Statement::Dsse {
@@ -116,7 +116,9 @@ fn requires_every_name_to_match_and_at_least_one_name() {
     expect_share(&request_subjects(
         r#"{"name":"left-pad-1.3.0.tgz"},{"name":"is-odd"},{"name":"a/b.jar"},{"name":"pkg:npm/a@1.2"}"#,
     ));
+    expect_share(&request_subjects(r#"{"name":"https://host/a.tgz"}"#));
     for subjects in [
+        r#"{"name":"https://other/a.tgz"}"#,
         r#"{"name":"is-odd"},{"name":"other"}"#,
         r#"{"name":"left-pad-1.tgz.exe"}"#,
         r#"{"name":"left-pad-1/other.tgz"}"#,
