@@ -52,6 +52,7 @@ struct Failures {
     /// By gateway index. They are kept apart, since no retry removes them.
     certificate_causes: BTreeMap<usize, String>,
     authorization_retry_count: usize,
+    path_retry_count: usize,
 }
 
 impl Failures {
@@ -234,8 +235,11 @@ impl Gateways {
     /// Returns whether `problem` calls for another gateway, because the group does not list this one
     /// as a requester. The count is bounded, since the group may list none.
     pub fn take_authorization_retry(&self, problem: &Problem, retry_count: &mut usize) -> bool {
-        let is_retried =
-            problem.code == AUTHORIZATION_REQUIRED && *retry_count < 2 * (self.urls.len() - 1);
+        problem.code == AUTHORIZATION_REQUIRED && self.take_retry(retry_count)
+    }
+
+    fn take_retry(&self, retry_count: &mut usize) -> bool {
+        let is_retried = *retry_count < 2 * (self.urls.len() - 1);
         *retry_count += usize::from(is_retried);
         is_retried
     }
@@ -279,9 +283,13 @@ impl Gateways {
             }
         };
         let problem = Problem::parse(response.status, &response.body);
-        if !is_retryable_status(response.status)
-            && !self.take_authorization_retry(&problem, &mut failures.authorization_retry_count)
-        {
+        let is_retried = match problem.code.as_str() {
+            _ if is_retryable_status(response.status) => true,
+            // During an upgrade, another gateway may run a release that has the path.
+            "path_not_found" => self.take_retry(&mut failures.path_retry_count),
+            _ => self.take_authorization_retry(&problem, &mut failures.authorization_retry_count),
+        };
+        if !is_retried {
             return AttemptOutcome::Final(Err(Error::Rejected(problem)));
         }
         failures.last_cause = Some(format!("{url}: {problem}"));

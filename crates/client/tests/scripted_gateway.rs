@@ -516,6 +516,21 @@ async fn rejected_poll_leaves_the_outcome_unknown_and_names_the_request() {
 }
 
 #[tokio::test]
+async fn gateway_that_lacks_a_path_is_left_for_one_of_a_later_release() {
+    let (old_url, _) =
+        start_gateway(|_, _| create_response(json!({"status": 404, "code": "path_not_found"})))
+            .await;
+    let (url, _) =
+        start_gateway(|_, _| Json(json!({"serial": 3, "nodes": []})).into_response()).await;
+    let client = create_client(&[&old_url, &old_url, &url]);
+    assert_eq!(client.get_manifest_status().await.unwrap().serial, 3);
+    let result = create_client(&[&old_url, &old_url])
+        .get_manifest_status()
+        .await;
+    assert!(matches!(result, Err(Error::Rejected(_))), "{result:?}");
+}
+
+#[tokio::test]
 async fn gateway_that_cannot_authorize_is_left_for_one_that_can() {
     for is_batch in [false, true] {
         let (unlisted_url, _) = start_gateway(|call, _| {
