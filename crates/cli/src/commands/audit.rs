@@ -48,7 +48,7 @@ pub struct Filter {
     /// The group id
     #[arg(long)]
     group: Option<Name>,
-    /// Text that a subject name contains
+    /// Text that a subject name contains; also finds each record whose list of names is incomplete
     #[arg(long)]
     name: Option<String>,
     /// The requester's name in the manifest
@@ -82,12 +82,15 @@ impl Command {
 }
 
 impl Filter {
+    fn matches_recorded_names(&self, event: &Event) -> bool {
+        let mut names = (event.get_statement().into_iter())
+            .flat_map(|item| item.names.iter().chain(&item.digest));
+        (self.name.as_ref()).is_none_or(|text| names.any(|name| name.contains(text)))
+    }
+
     fn matches(&self, record: &Record) -> bool {
         let event = &record.event;
         let statement = event.get_statement();
-        let mut names = statement
-            .into_iter()
-            .flat_map(|item| item.names.iter().chain(&item.digest));
         let unix_ms = record.unix_ms.cast_signed();
         !matches!(event, Event::Segment { .. })
             && is_unset_or_equal(self.group.as_ref(), event.get_group())
@@ -98,7 +101,8 @@ impl Filter {
             && is_unset_or_equal(self.request_id, statement.map(|item| item.request_id))
             && is_unset_or_equal(self.statement_hash, event.get_statement_hash())
             && is_unset_or_equal(self.event.as_deref(), Some(describe_kind(event)))
-            && (self.name.as_ref()).is_none_or(|text| names.any(|name| name.contains(text)))
+            && (self.matches_recorded_names(event)
+                || statement.is_some_and(StatementSummary::has_incomplete_names))
             && (self.since).is_none_or(|since| unix_ms >= since.as_millisecond())
             && (self.until).is_none_or(|until| unix_ms < until.as_millisecond())
     }
@@ -159,6 +163,14 @@ fn search_log(log: &LogOptions, filter: &Filter, limit: usize) -> Result<()> {
         }
     })?;
     eprint!("{}", format_notes(&summary));
+    let uncertain_count = (entries.iter())
+        .filter(|entry| !filter.matches_recorded_names(&entry.record.event))
+        .count();
+    if uncertain_count > 0 {
+        eprintln!(
+            "note: {uncertain_count} of these records may not match --name: their lists of names are incomplete"
+        );
+    }
     if omitted_count > 0 {
         eprintln!("note: --limit {limit} omits {omitted_count} earlier matches");
     }
@@ -204,7 +216,11 @@ fn format_row(Entry { record, .. }: &Entry) -> [String; 5] {
 
 fn describe_subjects(statement: &StatementSummary) -> String {
     let subjects = (statement.digest.clone()).unwrap_or_else(|| statement.names.join(", "));
-    format!("{} [{subjects}]", statement.format)
+    let mut text = format!("{} [{subjects}]", statement.format);
+    if statement.has_incomplete_names() {
+        text += &format!(" (incomplete list of {})", statement.name_count);
+    }
+    text
 }
 
 fn describe_kind(event: &Event) -> &'static str {

@@ -2,8 +2,9 @@
 
 use std::{fs, path::Path, process::Command};
 
+use frostproof_protocol::{Hash, PublicKey, RequesterSignature, Signature};
 use rustix::process::Signal;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::harness::*;
 
@@ -115,5 +116,45 @@ fn signs_around_declining_members_and_audits_a_log() {
     assert_contains(
         &run_audit(data_dir, "verify").unwrap_err(),
         "the hash does not match",
+    );
+}
+
+#[test]
+fn name_search_includes_the_records_whose_names_are_incomplete() {
+    let (key, long_name) = ("01".repeat(32), "a".repeat(256));
+    let authorization = RequesterSignature {
+        requester_key: PublicKey([1; 32]),
+        signature: Signature([0; 64]),
+    };
+    let mut hash = Hash([0; 32]);
+    let header = json!({"unix_ms": 0, "event": "segment", "version": 1, "operator_key": key, "previous_hash": hash});
+    let statements = [
+        (vec!["a"; 16], 16),
+        (vec!["a"; 16], 17),
+        (vec![&*long_name], 1),
+    ];
+    let records = statements.map(|(names, name_count)| {
+        json!({
+            "unix_ms": 0, "event": "signed", "group": "g", "format": "dsse", "statement_hash": key,
+            "names": names, "name_count": name_count, "requester": "r", "authorization": authorization,
+            "request_id": key[..32], "coordinator": "c", "package_hash": key,
+        })
+    });
+    let mut text = String::new();
+    for record in [header].iter().chain(&records).map(Value::to_string) {
+        hash = Hash::digest(&[&hash.0, record.as_bytes()].concat());
+        text += &format!("{{\"hash\":\"{hash}\",\"record\":{record}}}\n");
+    }
+    let data_dir = tempfile::tempdir().unwrap();
+    fs::create_dir(data_dir.path().join("audit")).unwrap();
+    fs::write(data_dir.path().join("audit/00000001.jsonl"), text).unwrap();
+
+    let found = search_log(data_dir.path(), "--name left-pad");
+    let name_counts = Vec::from_iter(found.iter().map(|entry| &entry["record"]["name_count"]));
+    assert_eq!(name_counts, [17, 1]);
+    assert!(search_log(data_dir.path(), "--name left-pad --group other").is_empty());
+    assert_contains(
+        &run_audit(data_dir.path(), "search").unwrap(),
+        "incomplete list of 17",
     );
 }

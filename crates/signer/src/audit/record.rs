@@ -96,6 +96,12 @@ impl StatementSummary {
         Some(format!("{algorithm}:{}", hex::encode(digest)))
     }
 
+    /// Returns whether `names` may lack a subject, or the end of a name.
+    pub fn has_incomplete_names(&self) -> bool {
+        let may_be_truncated = |name: &String| name.len() + char::MAX.len_utf8() > MAX_NAME_BYTES;
+        self.name_count > self.names.len() || self.names.iter().any(may_be_truncated)
+    }
+
     pub(crate) fn truncate_names(names: &[String]) -> Vec<String> {
         (names.iter().take(MAX_NAME_COUNT))
             .map(|name| name[..name.floor_char_boundary(MAX_NAME_BYTES)].to_owned())
