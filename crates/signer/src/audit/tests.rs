@@ -140,6 +140,24 @@ fn lost_sector_before_a_later_write_is_damage_also_after_a_restart() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: damage at the end of a segment passes")]
+fn known_issue_zeroed_last_writes_pass_as_a_torn_write() {
+    let (directory, text) = create_log(10);
+    for count in 10..13 {
+        append_counts(&mut open_log(directory.path()), [count]);
+    }
+    assert_eq!(read_counts(directory.path()).unwrap().0.len(), 13);
+    let mut bytes = fs::read(get_segment_path(directory.path(), 1)).unwrap();
+    let lost_range = text.trim_end().len() + 10..bytes.trim_ascii_end().len() + 1;
+    bytes[lost_range].fill(0);
+    overwrite_segment(&directory, bytes);
+    assert!(
+        read_counts(directory.path()).is_err(),
+        "known issue: damage at the end of a segment passes"
+    );
+}
+
+#[test]
 fn writes_during_a_read_are_neither_torn_nor_damage() {
     let (directory, _) = create_log(1);
     let mut writer = open_log(directory.path());

@@ -239,6 +239,35 @@ fn groups_whose_hook_hangs_leave_a_slot_through_any_number_of_coordinators() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: hung hooks hold every process")]
+fn known_issue_hooks_that_begin_to_hang_together_delay_another_group() {
+    let peers = Arc::new(Peers::new(&DealerOptions {
+        group_count: 7,
+        coordinator_count: 4,
+        ..DealerOptions::default()
+    }));
+    let options = SignerOptions {
+        policy: toml::from_str("hook.program = 'unused'").unwrap(),
+        ..SignerOptions::default()
+    };
+    let mut harness = Harness::start(peers, options);
+    for group in 0..6 {
+        for index in 0..4 {
+            queue_files(&mut harness, (index, group), index * 2..(index + 1) * 2);
+        }
+        harness.run_until_idle();
+    }
+    assert!(!mem::take(&mut harness.hook_queries).is_empty());
+    queue_files(&mut harness, (3, 6), 0..1);
+    harness.run_until_idle();
+    assert_eq!(harness.replies, []);
+    assert!(
+        !harness.hook_queries.is_empty(),
+        "known issue: hung hooks hold every process"
+    );
+}
+
+#[test]
 fn full_group_leaves_room_for_another_on_the_same_link() {
     let mut harness = start_signer();
     let mut request = harness.create_request(0, "a");
