@@ -13,6 +13,8 @@ and commits it if it is missing. A build without `--online` needs enrollments on
 **Rejected.** Letting the signer sign an enrollment from its approvals: an operator can approve a group's terms without joining it.
 
 **Limits.** Each signer returns only its own, so the group waits while one member's signer is down. One made with 0.2.0 was not kept.
+The two `known_issue_restored_group_*` tests show this. Signing without an enrollment would make evidence against that member uncheckable. The other members would have
+to store it before the group starts, which needs a new exchange on every signer's link; that was not built.
 
 **Cost.** Link version 3, since a 0.2.0 gateway closes a link at an unknown message. Each new link carries 32 bytes a group, and costs one signature check.
 

@@ -69,6 +69,58 @@ echo text > file; FROSTPROOF_URL=${FROSTPROOF_URL%%,*} frostproof sign --group l
     );
 }
 
+/// A dangling link makes each write to alpha's `data_dir` fail, whatever the test's privileges.
+const BLOCK_WRITES_SCRIPT: &str = "mv alpha/data alpha/moved; ln -s absent alpha/data";
+const REMOVE_FORMAT_SCRIPT: &str =
+    r#"sed -i 's/, "sshsig"//' registry/registry.toml; publish 3; wait_for_serial 3"#;
+const APPROVE: &str = "frostproof manifest approve --config alpha/config.toml --yes";
+
+#[test]
+fn approve_fails_while_the_edition_in_force_is_in_no_file() {
+    let mut shell = start_deployment();
+    shell.run(BLOCK_WRITES_SCRIPT);
+    shell.run(REMOVE_FORMAT_SCRIPT);
+    shell.assert_failure(APPROVE, "cannot save");
+    let output = shell.run(&format!(
+        "cp registry/edition-3/signers/alpha.json alpha/manifest.json; until {APPROVE}; do sleep 0.2; done"
+    ));
+    assert!(output.contains("Withdraw the format sshsig"), "{output}");
+}
+
+#[test]
+fn unwritable_data_directory_blocks_no_reload() {
+    let mut shell = start_deployment();
+    shell.run(BLOCK_WRITES_SCRIPT);
+    shell.run(REMOVE_REQUESTER_SCRIPT);
+    shell.run(
+        r#"reload_alpha() {
+  count=$(grep -c "reloaded.*serial=$1" alpha/log || true)
+  kill -HUP "$(cat alpha/pid)"
+  until [ "$(grep -c "reloaded.*serial=$1" alpha/log)" -gt $count ]; do
+    if grep 'cannot follow' alpha/log; then return 1; fi
+    sleep 0.1
+  done
+}
+reload_alpha 3
+sed -i 's/^serial = .*/serial = 4/' registry/registry.toml
+frostproof manifest build registry/registry.toml --previous registry/edition-3/manifest.json --output-directory next
+cp next/signers/alpha.json alpha/manifest.json
+reload_alpha 4
+mv alpha/moved alpha/absent
+until grep -s '"serial": 4' alpha/data/loaded-edition.json; do sleep 0.1; done"#,
+    );
+}
+
+#[test]
+fn enroll_does_not_undo_a_withdrawal_with_an_earlier_edition() {
+    let mut shell = start_deployment();
+    shell.run(&format!("{REMOVE_FORMAT_SCRIPT}; {APPROVE}; cd alpha"));
+    let enroll = "frostproof manifest enroll --organization alpha.example --yes";
+    shell.assert_failure(enroll, "withdrew terms under serial 3");
+    shell.run(&format!("{enroll} --online"));
+    assert!(!shell.run("cat node.approvals.json").contains("sshsig"));
+}
+
 #[test]
 fn concurrent_uploads_through_different_gateways_keep_every_share() {
     const ROUND_COUNT: usize = 5;
@@ -100,8 +152,8 @@ fn concurrent_uploads_through_different_gateways_keep_every_share() {
     });
 }
 
-#[test]
-fn signers_return_the_enrollments_that_a_restore_has_lost() {
+/// Restores a backup that is older than the group `is-odd`, after running `script`.
+fn restore_backup_without_enrollments(script: &str) -> Shell {
     let mut shell = start_deployment();
     shell.run(
         r#"frostproof gateway backup --config gateway-0/config.toml --output backup
@@ -111,15 +163,61 @@ printf '[[groups]]\nid = "is-odd"\nmembers = ["alpha", "beta", "gamma"]\n' >> re
 publish 3; wait_for_serial 3
 for signer in alpha beta gamma; do
   (cd $signer && frostproof manifest enroll --online --organization $signer.example --yes)
-done
-for node in gateway-?; do
+done"#,
+    );
+    shell.run(script);
+    shell.run(
+        r#"for node in gateway-?; do
   kill -KILL "$(cat $node/pid)"; wait "$(cat $node/pid)" || true
-  rm -r $node/data; cp registry/edition-3/manifest.json $node
+  rm -r $node/data; cp "$(ls registry/edition-?/manifest.json | tail -n 1)" $node
 done
 FROSTPROOF_TOKEN=$(frostproof gateway restore --config gateway-0/config.toml --from backup)
-for node in gateway-?; do start gateway $node; done
-echo text > file; frostproof sign --group is-odd file"#,
+for node in gateway-?; do start gateway $node; done"#,
     );
+    shell
+}
+
+const SIGN_SCRIPT: &str = "echo text > file; frostproof sign --group is-odd file";
+const STOP_GAMMA_SCRIPT: &str = r#"kill "$(cat gamma/pid)"; wait "$(cat gamma/pid)""#;
+
+#[test]
+fn signers_return_the_enrollments_that_a_restore_has_lost() {
+    restore_backup_without_enrollments("").run(SIGN_SCRIPT);
+}
+
+#[test]
+fn edition_keeps_the_enrollment_of_an_absent_member_across_a_restore() {
+    restore_backup_without_enrollments(&format!("publish 4; {STOP_GAMMA_SCRIPT}")).run(SIGN_SCRIPT);
+}
+
+/// Panics with `known issue` if `is-odd` waits for gamma after the other members have returned their enrollments.
+fn assert_group_is_ready_after_restore(script: &str) {
+    let mut shell = restore_backup_without_enrollments(script);
+    shell.run("FROSTPROOF_URL=${FROSTPROOF_URL%%,*}; until frostproof manifest status; do sleep 0.1; done");
+    let [url, token] =
+        ["URL", "TOKEN"].map(|name| shell.run(&format!("printf %s $FROSTPROOF_{name}")));
+    let body = json!({"format": "dsse", "payload_type": "text/plain", "payload": ""});
+    wait_until(|| {
+        let (status, text) = call_gateway(&url, &token, "/v1/groups/is-odd/requests", Some(&body));
+        assert!(
+            !text.contains("waits for the enrollment of gamma\""),
+            "known issue: the restore lost an enrollment: {text}"
+        );
+        status < 300
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: the restore lost an enrollment")]
+fn known_issue_restored_group_waits_for_an_absent_member() {
+    assert_group_is_ready_after_restore(STOP_GAMMA_SCRIPT);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the restore lost an enrollment")]
+fn known_issue_restored_group_waits_for_a_member_that_enrolled_with_release_0_2() {
+    // That release did not write this file.
+    assert_group_is_ready_after_restore("rm gamma/node.enrollment.json");
 }
 
 #[test]

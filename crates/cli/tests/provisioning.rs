@@ -325,3 +325,44 @@ fn setup_commands_do_not_wait_for_the_lock_of_a_data_directory() {
     shell.run("(cd s0 && frostproof keys import packages)");
     shell.run(&format!("{BUILD} --draft; enroll s0"));
 }
+
+const ENTER_SIGNER_SCRIPT: &str = r#"cd s0
+printf '%s = "%s"\n' manifest ../edition/signers/s0.json key_file node.key shares_file shares.json data_dir data > config.toml"#;
+const APPROVE: &str = "frostproof manifest approve --config config.toml --yes";
+
+#[test]
+fn skipped_group_stays_declined_until_it_is_joined() {
+    let mut shell = import_group();
+    shell.run(&format!("{BUILD} --draft; {ENTER_SIGNER_SCRIPT}"));
+    let enroll =
+        "frostproof manifest enroll ../edition/signers/s0.json --organization s0.example --yes";
+    shell.run(&format!("{enroll} --skip-group g"));
+    for id in ["g", "renamed"] {
+        shell.run(&format!(
+            r#"sed -i 's/"g"/"{id}"/' ../edition/signers/s0.json"#
+        ));
+        let output = shell.run(&format!("{APPROVE} --registry-gateways; {enroll}"));
+        assert!(output.contains("Enrolled in 0 group(s)"), "{output}");
+        shell.assert_failure(&format!("{APPROVE} --group {id}"), "--join-group");
+        assert!(!shell.run("cat node.approvals.json").contains("terms"));
+    }
+    for arguments in ["--join-group renamed", ""] {
+        let output = shell.run(&format!("{enroll} {arguments}"));
+        assert!(output.contains("Enrolled in 1 group(s)"), "{output}");
+    }
+}
+
+#[test]
+fn invalid_decisions_file_blocks_additions_and_no_withdrawal() {
+    let mut shell = import_group();
+    shell.run(&format!(
+        "{BUILD} --draft; enroll s0; {ENTER_SIGNER_SCRIPT}"
+    ));
+    shell.run("sed -i s/dsse/sshsig/ ../edition/signers/s0.json; echo '{' > node.decisions.json");
+    shell.assert_failure(APPROVE, "node.decisions.json");
+    assert!(
+        shell
+            .run("cat node.approvals.json")
+            .contains(r#""formats": []"#)
+    );
+}

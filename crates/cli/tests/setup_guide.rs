@@ -125,7 +125,7 @@ fn guide_leads_to_a_signature_and_editions_fail_no_request() {
         assert!(status >= 400, "{text}");
         status == 503 && text.contains("waits for the enrollment of gamma\"")
     });
-    shell.run("enroll gamma; echo text > is-odd.tgz; frostproof sign --group is-odd is-odd.tgz");
+    shell.run("enroll gamma --join-group=is-odd; echo text > is-odd.tgz; frostproof sign --group is-odd is-odd.tgz");
     clients.iter().for_each(Traffic::wait_for_signatures);
     clients.into_iter().for_each(Traffic::stop);
 

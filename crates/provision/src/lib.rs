@@ -16,6 +16,7 @@ mod parallel;
 mod polynomial;
 pub mod publication;
 mod signer_token;
+mod unsaved_edition;
 mod update;
 mod validation;
 
@@ -35,5 +36,6 @@ pub use loader::{
 };
 pub use parallel::map_in_parallel;
 pub use signer_token::{create_signer_token, verify_signer_token};
+pub use unsaved_edition::{has_unsaved_edition, mark_unsaved_edition};
 pub use update::{check_extract_update, check_manifest_update};
 pub use validation::{validate_group, validate_manifest, validate_signer};

@@ -3,6 +3,7 @@
 //! A signer honours only the terms that both its manifest and its approvals list, so whoever
 //! delivers the manifest can narrow the terms and never widen them.
 
+mod decisions;
 mod review;
 
 use std::{
@@ -13,7 +14,7 @@ use std::{
 use frostproof_protocol::{Format, Hash, Manifest, Name, PublicKey, Role};
 use serde::{Deserialize, Serialize};
 
-pub use self::review::Review;
+pub use self::{decisions::Decisions, review::Review};
 use crate::{
     Result,
     files::{Access, FILE_VERSION, lock_directories, read_optional_json, write_json},

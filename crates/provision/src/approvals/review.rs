@@ -74,6 +74,12 @@ impl Review {
         (self.added.requesters).retain(|requester| !self.gateways.contains(requester));
     }
 
+    /// Leaves only the withdrawals, also after [`Self::add_registry_gateways`].
+    pub fn discard_additions(&mut self) {
+        self.added = Terms::default();
+        self.gateways.clear();
+    }
+
     pub fn has_changes(&self) -> bool {
         !self.added.is_empty() || !self.withdrawn.is_empty()
     }

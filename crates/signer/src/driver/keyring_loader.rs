@@ -3,13 +3,13 @@
 //! A delivered edition and a change of the approvals can each revoke a requester. Neither depends
 //! on any other file: for one that is invalid, the last valid content stays in force.
 
-use std::{collections::HashSet, sync::Arc};
+use std::{collections::HashSet, fs::File, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use frostproof_protocol::{Manifest, SigningKey, get_public_key};
 use frostproof_provision::{
     ManifestUpdate, SecretShare, SignerFiles, approvals::Approvals, load_key_shares,
-    load_signer_manifest, load_signing_key,
+    load_signer_manifest, load_signing_key, mark_unsaved_edition, read_node_manifest,
 };
 use prometheus_client::metrics::counter::Counter;
 
@@ -33,6 +33,8 @@ pub(super) struct KeyringLoader {
     approvals: Approvals,
     /// The edition in force, while it cannot be written to `data_dir`.
     unsaved_edition: Option<Arc<Manifest>>,
+    /// Held while `config.manifest` does not have that edition either.
+    unsaved_edition_mark: Option<File>,
     has_unread_file: bool,
     errors: Counter,
 }
@@ -45,6 +47,7 @@ impl KeyringLoader {
             shares: Vec::new(),
             approvals: Approvals::default(),
             unsaved_edition: None,
+            unsaved_edition_mark: None,
             has_unread_file: false,
             errors,
         };
@@ -62,7 +65,7 @@ impl KeyringLoader {
     }
 
     pub fn load_update(&mut self, cause: ReloadCause, update: &ManifestUpdate) -> Result<Keyring> {
-        match (cause, &update.delivered) {
+        let result = match (cause, &update.delivered) {
             (_, Some(edition)) => self.load_edition(&update.current, edition.clone()),
             (ReloadCause::Request, None) => self.reload_all_files(update),
             (ReloadCause::ApprovalsChange, None) => {
@@ -72,6 +75,27 @@ impl KeyringLoader {
                 })
             }
             (ReloadCause::Retry, None) => self.retry_files(&update.current),
+        };
+        self.update_unsaved_edition_mark();
+        result
+    }
+
+    /// Returns the edition in force, if reading the files would yield neither it nor a later one.
+    fn find_memory_only_edition(&self) -> Option<Arc<Manifest>> {
+        self.unsaved_edition.clone().filter(|edition| {
+            !read_node_manifest(&self.config.manifest, &self.config.data_dir).is_ok_and(
+                |(saved, _)| saved.get_document().serial >= edition.get_document().serial,
+            )
+        })
+    }
+
+    fn update_unsaved_edition_mark(&mut self) {
+        if self.find_memory_only_edition().is_none() {
+            self.unsaved_edition_mark = None;
+        } else if self.unsaved_edition_mark.is_none() {
+            self.unsaved_edition_mark = mark_unsaved_edition(&self.config.key_file)
+                .inspect_err(|error| tracing::error!(%error, "cannot mark the edition as unsaved"))
+                .ok();
         }
     }
 
@@ -84,7 +108,11 @@ impl KeyringLoader {
             load_signing_key(&self.config.key_file)? == self.operator_key,
             "key_file holds another operator key, which needs a restart"
         );
-        self.load_all_files(policy, Some(update))
+        let update = ManifestUpdate {
+            current: update.current.clone(),
+            delivered: self.find_memory_only_edition(),
+        };
+        self.load_all_files(policy, Some(&update))
     }
 
     /// Changes nothing unless every file is valid.
@@ -101,18 +129,24 @@ impl KeyringLoader {
             shares: &shares,
             approvals: &approvals,
         };
-        let keyring = load_signer_manifest(
+        let mut keyring = None;
+        let result = load_signer_manifest(
             &config.manifest,
             &config.data_dir,
             update,
             &files,
             |manifest| {
                 policy.check_names(&config.policy, &manifest, &approvals)?;
-                self.build_keyring(manifest, &shares, &approvals)
+                keyring = Some(self.build_keyring(manifest, &shares, &approvals)?);
+                Ok(())
             },
-        )?;
+        );
+        let keyring = match result {
+            Err(error) if update.is_none() => return Err(error),
+            result => self.finish_load(keyring, result)?,
+        };
         (self.config.policy, self.approvals) = (policy, approvals);
-        (self.unsaved_edition, self.has_unread_file) = (None, false);
+        self.has_unread_file = false;
         self.keep_verified_shares(shares, &keyring);
         Ok(keyring)
     }
@@ -135,15 +169,19 @@ impl KeyringLoader {
             keyring = Some(self.join_valid_files(manifest)?);
             anyhow::Ok(())
         });
-        match result {
-            Ok(()) => self.unsaved_edition = None,
-            Err(error) if keyring.is_none() => return Err(error),
-            Err(error) => {
-                self.report_error(&error, "the saved edition");
-                self.unsaved_edition = update.delivered;
-            }
+        self.finish_load(keyring, result)
+    }
+
+    /// An error after the edition was accepted, and `keyring` built, comes from saving the edition.
+    fn finish_load(&mut self, keyring: Option<Keyring>, result: Result<()>) -> Result<Keyring> {
+        let Some(keyring) = keyring else {
+            return Err(result.expect_err("the edition was not accepted"));
+        };
+        self.unsaved_edition = result.is_err().then(|| keyring.manifest.clone());
+        if let Err(error) = result {
+            self.report_error(&error, "the saved edition");
         }
-        Ok(keyring.expect("the edition was accepted"))
+        Ok(keyring)
     }
 
     /// Fails if nothing has changed, since a reload interrupts the policy hook's processes.

@@ -5,12 +5,12 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use frostproof_protocol::{Name, get_public_key};
 use frostproof_provision::{
-    approvals::{Approvals, Terms},
-    load_signing_key, read_manifest, read_node_manifest, validate_manifest,
+    approvals::{Approvals, Decisions, Terms},
+    has_unsaved_edition, load_signing_key, read_manifest, read_node_manifest, validate_manifest,
 };
 use frostproof_signer::Config;
 
-use super::consent::Consent;
+use super::consent::{Consent, describe_skipped_group};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -32,7 +32,15 @@ impl Arguments {
         let config = Config::load(&self.config)?;
         let manifest = match &self.manifest {
             Some(path) => read_manifest(path)?,
-            None => read_node_manifest(&config.manifest, &config.data_dir)?.0,
+            None => {
+                ensure!(
+                    !has_unsaved_edition(&config.key_file)?,
+                    "the signer runs an edition that it cannot save in data_dir {}; repair that disk or install the edition as {}, and try again after 5 s",
+                    config.data_dir.display(),
+                    config.manifest.display()
+                );
+                read_node_manifest(&config.manifest, &config.data_dir)?.0
+            }
         };
         validate_manifest(&manifest)?;
         let operator_key = get_public_key(&load_signing_key(&config.key_file)?);
@@ -64,21 +72,43 @@ impl Arguments {
                 review.withdrawn = Terms::default();
             }
         }
+        // An invalid file blocks each addition, and no withdrawal.
+        let decisions_path = Decisions::get_path(&config.key_file, &path);
+        let decisions = Decisions::load(&decisions_path);
+        for review in &mut reviews {
+            match &decisions {
+                Ok(decisions) if !decisions.is_skipped(&review.group) => continue,
+                Ok(_) => {
+                    let notice = describe_skipped_group(review.group.get_id());
+                    ensure!(self.groups.is_empty() || !review.is_new_group, notice);
+                    println!("{notice}");
+                }
+                Err(_) => {}
+            }
+            has_omitted_group = true;
+            review.discard_additions();
+        }
         let changes = self.consent.show_changes(reviews, false);
+        let serial = manifest.get_document().serial;
         if changes.is_empty() {
+            decisions?;
             let qualifier = if has_omitted_group { "other " } else { "" };
-            println!(
-                "The {qualifier}terms of serial {} are already approved.",
-                manifest.get_document().serial
-            );
+            println!("The {qualifier}terms of serial {serial} are already approved.");
             return Ok(());
         }
         self.consent.confirm_changes(&changes)?;
+        let has_withdrawal = changes.iter().any(|review| !review.withdrawn.is_empty());
         Approvals::update_file(&path, changes)?;
         println!(
             "Wrote {}. A running signer reads it by itself.",
             path.display()
         );
+        decisions.context("only the withdrawals were applied")?;
+        if has_withdrawal {
+            Decisions::update_file(&decisions_path, |decisions| {
+                decisions.record_withdrawal(serial)
+            })?;
+        }
         Ok(())
     }
 }

@@ -4,7 +4,7 @@ use std::io::{self, IsTerminal, Write};
 
 use anyhow::{Result, ensure};
 use frostproof_formats::compute_key_id;
-use frostproof_protocol::Format;
+use frostproof_protocol::{Format, Name};
 use frostproof_provision::approvals::{Requester, Review};
 
 #[derive(clap::Args)]
@@ -48,6 +48,10 @@ impl Consent {
         }
         Ok(())
     }
+}
+
+pub fn describe_skipped_group(id: &Name) -> String {
+    format!("Group {id} is declined. To accept it, run `manifest enroll --join-group {id}`.")
 }
 
 pub fn print_review(review: &Review) {

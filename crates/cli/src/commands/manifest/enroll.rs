@@ -4,11 +4,12 @@ use std::{collections::HashSet, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use frostproof_protocol::{
-    Enrollment, Hash, Manifest, Name, PublicKey, SigningKey, get_public_key, json::parse_json,
+    Enrollment, Group, Hash, Manifest, Name, PublicKey, SigningKey, get_public_key,
+    json::parse_json,
 };
 use frostproof_provision::{
     EnrollmentFile,
-    approvals::{Approvals, Terms},
+    approvals::{Approvals, Decisions, Terms},
     check_extract_update, create_enrollment,
     files::{Access, create_file, lock_directories},
     load_key_shares, load_manifest, load_signing_key,
@@ -16,7 +17,7 @@ use frostproof_provision::{
     read_manifest, save_manifest, validate_manifest,
 };
 
-use super::consent::Consent;
+use super::consent::{Consent, describe_skipped_group};
 use crate::{
     client_commands::connection::Connection,
     commands::{
@@ -33,9 +34,12 @@ pub struct Arguments {
     /// The name under which the organization accepts these groups; the manifest must agree
     #[arg(long, value_name = "NAME")]
     organization: String,
-    /// Do not join this new group; may be repeated
+    /// Do not join this new group, now or in a later run; may be repeated
     #[arg(long = "skip-group", value_name = "ID")]
     skipped_groups: Vec<Name>,
+    /// Undo an earlier --skip-group; may be repeated
+    #[arg(long = "join-group", value_name = "ID")]
+    joined_groups: Vec<Name>,
     #[command(flatten)]
     secrets: SignerSecrets,
     /// The signer's approvals [default: node.approvals.json beside node.key]
@@ -67,17 +71,24 @@ impl Arguments {
             true => self.fetch_extract(&key)?,
             false => load_manifest(&self.manifest)?,
         };
+        let joined_groups = find_groups(&manifest, "--join-group", &self.joined_groups)?;
+        let skipped_groups = self.apply_decisions(&manifest, &joined_groups)?;
         let approvals = Approvals::load(&self.get_approvals_path())?;
         let file = create_enrollment(
             &manifest,
             &self.organization,
             &key,
             &shares,
-            &self.skipped_groups,
+            &skipped_groups,
             self.list_accepted_hashes(&approvals, &get_public_key(&key))?,
         )
         .with_context(|| self.manifest.display().to_string())?;
         self.approve_terms(&manifest, &approvals, &file.enrollment.body)?;
+        if !joined_groups.is_empty() {
+            Decisions::update_file(&self.get_decisions_path(), |decisions| {
+                decisions.join_groups(&joined_groups)
+            })?;
+        }
 
         let group_count = file.enrollment.body.descriptor_hashes.len();
         if self.online {
@@ -158,6 +169,44 @@ impl Arguments {
         EnrollmentFile::get_uploaded_path(&self.secrets.key_file, &self.get_approvals_path())
     }
 
+    fn get_decisions_path(&self) -> PathBuf {
+        Decisions::get_path(&self.secrets.key_file, &self.get_approvals_path())
+    }
+
+    /// Records `--skip-group`, refuses an edition that precedes a withdrawal, and returns all declined groups.
+    fn apply_decisions(&self, manifest: &Manifest, joined_groups: &[&Group]) -> Result<Vec<Name>> {
+        for id in &self.joined_groups {
+            ensure!(
+                !self.skipped_groups.contains(id),
+                "--skip-group and --join-group both name {id}"
+            );
+        }
+        let path = self.get_decisions_path();
+        let skipped_groups = find_groups(manifest, "--skip-group", &self.skipped_groups)?;
+        if !skipped_groups.is_empty() {
+            Decisions::update_file(&path, |decisions| decisions.skip_groups(&skipped_groups))?;
+        }
+        let mut decisions = Decisions::load(&path)?;
+        let (serial, min_serial) = (
+            manifest.get_document().serial,
+            decisions.get_withdrawal_serial(),
+        );
+        ensure!(
+            serial >= min_serial,
+            "the manifest has serial {serial}, but {} records that you withdrew terms under serial {min_serial}; use a file or a gateway that has the current edition",
+            path.display()
+        );
+        decisions.join_groups(joined_groups);
+        let mut ids = Vec::new();
+        for (id, group) in manifest.get_groups() {
+            if decisions.is_skipped(group) {
+                println!("{}", describe_skipped_group(id));
+                ids.push(id.clone());
+            }
+        }
+        Ok(ids)
+    }
+
     /// Returns the descriptors that the operator has approved or enrolled in before.
     fn list_accepted_hashes(
         &self,
@@ -181,12 +230,6 @@ impl Arguments {
     ) -> Result<()> {
         let path = self.get_approvals_path();
         let mut reviews = approvals.review_terms(manifest, &enrollment.operator_key);
-        for id in &self.skipped_groups {
-            ensure!(
-                manifest.get_group(id).is_some(),
-                "--skip-group is {id}, but the manifest has no such group"
-            );
-        }
         let enrolled_hashes: HashSet<_> = enrollment.descriptor_hashes.iter().collect();
         reviews.retain(|review| enrolled_hashes.contains(&review.group.descriptor_hash));
         // The signer may still run an earlier edition, which needs its approvals.
@@ -221,4 +264,12 @@ impl Arguments {
         }
         Ok(Approvals::update_file(&path, changes)?)
     }
+}
+
+fn find_groups<'a>(manifest: &'a Manifest, option: &str, ids: &[Name]) -> Result<Vec<&'a Group>> {
+    let find_group = |id: &Name| {
+        let group = manifest.get_group(id).map(|group| &**group);
+        group.with_context(|| format!("{option} is {id}, but the manifest has no such group"))
+    };
+    ids.iter().map(find_group).collect()
 }
