@@ -8,11 +8,16 @@ Found by an independent model's check of the API. Each test is in `operations/pr
 | 1,000 calls that waited for one stalled group blocked all groups, even after their callers had left. | A `wait` could hold any slot for 300 s. | Above half of the slots, `wait` is lowered to 2 s and connections are closed. `abortonclose` frees abandoned calls. | the same |
 | While no gateway was ready, calls went to a hung one. | The last backend had no checks. | It checks `/healthz`. | `avoids_a_hung_gateway_while_none_is_ready` |
 | A pause of 200 ms truncated a download. | `shutdown-sessions` also ends a response that has begun. | A small response is passed on whole. A large one is discarded and fetched again without the fast checks. | `completes_a_download_across_a_pause` |
-| A reader at 64 kB/s got 7.6 of 11.2 MB. | Socket buffers of megabytes accepted data so seldom that the gateway saw a stall. | They are limited to 256 KiB. The path held 8.0 MB, and now 3.7 MB. | `buffers_little_of_a_download` |
+| A reader at 64 kB/s got 7.6 of 11.2 MB. | Socket buffers of megabytes accepted data so seldom that the gateway saw a stall. | They are limited to 128 KiB towards the caller and 32 KiB from the gateway. | `buffers_little_of_a_download` |
 | A revocation with an `Idempotency-Key` was repeated and got 404. | The list of paths not to repeat missed `/v1/tokens/ID`. | The file lists what may be repeated: `GET` and single submissions. | `repeats_no_call_that_ignores_its_key` |
+
+A first limit of 256 KiB for both buffers passed at 64 kB/s, and still cut a reader at 48 kB/s.
 
 Rejected without a trial: a higher `maxconn` alone only moves the limit, and a limit for each group fails with several stalled groups and
 with `GET /v1/requests/ID`, which names none.
 
-Costs: a gateway builds a large response twice. A download moves at most about 512 KiB for each round trip. The proxy needs 18,000
-file descriptors. A busy proxy returns 202 before `wait` has passed. A reader must still drain one buffer of 256 KiB in about 10 s.
+Costs: a gateway builds a large response twice. A download moves at most about 256 KiB for each round trip to the caller, and 64 KiB for each to the gateway. The proxy needs 18,000
+file descriptors. A busy proxy returns 202 before `wait` has passed.
+
+Still open: a reader at 16 kB/s is cut, and one at 24 kB/s was not. HAProxy's own buffers move 256 KiB at a time, and must hold a repeatable
+body of 200 kB. `known_issue_stock_tool_haproxy_hides_a_very_slow_reader_from_its_gateway` shows it.

@@ -6,6 +6,7 @@ use std::{
     os::fd::OwnedFd,
     path::{Path, PathBuf},
     process::{Child, Command},
+    time::{Duration, Instant},
 };
 
 use anyhow::{Result, ensure};
@@ -17,7 +18,7 @@ use frostproof_lab::{
 use serde_json::json;
 use tokio::task::JoinSet;
 
-use crate::support::{TestCluster, get_repository_path, run_command};
+use crate::support::{TestCluster, create_request, get_repository_path, run_command};
 
 const PATH_PREFIX: &str = "/signing";
 
@@ -128,4 +129,34 @@ async fn stock_tool_haproxy_repeats_the_calls_that_a_paused_gateway_holds() -> R
         cluster.resume_node(gateway)?;
     }
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs haproxy and openssl"]
+#[should_panic(expected = "known issue: the download was cut")]
+async fn known_issue_stock_tool_haproxy_hides_a_very_slow_reader_from_its_gateway() {
+    const BYTES_PER_SECOND: f64 = 2000.0;
+    const SLOW_DURATION: Duration = Duration::from_secs(50);
+    let cluster = TestCluster::start(json!([])).await;
+    let proxy = Proxy::start(&cluster.cluster);
+    let request = create_request("group-0", &"a".repeat(4 << 20));
+    let signed = cluster.client.sign(&request, WAIT_TIMEOUT).await.unwrap();
+    let http = create_client_builder().http1_only();
+    let http = http.tls_danger_accept_invalid_certs(true).build().unwrap();
+    let start_download = async || {
+        let call = http.get(format!("{}/v1/requests/{}", proxy.url, signed.id));
+        let response = call.bearer_auth(&cluster.cluster.token).send().await?;
+        Ok(response.error_for_status().ok())
+    };
+    let mut response = (wait_until("the download starts", start_download).await).unwrap();
+    let started_at = Instant::now();
+    let mut missing_bytes = response.content_length().unwrap();
+    while let Ok(Some(chunk)) = response.chunk().await {
+        missing_bytes -= chunk.len() as u64;
+        let delay = Duration::from_secs_f64(chunk.len() as f64 / BYTES_PER_SECOND);
+        tokio::time::sleep(delay.min(SLOW_DURATION.saturating_sub(started_at.elapsed()))).await;
+    }
+    // A panic would keep the cluster's directory.
+    drop((proxy, cluster));
+    assert_eq!(missing_bytes, 0, "known issue: the download was cut");
 }

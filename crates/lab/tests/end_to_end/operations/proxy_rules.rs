@@ -207,7 +207,7 @@ async fn stock_tool_haproxy_completes_a_download_across_a_pause() -> Result<()> 
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs haproxy and openssl"]
 async fn stock_tool_haproxy_buffers_little_of_a_download() -> Result<()> {
-    const MAX_BUFFERED_BYTES: usize = 5 << 20;
+    const MAX_BUFFERED_BYTES: usize = 3_400_000;
     static SENT_BYTES: AtomicUsize = AtomicUsize::new(0);
     let send_bundle = async || {
         let chunks = stream::iter(1..=CHUNK_COUNT).map(|count| {
