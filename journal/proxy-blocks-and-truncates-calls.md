@@ -19,5 +19,5 @@ with `GET /v1/requests/ID`, which names none.
 Costs: a gateway builds a large response twice. A download moves at most about 256 KiB for each round trip to the caller, and 64 KiB for each to the gateway. The proxy needs 18,000
 file descriptors. A busy proxy returns 202 before `wait` has passed.
 
-Still open: a reader at 16 kB/s is cut, and one at 24 kB/s was not. HAProxy's own buffers move 256 KiB at a time, and must hold a repeatable
+Still open: readers at 32 kB/s got the whole response, one at 24 kB/s did in one of two runs, and one at 16 kB/s never. HAProxy's own buffers move 256 KiB at a time, and must hold a repeatable
 body of 200 kB. `known_issue_stock_tool_haproxy_hides_a_very_slow_reader_from_its_gateway` shows it.
