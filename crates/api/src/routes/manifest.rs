@@ -72,6 +72,14 @@ impl ManifestStatus {
         }
     }
 
+    /// A majority of the voters suffices, since added gateways start after the publication.
+    fn has_majority(&self, serial: u64, voter_names: &[&String]) -> bool {
+        let voters = (self.nodes.iter())
+            .filter(|node| node.role == "gateway" && voter_names.contains(&&node.name));
+        2 * self.count_gateways(|loaded| loaded >= Some(serial)) > self.count_gateways(|_| true)
+            || 2 * voters.filter(|node| node.serial >= Some(serial)).count() > voter_names.len()
+    }
+
     /// Counts the gateways whose serial `is_selected` accepts.
     fn count_gateways(&self, is_selected: impl Fn(Option<u64>) -> bool) -> usize {
         self.nodes
@@ -122,8 +130,8 @@ pub(super) async fn publish_manifest(
     let deadline = deadline.max(Instant::now() + LOG_TIMEOUT);
     loop {
         let status = api.run_blocking(|api| ManifestStatus::new(api)).await;
-        let has_majority = 2 * status.count_gateways(|loaded| loaded >= Some(serial))
-            > status.count_gateways(|_| true);
+        let voter_names = api.context.replica.get_status().voter_names;
+        let has_majority = status.has_majority(serial, &Vec::from_iter(voter_names.values()));
         // The caller's next call may reach any gateway, so it waits for all that are connected.
         let lagging_count =
             status.count_gateways(|loaded| loaded.is_some_and(|loaded| loaded < serial));
@@ -201,4 +209,29 @@ pub(super) async fn list_uploads(
         .map(Json)
     })
     .await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn publication_waits_for_voters_but_not_for_added_gateways() {
+        let names = ["a", "b", "c"].map(str::to_owned);
+        let nodes = names
+            .iter()
+            .zip([Some(2), None, None])
+            .map(|(name, serial)| NodeSerial {
+                name: name.clone(),
+                role: "gateway",
+                serial,
+            });
+        let status = ManifestStatus {
+            serial: 2,
+            published_serial: Some(2),
+            nodes: nodes.collect(),
+        };
+        assert!(status.has_majority(2, &[&names[0]]));
+        assert!(!status.has_majority(2, &names.each_ref()));
+    }
 }
