@@ -6,6 +6,7 @@ use frostproof_protocol::PublicKey;
 use frostproof_transport::{
     Connector, DialerGroup, EventSink, Identity, LinkOptions, TaskGuard, spawn_dialer_in_group,
 };
+use tokio::sync::watch;
 
 pub struct Dialers {
     identity: Identity,
@@ -14,7 +15,7 @@ pub struct Dialers {
     events: EventSink,
     /// Without it, each dialer forms a group of its own.
     group: Option<DialerGroup>,
-    tasks: HashMap<(PublicKey, String), TaskGuard>,
+    tasks: HashMap<PublicKey, (watch::Sender<Vec<String>>, TaskGuard)>,
 }
 
 impl Dialers {
@@ -41,23 +42,25 @@ impl Dialers {
         self
     }
 
-    /// Dials exactly these keys and addresses. The link to an unchanged target stays up.
+    /// Dials exactly these keys. The link to a key stays up until its new address answers.
     pub fn set_targets<'a>(&mut self, targets: impl Iterator<Item = (PublicKey, &'a String)>) {
         let mut obsolete_tasks = mem::take(&mut self.tasks);
         for (key, address) in targets {
-            let target = (key, address.clone());
-            let task = obsolete_tasks.remove(&target).unwrap_or_else(|| {
-                spawn_dialer_in_group(
+            let (addresses, task) = obsolete_tasks.remove(&key).unwrap_or_else(|| {
+                let addresses = watch::Sender::new(vec![address.clone()]);
+                let task = spawn_dialer_in_group(
                     self.identity.clone(),
-                    address.clone(),
+                    addresses.subscribe(),
                     key.0,
                     self.options.clone(),
                     self.connector.clone(),
                     self.events.clone(),
                     self.group.clone().unwrap_or_default(),
-                )
+                );
+                (addresses, task)
             });
-            self.tasks.insert(target, task);
+            addresses.send_replace(vec![address.clone()]);
+            self.tasks.insert(key, (addresses, task));
         }
     }
 }

@@ -4,16 +4,18 @@
 //! only by joint consensus, and a leader never removes itself. `tests/gate_model` checks these rules
 //! together with the boot gate.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
 use openraft::{ChangeMembers, EntryPayload, LogIdOptionExt, Precondition};
+use tokio::sync::watch;
 
 use crate::applier::Raft;
 use crate::failover::{FailoverHandle, HandoverCause, HandoverPriority};
-use crate::membership::{Membership, NODE_ID_LIMIT, RaftMembership};
+use crate::membership::{Membership, NODE_ID_LIMIT, PublicKey, RaftMembership};
 use crate::peer_table::{PeerList, PeerTable};
+use crate::rpc::PeerConnection;
 use crate::status::StatusPublisher;
 
 /// A replica has caught up if it holds what was committed this long ago, which is several round trips.
@@ -36,13 +38,18 @@ pub(crate) async fn change_membership(
     status: &StatusPublisher,
 ) {
     let mut committed_end_index = u64::MAX;
+    let mut address_checks = AddressChecks::new();
     loop {
         let metrics = raft.metrics().borrow_watched().clone();
         let current = Membership::from(metrics.membership_config.membership());
+        let target = build_target(peers, &current, &mut address_checks);
+        // A replica whose disk is full, or that has just stopped, lacks the last membership entry.
+        let min_end_index =
+            committed_end_index.max(metrics.membership_config.log_id().next_index());
         let has_caught_up = |node_id: u64| {
             let matched = (metrics.replication.as_ref()).and_then(|matched| matched.get(&node_id));
             failover.is_reachable(node_id as usize)
-                && matched.is_some_and(|log_id| log_id.next_index() >= committed_end_index)
+                && matched.is_some_and(|log_id| log_id.next_index() >= min_end_index)
         };
         let (is_leading, feature_version) = {
             let status = status.borrow();
@@ -52,12 +59,7 @@ pub(crate) async fn change_membership(
             (false, _) => None,
             (true, false) => (feature_version >= 2)
                 .then(|| Step::SetMembers(Membership::clone(&peers.initial_membership))),
-            (true, true) => plan_step(
-                current,
-                &peers.configured.borrow(),
-                metrics.id,
-                has_caught_up,
-            ),
+            (true, true) => plan_step(current, &target, metrics.id, has_caught_up),
         };
         let precondition = Precondition::LastMembershipLogId {
             last_membership_log_id: *metrics.membership_config.log_id(),
@@ -111,6 +113,36 @@ pub(crate) async fn change_membership(
     }
 }
 
+type AddressChecks = BTreeMap<(PublicKey, String), PeerConnection>;
+
+/// Returns the configured peers. A member keeps its address until the new one has answered, since a
+/// restarted replica falls back to the address in the log.
+fn build_target(
+    peers: &PeerTable,
+    membership: &Membership,
+    checks: &mut AddressChecks,
+) -> PeerList {
+    let mut target = peers.configured.borrow().clone();
+    let mut previous_checks = std::mem::take(checks);
+    for peer in &mut target.peers {
+        let Some(member) = (membership.members.values())
+            .find(|member| member.public_key == peer.public_key && member.address != peer.address)
+        else {
+            continue;
+        };
+        let check_key = (peer.public_key, peer.address.clone());
+        let connection = previous_checks.remove(&check_key).unwrap_or_else(|| {
+            let (_, addresses) = watch::channel(vec![peer.address.clone()]);
+            peers.dialer.connect(&peer.name, peer.public_key, addresses)
+        });
+        if !connection.is_connected() {
+            peer.address.clone_from(&member.address);
+        }
+        checks.insert(check_key, connection);
+    }
+    target
+}
+
 fn plan_step(
     mut membership: Membership,
     target: &PeerList,
@@ -127,7 +159,11 @@ fn plan_step(
     if target.serial < membership.serial {
         return None;
     }
-    if target.serial > membership.serial {
+    let has_new_address = target.peers.iter().any(|peer| {
+        (membership.find_node_id(&peer.public_key))
+            .is_some_and(|node_id| membership.members[&node_id].address != peer.address)
+    });
+    if target.serial > membership.serial || has_new_address {
         membership.serial = target.serial;
         for peer in &target.peers {
             let node_id = membership

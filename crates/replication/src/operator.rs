@@ -38,7 +38,7 @@ impl OperatorClient {
             Arc::new(TcpConnector),
         );
         let (key, address) = (signing_key.verifying_key().to_bytes(), listen.to_string());
-        let connection = dialer.connect(&address, key, watch::channel(address.clone()).1);
+        let connection = dialer.connect(&address, key, watch::channel(vec![address.clone()]).1);
         connection
             .wait_for_link(dialer.options.handshake_timeout)
             .await;

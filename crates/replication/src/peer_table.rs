@@ -56,6 +56,7 @@ impl PeerTable {
     pub fn update(&self, stored: Option<Arc<Membership>>) {
         let membership = (stored.filter(|stored| stored.has_keys()))
             .unwrap_or_else(|| self.initial_membership.clone());
+        self.state.lock().membership = membership.clone();
         let lists = [
             self.configured.borrow().clone(),
             self.state.lock().reported.clone(),
@@ -70,8 +71,7 @@ impl PeerTable {
             .filter(|(key, _)| *key != self.own_key)
             .map(|(key, peer)| (key, self.connect(peer)))
             .collect();
-        let mut state = self.state.lock();
-        (state.membership, state.clients) = (membership, clients);
+        self.state.lock().clients = clients;
     }
 
     pub fn record_reported_members(&self, membership: &Membership) {
@@ -84,18 +84,32 @@ impl PeerTable {
         }
     }
 
-    /// Returns the one client of `peer`. A configured address overrides that of `peer`.
+    /// Returns the one client of `peer`. A configured address overrides that of `peer`, and the one in
+    /// the log is dialed while it does not answer.
     pub fn connect(&self, peer: &Peer) -> Arc<PeerClient> {
         let configured = self.configured.borrow();
         let peer = (configured.peers.iter())
             .find(|other| other.public_key == peer.public_key)
             .unwrap_or(peer);
-        let live_clients = &mut self.state.lock().live_clients;
+        let State {
+            membership,
+            live_clients,
+            ..
+        } = &mut *self.state.lock();
+        let stored = (membership.members.values()).filter(|member| {
+            member.public_key == peer.public_key && member.address != peer.address
+        });
+        let addresses = Vec::from_iter(
+            [peer]
+                .into_iter()
+                .chain(stored)
+                .map(|peer| peer.address.clone()),
+        );
         if let Some(client) = live_clients.get(&peer.public_key).and_then(Weak::upgrade) {
-            client.set_address(&peer.address);
+            client.set_addresses(addresses);
             return client;
         }
-        let client = Arc::new(PeerClient::connect(&self.dialer, peer));
+        let client = Arc::new(PeerClient::connect(&self.dialer, peer, addresses));
         live_clients.retain(|_, client| client.strong_count() > 0);
         live_clients.insert(peer.public_key, Arc::downgrade(&client));
         client

@@ -323,7 +323,7 @@ async fn handle_append(node: &Node, raft: &Raft, append: Append) -> Result<Respo
         entries,
     } = append;
     // A new leader's blank entry is accepted, so that reads keep working.
-    if (entries.iter()).any(|entry| matches!(entry.payload, Payload::Commands(_))) {
+    if (entries.iter()).any(|entry| entry.payload != Payload::Blank) {
         node.storage.check_free_space()?;
         check_apply_backlog(node, committed)?;
     }

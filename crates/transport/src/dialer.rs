@@ -4,12 +4,15 @@ use std::{sync::Arc, time::Duration};
 
 use tokio::{
     sync::watch,
-    time::{Instant, sleep_until, timeout},
+    time::{Instant, sleep, sleep_until, timeout},
 };
+use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Connector, EventSink, Identity, LinkOptions, PeerKey, TaskGuard, connection::Connection,
-    handshake,
+    Connector, EventSink, Identity, LinkOptions, PeerKey, TaskGuard,
+    connection::Connection,
+    error::LinkError,
+    handshake::{self, Session},
 };
 
 /// With this many links of a group up, a further one is not urgent: the node can still lose two.
@@ -53,32 +56,120 @@ pub fn spawn_dialer(
 ) -> TaskGuard {
     let group = DialerGroup::default();
     spawn_dialer_in_group(
-        identity, address, peer_key, options, connector, events, group,
+        identity,
+        watch::channel(vec![address]).1,
+        peer_key,
+        options,
+        connector,
+        events,
+        group,
     )
 }
 
 /// Like [`spawn_dialer`], but a link that was lost is redialed less often while `group` has enough others.
+///
+/// `addresses` is not empty, and the first is preferred. The dialer leaves an address, even one that is no
+/// longer listed, only once another has completed a handshake. So a mistaken address ends no link.
 pub fn spawn_dialer_in_group(
     identity: Identity,
-    address: String,
+    mut addresses: watch::Receiver<Vec<String>>,
     peer_key: PeerKey,
     options: LinkOptions,
     connector: Arc<dyn Connector>,
     events: impl Into<EventSink>,
     group: DialerGroup,
 ) -> TaskGuard {
-    let events = events.into();
-    let config = identity.build_client_config(peer_key);
+    let dialer = Dialer {
+        config: identity.build_client_config(peer_key),
+        options,
+        connector,
+        events: events.into(),
+        group,
+        is_connected: watch::Sender::default(),
+    };
     TaskGuard::spawn(|cancellation| async move {
+        let mut next_address = addresses.borrow().first().cloned();
+        while let Some(address) = next_address {
+            let cancellation = cancellation.child_token();
+            let dial = async {
+                dialer.maintain_link(&address, &cancellation).await;
+                cancellation.cancel();
+            };
+            let search = async {
+                let search = dialer.find_next_address(&address, &mut addresses);
+                let next_address = cancellation.run_until_cancelled(search).await;
+                cancellation.cancel();
+                next_address
+            };
+            ((), next_address) = tokio::join!(dial, search);
+        }
+    })
+}
+
+struct Dialer {
+    config: Arc<rustls::ClientConfig>,
+    options: LinkOptions,
+    connector: Arc<dyn Connector>,
+    events: EventSink,
+    group: DialerGroup,
+    is_connected: watch::Sender<bool>,
+}
+
+impl Dialer {
+    /// Returns the preferred address once it answers or, while `current` has no link, any other that does.
+    async fn find_next_address(
+        &self,
+        current: &str,
+        addresses: &mut watch::Receiver<Vec<String>>,
+    ) -> String {
+        loop {
+            let candidates = addresses.borrow_and_update().clone();
+            let search = async {
+                loop {
+                    for (index, address) in candidates.iter().enumerate() {
+                        if index > 0 {
+                            sleep(self.options.max_reconnect_backoff).await;
+                        }
+                        let is_useful =
+                            address != current && (index == 0 || !*self.is_connected.borrow());
+                        // Boxed, so that thousands of dialers do not each hold a second handshake's state.
+                        if is_useful && Box::pin(self.connect_session(address)).await.is_ok() {
+                            return address.clone();
+                        }
+                    }
+                    sleep(self.options.max_reconnect_backoff).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                Ok(()) = addresses.changed() => {}
+                address = search, if candidates != [current] => return address,
+                else => std::future::pending().await,
+            }
+        }
+    }
+
+    async fn connect_session(&self, address: &str) -> Result<Session, LinkError> {
+        handshake::limit_duration(&self.options, async {
+            let stream = self.connector.connect(address).await?;
+            handshake::connect_session(stream, self.config.clone(), &self.options).await
+        })
+        .await
+    }
+
+    async fn maintain_link(&self, address: &str, cancellation: &CancellationToken) {
+        let Self {
+            options,
+            events,
+            group,
+            ..
+        } = self;
         let mut backoff = options.min_reconnect_backoff;
         let mut last_dial_error = None;
         let mut was_connected = false;
         while !events.is_closed() {
             let dialed_at = Instant::now();
-            let handshake = handshake::limit_duration(&options, async {
-                let stream = connector.connect(&address).await?;
-                handshake::connect_session(stream, config.clone(), &options).await
-            });
+            let handshake = self.connect_session(address);
             let backoff_start = match cancellation.run_until_cancelled(handshake).await {
                 None => return,
                 Some(Ok(session)) => {
@@ -87,8 +178,10 @@ pub fn spawn_dialer_in_group(
                     was_connected = true;
                     let _link_guard = group.count_link();
                     let connected_at = Instant::now();
-                    let connection = Connection::new(session, &options);
-                    let reason = connection.run(&events, &cancellation).await;
+                    let connection = Connection::new(session, options);
+                    self.is_connected.send_replace(true);
+                    let reason = connection.run(events, cancellation).await;
+                    self.is_connected.send_replace(false);
                     tracing::info!(address, %reason, "link ended");
                     // A peer that closes every link at once is a failure too.
                     if connected_at.elapsed() >= options.max_reconnect_backoff {
@@ -118,7 +211,7 @@ pub fn spawn_dialer_in_group(
             }
             backoff = backoff.saturating_mul(2).min(options.max_reconnect_backoff);
         }
-    })
+    }
 }
 
 #[cfg(test)]

@@ -14,7 +14,7 @@ use crate::error::CallError;
 pub(crate) struct PeerClient {
     pub name: String,
     pub public_key: [u8; 32],
-    address: watch::Sender<String>,
+    addresses: watch::Sender<Vec<String>>,
     /// For log entries and small proposals.
     pub data: PeerConnection,
     /// For heartbeats, votes and read barriers, which must not wait behind commands.
@@ -25,9 +25,9 @@ pub(crate) struct PeerClient {
 }
 
 impl PeerClient {
-    pub fn connect(dialer: &PeerDialer, peer: &Peer) -> Self {
-        let address = watch::Sender::new(peer.address.clone());
-        let connect = || dialer.connect(&peer.name, peer.public_key, address.subscribe());
+    pub fn connect(dialer: &PeerDialer, peer: &Peer, addresses: Vec<String>) -> Self {
+        let addresses = watch::Sender::new(addresses);
+        let connect = || dialer.connect(&peer.name, peer.public_key, addresses.subscribe());
         Self {
             name: peer.name.clone(),
             public_key: peer.public_key,
@@ -35,19 +35,19 @@ impl PeerClient {
             control: connect(),
             bulk: Arc::new(connect()),
             staged: OutgoingBatches::default(),
-            address,
+            addresses,
         }
     }
 
     /// Opens a further connection.
     pub fn connect_again(&self, dialer: &PeerDialer) -> PeerConnection {
-        dialer.connect(&self.name, self.public_key, self.address.subscribe())
+        dialer.connect(&self.name, self.public_key, self.addresses.subscribe())
     }
 
-    /// Dials again if `address` is new.
-    pub fn set_address(&self, address: &str) {
-        if *self.address.borrow() != address {
-            self.address.send_replace(address.to_owned());
+    /// The first address is preferred.
+    pub fn set_addresses(&self, addresses: Vec<String>) {
+        if *self.addresses.borrow() != addresses {
+            self.addresses.send_replace(addresses);
         }
     }
 

@@ -5,7 +5,9 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use ed25519_dalek::SigningKey;
-use frostproof_transport::{Connector, Identity, Link, LinkEvent, LinkOptions, spawn_dialer};
+use frostproof_transport::{
+    Connector, DialerGroup, Identity, Link, LinkEvent, LinkOptions, spawn_dialer_in_group,
+};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until};
 
@@ -55,22 +57,25 @@ impl PeerDialer {
         self.revoked_keys.borrow().contains(key)
     }
 
-    /// Dials the current value of `address`, and dials again when it changes.
+    /// Dials the first of the current `addresses` that answers.
     pub fn connect(
         &self,
         name: &str,
         peer_key: PublicKey,
-        address: watch::Receiver<String>,
+        addresses: watch::Receiver<Vec<String>>,
     ) -> PeerConnection {
         let state = Arc::<ConnectionState>::default();
-        let task = tokio::spawn(self.clone().maintain_link(peer_key, address, state.clone()));
+        let task = tokio::spawn(
+            self.clone()
+                .maintain_link(peer_key, addresses, state.clone()),
+        );
         PeerConnection::new(name, peer_key, self.clone(), state, task)
     }
 
     async fn maintain_link(
         self,
         peer_key: PublicKey,
-        mut address: watch::Receiver<String>,
+        addresses: watch::Receiver<Vec<String>>,
         state: Arc<ConnectionState>,
     ) {
         let mut revoked_keys = self.revoked_keys.subscribe();
@@ -78,18 +83,18 @@ impl PeerDialer {
             let _ = (revoked_keys.wait_for(|keys| !keys.contains(&peer_key))).await;
             // A channel per dialer, so that no event of the old link follows the new link's.
             let (event_sender, events) = mpsc::channel(LINK_EVENT_CAPACITY);
-            let _dialer = spawn_dialer(
+            let _dialer = spawn_dialer_in_group(
                 self.identity.clone(),
-                address.borrow_and_update().clone(),
+                addresses.clone(),
                 peer_key,
                 self.options.clone(),
                 self.connector.clone(),
                 event_sender,
+                DialerGroup::default(),
             );
             tokio::select! {
                 biased;
                 _ = revoked_keys.wait_for(|keys| keys.contains(&peer_key)) => {}
-                Ok(()) = address.changed() => {}
                 () = self.serve_links(events, &state) => return,
             }
             state.handle_disconnection();

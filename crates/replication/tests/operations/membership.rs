@@ -170,3 +170,54 @@ async fn leader_with_a_revoked_key_is_removed_without_its_help() {
         .commit_commands(followers[0], 5, 100)
         .await;
 }
+
+#[tokio::test]
+async fn mistaken_addresses_stop_neither_running_nor_restarted_replicas() {
+    let mut deployment = Deployment::launch(4, &[0, 1, 2]).await;
+    for index in 0..3 {
+        deployment.machines[index].address = deployment.machines[3].address.clone();
+    }
+    // The removal shows that the leader has acted on the list.
+    deployment.publish_peers(&[0, 1], &[0, 1, 2]);
+    deployment.start_voters(&[0, 1]).await;
+    deployment.cluster.commit_commands(0, 5, 100).await;
+    deployment.cluster.crash_all().await;
+    deployment.start_voters(&[0, 1]).await;
+    deployment.cluster.assert_nothing_lost().await;
+}
+
+#[tokio::test]
+async fn voter_stays_while_a_full_disk_would_be_needed_without_it() {
+    let mut deployment = Deployment::launch(4, &[0, 1, 2]).await;
+    // Below its reserve, replica 1 passes the gate only if the others have added no entry yet.
+    loop {
+        deployment.cluster.assert_nothing_lost().await;
+        let cluster = &mut deployment.cluster;
+        cluster.crash_all().await;
+        cluster.configs[1].settings.reserved_disk_bytes = u64::MAX;
+        for index in [0, 2, 1] {
+            cluster.start_node(index).await;
+        }
+        let is_settled =
+            |gate: &GateState| gate.is_open() || *gate == GateState::WaitingForDiskSpace;
+        cluster.wait_for_gate(1, is_settled).await;
+        if cluster.get_status(1).gate.is_open() {
+            break;
+        }
+        cluster.crash_node(1).await;
+        cluster.configs[1].settings.reserved_disk_bytes = 0;
+        deployment.start_voters(&[0, 1, 2]).await;
+    }
+    deployment.cluster.assert_nothing_lost().await;
+    deployment.publish_peers(&[0, 1, 3], &[0, 1, 2, 3]);
+    // Time for the step that the leader must not take.
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    deployment.cluster.commit_commands(0, 5, 100).await;
+    deployment.cluster.start_node(3).await;
+    let cluster = &deployment.cluster;
+    wait_until("voters", || {
+        cluster.get_status(3).voter_names.keys().eq(&[0, 1, 3])
+    })
+    .await;
+    cluster.commit_commands(3, 5, 100).await;
+}
