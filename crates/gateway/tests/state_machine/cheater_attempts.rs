@@ -63,3 +63,23 @@ fn new_leader_waits_for_all_links_after_an_outage_and_allows_no_covering_sets() 
     harness.advance_clock(200);
     assert_eq!(harness.dispatches[0].1.priority, Priority::Backfill);
 }
+
+#[test]
+fn heartbeats_that_arrive_in_batches_stop_no_dispatch() {
+    for interval_ms in [70, 150, 3000] {
+        let mut harness = Harness::new();
+        harness.start_standby();
+        harness.advance_clock(100);
+        harness.submit_request("group-1", "a", NO_DEADLINE);
+        harness.elapsed += Duration::from_millis(interval_ms);
+        harness.start_term();
+        for _ in 0..3 {
+            harness.advance_clock(1);
+            harness.elapsed += Duration::from_millis(interval_ms);
+        }
+        assert!(
+            !harness.dispatches.is_empty(),
+            "interval_ms is {interval_ms}"
+        );
+    }
+}

@@ -27,7 +27,11 @@ pub(super) struct SilenceClock {
 impl SilenceClock {
     pub(super) fn record_message(&mut self, now: Duration) {
         let gap = now.saturating_sub(self.last_message_at);
-        if gap > 3 * HEARTBEAT_INTERVAL && !self.elapsed.is_zero() {
+        // Some message must arrive between two periods, or batched heartbeats would chain them forever.
+        if gap > 3 * HEARTBEAT_INTERVAL
+            && !self.elapsed.is_zero()
+            && self.last_message_at >= self.recovery_period.end
+        {
             self.recovery_period = now..now + gap.min(MAX_RECOVERY_TIME);
         }
         self.elapsed += gap.min(HEARTBEAT_INTERVAL);
