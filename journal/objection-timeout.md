@@ -13,3 +13,9 @@ Cost: while any member of the group is offline or silent, an exclusion commits 4
 and are left as they are. A request that the case holds can wait its whole second.
 
 Tests: `exclusion_waits_three_seconds_for_a_distant_or_disconnected_holder_of_another_header` and `accused_joins_no_attempt_of_its_group_until_its_case_is_closed_or_overdue`.
+
+An independent model's check of this change found two gaps:
+
+- A single gateway that was paused for 5 s fired the timer before it read the objections in its sockets. The wait now runs as eight consecutive timers, so a pause uses up one. Test: `leader_that_was_paused_reads_the_objections_before_it_excludes`.
+- Coordinators of 0.2.0 do not omit the accused. Behind upgraded gateways, and with five members offline, a cheater spoiled six attempts before its exclusion. This is not fixed, and ends with the coordinators' upgrade. The leader cannot
+  tell the releases apart, so it would have to hold the group's requests for the whole wait, also where an honest set could sign them.

@@ -13,6 +13,8 @@ use frostproof_store::{CaseKey, CaseRecord, Command, MemberKey};
 use super::{Blame, Judgement, Source, proposals::ProposalKind};
 use crate::{Document, context::Context, handover::Stall};
 
+/// `OBJECTION_TIMEOUT` is timed in this many parts, so that a pause of the leader uses up only one.
+const OBJECTION_INTERVAL_COUNT: u32 = 8;
 const MIN_RESEND_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_RESEND_INTERVAL: Duration = Duration::from_secs(60);
 
@@ -34,6 +36,7 @@ pub(super) struct CaseState {
     accuser_mask: u64,
     answered_mask: u64,
     is_awaiting_objections: bool,
+    objection_interval_count: u32,
     send_count: u32,
     /// Whether it has waited once for another case of the same member.
     was_deferred: bool,
@@ -55,6 +58,7 @@ impl CaseState {
             accuser_mask: accused_mask,
             answered_mask: accused_mask,
             is_awaiting_objections: false,
+            objection_interval_count: 0,
             send_count: 0,
             was_deferred: false,
         }
@@ -305,14 +309,25 @@ impl Blame {
         if case.has_all_answers(context, &group) {
             self.exclude_accused(context, key);
         } else if !std::mem::replace(&mut case.is_awaiting_objections, true) {
-            self.decision_timers
-                .set(key, context.now.monotonic + OBJECTION_TIMEOUT);
             // P4: coordinators omit the accused for as long, however late the case was sent.
             context.send_to_all_coordinators(&case.create_announcement());
+            self.await_objections(context, key);
         }
     }
 
-    pub(super) fn exclude_accused(&mut self, context: &mut Context, key: CaseKey) {
+    /// Starts the next part of `OBJECTION_TIMEOUT`, or excludes the accused after the last.
+    pub(super) fn await_objections(&mut self, context: &mut Context, key: CaseKey) {
+        let case = self.cases.get_mut(&key).expect("a timer belongs to a case");
+        if case.objection_interval_count == OBJECTION_INTERVAL_COUNT {
+            return self.exclude_accused(context, key);
+        }
+        case.objection_interval_count += 1;
+        let interval = OBJECTION_TIMEOUT / OBJECTION_INTERVAL_COUNT;
+        self.decision_timers
+            .set(key, context.now.monotonic + interval);
+    }
+
+    fn exclude_accused(&mut self, context: &mut Context, key: CaseKey) {
         if let Some(case) = self.cases.get_mut(&key).filter(|case| case.is_collecting()) {
             case.is_exclusion_submitted = true;
             self.submit_proposal(context, key, ProposalKind::Exclusion);

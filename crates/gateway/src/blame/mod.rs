@@ -199,7 +199,7 @@ impl Blame {
     pub(crate) fn handle_timeout(&mut self, context: &mut Context) {
         let now = context.now.monotonic;
         while let Some(key) = self.decision_timers.pop_expired(now) {
-            self.exclude_accused(context, key);
+            self.await_objections(context, key);
         }
         self.propose_large_commands(context);
         while let Some(key) = self.send_timers.pop_expired(now) {

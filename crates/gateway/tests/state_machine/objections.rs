@@ -49,6 +49,17 @@ fn exclusion_waits_three_seconds_for_a_distant_or_disconnected_holder_of_another
 }
 
 #[test]
+fn leader_that_was_paused_reads_the_objections_before_it_excludes() {
+    let mut harness = Harness::new();
+    open_case(&mut harness);
+    harness.elapsed += Duration::from_millis(2 * OBJECTION_TIMEOUT_MS);
+    harness.advance_clock(100);
+    report_equivocation(&mut harness, 0);
+    harness.advance_clock(OBJECTION_TIMEOUT_MS);
+    assert_eq!(get_exclusion_count(&harness), 0);
+}
+
+#[test]
 fn case_outlasts_a_ban_for_another_round_and_is_decided_by_the_last_member() {
     for (is_equivocated, has_new_leader) in
         [(false, false), (false, true), (true, false), (true, true)]
