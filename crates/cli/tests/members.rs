@@ -122,6 +122,16 @@ fn enroll_does_not_undo_a_withdrawal_with_an_earlier_edition() {
 }
 
 #[test]
+fn enroll_writes_nothing_beside_a_current_manifest() {
+    let mut shell = start_deployment();
+    shell.run(
+        "cd alpha; mkdir mount; cp manifest.json mount
+frostproof manifest enroll mount/manifest.json --online --organization alpha.example --yes",
+    );
+    assert_eq!(shell.run("ls -A mount"), "manifest.json\n");
+}
+
+#[test]
 fn concurrent_uploads_through_different_gateways_keep_every_share() {
     const ROUND_COUNT: usize = 5;
     let mut shell = start_deployment();

@@ -137,9 +137,13 @@ impl Arguments {
     }
 
     fn install_extract(&self, manifest: &Manifest, key: &SigningKey) -> Result<()> {
+        let serial = Some(manifest.get_document().serial);
+        // A current file may be on a read-only mount, where no lock file can be created.
+        if self.check_installed_file(manifest, key)? == serial {
+            return Ok(());
+        }
         let _lock = lock_directories(&[&self.manifest])?;
-        // The file may have been replaced during the prompt.
-        if self.check_installed_file(manifest, key)? != Some(manifest.get_document().serial) {
+        if self.check_installed_file(manifest, key)? != serial {
             save_manifest(&self.manifest, manifest.get_document())?;
         }
         Ok(())
