@@ -15,6 +15,12 @@ refusal, which the leader's sum used to cover.
 An expiry time at the leader was the first idea. It fails because a policy can change within any such time, and a `Blocked` report does not tell
 a member that signed from one that was not asked.
 
+An independent model's check of the fix found that demoted members were asked again one at a time, which outlasted the lease at a round trip of 700 ms. After the second
+decline, one attempt now asks all remaining members. It also found that a decline after a slow transfer was discarded. Its cases are the tests
+`policy_declines_of_distant_members_are_collected_and_confirmed_within_a_lease` and `policy_declines_count_after_a_transfer_that_outlasts_its_round`.
+
+**Open.** A malicious coordinator can still replay declines, since they carry no time (`known_issue_coordinator_replays_declines_after_the_policy_has_changed`).
+
 **Cost.** At most one more round trip for a refusal whose declines arrive over a second apart.
 
 **Tests.** `declines_of_an_earlier_dispatch_refuse_nothing`, `old_policy_decline_counts_only_if_its_member_repeats_it` and

@@ -9,7 +9,8 @@ nor for trials, and raised a small grant by itself. The coordinator counted all 
 of the healthy group. Smaller large requests also kept passing one of 8 MiB.
 
 **Fix.** The leader counts all that a coordinator holds. Kept dispatches get a quarter of the credit, and probes of stalled groups half of the rest.
-Both ends apply one minimum to a grant. Each large request needs room for the largest.
+Both ends apply one minimum to a grant. From 1 MiB, a request needs room for the largest. Requiring that from 16 KiB delayed requests of 20 kB by
+11 s, which an independent model's check of the fix found (`unanswered_largest_requests_delay_no_request_of_20_kb`).
 
 A dispatch that finds that quarter full is cancelled itself. Cancelling the oldest would, with 2,000 stalled groups, keep each for a quarter of a second, too
 short for any slow member.
@@ -17,3 +18,6 @@ short for any slow member.
 **Cost.** With thousands of stalled groups, each is probed less than once a second. Large requests use at most 48 MiB of the default credit, where those of 1 MiB used 55.
 
 **Test.** `many_stalled_groups_stay_within_the_credit_and_leave_some_to_another`. Two tests of the exact credit now allow for the trial's slot and the minimum grant.
+
+**Open.** A stall is known only after a timeout. When 20 groups stalled together with 8 MiB each, another such request waited 28 s for its turn at a single coordinator
+(`known_issue_large_request_waits_for_first_dispatches_of_groups_that_stall_together`).

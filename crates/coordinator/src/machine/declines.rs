@@ -19,8 +19,8 @@ impl Coordinator {
                 > group.group.descriptor.get_fault_tolerance()
     }
 
-    /// Starts an attempt although fewer than t members are usable, if the answers of those that
-    /// have not been asked could complete a refusal. The gateway adds up no declines across reports.
+    /// Starts an attempt with the members that have not been asked, if their answers could complete a
+    /// refusal, even if fewer than t are usable. The gateway adds up no declines across reports.
     pub(super) fn try_ask_remaining_members(
         &mut self,
         now: Duration,

@@ -6,7 +6,7 @@ use frostproof_flow::Cost;
 use frostproof_protocol::wire::RoundOutcome;
 
 use super::Coordinator;
-use crate::{Output, attempts::MAX_RETAINED_COST};
+use crate::{Output, attempts::MAX_RETAINED_COST, failure::Failure};
 
 impl Coordinator {
     /// Frees the capacity that the attempt's pending members hold.
@@ -26,6 +26,7 @@ impl Coordinator {
     /// `outcome` is `None` at the end of the link. Returns `None` if the round has not expired there.
     pub(super) fn settle_expired_round(
         &mut self,
+        now: Duration,
         signer_index: usize,
         round_counter: u64,
         outcome: Option<&RoundOutcome>,
@@ -39,12 +40,18 @@ impl Coordinator {
             .find(|slot| slot.signer_index == signer_index)
             .expect("a link lists only the rounds in which it expired")
             .member;
-        // So old a reply says nothing about the signer's latency, health or policy.
+        // So old a reply says nothing about the signer's latency or health.
         if let Some(RoundOutcome::Share(envelope)) = outcome
             && attempt.try_add_envelope(member, *envelope)
             && let Some(request) = self.requests.get_mut(attempt.request_serial)
         {
             request.record_share(attempt.summary_index, member);
+        }
+        if let Some(RoundOutcome::PolicyDecline(decline)) = outcome
+            && let Some(request) = self.requests.get_mut(attempt.request_serial)
+        {
+            request.add_policy_decline(now, member, &self.signers[signer_index].key, **decline);
+            request.record_failure(attempt.summary_index, member, Failure::PolicyDecline);
         }
         attempt.expired_mask &= !(1 << member);
         self.advance_attempt(round_counter);

@@ -96,7 +96,7 @@ impl Coordinator {
         }
         let expired_rounds = self.signers[signer_index].iter_expired_rounds();
         for round_counter in Vec::from_iter(expired_rounds.map(|entry| *entry.0)) {
-            self.settle_expired_round(signer_index, round_counter, None);
+            self.settle_expired_round(now, signer_index, round_counter, None);
         }
         self.signers.disconnect_signer(signer_index);
     }
@@ -110,7 +110,7 @@ impl Coordinator {
         outcome: RoundOutcome,
     ) -> Option<()> {
         if self
-            .settle_expired_round(signer_index, round_counter, Some(&outcome))
+            .settle_expired_round(now, signer_index, round_counter, Some(&outcome))
             .is_some()
         {
             return Some(());

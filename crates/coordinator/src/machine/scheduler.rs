@@ -94,6 +94,17 @@ impl Coordinator {
         let candidates = self.collect_candidates(now, serial, &progress);
         let capacity_mask = candidates.build_mask(|candidate| candidate.has_capacity);
         let usable_mask = candidates.build_mask(|candidate| candidate.rank.failure_count == 0);
+        // Members that decline are demoted, so retries would ask them one round trip after another.
+        if self.requests[serial].policy_declines.is_refusal_likely() {
+            let responsive_mask = candidates
+                .build_mask(|item| item.rank.health != Health::Silent && !item.rank.is_cheater);
+            let mask = usable_mask & capacity_mask & responsive_mask;
+            if usable_mask.count_ones() as usize >= candidates.threshold
+                && self.try_ask_remaining_members(now, serial, mask, &progress)
+            {
+                return Ok(());
+            }
+        }
         let request = &self.requests[serial];
         let is_backoff_over = request.is_backoff_over(now);
         if (usable_mask.count_ones() as usize) < candidates.threshold {

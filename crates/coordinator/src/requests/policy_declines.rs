@@ -23,6 +23,11 @@ impl PolicyDeclines {
         build_mask(self.declines.keys().copied())
     }
 
+    /// Returns whether several members have declined, counting those that are being asked again.
+    pub fn is_refusal_likely(&self) -> bool {
+        (self.get_mask() | self.expired_mask).count_ones() > 1
+    }
+
     pub fn list_declines(&self) -> Vec<(MemberIndex, Signed<PolicyDecline>)> {
         (self.declines.iter())
             .map(|(member, (_, decline))| (*member, *decline))

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use frostproof_dealer::{DealerOptions, Deployment};
 use frostproof_protocol::{
-    Hash, Manifest, PublicKey, get_public_key,
+    Hash, Manifest, Priority, PublicKey, Statement, get_public_key,
     wire::{
         CoordinatorToGateway, DeclineReason, GatewayToCoordinator, RoundOutcome,
         SignerToCoordinator,
@@ -252,4 +252,34 @@ fn link_that_precedes_its_edition_is_closed_so_that_its_peer_dials_again() {
     let key = PublicKey([1; 32]);
     network.deliver_input(0, Input::Connected(key));
     assert_eq!(network.closed_links, [key]);
+}
+
+#[test]
+fn policy_declines_of_distant_members_are_collected_and_confirmed_within_a_lease() {
+    let mut network = Network::new(create_single_set_config());
+    network.set_behavior(0..6, Behavior::PolicyDecline);
+    network.set_round_trip(0..15, ms(700));
+    network.start();
+    // The first request demotes the members that decline.
+    for _ in 0..2 {
+        network.gateway_messages.clear();
+        network.submit_requests(0, 1);
+        network.run_for(ms(4000));
+        assert!(has_reported_policy_declines(&network));
+    }
+}
+
+#[test]
+fn policy_declines_count_after_a_transfer_that_outlasts_its_round() {
+    let mut network = Network::new(create_single_set_config());
+    network.set_behavior(0..15, Behavior::PolicyDecline);
+    network.uplink_time_per_mib = ms(3000);
+    network.start();
+    let index = network.create_request(0, Priority::Normal);
+    network.requests[index].dispatch.statement = Statement::Raw {
+        payload: vec![0; 1 << 20].into(),
+    };
+    network.dispatch_request(0, index);
+    network.run_for(ms(31_000));
+    assert!(has_reported_policy_declines(&network));
 }

@@ -144,6 +144,15 @@ fn unanswered_large_packages_hold_neither_the_uplink_nor_their_links_once_transf
 }
 
 #[test]
+fn overdue_copies_of_several_groups_do_not_hold_the_uplink() {
+    let mut network = start_model(3, 5000);
+    network.set_behavior(0..5000, Behavior::WithholdShares);
+    submit_large_requests(&mut network, 3);
+    network.run_for(ms(11_000));
+    assert_eq!(network.list_attempts().len(), 3);
+}
+
+#[test]
 fn members_that_keep_emptying_their_pools_do_not_stop_a_group_with_a_demoted_member() {
     let mut network = start_model(1, 15);
     network.set_behavior(0..5, Behavior::WithholdCommitments);

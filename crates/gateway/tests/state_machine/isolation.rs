@@ -293,23 +293,52 @@ fn backfill_gets_one_dispatch_for_sixteen_of_another_group() {
     );
 }
 
+fn submit_to_many_groups(
+    group_count: usize,
+    request_count: usize,
+    padding_bytes: usize,
+) -> Harness {
+    let mut harness = Harness::new();
+    let mut document = harness.manifest.get_document().clone();
+    let names = Vec::from_iter((0..group_count).map(|index| format!("stalled-{index}")));
+    for name in &names {
+        let mut group = document.groups[1].clone();
+        (group.id, group.group_key) = (name.parse().unwrap(), get_node_key(name));
+        document.groups.push(group);
+    }
+    harness.manifest = Arc::new(Manifest::new(document).unwrap());
+    harness.gateway.handle_manifest(harness.manifest.clone());
+    harness.padding_bytes = padding_bytes;
+    for name in &names {
+        submit_backlog(&mut harness, name, request_count, NO_DEADLINE);
+    }
+    harness
+}
+
+#[test]
+fn unanswered_largest_requests_delay_no_request_of_20_kb() {
+    let mut harness = submit_to_many_groups(14, 1, 8 << 20);
+    harness.padding_bytes = 20_000;
+    let id = harness.submit_request("group-1", "a", NO_DEADLINE);
+    assert_eq!(harness.dispatches.back().unwrap().1.request_id, id);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a large request waits")]
+fn known_issue_large_request_waits_for_first_dispatches_of_groups_that_stall_together() {
+    let mut harness = submit_to_many_groups(40, 1, 8 << 20);
+    let id = harness.submit_request("group-1", "a", NO_DEADLINE);
+    harness.advance_clock(10_000);
+    assert!(
+        (harness.dispatches.iter()).any(|(_, dispatch)| dispatch.request_id == id),
+        "known issue: a large request waits for the stalled groups before it"
+    );
+}
+
 #[test]
 fn many_stalled_groups_stay_within_the_credit_and_leave_some_to_another() {
     for (group_count, request_count, padding_bytes) in [(1200, 6, 0), (40, 1, 7 << 20)] {
-        let mut harness = Harness::new();
-        let mut document = harness.manifest.get_document().clone();
-        let names = Vec::from_iter((0..group_count).map(|index| format!("stalled-{index}")));
-        for name in &names {
-            let mut group = document.groups[1].clone();
-            (group.id, group.group_key) = (name.parse().unwrap(), get_node_key(name));
-            document.groups.push(group);
-        }
-        harness.manifest = Arc::new(Manifest::new(document).unwrap());
-        harness.gateway.handle_manifest(harness.manifest.clone());
-        harness.padding_bytes = padding_bytes;
-        for name in &names {
-            submit_backlog(&mut harness, name, request_count, NO_DEADLINE);
-        }
+        let mut harness = submit_to_many_groups(group_count, request_count, padding_bytes);
         let healthy_hash = harness
             .manifest
             .get_group("group-1")

@@ -84,6 +84,24 @@ fn limits_bytes_per_coordinator() {
 }
 
 #[test]
+fn declines_small_rounds_above_the_byte_limit() {
+    let mut harness = start_with_limits(Limits {
+        bytes_per_second: 1 << 20,
+        ..Limits::default()
+    });
+    let share_count = (0..100).position(|byte| {
+        let statement = Statement::Dsse {
+            payload_type: "text/plain".to_owned(),
+            payload: vec![byte; 15 << 10].into(),
+        };
+        let commitment = harness.get_pool(0).pop_front().unwrap();
+        let request = harness.peers.create_request(0, 0, commitment, statement);
+        harness.submit_request(0, &request).outcome == RoundOutcome::Decline(RateLimited)
+    });
+    assert!(matches!(share_count, Some(64..=68)), "{share_count:?}");
+}
+
+#[test]
 fn bounds_the_queue_and_answers_every_request() {
     let mut harness = start_signer();
     let mut request = harness.create_request(0, "a");

@@ -132,10 +132,10 @@ impl CreditWindow {
                 subtract_reserve(self.granted.size_bytes).saturating_sub(self.get_held_bytes())
             }
         };
-        // Each large request needs room for the largest, which smaller ones would otherwise keep passing.
+        // From 1 MiB, a request needs room for the largest, which it would otherwise keep passing.
         let needed_bytes = match SizeClass::from_size_bytes(size_bytes) {
             SizeClass::Small => size_bytes,
-            SizeClass::Large => MAX_PAYLOAD_BYTES,
+            SizeClass::Large => MAX_PAYLOAD_BYTES.min(8 * size_bytes),
         };
         share.request_count < max_count.max(TURN_SIZE) && needed_bytes <= usable_bytes / 2
     }
