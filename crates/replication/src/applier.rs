@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use futures::{Stream, StreamExt, TryStreamExt};
+use futures::{Stream, TryStreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::{LogIdOf, SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
 use openraft::{RaftSnapshotBuilder, Snapshot, SnapshotMeta, StoredMembership};
@@ -368,23 +368,14 @@ impl RaftStateMachine<TypeConfig> for RaftApplier {
     where
         S: Stream<Item = io::Result<EntryResponder<TypeConfig>>> + Unpin + Send,
     {
-        let mut stream = stream.fuse();
-        // The stream may hold the whole log, so only one batch is in memory at a time.
-        while !stream.is_done() {
-            let (mut entries, mut responders, mut size_bytes) = (Vec::new(), Vec::new(), 0);
-            while size_bytes < APPLY_BATCH_BYTES
-                && let Some((entry, responder)) = stream.try_next().await?
-            {
-                let entry = Entry::from(entry);
-                size_bytes += entry.get_size_bytes();
-                entries.push(entry);
-                responders.push(responder);
-            }
-            let responses = self.applier.apply_entries(self.identity, entries).await?;
-            for (responder, response) in responders.into_iter().zip(responses) {
-                if let Some(responder) = responder {
-                    responder.send(response);
-                }
+        let (entries, responders): (Vec<Entry>, Vec<_>) = stream
+            .map_ok(|(entry, responder)| (Entry::from(entry), responder))
+            .try_collect()
+            .await?;
+        let responses = self.applier.apply_entries(self.identity, entries).await?;
+        for (responder, response) in responders.into_iter().zip(responses) {
+            if let Some(responder) = responder {
+                responder.send(response);
             }
         }
         Ok(())

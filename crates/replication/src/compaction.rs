@@ -13,6 +13,8 @@ use crate::node::Node;
 use crate::types::{LogId, get_next_index};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// openraft loads all entries that wait to be applied into memory at once.
+const MAX_APPLY_BACKLOG_BYTES: u64 = 128 << 20;
 
 /// Returns only on failure.
 pub(crate) async fn compact_log(node: &Node) -> Error {
@@ -72,25 +74,17 @@ async fn request_purge(node: &Node, raft: &Raft) {
     }
 }
 
-/// Only applied entries can be purged, so a follower takes no more while it has a whole log to apply.
+/// Only applied entries can be purged, so a follower takes no more while it has too many to apply.
 /// Entries after `committed` do not count, since their commit may need further entries.
 pub(crate) fn check_apply_backlog(node: &Node, committed: Option<LogId>) -> Result<(), CallError> {
     let applied = node.storage.applier.get_applied_log_id();
     let index = node.storage.log.lock_index();
     let [applied_bytes, committed_bytes] =
         [applied, committed].map(|log_id| index.get_prefix_bytes(get_next_index(log_id)));
-    let settings = &node.config.settings;
-    match committed_bytes.saturating_sub(applied_bytes) {
-        size_bytes
-            if size_bytes
-                > settings
-                    .max_log_bytes
-                    .saturating_sub(settings.retained_log_bytes) =>
-        {
-            Err(CallError::Rejected(format!(
-                "{size_bytes} bytes of committed entries are not applied yet"
-            )))
-        }
-        _ => Ok(()),
+    let size_bytes = committed_bytes.saturating_sub(applied_bytes);
+    if size_bytes > MAX_APPLY_BACKLOG_BYTES.min(node.config.settings.max_log_bytes) {
+        let cause = format!("{size_bytes} bytes of committed entries are not applied yet");
+        return Err(CallError::Rejected(cause));
     }
+    Ok(())
 }

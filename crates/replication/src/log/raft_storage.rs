@@ -4,27 +4,12 @@ use std::fmt::Debug;
 use std::io;
 use std::ops::{Bound, Range, RangeBounds};
 
-use futures::{Stream, StreamExt, TryStreamExt, stream};
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::type_config::alias::{EntryOf, LogIdOf, VoteOf};
 use openraft::{LogIdOptionExt, LogState, RaftLogReader};
 
 use super::{ENTRY_BATCH_BYTES, LogStore, Record};
 use crate::types::TypeConfig;
-
-fn to_range(range: impl RangeBounds<u64>) -> Range<u64> {
-    let start = match range.start_bound() {
-        Bound::Included(index) => *index,
-        Bound::Excluded(index) => index.saturating_add(1),
-        Bound::Unbounded => 0,
-    };
-    let end = match range.end_bound() {
-        Bound::Included(index) => index.saturating_add(1),
-        Bound::Excluded(index) => *index,
-        Bound::Unbounded => u64::MAX,
-    };
-    start..end
-}
 
 impl LogStore {
     async fn read_raft_entries(
@@ -42,21 +27,17 @@ impl RaftLogReader<TypeConfig> for LogStore {
         &mut self,
         range: R,
     ) -> io::Result<Vec<EntryOf<TypeConfig>>> {
-        self.read_raft_entries(to_range(range), u64::MAX).await
-    }
-
-    /// The default reads the whole range at once.
-    async fn entries_stream<R: RangeBounds<u64> + Clone + Debug + Send>(
-        &mut self,
-        range: R,
-    ) -> impl Stream<Item = io::Result<EntryOf<TypeConfig>>> + Send {
-        let (log, Range { start, end }) = (&*self, to_range(range));
-        let batches = stream::try_unfold(start, move |start| async move {
-            let entries = log.read_raft_entries(start..end, ENTRY_BATCH_BYTES).await?;
-            let next_start = entries.last().map(|entry| entry.log_id.index + 1);
-            io::Result::Ok(next_start.map(|start| (stream::iter(entries).map(Ok), start)))
-        });
-        batches.try_flatten()
+        let start = match range.start_bound() {
+            Bound::Included(index) => *index,
+            Bound::Excluded(index) => index.saturating_add(1),
+            Bound::Unbounded => 0,
+        };
+        let end = match range.end_bound() {
+            Bound::Included(index) => index.saturating_add(1),
+            Bound::Excluded(index) => *index,
+            Bound::Unbounded => u64::MAX,
+        };
+        self.read_raft_entries(start..end, u64::MAX).await
     }
 
     async fn limited_get_log_entries(
