@@ -17,7 +17,9 @@ use frostproof_lab::{
     http::create_client_builder,
 };
 use frostproof_protocol::Hash;
-use frostproof_provision::{load_manifest, load_signing_key};
+use frostproof_provision::{
+    LOADED_EDITION_FILE_NAME, load_manifest, load_node_manifest, load_signing_key,
+};
 use frostproof_signer::audit::{AUDIT_DIRECTORY, read_log};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -27,6 +29,8 @@ use crate::support::{PROGRAM, TestDirectory, create_request, get_repository_path
 const ARCHIVE_FILE_NAME: &str = "cluster.tar.gz";
 const EXPECTED_FILE_NAME: &str = "expected.json";
 const AUDITED_SIGNER: &str = "signer-0";
+/// The `serial` of each stored manifest.
+const STORED_SERIAL: u64 = 1;
 
 /// What the release reported about its own files.
 #[derive(Serialize, Deserialize)]
@@ -88,9 +92,26 @@ fn contains_value(actual: &Value, expected: &Value) -> bool {
     }
 }
 
-/// Extracts the cluster, and changes only its directory and its ports. New ports make a new edition
-/// of the manifest, so its `serial` rises.
-fn extract_cluster(release: &Path, expected: &Expected, directory: &Path) -> Result<Cluster> {
+/// Returns the `document_hash` that a node of this release records for the manifest at `path`.
+fn compute_document_hash(path: &Path) -> Result<String> {
+    let data_directory = tempfile::tempdir()?;
+    load_node_manifest(path, &data_directory, None, anyhow::Ok)?;
+    let record = fs::read(data_directory.path().join(LOADED_EDITION_FILE_NAME))?;
+    let record: Value = serde_json::from_slice(&record)?;
+    Ok(String::deserialize(&record["document_hash"])?)
+}
+
+/// Extracts the cluster, and changes only its directory, its ports and its manifests' `serial`.
+///
+/// New ports change a manifest's hash. With `STORED_SERIAL`, the nodes' records get the new hash in
+/// place of the one that this release computes for the stored manifest. If the earlier release
+/// recorded another, it stays, and the node refuses to start, as it would after an upgrade.
+fn extract_cluster(
+    release: &Path,
+    expected: &Expected,
+    directory: &Path,
+    serial: u64,
+) -> Result<Cluster> {
     const HOST: &str = "127.0.0.1:";
     let archive = release.join(ARCHIVE_FILE_NAME);
     run_command(
@@ -107,10 +128,14 @@ fn extract_cluster(release: &Path, expected: &Expected, directory: &Path) -> Res
         paths.extend(["config.toml", "manifest.json"].map(|name| node_directory.join(name)));
     }
     let mut ports = HashMap::new();
+    let mut document_hashes = HashMap::new();
     for path in paths.iter().filter(|path| path.exists()) {
         let text = fs::read_to_string(path)?;
         let text = text.replace(&expected.directory, &directory.display().to_string());
-        let text = text.replace(r#""serial": 1,"#, r#""serial": 2,"#);
+        let text = text.replace(
+            &format!(r#""serial": {STORED_SERIAL},"#),
+            &format!(r#""serial": {serial},"#),
+        );
         let mut parts = text.split(HOST);
         let mut relocated = parts.next().unwrap_or_default().to_owned();
         for part in parts {
@@ -119,15 +144,38 @@ fn extract_cluster(release: &Path, expected: &Expected, directory: &Path) -> Res
                 .or_insert_with(|| reserve_ports(1).unwrap()[0]);
             relocated += &format!("{HOST}{port}{rest}");
         }
+        let is_same_edition = serial == STORED_SERIAL && path.ends_with("manifest.json");
+        let stored_hash = is_same_edition.then(|| compute_document_hash(path));
         fs::write(path, relocated)?;
+        if let Some(stored_hash) = stored_hash {
+            document_hashes.insert(stored_hash?, compute_document_hash(path)?);
+        }
     }
+    for entry in directory.join("data").read_dir()? {
+        let path = entry?.path().join(LOADED_EDITION_FILE_NAME);
+        // Release 0.1.0 recorded no hash.
+        if path.exists() {
+            let mut text = fs::read_to_string(&path)?;
+            for (stored_hash, relocated_hash) in &document_hashes {
+                text = text.replace(stored_hash, relocated_hash);
+            }
+            fs::write(path, text)?;
+        }
+    }
+    let manifest = load_manifest(directory.join("manifest.json"))?;
+    ensure!(manifest.get_document().serial == serial);
     Cluster::load(directory)
 }
 
-async fn check_stored_cluster(release: &Path) -> Result<()> {
+async fn check_stored_cluster(release: &Path, serial: u64) -> Result<()> {
     let expected: Expected = serde_json::from_slice(&fs::read(release.join(EXPECTED_FILE_NAME))?)?;
     let directory = TestDirectory::create();
-    let cluster = extract_cluster(release, &expected, &directory.get_path().canonicalize()?)?;
+    let cluster = extract_cluster(
+        release,
+        &expected,
+        &directory.get_path().canonicalize()?,
+        serial,
+    )?;
     ensure!(read_audit_hashes(&cluster)? == expected.audit_hashes);
     let options = StartOptions {
         program: Some(PROGRAM.into()),
@@ -215,12 +263,21 @@ async fn check_stored_cluster(release: &Path) -> Result<()> {
     Ok(())
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn cluster_of_each_release_starts_with_its_state_and_signs() {
+async fn check_stored_clusters(serial: u64) {
     for release in list_releases() {
-        let result = check_stored_cluster(&release).await;
+        let result = check_stored_cluster(&release, serial).await;
         result.unwrap_or_else(|error| panic!("{}: {error:?}", release.display()));
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cluster_of_each_release_starts_with_its_state_and_signs() {
+    check_stored_clusters(STORED_SERIAL).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cluster_of_each_release_starts_with_a_new_edition_and_signs() {
+    check_stored_clusters(STORED_SERIAL + 1).await;
 }
 
 #[test]
