@@ -372,6 +372,35 @@ fn pages_cover_each_filter_and_retention_stops_at_a_pending_request() {
     assert_eq!(list_sequences(RequestFilter::default()).last(), Some(&4));
 }
 
+#[test]
+#[should_panic(expected = "known issue: a cursor confirms the release of another group")]
+fn known_issue_cursor_reveals_a_release_of_over_250_000_requests_in_another_group() {
+    let mut store = Store::create_in_memory();
+    let scope = TokenScope::Groups(vec![parse_name("own")]);
+    let filter = RequestFilter {
+        release: Some("release-6".into()),
+        ..Default::default()
+    };
+    let [cursor_at_limit, cursor_beyond_limit] = [0..250_000, 250_000..250_001].map(|indexes| {
+        let position = AppliedPosition {
+            index: indexes.end,
+            metadata: vec![],
+        };
+        let commands = indexes
+            .map(|index| Command::Submit(create_request("other", &format!("{index:06}"), b"")));
+        store.apply_commands(commands.collect(), position).unwrap();
+        let reader = store.get_reader();
+        let page = reader.list_requests(&filter, None, 1, &scope).unwrap();
+        assert!(page.items.is_empty());
+        page.next_cursor
+    });
+    assert_eq!(cursor_at_limit, None);
+    assert!(
+        cursor_beyond_limit.is_none(),
+        "known issue: a cursor confirms the release of another group"
+    );
+}
+
 #[tokio::test]
 async fn waiter_receives_the_outcome() {
     let (_directory, mut store) = open_store();

@@ -1,4 +1,4 @@
-use std::time::Duration;
+use std::{sync::atomic::Ordering, time::Duration};
 
 use frostproof_evidence::fixture::derive_node_key;
 use frostproof_node::get_unix_ms;
@@ -265,5 +265,22 @@ async fn known_issue_concurrent_revocations_at_command_version_1() {
     assert_ne!(
         reply.status, 204,
         "known issue: two admins revoke each other at command version 1"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a revoked token reads the status")]
+async fn known_issue_revoked_token_reads_the_status_of_a_gateway_without_a_leader() {
+    let (_cluster, leader, follower) = Cluster::start(Default::default()).await;
+    let (client, issued) = issue_token(&follower.client, json!({})).await;
+    client.get("/v1/status").await.expect_status(200);
+    (follower.replica.is_partitioned).store(true, Ordering::Relaxed);
+    revoke_token(&leader.client, &issued)
+        .await
+        .expect_status(204);
+    let reply = client.get("/v1/status").await;
+    assert_ne!(
+        reply.status, 200,
+        "known issue: a revoked token reads the status of a gateway without a leader"
     );
 }

@@ -14,4 +14,5 @@ mod retention;
 mod saturation;
 mod scripted_signer;
 mod stragglers;
+mod unreported_shares;
 mod wave_model;

@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{Event, Input};
 
-fn count_proven_shares(network: &Network) -> usize {
+pub fn count_proven_shares(network: &Network) -> usize {
     (network.events.iter())
         .filter(|(_, event)| matches!(event, Event::InvalidShareObserved { .. }))
         .count()

@@ -149,6 +149,32 @@ fn requests_that_always_fail_hold_up_no_later_request_of_their_group() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: declined requests delay a signable one")]
+fn known_issue_transient_declines_delay_a_request_of_the_same_requester_and_format() {
+    let [control_wait_ms, wait_ms] = [0, 3].map(|failing_count| {
+        let (mut harness, mut model) = (Harness::new(), CoordinatorModel::default());
+        let failing_ids = submit_backlog(&mut harness, "group-1", failing_count, NO_DEADLINE);
+        let choose_reply = |_, dispatch: &Dispatch| match failing_ids.contains(&dispatch.request_id)
+        {
+            true => Reply::SixMembersDecline,
+            false => SIGN,
+        };
+        model.run(&mut harness, 4300, choose_reply);
+        let id = harness.submit_request("group-1", "signable", NO_DEADLINE);
+        let wait_ms = (1..60_000).find(|_| {
+            model.run(&mut harness, 1, choose_reply);
+            matches!(harness.get_result(id), Some(RequestResult::Signed { .. }))
+        });
+        wait_ms.expect("the request is signed within 60 s")
+    });
+    assert_eq!(control_wait_ms, ROUND_TRIP_MS);
+    assert!(
+        wait_ms <= 2 * ROUND_TRIP_MS,
+        "known issue: declined requests delay a signable one: wait_ms is {wait_ms}"
+    );
+}
+
+#[test]
 fn unapproved_requester_or_format_delays_no_approved_request_of_its_group() {
     let [approved_key, unapproved_key] = [1, 2].map(|byte| PublicKey([byte; 32]));
     let choose_reply = |_, dispatch: &Dispatch| {

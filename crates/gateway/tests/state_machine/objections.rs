@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use frostproof_evidence::fixture::FixtureRound;
+use frostproof_evidence::{fixture::FixtureRound, verify_equivocation};
 use frostproof_protocol::*;
 
 use crate::{
@@ -155,5 +155,58 @@ fn known_issue_leader_change_discards_accusations() {
     assert!(
         get_exclusion_count(&harness) == 1,
         "known issue: accusations of different terms do not add up"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: an equivocation beyond the header window is unnoticed")]
+fn known_issue_header_that_is_8192_rounds_late_bans_no_coordinator() {
+    let [ban_count_within, ban_count_beyond] = [8191, 8192].map(|later_round_count| {
+        let mut harness = Harness::new();
+        let [header, other] = [b"m", b"n"].map(|message| create_round(&harness, message, 0).header);
+        for counter in 0..=later_round_count {
+            let mut header = header;
+            header.body.round_id.counter = counter;
+            report_header(&mut harness, "signer-1", header);
+            harness.elapsed += Duration::from_millis(100);
+        }
+        report_header(&mut harness, "signer-2", other);
+        harness.reader.list_bans().len()
+    });
+    assert_eq!(ban_count_within, 1);
+    assert!(
+        ban_count_beyond == 1,
+        "known issue: an equivocation beyond the header window is unnoticed"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a ban's bundle does not survive a conversion to floats")]
+fn known_issue_ban_bundle_has_a_round_counter_that_a_json_number_may_not_hold() {
+    let [is_exact_proven, is_rounded_proven] = [1 << 53, (1 << 53) + 1].map(|counter| {
+        let mut harness = Harness::new();
+        report_equivocation(&mut harness, counter);
+        let evidence_id = harness.reader.list_bans()[0].evidence_id;
+        let evidence = harness.reader.get_evidence(&evidence_id).unwrap();
+        let Some(Evidence::Equivocation(proof)) = evidence else {
+            panic!("the ban's evidence is {evidence:?}");
+        };
+        verify_equivocation(&harness.manifest, &proof).unwrap();
+
+        // As a tool does that parses each JSON number as an `f64`.
+        let mut json = serde_json::to_value(proof).unwrap();
+        for field in ["first", "second"] {
+            let pointer = format!("/{field}/body/round_id/counter");
+            let value = json.pointer_mut(&pointer).unwrap();
+            if let Some(number) = value.as_f64() {
+                *value = (number as u64).into();
+            }
+        }
+        verify_equivocation(&harness.manifest, &serde_json::from_value(json).unwrap()).is_ok()
+    });
+    assert!(is_exact_proven);
+    assert!(
+        is_rounded_proven,
+        "known issue: a ban's bundle does not survive a conversion to floats"
     );
 }

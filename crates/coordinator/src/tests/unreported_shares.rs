@@ -1,0 +1,89 @@
+//! Invalid shares whose coordinator has lost its link to the leader.
+
+use frostproof_dealer::{DealerOptions, Deployment};
+use frostproof_protocol::{Priority, wire::CoordinatorToGateway};
+
+use super::{
+    network::{Cryptography, Network, create_single_set_config, ms},
+    retention::count_proven_shares,
+    scripted_signer::Behavior,
+};
+use crate::{Coordinator, Input};
+
+/// Creates request 0. Member 0 cheats, and members 0 to 9 are each coordinator's first choice.
+fn start_network(coordinator_count: usize) -> (Network, Deployment) {
+    let options = DealerOptions {
+        group_count: 1,
+        signer_count: 15,
+        coordinator_count,
+        ..DealerOptions::default()
+    };
+    let deployment = Deployment::generate(&options).unwrap();
+    let config = create_single_set_config();
+    let mut network = Network::with_deployment(config, &deployment, Cryptography::Real, 1);
+    network.set_round_trip(0..10, ms(10));
+    network.start();
+    network.set_behavior(0..1, Behavior::InvalidShare);
+    network.create_request(0, Priority::Normal);
+    (network, deployment)
+}
+
+fn dispatch_and_disconnect_leader(network: &mut Network, coordinator_index: usize) {
+    network.dispatch_request(coordinator_index, 0);
+    network.run_for(ms(1));
+    let leader_key = network.get_gateway_key(network.leader_index);
+    network.deliver_input(coordinator_index, Input::Disconnected(leader_key));
+    network.run_for(ms(5000));
+}
+
+fn has_transcript(network: &Network) -> bool {
+    (network.gateway_messages.iter())
+        .any(|message| matches!(message, CoordinatorToGateway::Transcript(_)))
+}
+
+#[test]
+#[should_panic(expected = "known issue: an invalid share is lost with its coordinator")]
+fn known_issue_coordinator_crash_loses_an_unreported_invalid_share() {
+    let [is_reported_without_crash, is_reported_after_crash] = [false, true].map(|has_crashed| {
+        let (mut network, deployment) = start_network(1);
+        dispatch_and_disconnect_leader(&mut network, 0);
+        assert_eq!(count_proven_shares(&network), 1);
+        assert!(!has_transcript(&network));
+        if has_crashed {
+            network.coordinators[0] = Coordinator::new(
+                create_single_set_config(),
+                deployment.coordinator_keys[0].clone(),
+                network.manifest.clone(),
+                &mut network.rng,
+            );
+        }
+        network.set_behavior(0..1, Behavior::Honest);
+        network.start();
+        network.dispatch_request(0, 0);
+        network.wait_until_signed();
+        network.run_for(ms(30_000));
+        has_transcript(&network)
+    });
+    assert!(is_reported_without_crash);
+    assert!(
+        is_reported_after_crash,
+        "known issue: an invalid share is lost with its coordinator"
+    );
+}
+
+/// The leader still hears the fifth coordinator, so each lost link requires another dispatch.
+#[test]
+#[should_panic(expected = "known issue: a cheater spoils more than three attempts")]
+fn known_issue_cheater_spoils_an_attempt_at_each_coordinator_that_cannot_report() {
+    let (mut network, _) = start_network(5);
+    for coordinator_index in 0..4 {
+        assert_eq!(network.signed_count, 0);
+        dispatch_and_disconnect_leader(&mut network, coordinator_index);
+    }
+    assert!(!has_transcript(&network));
+    let spoiled_count = count_proven_shares(&network);
+    assert!(
+        spoiled_count <= 3,
+        "known issue: a cheater spoils more than three attempts: spoiled_count is {spoiled_count}"
+    );
+}
