@@ -16,6 +16,8 @@ While a gateway runs 0.1.0 the log has no conditional command, so two admins who
 Refusing such revocations would leave a stolen admin token valid for the whole upgrade, and would not bind the old gateways.
 
 **Cost.** `/v1/status` is 503 on a gateway that knows a leader and cannot catch up within 5 s. `/readyz` and `metrics_listen` still answer.
+An independent model's check of the fix found that, with a full disk, this 503 blamed the leader. It now comes after 1 s and names the disk (`failure_names_a_blocked_disk`). That check expected a 200,
+which would accept revoked tokens for as long as the disk is full.
 
 **Tests.** `edition_is_not_installed_after_the_revocation_of_its_token`, `waiting_call_gets_no_signature_after_the_revocation_of_its_token`,
 `revoked_admin_revokes_nobody_on_a_lagging_gateway_at_command_version_1`, `revoked_token_reads_no_status_on_a_lagging_gateway_that_has_a_leader`.

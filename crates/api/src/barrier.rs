@@ -25,6 +25,8 @@ use crate::{
 pub(crate) const LEASE_DURATION: Duration = Duration::from_secs(1);
 /// A call that finds an older lease renews it in the background.
 const LEASE_RENEWAL_AGE: Duration = Duration::from_millis(250);
+/// A gateway that applies nothing completes a barrier only if it has missed nothing.
+const BLOCKED_DISK_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(crate) struct ReadBarrier {
     log: Arc<dyn CommandLog>,
@@ -52,10 +54,17 @@ impl ReadBarrier {
         }
         let isolation = self.isolation.get_token();
         let barrier = isolation.run_until_cancelled(self.run_barrier());
-        let mut cause = match timeout(LOG_TIMEOUT, barrier).await {
+        let is_disk_blocked = self.log.get_status().is_disk_blocked;
+        let duration = if is_disk_blocked {
+            BLOCKED_DISK_TIMEOUT
+        } else {
+            LOG_TIMEOUT
+        };
+        let mut cause = match timeout(duration, barrier).await {
             Ok(Some(Ok(()))) => return Ok(()),
             Ok(Some(Err(error))) => error.to_string(),
             Ok(None) => ISOLATED_CAUSE.to_owned(),
+            Err(_) if is_disk_blocked => "its disk is full or blocked".to_owned(),
             Err(_) => format!("no leader answered within {LOG_TIMEOUT:?}"),
         };
         let gate = self.log.get_status().gate;
@@ -112,7 +121,7 @@ mod tests {
     use super::*;
 
     /// Completes read barriers only in pairs.
-    struct PairingLog(Barrier);
+    struct PairingLog(Barrier, Status);
 
     impl CommandLog for PairingLog {
         fn propose(&self, _: Vec<Bytes>) -> BoxFuture<'_, Result<Vec<Bytes>, LogError>> {
@@ -124,13 +133,30 @@ mod tests {
         }
 
         fn get_status(&self) -> Status {
-            Status::default()
+            self.1.clone()
         }
     }
 
     #[tokio::test]
+    async fn failure_names_a_blocked_disk() {
+        let status = Status {
+            leader_index: Some(0),
+            is_disk_blocked: true,
+            ..Status::default()
+        };
+        let log = Arc::new(PairingLog(Barrier::new(2), status));
+        let barrier = ReadBarrier::new(log.clone(), IsolationMonitor::start(log));
+        let problem = barrier.synchronize(Instant::now()).await.unwrap_err();
+        assert!(
+            problem
+                .into_detail()
+                .contains("its disk is full or blocked")
+        );
+    }
+
+    #[tokio::test]
     async fn concurrent_calls_do_not_wait_for_each_other() {
-        let log = Arc::new(PairingLog(Barrier::new(2)));
+        let log = Arc::new(PairingLog(Barrier::new(2), Status::default()));
         let barrier = ReadBarrier::new(log.clone(), IsolationMonitor::start(log));
         let now = Instant::now();
         let (first, second) = tokio::join!(barrier.synchronize(now), barrier.synchronize(now));
