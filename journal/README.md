@@ -100,3 +100,135 @@ One entry for each key decision, with its options, figures and failures.
 | [zone-loss-on-one-machine](zone-loss-on-one-machine.md) | Zone loss on one machine |
 | [zone-loss-on-separate-machines](zone-loss-on-separate-machines.md) | Zone loss on separate machines |
 | [zone-return](zone-return.md) | The return of a zone, and of a restarted gateway |
+
+## Bugs
+
+One entry for each bug: who found it, how it showed, its cause, its fix and its test.
+
+| entry | subject |
+| --- | --- |
+| [abandoned-lists-block-gateway](abandoned-lists-block-gateway.md) | Abandoned list calls blocked other tokens for minutes |
+| [acknowledged-request-reported-as-rejected](acknowledged-request-reported-as-rejected.md) | An acknowledged request was reported as rejected |
+| [admission-counts-replays](admission-counts-replays.md) | Replays and just-committed requests counted against admission |
+| [alerts-miss-or-invent-faults](alerts-miss-or-invent-faults.md) | Alerts and counters missed faults, and one alert invented one |
+| [already-signed-but-not-verifiable](already-signed-but-not-verifiable.md) | `sign` kept signature files that stock verifiers reject |
+| [announcement-of-a-lower-term](announcement-of-a-lower-term.md) | A restored leader's announcement was lost |
+| [api-memory-outside-budgets](api-memory-outside-budgets.md) | The API held gigabytes outside its budgets |
+| [approve-beside-an-unsaved-edition](approve-beside-an-unsaved-edition.md) | `manifest approve` read an earlier edition than the signer ran |
+| [arguments-skipped-by-name](arguments-skipped-by-name.md) | `sign` and `verify` skipped files by name alone |
+| [attempts-across-coordinators](attempts-across-coordinators.md) | A cheater spoiled ten attempts of one request |
+| [audit-damage-as-torn-write](audit-damage-as-torn-write.md) | A zeroed sector in the audit log passed as a torn write |
+| [audit-search-of-incomplete-names](audit-search-of-incomplete-names.md) | `audit search --name` missed subjects after the 16th |
+| [backend-specific-fault-test](backend-specific-fault-test.md) | A fault test failed on processors without AVX-512 IFMA |
+| [backfill-starved-in-its-group](backfill-starved-in-its-group.md) | A backfill request waited for its group's whole backlog |
+| [backup-staging](backup-staging.md) | A backup exposed all payloads to other users |
+| [batched-heartbeats-stopped-dispatches](batched-heartbeats-stopped-dispatches.md) | Batched heartbeats stopped every repeated dispatch |
+| [blocked-log-pipe](blocked-log-pipe.md) | A blocked log pipe stopped all signing |
+| [browser-tests-fail-during-elections](browser-tests-fail-during-elections.md) | End-to-end tests that failed now and then |
+| [cancel-stopped-at-its-first-error](cancel-stopped-at-its-first-error.md) | `cancel` stopped at its first error |
+| [case-burst-on-connect](case-burst-on-connect.md) | A connecting signer got all open cases at once |
+| [cases-after-a-ban](cases-after-a-ban.md) | A ban dismissed the cases of correct rounds |
+| [changed-requester-key](changed-requester-key.md) | Nodes loaded an edition that changed or deleted a requester's key |
+| [chown-under-the-systemd-filter](chown-under-the-systemd-filter.md) | A redundant `fchown` blocked editions and imports |
+| [clock-jump-refusals](clock-jump-refusals.md) | A short jump of the leader's clock refused a stalled group's backlog |
+| [closed-standard-error](closed-standard-error.md) | Client commands aborted when standard error was closed |
+| [concurrent-imports](concurrent-imports.md) | Overlapping imports lost a secret share |
+| [concurrent-uploads](concurrent-uploads.md) | Overlapping uploads lost a public share |
+| [console-keeps-old-requests](console-keeps-old-requests.md) | The console showed requests as pending after they had finished |
+| [console-misreports-recovery](console-misreports-recovery.md) | The console misreported groups while gateways recovered |
+| [cursor-reveals-other-groups](cursor-reveals-other-groups.md) | A cursor revealed other groups' release labels |
+| [damaged-index-files](damaged-index-files.md) | A damaged index was served as a complete store |
+| [declined-groups-and-withdrawn-terms](declined-groups-and-withdrawn-terms.md) | Later commands undid an operator's refusal |
+| [dependency-audit](dependency-audit.md) | A second audit of the dependencies, with an old database |
+| [dropped-share-checks](dropped-share-checks.md) | A coordinator dropped invalid shares unchecked |
+| [edition-without-a-remaining-gateway](edition-without-a-remaining-gateway.md) | Re-keying a single gateway stopped the service |
+| [editions-rolled-back-with-the-disk](editions-rolled-back-with-the-disk.md) | The list of gateways rolled back with `data_dir` |
+| [empty-pools-stalled-a-group](empty-pools-stalled-a-group.md) | Members that kept emptying their pools stopped their group |
+| [envelope-false-drops-digest](envelope-false-drops-digest.md) | `envelope=false` dropped the documented digest fields |
+| [exclusion-without-enrollment](exclusion-without-enrollment.md) | An exclusion without an enrollment could not be checked |
+| [exit-error-breaks-json-log](exit-error-breaks-json-log.md) | The last line of a JSON log was plain text |
+| [expired-token-keeps-connection](expired-token-keeps-connection.md) | An expired token protected a connection from eviction |
+| [failover-missed-the-healthy-gateway](failover-missed-the-healthy-gateway.md) | Retries alternated between two failing gateways |
+| [follower-kept-refusals](follower-kept-refusals.md) | A follower kept the refusals of a corrected edition |
+| [forged-header-debt](forged-header-debt.md) | Forged header reports could occupy the leader |
+| [former-gateway-in-the-evidence-specification](former-gateway-in-the-evidence-specification.md) | The second checker could not read a manifest with a former gateway |
+| [handovers-for-an-undecided-case](handovers-for-an-undecided-case.md) | An undecided case changed the leader every second |
+| [hook-child-processes](hook-child-processes.md) | A hook's children outlived it, and turned `allow` into a decline |
+| [hook-slots-of-one-group](hook-slots-of-one-group.md) | One group's hung hook took all hook processes |
+| [http2-rejection-lost](http2-rejection-lost.md) | curl lost early rejections over HTTP/2 |
+| [hung-name-resolution](hung-name-resolution.md) | One unanswered host name stopped the command line |
+| [idle-connections-block-links](idle-connections-block-links.md) | Idle connections kept restarted members offline |
+| [ignored-withdrawal](ignored-withdrawal.md) | A running signer ignored a withdrawn approval |
+| [init-beside-a-store](init-beside-a-store.md) | `gateway init` accepted a directory with a store |
+| [large-requests-were-resent](large-requests-were-resent.md) | Large requests were resent without end |
+| [large-round-counters](large-round-counters.md) | A round counter that JSON tools change |
+| [leader-with-an-earlier-edition](leader-with-an-earlier-edition.md) | A leader with an earlier edition stopped all signing |
+| [limits-weaker-than-the-brief](limits-weaker-than-the-brief.md) | Documented limits that are weaker than the brief |
+| [link-before-its-edition](link-before-its-edition.md) | A coordinator ignored a signer that connected during a reload |
+| [local-disk-errors](local-disk-errors.md) | Local disk errors did not stop a gateway |
+| [local-fault-blocks-revocation](local-fault-blocks-revocation.md) | A signer's own files blocked the edition that revoked a stolen key |
+| [lost-disk-under-new-key](lost-disk-under-new-key.md) | A lost gateway's disk rejoined under a new key |
+| [lost-headers](lost-headers.md) | An equivocator escaped when a holder crashed or paused |
+| [lowered-payload-limit](lowered-payload-limit.md) | A lower payload limit hid cheaters |
+| [misleading-group-status](misleading-group-status.md) | `can_sign` and the coordinators' states were wrong |
+| [mistaken-addresses-stopped-the-cluster](mistaken-addresses-stopped-the-cluster.md) | An edition with mistaken addresses stopped the cluster |
+| [no-handover-during-an-upgrade](no-handover-during-an-upgrade.md) | A partition during an upgrade from 0.1.0 stopped all signing |
+| [nonce-grace-cut-short](nonce-grace-cut-short.md) | A short nonce lifetime cut the grace period |
+| [objection-timeout](objection-timeout.md) | A member was excluded for an equivocated round |
+| [old-incarnation-joins-restored-cluster](old-incarnation-joins-restored-cluster.md) | A running gateway of the old cluster joined the restored one |
+| [openpgp-rerun-did-not-reattach](openpgp-rerun-did-not-reattach.md) | An `openpgp` rerun signed a cancelled release |
+| [oversized-bundle](oversized-bundle.md) | A bundle that fitted no frame |
+| [path-of-a-later-release](path-of-a-later-release.md) | `manifest publish` stopped at a gateway of 0.1.0 |
+| [piped-input-signed-as-empty](piped-input-signed-as-empty.md) | `sign` signed the empty document in place of piped input |
+| [policy-refusals-opened-the-circuit](policy-refusals-opened-the-circuit.md) | Policy refusals opened a group's circuit |
+| [probes-ignored-requester-and-format](probes-ignored-requester-and-format.md) | A signable request waited behind another format's backlog |
+| [probes-stayed-with-one-coordinator](probes-stayed-with-one-coordinator.md) | Probes stayed with one coordinator while their group had other traffic |
+| [proxy-blocks-and-truncates-calls](proxy-blocks-and-truncates-calls.md) | The HAProxy file blocked, truncated and wrongly repeated calls |
+| [publish-before-added-gateways-start](publish-before-added-gateways-start.md) | Publishing failed when a cluster grew from one gateway |
+| [python-checker-error-read-as-not-proven](python-checker-error-read-as-not-proven.md) | An error of the Python checker read as `not_proven` |
+| [python-client-after-fork](python-client-after-fork.md) | A forked Python client returned another process's acknowledgement |
+| [python-close-corrupted-the-next-file](python-close-corrupted-the-next-file.md) | A closed Python client read from and wrote to other files |
+| [python-proxy-variables](python-proxy-variables.md) | Unrelated proxy variables broke the Python client |
+| [redefined-group-replaces-approval](redefined-group-replaces-approval.md) | Approving a draft withdrew a running group's terms |
+| [rekey-beside-a-full-disk](rekey-beside-a-full-disk.md) | A re-key beside a full disk stopped all commits |
+| [replaced-file-loses-owner](replaced-file-loses-owner.md) | `keys import` took `shares.json` from the signer's user |
+| [replaced-key-and-an-unlisted-leader](replaced-key-and-an-unlisted-leader.md) | A replaced key's request was authorized again only if its group accepted the leader |
+| [restart-after-replaced-program](restart-after-replaced-program.md) | A node whose program was replaced could not execute itself again |
+| [restore-as-root](restore-as-root.md) | A restore by root left files that the gateway could not use |
+| [restore-loses-enrollments](restore-loses-enrollments.md) | A restore lost enrollments |
+| [restore-of-an-incomplete-disk](restore-of-an-incomplete-disk.md) | `restore` accepted a disk that had lost its log |
+| [retention-and-wrong-clocks](retention-and-wrong-clocks.md) | One wrong clock deleted finished requests on all gateways |
+| [retention-drops-group-binding](retention-drops-group-binding.md) | Retention deleted the binding of a group that only 0.1.0 had used |
+| [retired-group-enrolled-unseen](retired-group-enrolled-unseen.md) | `manifest enroll` accepted a retired group unseen |
+| [retired-requester-left-requests-pending](retired-requester-left-requests-pending.md) | Requests of a retired client key stayed pending for a day |
+| [retry-refused-and-cancellation](retry-refused-and-cancellation.md) | `sign --retry-refused` undid a cancellation, or was ignored |
+| [revocation-reported-as-failure](revocation-reported-as-failure.md) | `tokens revoke` reported a failure for its own revocation |
+| [revoked-token-calls-in-progress](revoked-token-calls-in-progress.md) | Calls in progress outlived the revocation of their token |
+| [setup-lock-in-the-data-directory](setup-lock-in-the-data-directory.md) | Setup commands waited for a running signer |
+| [shares-lost-with-a-coordinator](shares-lost-with-a-coordinator.md) | A killed coordinator takes its unreported shares with it |
+| [silently-lost-http2-connection](silently-lost-http2-connection.md) | The Rust client kept a silently lost connection for 20 s |
+| [slow-bundle-fetch](slow-bundle-fetch.md) | A restarted signer on a slow link never became ready |
+| [slow-connection-never-opened](slow-connection-never-opened.md) | The Rust client never opened a connection that takes over 3 s |
+| [slow-followers-grew-logs](slow-followers-grew-logs.md) | One slow follower made a log grow without bound |
+| [slow-links-between-gateways](slow-links-between-gateways.md) | A round trip of 400 ms between gateways failed every call |
+| [spaces-around-an-idempotency-key](spaces-around-an-idempotency-key.md) | One idempotency key named two requests |
+| [stale-gateway-misreports-groups](stale-gateway-misreports-groups.md) | A stale gateway served a wrong key, or denied a group that had signed |
+| [stale-policy-declines](stale-policy-declines.md) | A withdrawn policy decline refused a request |
+| [stalled-groups-filled-coordinators](stalled-groups-filled-coordinators.md) | Stalled groups filled the coordinators |
+| [stalled-stream-closes-connection](stalled-stream-closes-connection.md) | One stalled HTTP/2 stream closed its whole connection |
+| [stolen-gateway-key-was-trusted](stolen-gateway-key-was-trusted.md) | A stolen gateway key was refused in only one direction |
+| [store-error-reported-as-pending](store-error-reported-as-pending.md) | A wait reported a store error as `pending` |
+| [store-suspicions](store-suspicions.md) | Suspicions about the store that did not reproduce |
+| [stuck-groups-block-admission](stuck-groups-block-admission.md) | Stuck groups made healthy groups get 429 |
+| [timeout-hid-an-untrusted-certificate](timeout-hid-an-untrusted-certificate.md) | A timeout hid an untrusted certificate |
+| [token-sent-to-a-plaintext-proxy](token-sent-to-a-plaintext-proxy.md) | A token reached `HTTP_PROXY` in clear text |
+| [torn-index-journal](torn-index-journal.md) | A torn write of the index journal prevented every start |
+| [transcript-windows](transcript-windows.md) | Large proofs held back small ones |
+| [unknown-query-ignored](unknown-query-ignored.md) | Calls without parameters ignored their query |
+| [unlisted-gateway-failed-part-of-a-release](unlisted-gateway-failed-part-of-a-release.md) | A gateway that its group does not list failed part of a release |
+| [upgrade-on-a-full-disk](upgrade-on-a-full-disk.md) | An upgraded node did not start on a full disk |
+| [uploads-on-a-slow-uplink](uploads-on-a-slow-uplink.md) | The clients aborted their own uploads |
+| [uri-subject-passes-name-policy](uri-subject-passes-name-policy.md) | A subject name that reads as a URI passed `name_patterns` |
+| [verify-rejected-valid-attestations](verify-rejected-valid-attestations.md) | `verify` rejected valid attestations |
+| [whole-manifest-blocks-extract](whole-manifest-blocks-extract.md) | A signer that once had the whole manifest could not start with its extract |
+| [wildcard-in-a-pattern-scheme](wildcard-in-a-pattern-scheme.md) | A wildcard in the scheme made a URI pattern match no URI |
