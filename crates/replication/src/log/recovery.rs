@@ -41,6 +41,7 @@ pub(super) fn recover_log(
             next_sequence: 0,
         },
     };
+    let mut needs_next_segment = false;
     for (position, segment) in open_segments(directory)?.into_iter().enumerate() {
         if position > 0 && segment.sequence != log.spares.next_sequence {
             let cause = format_args!(
@@ -55,11 +56,18 @@ pub(super) fn recover_log(
             .parse_frame(&contents[FIRST_FRAME_OFFSET as usize..])
             .is_some()
         {
+            needs_next_segment = segment.has_end_mark(&contents);
             replay_segment(&mut log, segment, &contents)?;
         } else {
             erase_torn_write(&segment, &contents, FIRST_FRAME_OFFSET)?;
             log.spares.segments.push_back(segment);
         }
+    }
+    if needs_next_segment {
+        return Err(build_corruption_error(
+            directory,
+            "the newest segment with records is missing",
+        ));
     }
     if log.current.is_none()
         && log

@@ -1,13 +1,14 @@
 //! The file format of a log segment.
 //!
 //! ```text
-//! header: magic (8) | version u32 | sequence u64 | salt u64 | capacity u64 | CRC-32 u32
+//! header: magic (8) | version u32 | sequence u64 | salt u64 | capacity u64 | CRC-32 u32 | end mark u64
 //! frame:  salt u64 | CRC-32 u32 | write offset u64 | record length u32 | record
 //! ```
 //!
 //! Integers are little-endian. The salt is random per use of a file, so neither the previous
 //! contents of a recycled file nor a command can pass as a frame. The write offset is the offset of
-//! the first frame that was written and fsynced together with this one.
+//! the first frame that was written and fsynced together with this one. The end mark is the complement
+//! of the salt once a later segment has records. Releases up to 0.2.0 neither write nor read it.
 
 use std::fs::{File, OpenOptions};
 use std::io;
@@ -123,6 +124,21 @@ fn get_segment_file_name(sequence: u64) -> String {
 }
 
 impl Segment {
+    fn get_end_mark(&self) -> [u8; 8] {
+        (!self.salt).to_le_bytes()
+    }
+
+    /// Records that the next segment has durable records. Not fsynced: without the mark, a loss of
+    /// the newer segments looks like a rollback, which the boot gate repairs.
+    pub fn write_end_mark(&self) -> io::Result<()> {
+        self.file
+            .write_all_at(&self.get_end_mark(), HEADER_BYTES as u64)
+    }
+
+    pub fn has_end_mark(&self, contents: &[u8]) -> bool {
+        contents[HEADER_BYTES..].starts_with(&self.get_end_mark())
+    }
+
     /// Turns the preallocated file at `source_path` into an empty segment.
     ///
     /// The header is durable before the rename, so a segment with an invalid header is damaged.

@@ -353,3 +353,12 @@ async fn writer_extends_a_full_segment_until_maintenance_has_prepared_the_next()
     drop(log);
     assert_eq!(read_all_entries(&open_log(&directory)), entries);
 }
+
+#[test]
+fn log_without_its_newest_segments_is_damaged() {
+    let (directory, _) = create_log(100);
+    for path in &list_segments(&directory)[2..] {
+        fs::remove_file(path).unwrap();
+    }
+    assert_damaged(&directory);
+}

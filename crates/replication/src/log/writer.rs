@@ -112,6 +112,7 @@ impl Writer {
         self.current = Some(current);
         pool.set_purged_end_index(get_next_index(self.metadata.purged));
         if let Some(full) = full {
+            full.segment.write_end_mark()?;
             pool.add_full_segment(full.into_full_segment());
         }
         Ok(locations)
