@@ -30,6 +30,7 @@ mod proposal_queue;
 mod proposals;
 mod raft_network;
 mod read_barrier;
+mod relay;
 mod replica;
 mod restore;
 mod rpc;

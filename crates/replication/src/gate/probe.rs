@@ -10,6 +10,7 @@ use crate::blocking::run_blocking;
 use crate::gate_record::Fences;
 use crate::membership::PublicKey;
 use crate::node::Node;
+use crate::relay::relay_entries;
 use crate::rpc::{DetailedProbe, PeerClient, ProbeResponse, Request, Response};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
@@ -132,8 +133,8 @@ async fn send_probe(node: &Node, client: &PeerClient) -> Option<DetailedProbe> {
     }
 }
 
-/// Finds fenced peers that have returned and, without a leader, members that this log lacks.
-/// Returns only on failure.
+/// Finds fenced peers that have returned and, without a leader, members that this log lacks and peers
+/// that need its entries. Returns only on failure.
 pub(crate) async fn probe_periodically(node: &Node) -> Error {
     loop {
         tokio::time::sleep(PROBE_INTERVAL).await;
@@ -143,7 +144,14 @@ pub(crate) async fn probe_periodically(node: &Node) -> Error {
         let probes = (clients.iter())
             .filter(|client| lacks_leader || node.is_fenced(&client.public_key))
             .filter(|client| client.get_feature_version() >= 2)
-            .map(|client| probe_peer(node, client));
+            .map(|client| async move {
+                match probe_peer(node, client).await? {
+                    Some(probe) if lacks_leader && !node.is_fenced(&client.public_key) => {
+                        relay_entries(node, client, &probe.summary).await
+                    }
+                    _ => Ok(()),
+                }
+            });
         if let Err(error) = try_join_all(Vec::from_iter(probes)).await {
             return error;
         }

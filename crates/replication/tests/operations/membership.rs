@@ -221,3 +221,44 @@ async fn voter_stays_while_a_full_disk_would_be_needed_without_it() {
     .await;
     cluster.commit_commands(3, 5, 100).await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a replica that is removed and added again stops")]
+async fn known_issue_undone_removal_stops_the_replica() {
+    let mut deployment = Deployment::launch(3, &[0, 1, 2]).await;
+    deployment.publish_peers(&[0, 1], &[0, 1, 2]);
+    deployment.start_voters(&[0, 1]).await;
+    deployment.publish_peers(&[0, 1, 2], &[0, 1, 2]);
+    let cluster = &deployment.cluster;
+    let has_new_node_id = || cluster.get_status(2).voter_names.contains_key(&3);
+    tokio::select! {
+        () = wait_until("promotion", has_new_node_id) => {}
+        error = cluster.get_replica(2).wait_for_failure() => {
+            assert!(error.to_string().contains("must be restarted"), "{error}");
+            panic!("known issue: a replica that is removed and added again stops");
+        }
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a restart waits for a listed replica that never ran")]
+async fn known_issue_restart_during_a_rekey_waits_for_the_new_key() {
+    let mut deployment = Deployment::launch(4, &[0, 1, 2]).await;
+    deployment.publish_peers(&[0, 1, 3], &[0, 1, 2]);
+    deployment.start_voters(&[0, 1]).await;
+    let cluster = &mut deployment.cluster;
+    cluster.crash_node(1).await;
+    cluster.start_node(1).await;
+    let blocked = GateState::WaitingForPeer {
+        peer: get_node_name(3),
+    };
+    wait_until("the gate opens", || {
+        let gate = cluster.get_status(1).gate;
+        assert!(
+            gate != blocked,
+            "known issue: a restart waits for a listed replica that never ran"
+        );
+        gate.is_open()
+    })
+    .await;
+}

@@ -8,7 +8,9 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use frostproof_replication::{ProposeError, Replica, ReplicaConfig, Status, initialize};
+use frostproof_replication::{
+    ProposeError, Replica, ReplicaConfig, StateMachine, Status, initialize,
+};
 use frostproof_transport::{Acceptor, BoxedStream, Connector, StreamFuture};
 use tempfile::TempDir;
 use turmoil::Sim;
@@ -285,6 +287,26 @@ impl Cluster {
             .get(&index)
             .map(|(replica, _)| replica.watch_status().borrow().clone())
             .unwrap_or_default()
+    }
+
+    /// Pauses the clients, and returns when `leader` has applied the first entry of the removal.
+    pub fn start_removal(&mut self, leader: usize, removed_index: usize) {
+        const SERIAL: u64 = 0x0102_0304_0506_0708;
+        self.run_without_clients(Duration::from_secs(1));
+        self.history.borrow_mut().is_paused = true;
+        let mut peers = self.configs[leader].peers.clone();
+        peers.remove(removed_index);
+        self.get_replica(leader).set_peers(SERIAL, peers);
+        self.run_until("the new serial", |cluster| {
+            let position = cluster.history.borrow().nodes[&leader]
+                .1
+                .get_applied_position();
+            let metadata = position.unwrap().unwrap().metadata;
+            metadata
+                .windows(8)
+                .any(|bytes| bytes == SERIAL.to_le_bytes())
+        });
+        self.history.borrow_mut().is_paused = false;
     }
 
     pub fn get_installed_snapshot_count(&self, index: usize) -> u64 {

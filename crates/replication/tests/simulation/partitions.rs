@@ -78,3 +78,16 @@ fn replicas_make_progress_under_random_partitions_with_many_seeds() {
         .into_par_iter()
         .for_each(|seed| run_random_partitions(if seed.is_multiple_of(4) { 3 } else { 5 }, seed));
 }
+
+#[test]
+fn leader_is_elected_when_only_a_leaving_voter_has_the_joint_membership() {
+    let mut cluster = Cluster::launch_with_latency(4, 1, Duration::from_millis(10));
+    let (leader, followers) = cluster.wait_for_leader();
+    cluster.start_removal(leader, followers[0]);
+    for follower in &followers[1..] {
+        cluster.block_traffic(leader, *follower);
+    }
+    cluster.run_for(Duration::from_millis(30));
+    cluster.crash_node(leader);
+    cluster.assert_replicas_serve_within(&followers[1..], Duration::from_secs(10));
+}

@@ -1,0 +1,53 @@
+//! Passes the last entries of a failed leader from a leaving voter to the voters that stay.
+//!
+//! A leaving voter may not campaign, and refuses its vote to a shorter log. To the receiver this is
+//! a delayed append of that leader, which `tests/gate_model` allows at any time.
+
+use crate::Error;
+use crate::log::{ENTRY_BATCH_BYTES, LogStore};
+use crate::node::Node;
+use crate::rpc::{Append, PeerClient, ProbeResponse, Request};
+use crate::types::get_next_index;
+
+/// Does nothing unless this replica is leaving, and `peer` would accept entries that it lacks.
+pub(crate) async fn relay_entries(
+    node: &Node,
+    peer: &PeerClient,
+    probe: &ProbeResponse,
+) -> Result<(), Error> {
+    let membership = node.peers.get_membership();
+    if (membership.find_node_id(&node.peers.own_key))
+        .is_some_and(|node_id| membership.can_campaign(node_id))
+    {
+        return Ok(());
+    }
+    let (vote, entries) = {
+        let index = node.storage.log.lock_index();
+        let (Some(vote), Some(last), Some(previous)) = (
+            index.metadata.vote,
+            index.get_last_log_id(),
+            probe.last_log_id,
+        ) else {
+            return Ok(());
+        };
+        // Only then is the whole log a prefix of that leader's.
+        let is_leader_log = vote.is_committed && last.ballot == vote.ballot;
+        let is_behind = previous < last && index.get_log_id(previous.index) == Some(previous);
+        if !is_leader_log || !is_behind || probe.vote > Some(vote) {
+            return Ok(());
+        }
+        let range = get_next_index(probe.last_log_id)..u64::MAX;
+        (
+            vote,
+            LogStore::read_entries(&index, range, ENTRY_BATCH_BYTES),
+        )
+    };
+    // The next probe shows whether it has arrived.
+    peer.data.try_send_notification(&Request::Append(Append {
+        vote,
+        previous: probe.last_log_id,
+        committed: None,
+        entries: entries.await?,
+    }));
+    Ok(())
+}
