@@ -12,10 +12,14 @@ fence of another incarnation, and its peers took the report of that fence as pro
 **Fix.** Both ends of each link compare incarnations before every request but a probe. A fence applies, and is lifted, only within its
 incarnation. The dialer also names its own fences, so a lost machine stays refused after an empty one with its key has rejoined.
 
+That alone left a stall. The old leader no longer learned of a successor, and coordinators followed its higher term until the restored cluster's had
+passed it. So a former leader that knows no leader for 3 s now ends its term, and closes the links of signers and coordinators.
+
 **Rejected.** An exit on a fence of another incarnation: the old cluster could then stop a restored gateway with the same key. So the old
 gateway keeps running, without a leader. An incarnation in each frame: it closes the links of earlier releases.
 
-**Cost.** A new link is usable one round trip later. The protocol has one more announcement and one more request, which earlier releases
+**Cost.** All nodes reconnect once to a former leader that is cut off for 3 s. A new link is usable one round trip later. The protocol has one more announcement and one more request, which earlier releases
 never receive. Two machines that share a key and both run 0.2.0 or earlier cannot be told apart.
 
-**Tests.** `running_replica_of_another_incarnation_*` in `crates/replication/tests/operations/foreign_peers.rs`.
+**Tests.** `running_replica_of_another_incarnation_*` in `crates/replication/tests/operations/foreign_peers.rs`, and
+`restored_cluster_signs_beside_the_running_leader_of_the_old_one` in the end-to-end suite.

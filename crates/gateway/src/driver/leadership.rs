@@ -29,6 +29,8 @@ use super::{
 use crate::{Gateway, Hooks, Metrics, Now, Output, REACHABILITY_INTERVAL, Reachability};
 
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
+/// Longer than an election. After a restore, the old cluster's leader never learns of a successor.
+const LEADERLESS_TERM_TIMEOUT: Duration = Duration::from_secs(3);
 /// The links' tasks share the driver's thread, and write between two passes.
 const MAX_OUTPUTS_PER_PASS: usize = 256;
 
@@ -53,6 +55,9 @@ pub(super) struct LeaderDriver<H> {
     gateway: Gateway,
     store_events: UnboundedReceiver<StoreEvent>,
     term: Option<Term>,
+    /// Connected nodes may still follow a term of this gateway.
+    has_announced_term: bool,
+    leaderless_since: Option<Instant>,
     view_publisher: ViewPublisher,
     clock_sender: ClockSender,
     is_retention_paused: bool,
@@ -98,6 +103,8 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
             gateway,
             store_events,
             term: None,
+            has_announced_term: false,
+            leaderless_since: None,
             clock_sender: ClockSender::default(),
             is_retention_paused: false,
         }
@@ -179,6 +186,8 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
 
     /// A leader that only lost contact with the majority keeps its term, in case contact resumes.
     fn handle_status(&mut self, status: &Status) {
+        self.leaderless_since = (status.leader_index.is_none())
+            .then(|| self.leaderless_since.unwrap_or_else(Instant::now));
         if self
             .term
             .as_ref()
@@ -187,9 +196,28 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
             self.restart_standby();
         }
         if let Some(number) = status.leading_term.filter(|_| self.term.is_none()) {
+            self.has_announced_term = true;
             self.drain_store_events();
             self.gateway.start_term(self.inputs.get_now(), number);
             self.term = Some(Term::new(number, self.inputs.replica.clone()));
+        }
+    }
+
+    /// A node ignores lower terms, such as a restored cluster's, until its link to this gateway ends.
+    fn withdraw_announced_term(&mut self) {
+        if self
+            .leaderless_since
+            .is_some_and(|since| since.elapsed() >= LEADERLESS_TERM_TIMEOUT)
+            && std::mem::take(&mut self.has_announced_term)
+        {
+            tracing::warn!(
+                "this former leader has no majority; closing the links of signers and coordinators"
+            );
+            for peer in Vec::from_iter(self.links.iter_peers()) {
+                self.links.close_link(&peer);
+            }
+            self.links = LinkTable::default();
+            self.restart_standby();
         }
     }
 
@@ -264,6 +292,7 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
     }
 
     fn handle_tick(&mut self) {
+        self.withdraw_announced_term();
         self.clock_sender.send_time();
         let (Some(retention), Some(term)) = (self.inputs.retention, &mut self.term) else {
             return;

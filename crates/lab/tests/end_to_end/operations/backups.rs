@@ -1,10 +1,11 @@
 //! `gateway backup`, `gateway restore` and `gateway recover-token`.
 
-use std::fs;
+use std::{fs, time::Duration};
 
+use frostproof::cluster::NodeRole;
 use frostproof_client::{Client, ClientOptions, Error, TokenScope};
-use frostproof_gateway::{recover_admin_token, restore_backup, write_backup};
-use frostproof_lab::harness::WAIT_TIMEOUT;
+use frostproof_gateway::{declare_lost, recover_admin_token, restore_backup, write_backup};
+use frostproof_lab::harness::{WAIT_TIMEOUT, wait_until};
 use serde_json::json;
 
 use super::{
@@ -149,4 +150,55 @@ async fn last_surviving_disk_is_restored_and_its_admin_token_recovered() {
         .unwrap();
     config.key_file = cluster.cluster.client_key_file.clone();
     assert!(recover_admin_token(&config).await.is_err());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restored_cluster_signs_beside_the_running_leader_of_the_old_one() {
+    let cluster = TestCluster::start(json!([])).await;
+    let path = cluster.cluster.directory.join("backup");
+    write_backup(&load_config(&cluster, GATEWAYS[0]), &path)
+        .await
+        .unwrap();
+    // The old cluster then has the higher term.
+    for _ in 0..6 {
+        cluster
+            .restart_node(&cluster.wait_for_leader().await.unwrap())
+            .unwrap();
+        cluster.wait_until_ready().await.unwrap();
+    }
+    let old_leader = cluster.wait_for_leader().await.unwrap();
+    let names = Vec::from_iter(GATEWAYS.into_iter().filter(|name| *name != old_leader));
+    for name in &names {
+        cluster.kill_node(name).unwrap();
+        cluster.wipe_node(name).unwrap();
+    }
+    // Time to notice the loss of its followers, so that it attempts no handover when it resumes.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    cluster.pause_node(&old_leader).unwrap();
+    let config = load_config(&cluster, names[0]);
+    let (admin_token, _) = restore_backup(&config, &path).await.unwrap();
+    for name in &names {
+        cluster.restart_node(name).unwrap();
+    }
+    let declare = async || {
+        Ok(declare_lost(&config, vec![old_leader.clone()], true)
+            .await
+            .ok())
+    };
+    wait_until("the declaration is accepted", declare)
+        .await
+        .unwrap();
+
+    cluster.resume_node(&old_leader).unwrap();
+    for name in cluster.list_node_names(NodeRole::Coordinator) {
+        cluster.restart_node(name).unwrap();
+    }
+    wait_for_log_line(&cluster, &old_leader, "former leader has no majority")
+        .await
+        .unwrap();
+    let request = create_request("group-0", "new");
+    connect(&cluster, &admin_token)
+        .sign(&request, WAIT_TIMEOUT)
+        .await
+        .unwrap();
 }
