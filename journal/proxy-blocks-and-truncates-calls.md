@@ -13,6 +13,9 @@ Found by an independent model's check of the API. Each test is in `operations/pr
 
 A first limit of 256 KiB for both buffers passed at 64 kB/s, and still cut a reader at 48 kB/s.
 
+Another model's check of these fixes found two more faults. HAProxy 2.6 ignores `Connection: close` over HTTP/2, so 4,000 such callers still kept every slot; the file
+now offers only HTTP/1.1 (`offers_only_http1`). And a second fetch that picked a gateway just as it hung waited 30 s; it now waits 5 s, where the earlier file repeated it after about 100 ms.
+
 Rejected without a trial: a higher `maxconn` alone only moves the limit, and a limit for each group fails with several stalled groups and
 with `GET /v1/requests/ID`, which names none.
 

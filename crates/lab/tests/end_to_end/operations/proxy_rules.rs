@@ -233,3 +233,14 @@ async fn stock_tool_haproxy_buffers_little_of_a_download() -> Result<()> {
     assert_eq!(response.bytes().await?.len(), DOWNLOAD_BYTES);
     Ok(())
 }
+
+/// `Connection: close`, with which a busy proxy frees its slots, has no effect in HTTP/2.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs haproxy and openssl"]
+async fn stock_tool_haproxy_offers_only_http1() -> Result<()> {
+    let mut deployment = Deployment::start([&create_gateway(); 3])?;
+    deployment.http = (create_client_builder().tls_danger_accept_invalid_certs(true)).build()?;
+    let response = deployment.get_response("/v1/status").await?;
+    assert_eq!(response.version(), reqwest::Version::HTTP_11);
+    Ok(())
+}
