@@ -14,6 +14,10 @@ the disk and not the key, so no rule changed. The gate also compares its last ap
 **Rejected.** The comparison alone. The lost disk may have the highest log, so that the others would refuse to start, and an emptied
 replica may have used a ballot again, so that equal log ids hold different entries.
 
+**Failed attempt.** The first version also stopped a running re-keyed gateway when its former name was declared lost, which is the remedy for a restart during a
+re-key. A disk that takes part in the declaration now adopts its new key first.
+
 **Cost.** One file, and one round trip at each start.
 
-**Tests.** `lost_disk_is_refused_under_a_new_key` and `disk_with_other_applied_entries_is_refused` in `crates/replication/tests/operations/foreign_peers.rs`.
+**Tests.** `lost_disk_is_refused_under_a_new_key`, `rekeyed_replica_declares_its_former_key_lost_and_keeps_its_disk` and
+`disk_with_other_applied_entries_is_refused` in `crates/replication/tests/operations/foreign_peers.rs`.

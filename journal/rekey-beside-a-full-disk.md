@@ -12,3 +12,4 @@ A follower that hangs before it stores that entry does not count either.
 **Cost.** A membership change needs a majority with free space.
 
 **Test.** `voter_stays_while_a_full_disk_would_be_needed_without_it` in `crates/replication/tests/operations/membership.rs`.
+It replaces the check's script, which stops the old gateway although it has not left the voters. Only one disk can then store a command.

@@ -23,6 +23,8 @@ impl From<SweepError> for CallError {
 }
 
 pub(crate) async fn accept_declaration(node: &Node, fences: &Fences) -> Result<(), Error> {
+    // The declaration's sweep counted this disk as remaining, even if it names the disk's former key.
+    node.storage.record_disk_key(&node.config).await?;
     store_fences(node, fences).await?;
     node.lost_keys
         .lock()

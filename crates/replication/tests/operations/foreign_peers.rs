@@ -190,3 +190,21 @@ async fn gate_copies_nothing_from_a_revoked_key() {
     let applied = cluster.get_machine(0).state.lock().get_sequence_numbers();
     assert_eq!(applied.len(), 1);
 }
+
+#[tokio::test]
+async fn rekeyed_replica_declares_its_former_key_lost_and_keeps_its_disk() {
+    let mut cluster = launch_with_spare_machine().await;
+    cluster.commit_commands(2, 10, 100).await;
+    cluster.crash_all().await;
+    cluster.configs[3].peers.remove(2);
+    cluster.configs[3].node_index = 2;
+    for index in [0, 1, 3] {
+        cluster.configs[index].peers = cluster.configs[3].peers.clone();
+        cluster.configs[index].peers_serial = 2;
+    }
+    let [source, destination] = [2, 3].map(|index| get_node_directory(&cluster.configs[index]));
+    copy_directory(source, destination);
+    start_nodes(&mut cluster, &[0, 1, 3]).await;
+    expect_declaration(&cluster, 3, &[2], false, Ok(())).await;
+    cluster.assert_nothing_lost().await;
+}
