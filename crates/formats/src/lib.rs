@@ -10,6 +10,7 @@ mod in_toto;
 mod minisign;
 mod openpgp;
 mod public_key;
+mod recognition;
 mod reuse;
 mod signature_file;
 mod sshsig;
@@ -24,10 +25,11 @@ pub use openpgp::OPENPGP_KEY_UNIX_SECONDS;
 pub use public_key::{
     KeyFormat, PublicKeyError, compute_key_id, encode_public_key, parse_public_key,
 };
+pub use recognition::{has_different_cleartext, is_signature_file};
 pub use reuse::ExistingSignature;
 pub use signature_file::{
     MAX_SIGNATURE_FILE_BYTES, SignatureFile, SignatureFileError, encode_signature_file,
-    get_signature_extension, is_signature_file,
+    get_signature_extension,
 };
 pub use sshsig::FILE_NAMESPACE;
 pub use statement::{

@@ -134,23 +134,6 @@ pub fn encode_signature_file(
     }
 }
 
-/// Returns whether `bytes` start like a signature file that has the extension of `format`. Any
-/// signer may have made it, and it may be invalid.
-pub fn is_signature_file(bytes: &[u8], format: Format) -> bool {
-    let text = trim_text(bytes);
-    match format {
-        Format::Dsse => {
-            text.starts_with(br#"{"payloadType""#) || parse_json::<DsseEnvelope>(text).is_ok()
-        }
-        Format::Sshsig | Format::Raw => {
-            bytes.len() == size_of::<Signature>() || text.starts_with(ARMOR_HEADER)
-        }
-        // "SIGNATURE" or "SIGNED MESSAGE".
-        Format::Openpgp => text.starts_with(b"-----BEGIN PGP SIGN"),
-        Format::Minisign => text.starts_with(minisign::UNTRUSTED_PREFIX.as_bytes()),
-    }
-}
-
 pub(crate) fn trim_text(bytes: &[u8]) -> &[u8] {
     let text = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes);
     text.trim_ascii()

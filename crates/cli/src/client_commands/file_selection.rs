@@ -8,10 +8,10 @@ use std::{
 };
 
 use anyhow::{Result, bail};
-use frostproof_formats::is_signature_file;
+use frostproof_formats::{has_different_cleartext, is_signature_file};
 use frostproof_protocol::Format;
 
-use super::{output::print_diagnostic, signature_path::*};
+use super::{input_file::InputFile, output::print_diagnostic, signature_path::*};
 
 pub struct SelectedFile<'a> {
     pub path: &'a Path,
@@ -61,11 +61,22 @@ pub fn select_files(paths: &[PathBuf], written_format: Option<Format>) -> Vec<Se
             let is_written = written_format
                 .is_some_and(|written| build_signature_path(path, written) == signature_path);
             if is_skipped(&signature_path, format, is_written) {
-                signed_paths.insert(signature_index, files[index].path);
+                if written_format.is_none() && is_altered_cleartext(&signature_path, path) {
+                    files[signature_index].conflict = Some(format!(
+                        "the text in this signature file differs from {}",
+                        files[index].path.display()
+                    ));
+                } else {
+                    signed_paths.insert(signature_index, files[index].path);
+                }
             } else if is_written {
                 files[index].conflict = Some(format!(
                     "its signature would replace the argument {}, which is not a signature file",
                     files[signature_index].path.display()
+                ));
+                files[signature_index].conflict = Some(format!(
+                    "it has the path of the signature file of {}, and other content",
+                    files[index].path.display()
                 ));
             }
         }
@@ -106,12 +117,16 @@ fn is_skipped(path: &Path, format: Format, is_written: bool) -> bool {
     let Some(Ok(bytes)) = path.is_file().then(|| read_signature_bytes(path)) else {
         return is_written && !path.exists();
     };
-    if is_written {
-        // A power loss leaves a new signature file empty or zeroed.
-        return is_signature_file(&bytes, format) || bytes.iter().all(|&byte| byte == 0);
-    }
     // Replacing a signed file with a signature must not exempt it from verification.
     let is_signed =
         (DETECTED_FORMATS.iter()).any(|&format| build_signature_path(path, format).exists());
-    !is_signed && is_signature_file(&bytes, format)
+    (is_written || !is_signed) && is_signature_file(&bytes, format)
+}
+
+/// Consumers read the text from a cleartext signature, so a skipped one must repeat the signed file.
+fn is_altered_cleartext(signature_path: &Path, signed_path: &Path) -> bool {
+    signed_path.is_file()
+        && read_signature_bytes(signature_path).is_ok_and(|bytes| {
+            has_different_cleartext(&bytes, &mut InputFile::new(signed_path, None))
+        })
 }

@@ -95,3 +95,69 @@ fn second_name_of_a_pipe_is_not_signed() {
     assert_eq!(status, Some(1));
     assert!(!harness.get_path("second.dsse.json").exists());
 }
+
+#[test]
+fn signature_of_another_tool_is_skipped() {
+    let harness = Harness::start_default();
+    harness.write_files("package", 1);
+    harness.run_command("sign --group group-0 package-0", 0);
+    let verify = "verify --group group-0 package-0 package-0.sig";
+    for content in [
+        [&[0x88, 117, 4, 0][..], &[0xff; 115]].concat(),
+        [&[0x89, 2, 51, 4, 0][..], &[0xff; 561]].concat(),
+        [&[0xc2, 117, 4, 0][..], &[0xff; 115]].concat(),
+        [&[0x30, 69, 2][..], &[0xff; 68]].concat(),
+        vec![0xff; 256],
+        format!("MEYC{}\n", "QUJD".repeat(23)).into(),
+        "-----BEGIN PGP SIGNATURE-----\n".into(),
+        "untrusted comment: verify with key.pub\n".into(),
+    ] {
+        fs::write(harness.get_path("package-0.sig"), content).unwrap();
+        assert_contains(
+            &harness.run_command(verify, 0).stderr,
+            "skipped: package-0.sig",
+        );
+    }
+    for content in [ARMORED_KEY.as_bytes(), b"text", b"\x89PNG\r\n\x1a\n"] {
+        fs::write(harness.get_path("package-0.sig"), content).unwrap();
+        harness.run_command(verify, 1);
+    }
+}
+
+#[test]
+fn damaged_signature_file_is_never_signed() {
+    let harness = Harness::start_default();
+    harness.write_files("package", 1);
+    let arguments = "--group group-0 package-0 package-0.dsse.json";
+    for (content, expected_status) in [("overwritten", 1), (r#"{"payloadT"#, 0)] {
+        fs::write(harness.get_path("package-0.dsse.json"), content).unwrap();
+        harness.run_command(&format!("sign {arguments}"), expected_status);
+        assert!(!harness.get_path("package-0.dsse.json.dsse.json").exists());
+        harness.run_command(&format!("verify {arguments}"), expected_status);
+    }
+}
+
+#[test]
+fn altered_cleartext_signature_fails_beside_a_valid_envelope() {
+    let harness = Harness::start_with_formats(&[Format::Dsse, Format::Openpgp]);
+    fs::write(harness.get_path("Release"), "version 1 \r\n- item\n\n").unwrap();
+    harness.run_command("sign --group group-0 Release", 0);
+    harness.run_command(
+        "sign --group group-0 --format openpgp --cleartext Release",
+        0,
+    );
+    let original = fs::read_to_string(harness.get_path("Release.asc")).unwrap();
+    for (content, expected_status) in [
+        (original.clone(), 0),
+        // As another signer would write it.
+        (original.replace("Hash: SHA512", "Hash: SHA256"), 0),
+        (original.replace("version 1", "version 2"), 1),
+        (original.clone() + "version 2\n", 1),
+    ] {
+        fs::write(harness.get_path("Release.asc"), content).unwrap();
+        harness.run_command(
+            "verify --group group-0 Release Release.asc Release.dsse.json",
+            expected_status,
+        );
+    }
+}

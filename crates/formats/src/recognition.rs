@@ -1,0 +1,89 @@
+//! Recognizes the signature files of any signer or tool, without verifying them.
+
+use base64::{Engine, engine::general_purpose::STANDARD};
+use frostproof_protocol::{Format, Signature, json::parse_json};
+use itertools::Itertools;
+
+use crate::{
+    DsseEnvelope, FileContent,
+    armor::{SIGNATURE_LABEL, canonicalize_cleartext, decode_armor},
+    minisign::UNTRUSTED_PREFIX,
+    signature_file::trim_text,
+    sshsig::ARMOR_HEADER,
+};
+
+/// Of "SIGNATURE" and "SIGNED MESSAGE".
+const OPENPGP_PREFIX: &[u8] = b"-----BEGIN PGP SIGN";
+const CLEARTEXT_PREFIX: &str = "-----BEGIN PGP SIGNED MESSAGE-----";
+
+/// Returns whether `bytes` start like a signature file that has the extension of `format`. It may
+/// be invalid, or truncated or zeroed as after a power loss.
+pub fn is_signature_file(bytes: &[u8], format: Format) -> bool {
+    let text = trim_text(bytes);
+    let has_prefix = |prefix: &[u8]| text.starts_with(prefix) || prefix.starts_with(bytes);
+    let is_recognized = match format {
+        Format::Dsse => {
+            has_prefix(br#"{"payloadType""#) || parse_json::<DsseEnvelope>(text).is_ok()
+        }
+        // GnuPG, signify, OpenSSL and cosign use this extension too.
+        Format::Sshsig | Format::Raw => {
+            [ARMOR_HEADER, OPENPGP_PREFIX, UNTRUSTED_PREFIX.as_bytes()]
+                .into_iter()
+                .any(has_prefix)
+                || is_binary_signature(bytes)
+                || decode_base64(text).is_some_and(|bytes| is_binary_signature(&bytes))
+        }
+        Format::Openpgp => has_prefix(OPENPGP_PREFIX) || is_openpgp_signature(bytes),
+        Format::Minisign => has_prefix(UNTRUSTED_PREFIX.as_bytes()),
+    };
+    is_recognized || bytes.iter().all(|&byte| byte == 0)
+}
+
+fn decode_base64(text: &[u8]) -> Option<Vec<u8>> {
+    let digits = text
+        .iter()
+        .copied()
+        .filter(|byte| !byte.is_ascii_whitespace());
+    STANDARD.decode(Vec::from_iter(digits)).ok()
+}
+
+fn is_binary_signature(bytes: &[u8]) -> bool {
+    let is_rsa = matches!(bytes.len(), 256 | 384 | 512) && str::from_utf8(bytes).is_err();
+    // A DER sequence that starts with an integer.
+    let is_ecdsa = matches!(
+        bytes,
+        [0x30, 0x81, length, 0x02, rest @ ..] | [0x30, length, 0x02, rest @ ..]
+            if usize::from(*length) == rest.len() + 1
+    );
+    bytes.len() == size_of::<Signature>() || is_rsa || is_ecdsa || is_openpgp_signature(bytes)
+}
+
+/// Matches each form of the header of a signature packet, and then its version (RFC 9580, 4.2).
+fn is_openpgp_signature(bytes: &[u8]) -> bool {
+    matches!(
+        bytes,
+        [0x88, _, 3..=6, ..]
+            | [0x89, _, _, 3..=6, ..]
+            | [0x8a, 0, _, _, _, 3..=6, ..]
+            | [0xc2, 0..192, 3..=6, ..]
+            | [0xc2, 192..224, _, 3..=6, ..]
+            | [0xc2, 255, 0, _, _, _, 3..=6, ..]
+    )
+}
+
+/// Returns whether `bytes` hold an OpenPGP cleartext signature, and any text but that of `content`.
+pub fn has_different_cleartext(bytes: &[u8], content: impl FileContent) -> bool {
+    let file = String::from_utf8_lossy(trim_text(bytes));
+    let compare_texts = || {
+        let message = file.strip_prefix(CLEARTEXT_PREFIX)?;
+        let (message, armor) = message.split_at(message.find("\n-----")?);
+        decode_armor(SIGNATURE_LABEL, armor)?;
+        let text = (message.lines().skip(1))
+            .skip_while(|header| header.starts_with("Hash:"))
+            .map(|line| line.strip_prefix("- ").unwrap_or(line))
+            .join("\n");
+        let expected = canonicalize_cleartext(&content.read_payload().ok()?);
+        Some(canonicalize_cleartext(text.as_bytes()).trim() == expected.trim())
+    };
+    file.contains(CLEARTEXT_PREFIX) && compare_texts() != Some(true)
+}
