@@ -111,3 +111,28 @@ def test_proxy_variable_that_does_not_apply_is_ignored(monkeypatch, name, value)
             executor.submit(client.get_status)
             with proxy.accept()[0] as connection:
                 assert connection.recv(2**16).startswith(b"CONNECT")
+
+
+@pytest.mark.parametrize(
+    ("no_proxy", "is_proxied"),
+    [
+        ("127.0.0.1/32", False),
+        ("127.0.0.0/8", False),
+        ("localhost, *", False),
+        ("https://127.0.0.1", False),
+        ("all://{address}", False),
+        ("127.0.0.2/32", True),
+        ("http://127.0.0.1", True),
+        ("https://127.0.0.1:1", True),
+    ],
+)
+def test_no_proxy_takes_address_ranges_and_urls(monkeypatch, no_proxy, is_proxied):
+    with ThreadPoolExecutor() as executor, socket.create_server(("127.0.0.1", 0)) as listener:
+        listener.settimeout(TIMEOUT_SECONDS)
+        address = f"127.0.0.1:{listener.getsockname()[1]}"
+        monkeypatch.setenv("no_proxy", no_proxy.format(address=address))
+        monkeypatch.setenv("https_proxy", address)
+        with Client(f"https://{address}", lookup_timeout_seconds=TIMEOUT_SECONDS) as client:
+            executor.submit(client.get_status)
+            with listener.accept()[0] as connection:
+                assert connection.recv(2**16).startswith(b"CONNECT") == is_proxied

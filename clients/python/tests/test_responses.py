@@ -6,7 +6,7 @@ import socket
 import threading
 import time
 from contextlib import ExitStack
-from http.server import BaseHTTPRequestHandler, HTTPServer
+from http.server import BaseHTTPRequestHandler, HTTPServer, ThreadingHTTPServer
 from types import SimpleNamespace
 
 import pytest
@@ -49,6 +49,8 @@ def create_problem(status):
 class ScriptedHandler(BaseHTTPRequestHandler):
     def do_GET(self):
         if self.path != "/readyz":
+            if "wait=" not in self.path:
+                self.server.poll_barrier.wait()
             return self.do_POST()
         self.send_response(next(self.server.first_probe_statuses, self.server.readiness_status))
         self.end_headers()
@@ -74,13 +76,14 @@ class ScriptedHandler(BaseHTTPRequestHandler):
 def start_server():
     with ExitStack() as exit_stack:
 
-        def start_scripted_server(*responses):
-            server = exit_stack.enter_context(HTTPServer(("127.0.0.1", 0), ScriptedHandler))
+        def start_scripted_server(*responses, server_class=HTTPServer):
+            server = exit_stack.enter_context(server_class(("127.0.0.1", 0), ScriptedHandler))
             server.responses, server.calls = list(responses), []
             # A server that is not ready gets no hedge, so timing does not change the calls.
             server.readiness_status = 503
             server.first_probe_statuses = iter([])
             server.read_delay_seconds = 0
+            server.poll_barrier = threading.Barrier(1)
             threading.Thread(target=server.serve_forever, args=[0.01]).start()
             exit_stack.callback(server.shutdown)
             return server
@@ -256,3 +259,80 @@ def test_gateway_that_cannot_authorize_is_left_for_one_that_can(start_server):
     sign_request(unlisted_server, start_server(create_signed_response()))
     with pytest.raises(RejectedError, match="authorization_required"):
         sign_request(unlisted_server, unlisted_server)
+
+
+def test_batch_polls_large_requests_concurrently(start_server):
+    signature = GROUP_KEY.sign(LARGE_REQUEST.statement.payload)
+    [signed] = create_signed_response(signature)[2]["results"]
+    acknowledgement = 200, {}, {"results": [signed | {"state": "pending"}] * 3}
+    server = start_server(
+        acknowledgement, *[(200, {}, signed)] * 3, server_class=ThreadingHTTPServer
+    )
+    server.poll_barrier = threading.Barrier(2, timeout=60)
+    url = f"http://127.0.0.1:{server.server_port}"
+    pinned_keys = {"group-0": GROUP_KEY.public_key().public_bytes_raw()}
+    with Client(url, pinned_keys=pinned_keys, response_timeout_seconds=60) as client:
+        results = client.sign_batch([LARGE_REQUEST] * 3, timeout_seconds=60)
+    assert [result.signature for result in results] == [signature] * 3
+
+
+def test_upload_leaves_a_silent_gateway_after_the_hedges_are_spent(start_server, monkeypatch):
+    monkeypatch.setattr("frostproof._health._INITIAL_HEDGE_COUNT", 0)
+    server = start_server(create_signed_response(GROUP_KEY.sign(LARGE_REQUEST.statement.payload)))
+    server.readiness_status = 200
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        silent_server = SimpleNamespace(server_port=listener.getsockname()[1])
+        sign_request(silent_server, server, request=LARGE_REQUEST, response_timeout_seconds=2)
+
+
+def test_authorization_required_is_not_final_before_every_gateway_has_returned_it(start_server):
+    problem = create_problem(403) | {"code": "authorization_required"}
+    unlisted_server = start_server(*[(200, {}, {"results": [problem]})] * 10)
+    unavailable = [(200, {}, {"results": [create_problem(503)]})] * 3
+    sign_request(unlisted_server, start_server(*unavailable, create_signed_response()))
+
+
+@pytest.mark.parametrize(
+    ("first_response", "second_status", "expected_error"),
+    [
+        ((502, {}, "error page"), 401, ClientTimeoutError),
+        ((200, {"Content-Length": "100"}, "truncated"), 401, ClientTimeoutError),
+        ((200, {}, {"results": [create_problem(503)]}), 401, ClientTimeoutError),
+        ((200, {}, {"results": [create_problem(429)]}), 401, RejectedError),
+        ((502, {}, "error page"), 422, RejectedError),
+    ],
+)
+def test_rejection_is_not_final_if_an_earlier_attempt_may_have_stored_the_request(
+    start_server, first_response, second_status, expected_error
+):
+    with pytest.raises(expected_error, match=f"status {second_status}"):
+        sign_request(
+            start_server(first_response, (second_status, {}, create_problem(second_status)))
+        )
+
+
+@pytest.mark.parametrize("is_listening", [False, True])
+def test_rejection_is_final_only_if_the_other_gateway_got_no_call(start_server, is_listening):
+    server = start_server(*[(401, {}, create_problem(401))] * 10)
+    server.readiness_status = 200
+    with socket.socket() as listener:
+        listener.bind(("127.0.0.1", 0))
+        if is_listening:
+            listener.listen()
+        first_server = SimpleNamespace(server_port=listener.getsockname()[1])
+        with pytest.raises(ClientTimeoutError if is_listening else RejectedError, match="401"):
+            sign_request(first_server, server, response_timeout_seconds=1 if is_listening else 60)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="key look-ups precede all submissions"
+)
+def test_known_issue_failing_key_lookup_blocks_the_other_groups_of_a_batch(start_server):
+    server = start_server(
+        (503, {"Retry-After": "3600"}, create_problem(503)), (404, {}, create_problem(404))
+    )
+    with Client(f"http://127.0.0.1:{server.server_port}", response_timeout_seconds=60) as client:
+        _, error = client.sign_batch(
+            [REQUEST, SignRequest("group-1", REQUEST.statement)], timeout_seconds=2
+        )
+    assert isinstance(error, RejectedError)

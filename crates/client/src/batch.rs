@@ -1,14 +1,15 @@
 //! Signing many statements through the batch call.
 
 use std::{
-    collections::{HashMap, VecDeque},
+    collections::{BTreeSet, HashMap, VecDeque},
+    pin::pin,
     time::Duration,
 };
 
 use frostproof_formats::validate_statement;
 use frostproof_protocol::{MAX_PAYLOAD_BYTES, PublicKey, RequestId};
 use futures::{
-    FutureExt, StreamExt,
+    FutureExt, Stream, StreamExt,
     stream::{self, FuturesUnordered},
 };
 use rayon::prelude::*;
@@ -47,7 +48,10 @@ struct Item<'a> {
     acknowledged_id: Option<RequestId>,
     /// Why the last submission was not acknowledged.
     last_problem: Option<Problem>,
-    authorization_retry_count: usize,
+    /// The indexes of the gateways that returned `authorization_required`.
+    unlisted_gateways: BTreeSet<usize>,
+    /// An earlier submission ended with a 5xx for this item.
+    may_be_stored: bool,
 }
 
 #[derive(Serialize)]
@@ -65,7 +69,7 @@ type ItemResult = Result<SignedRequest, Error>;
 /// What one call made of its items.
 #[derive(Default)]
 struct ChunkOutcome<'a> {
-    results: Vec<(usize, ItemResult)>,
+    results: Vec<(Item<'a>, ItemResult)>,
     unfinished: Vec<Item<'a>>,
     retry_at: Option<Instant>,
 }
@@ -87,29 +91,45 @@ impl Client {
                 let group_key = self.fetch_group_key(&request.group, deadline).await;
                 group_keys.insert(&request.group, group_key);
             }
-            let group_key = validate_statement(&request.statement)
-                .map_err(Error::from)
-                .and_then(|()| group_keys[&request.group].clone());
-            match group_key {
-                Ok(group_key) => queue.push_back(Item {
-                    index,
-                    request,
-                    group_key,
-                    acknowledged_id: None,
-                    last_problem: None,
-                    authorization_retry_count: 0,
-                }),
+            match Item::new(index, request, group_keys[&request.group].clone()) {
+                Ok(item) => queue.push_back(item),
                 Err(error) => on_result(index, Err(error)),
             }
         }
+        let handle_result = |index, _: &SignRequest, result| on_result(index, result);
+        self.sign_items(queue, stream::empty(), deadline, handle_result)
+            .await;
+    }
 
+    /// As [`Client::sign_batch`], but submits each request as soon as `requests` yields it with
+    /// its index. The call does not end before `requests` does.
+    pub async fn sign_stream<'a>(
+        &self,
+        requests: impl Stream<Item = (usize, &'a SignRequest)>,
+        timeout: Duration,
+        on_result: impl FnMut(usize, &SignRequest, Result<SignedRequest, Error>),
+    ) {
+        let deadline = compute_deadline(timeout);
+        self.sign_items(VecDeque::new(), requests, deadline, on_result)
+            .await;
+    }
+
+    async fn sign_items<'a>(
+        &self,
+        mut queue: VecDeque<Item<'a>>,
+        later_requests: impl Stream<Item = (usize, &'a SignRequest)>,
+        deadline: Instant,
+        mut on_result: impl FnMut(usize, &SignRequest, ItemResult),
+    ) {
+        let max_count = MAX_CONCURRENT_CHUNK_COUNT * MAX_CHUNK_ITEM_COUNT;
+        let mut later_requests = pin!(later_requests.ready_chunks(max_count));
         let mut calls = FuturesUnordered::new();
         let mut delayed_chunks = FuturesUnordered::new();
         let mut upload_bytes = 0;
         loop {
             if Instant::now() >= deadline {
                 for item in queue.drain(..) {
-                    on_result(item.index, Err(item.create_timeout()));
+                    on_result(item.index, item.request, Err(item.create_timeout()));
                 }
             }
             // A delayed chunk keeps its slot, so that throttling slows the whole batch.
@@ -127,8 +147,8 @@ impl Client {
             tokio::select! {
                 Some((outcome, chunk_bytes)) = calls.next() => {
                     upload_bytes -= chunk_bytes;
-                    for (index, result) in outcome.results {
-                        on_result(index, result);
+                    for (item, result) in outcome.results {
+                        on_result(item.index, item.request, result);
                     }
                     if let Some(retry_at) = outcome.retry_at {
                         delayed_chunks.push(async move {
@@ -139,6 +159,15 @@ impl Client {
                 }
                 // They go to the back, so that requests that stay pending do not block the others.
                 Some(items) = delayed_chunks.next() => queue.extend(items),
+                Some(requests) = later_requests.next() => {
+                    for (index, request) in requests {
+                        let group_key = self.fetch_group_key(&request.group, deadline).await;
+                        match Item::new(index, request, group_key) {
+                            Ok(item) => queue.push_back(item),
+                            Err(error) => on_result(index, request, Err(error)),
+                        }
+                    }
+                }
                 else => return,
             }
         }
@@ -176,7 +205,7 @@ impl Client {
         let mut outcome = ChunkOutcome::default();
         while let Some((item, result)) = results.next().await {
             match result {
-                Some(result) => outcome.results.push((item.index, result)),
+                Some(result) => outcome.results.push((item, result)),
                 None => {
                     outcome.retry_at = Some(next_poll_at);
                     outcome.unfinished.push(item);
@@ -196,22 +225,23 @@ impl Client {
         if items.is_empty() {
             return outcome;
         }
-        let (bodies, retry_after) = match self.post_chunk(&items, deadline).await {
+        let (bodies, gateway_index, retry_after) = match self.post_chunk(&items, deadline).await {
             Ok(response) => response,
             Err(error) => {
-                outcome.results = (items.iter())
-                    .map(|item| (item.index, Err(item.convert_call_error(&error))))
-                    .collect();
+                for item in items {
+                    let error = item.convert_call_error(error.clone());
+                    outcome.results.push((item, Err(error)));
+                }
                 return outcome;
             }
         };
         let results: Vec<_> = (items.par_iter_mut().zip(bodies))
             .with_min_len(MIN_ITEMS_PER_THREAD)
-            .map(|(item, body)| item.handle_response(&self.gateways, body))
+            .map(|(item, body)| item.handle_response(&self.gateways, gateway_index, body))
             .collect();
         for (item, result) in items.into_iter().zip(results) {
             match result {
-                Some(result) => outcome.results.push((item.index, result)),
+                Some(result) => outcome.results.push((item, result)),
                 None => {
                     let retry_at = match item.last_problem {
                         Some(_) => compute_deadline(retry_after),
@@ -225,16 +255,23 @@ impl Client {
         outcome
     }
 
-    /// Returns one body for each item, and the delay for those that were throttled.
+    /// Returns one body for each item, the gateway's index, and the delay before a retry.
     async fn post_chunk(
         &self,
         items: &[Item<'_>],
         deadline: Instant,
-    ) -> Result<(Vec<Value>, Duration), Error> {
+    ) -> Result<(Vec<Value>, usize, Duration), Error> {
         let requests = items.iter().map(|item| item.request).collect();
         let call = Call::new(Method::POST, &["batches"])
             .set_body(&BatchBody { requests })
-            .mark_idempotent()
+            .mark_submission()
+            .avoid_gateways(
+                items
+                    .iter()
+                    .flat_map(|item| &item.unlisted_gateways)
+                    .copied()
+                    .collect(),
+            )
             .set_repeated_poll(items.iter().all(|item| item.acknowledged_id.is_some()))
             .set_retry(
                 items
@@ -254,46 +291,78 @@ impl Client {
         }
         let has_status = |status: u16| results.iter().any(|body| body["status"] == status);
         let failover = &self.gateways.failover;
-        let is_unlisted = results
-            .iter()
-            .any(|body| body["code"] == AUTHORIZATION_REQUIRED);
+        let is_newly_unlisted = items.iter().zip(&results).any(|(item, body)| {
+            body["code"] == AUTHORIZATION_REQUIRED
+                && !item.unlisted_gateways.contains(&response.gateway_index)
+        });
+        if is_newly_unlisted {
+            failover.report_rejection(response.gateway_index);
+        }
         // A gateway that has lost the leader answers the batch with 200 and each item with 503.
-        let can_fail_over =
-            (has_status(503) || is_unlisted) && failover.report_failure(response.gateway_index);
+        let can_fail_over = has_status(503) && failover.report_failure(response.gateway_index);
         let mut retry_after = response.retry_after.unwrap_or(DEFAULT_RETRY_AFTER);
         if has_status(429) {
             failover.report_throttling(retry_after);
-        } else if can_fail_over || is_unlisted && !has_status(503) {
+        } else if can_fail_over || is_newly_unlisted && !has_status(503) {
             retry_after = Duration::ZERO;
         }
-        Ok((results, retry_after.max(MIN_POLL_INTERVAL)))
+        Ok((
+            results,
+            response.gateway_index,
+            retry_after.max(MIN_POLL_INTERVAL),
+        ))
     }
 }
 
-impl Item<'_> {
+impl<'a> Item<'a> {
+    fn new(
+        index: usize,
+        request: &'a SignRequest,
+        group_key: Result<PublicKey, Error>,
+    ) -> Result<Self, Error> {
+        validate_statement(&request.statement)?;
+        Ok(Self {
+            index,
+            request,
+            group_key: group_key?,
+            acknowledged_id: None,
+            last_problem: None,
+            unlisted_gateways: BTreeSet::new(),
+            may_be_stored: false,
+        })
+    }
+
     fn is_polled_by_id(&self) -> bool {
         self.acknowledged_id.is_some()
             && self.request.statement.get_size_bytes() > MAX_RESUBMITTED_STATEMENT_BYTES
     }
 
     /// Returns `None` if the request must be submitted again.
-    fn handle_response(&mut self, gateways: &Gateways, body: Value) -> Option<ItemResult> {
+    fn handle_response(
+        &mut self,
+        gateways: &Gateways,
+        gateway_index: usize,
+        body: Value,
+    ) -> Option<ItemResult> {
         let reject_body =
             |error: serde_json::Error| Some(Err(Error::InvalidResponse(error.to_string())));
         let problem = match Problem::deserialize(&body) {
             Ok(problem) => problem,
             Err(error) => return reject_body(error),
         };
-        if is_retryable_status(problem.status)
-            || gateways.take_authorization_retry(&problem, &mut self.authorization_retry_count)
-        {
+        self.may_be_stored |= problem.status >= 500;
+        let is_retried = if problem.code == AUTHORIZATION_REQUIRED {
+            self.unlisted_gateways.insert(gateway_index);
+            self.unlisted_gateways.len() < gateways.count_urls()
+        } else {
+            is_retryable_status(problem.status)
+        };
+        if is_retried {
             self.last_problem = Some(problem);
             return None;
         }
         if !is_result_status(problem.status) {
-            return Some(Err(
-                Error::Rejected(problem).attach_request_id(self.acknowledged_id)
-            ));
+            return Some(Err(self.convert_call_error(Error::Rejected(problem))));
         }
         let status = match RequestStatus::deserialize(body) {
             Ok(status) => match status.require_request(self.request) {
@@ -316,10 +385,13 @@ impl Item<'_> {
         Error::Timeout { id: None, cause }
     }
 
-    fn convert_call_error(&self, error: &Error) -> Error {
+    fn convert_call_error(&self, error: Error) -> Error {
         match error {
             Error::Timeout { .. } if self.last_problem.is_some() => self.create_timeout(),
-            _ => error.clone().attach_request_id(self.acknowledged_id),
+            _ if self.may_be_stored && self.acknowledged_id.is_none() => {
+                error.mark_possibly_stored()
+            }
+            _ => error.attach_request_id(self.acknowledged_id),
         }
     }
 }

@@ -45,6 +45,18 @@ impl Error {
         }
     }
 
+    /// Records that an earlier attempt may have stored the request. A gateway would replay it, unless
+    /// the token has expired or was revoked meanwhile.
+    pub(crate) fn mark_possibly_stored(self) -> Self {
+        match self {
+            Self::Rejected(Problem { status: 401, .. }) => Self::Timeout {
+                id: None,
+                cause: format!("an earlier attempt may have stored the request ({self})"),
+            },
+            _ => self,
+        }
+    }
+
     /// Records that the request was acknowledged under `id`. It can then be signed although a later
     /// call is rejected, as when the token expires, so the outcome is unknown.
     pub(crate) fn attach_request_id(self, id: Option<RequestId>) -> Self {

@@ -51,14 +51,18 @@ struct Failures {
     last_cause: Option<String>,
     /// By gateway index. They are kept apart, since no retry removes them.
     certificate_causes: BTreeMap<usize, String>,
-    authorization_retry_count: usize,
+    /// Likewise, for the gateways that the group does not list as requesters.
+    authorization_causes: BTreeMap<usize, String>,
     path_retry_count: usize,
+    may_be_stored: bool,
 }
 
 impl Failures {
     fn describe_causes(&self) -> String {
         let last_cause = (self.last_cause.as_deref()).unwrap_or("no gateway answered in time");
-        let causes = self.certificate_causes.values().map(String::as_str);
+        let causes = (self.certificate_causes.values())
+            .chain(self.authorization_causes.values())
+            .map(String::as_str);
         Vec::from_iter(causes.chain([last_cause])).join("; ")
     }
 }
@@ -73,6 +77,8 @@ pub(crate) struct Call {
     wait: Duration,
     profile: CallProfile,
     is_single_item_batch: bool,
+    is_submission: bool,
+    avoided_gateways: Vec<usize>,
 }
 
 /// A response that is a result: a success, or the 409 of a refused request.
@@ -99,12 +105,14 @@ impl Call {
             body: Bytes::new(),
             wait: Duration::ZERO,
             is_single_item_batch: false,
+            is_submission: false,
+            avoided_gateways: Vec::new(),
         }
     }
 
     /// The call's response is the result of the item.
     pub fn create_single_item_batch(request: &SignRequest) -> Self {
-        let mut call = Self::new(Method::POST, &["batches"]).mark_idempotent();
+        let mut call = Self::new(Method::POST, &["batches"]).mark_submission();
         call.is_single_item_batch = true;
         call.set_body(&json!({"requests": [request]}))
     }
@@ -132,6 +140,31 @@ impl Call {
     pub fn mark_idempotent(mut self) -> Self {
         self.profile.is_idempotent = true;
         self
+    }
+
+    pub fn mark_submission(mut self) -> Self {
+        self.is_submission = true;
+        self.mark_idempotent()
+    }
+
+    pub fn avoid_gateways(mut self, indexes: Vec<usize>) -> Self {
+        self.avoided_gateways = indexes;
+        self
+    }
+
+    /// Returns whether an attempt that ended with `result` may have stored a request unnoticed.
+    fn is_outcome_unknown(&self, result: &Result<Response, SendError>) -> bool {
+        self.is_submission
+            && match result {
+                Ok(response) if response.status < 500 => false,
+                // A gateway fails a whole batch only before it stores an item. A proxy may do so afterwards.
+                Ok(response) if self.path == ["batches"] && !self.is_single_item_batch => {
+                    Problem::parse(response.status, &response.body).code == "unknown"
+                }
+                Ok(_) => true,
+                Err(SendError::Http(error)) => !error.is_connect(),
+                Err(SendError::Stalled(_) | SendError::TooLarge) => true,
+            }
     }
 
     pub fn set_repeated_poll(mut self, is_repeated_poll: bool) -> Self {
@@ -223,19 +256,31 @@ impl Gateways {
         let lock_failures = || failures.lock().expect("no holder of the lock panics");
         let send = |index, response_timeout| async move {
             let result = self.send(index, call, response_timeout).await;
-            self.classify_result(index, result, &mut lock_failures())
+            lock_failures().may_be_stored |= call.is_outcome_unknown(&result);
+            match self.classify_result(index, result, &mut lock_failures()) {
+                // An attempt in flight may have passed authentication.
+                AttemptOutcome::Final(
+                    result @ Err(Error::Rejected(Problem { status: 401, .. })),
+                ) if call.is_submission => AttemptOutcome::Provisional(result),
+                outcome => outcome,
+            }
         };
-        let result = timeout_at(deadline, self.failover.execute(call.profile, send)).await;
-        result.unwrap_or_else(|_| {
-            let cause = lock_failures().describe_causes();
-            Err(Error::Timeout { id: None, cause })
-        })
+        let execution =
+            (self.failover).execute_avoiding_gateways(call.profile, &call.avoided_gateways, send);
+        let result = timeout_at(deadline, execution).await;
+        let failures = lock_failures();
+        match result {
+            Ok(Err(error)) if failures.may_be_stored => Err(error.mark_possibly_stored()),
+            Ok(result) => result,
+            Err(_) => Err(Error::Timeout {
+                id: None,
+                cause: failures.describe_causes(),
+            }),
+        }
     }
 
-    /// Returns whether `problem` calls for another gateway, because the group does not list this one
-    /// as a requester. The count is bounded, since the group may list none.
-    pub fn take_authorization_retry(&self, problem: &Problem, retry_count: &mut usize) -> bool {
-        problem.code == AUTHORIZATION_REQUIRED && self.take_retry(retry_count)
+    pub fn count_urls(&self) -> usize {
+        self.urls.len()
     }
 
     fn take_retry(&self, retry_count: &mut usize) -> bool {
@@ -287,7 +332,16 @@ impl Gateways {
             _ if is_retryable_status(response.status) => true,
             // During an upgrade, another gateway may run a release that has the path.
             "path_not_found" => self.take_retry(&mut failures.path_retry_count),
-            _ => self.take_authorization_retry(&problem, &mut failures.authorization_retry_count),
+            AUTHORIZATION_REQUIRED => {
+                failures
+                    .authorization_causes
+                    .insert(index, format!("{url}: {problem}"));
+                if failures.authorization_causes.len() < self.urls.len() {
+                    return AttemptOutcome::Rejected;
+                }
+                false
+            }
+            _ => false,
         };
         if !is_retried {
             return AttemptOutcome::Final(Err(Error::Rejected(problem)));

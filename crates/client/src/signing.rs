@@ -122,7 +122,7 @@ fn create_submission(request: &SignRequest) -> Result<Call, Error> {
     }
     Call::new(Method::POST, &["groups", &request.group, "requests"])
         .set_body(&request.encode_single_body())
-        .mark_idempotent()
+        .mark_submission()
         .add_header("idempotency-key", &request.idempotency_key)
 }
 

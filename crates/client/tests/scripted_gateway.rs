@@ -549,3 +549,98 @@ async fn gateway_that_cannot_authorize_is_left_for_one_that_can() {
         assert!(matches!(result, Err(Error::Rejected(_))), "{result:?}");
     }
 }
+
+#[tokio::test]
+async fn authorization_required_is_not_final_before_every_gateway_has_returned_it() {
+    for is_batch in [false, true] {
+        let (unlisted_url, _) = start_gateway(|call, _| {
+            create_item_response(
+                call,
+                json!({"status": 403, "code": "authorization_required"}),
+            )
+        })
+        .await;
+        let (url, _) = start_gateway(|call, call_index| match call_index {
+            ..3 => create_item_response(call, create_problem_body(503)),
+            _ => create_item_response(call, create_signed_body(b"a")),
+        })
+        .await;
+        sign_request(&create_client(&[&unlisted_url, &url]), is_batch)
+            .await
+            .unwrap();
+    }
+}
+
+#[tokio::test]
+async fn rejection_is_not_final_if_an_earlier_attempt_may_have_stored_the_request() {
+    for is_batch in [false, true] {
+        for (first_status, second_status, is_unknown) in [
+            (502, 401, true),
+            (503, 401, true),
+            (429, 401, false),
+            (502, 422, false),
+        ] {
+            let (url, _) =
+                start_gateway(move |call, call_index| match (call_index, first_status) {
+                    (0, 502) => StatusCode::BAD_GATEWAY.into_response(),
+                    (0, _) => create_item_response(call, create_problem_body(first_status)),
+                    _ => create_response(create_problem_body(second_status)),
+                })
+                .await;
+            match (
+                sign_request(&create_client(&[&url]), is_batch).await,
+                is_unknown,
+            ) {
+                (Err(Error::Timeout { .. }), true) | (Err(Error::Rejected(_)), false) => {}
+                (result, _) => panic!("{first_status}, {second_status}: {result:?}"),
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn rejected_hedge_leaves_the_outcome_at_a_silent_gateway_unknown() {
+    let silent = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let silent_url = format!("http://{}", silent.local_addr().unwrap());
+    let (url, _) = start_gateway_with_readiness(StatusCode::OK, |_, _| {
+        create_response(create_problem_body(401))
+    })
+    .await;
+    let result = create_client(&[&silent_url, &url])
+        .submit(&create_request("a"), TIMEOUT)
+        .await;
+    assert!(
+        matches!(&result, Err(Error::Timeout { cause, .. }) if cause.contains("HTTP 401")),
+        "{result:?}"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: one group's key look-up used up the batch's timeout")]
+async fn known_issue_failing_key_lookup_blocks_the_other_groups_of_a_batch() {
+    let (url, log) = start_gateway(|call, _| match call.uri.path() {
+        "/v1/batches" => create_item_response(call, create_signed_body(b"a")),
+        _ => create_response(create_problem_body(503)),
+    })
+    .await;
+    let mut requests = [create_request("a"), create_request("a")];
+    requests[1].group = "unpinned".parse().unwrap();
+    create_client(&[&url])
+        .sign_batch(&requests, Duration::from_secs(3), |_, _| {})
+        .await;
+    assert!(
+        log.lock()
+            .unwrap()
+            .iter()
+            .any(|call| call.uri.path() == "/v1/batches"),
+        "known issue: one group's key look-up used up the batch's timeout"
+    );
+}
+
+#[tokio::test]
+async fn batch_runs_on_a_spawned_task() {
+    let (url, _) =
+        start_gateway(|call, _| create_item_response(call, create_signed_body(b"a"))).await;
+    let task = tokio::spawn(async move { sign_request(&create_client(&[&url]), true).await });
+    task.await.unwrap().unwrap();
+}

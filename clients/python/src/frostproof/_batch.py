@@ -1,9 +1,9 @@
 """Submits requests and polls them until each has a result."""
 
 import time
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from ._errors import (
     CertificateError,
@@ -11,6 +11,7 @@ from ._errors import (
     FrostproofError,
     InvalidResponseError,
     RejectedError,
+    mark_possibly_stored,
 )
 from ._gateways import Call, Gateways, Response, is_retryable_status, sleep_until
 from ._requests import SignRequest
@@ -22,6 +23,9 @@ _MAX_CHUNK_BYTES = 4 * 2**20
 _MAX_RESUBMITTED_MESSAGE_BYTES = 2 * 2**10
 # The least time between two calls for one request, should a gateway answer early.
 _MIN_POLL_INTERVAL_SECONDS = 0.1
+_AUTHORIZATION_REQUIRED = "authorization_required"
+# A request returns to a gateway that has rejected it while the others are down.
+_REPEATED_REJECTION_DELAY_SECONDS = 1
 
 
 @dataclass
@@ -33,7 +37,10 @@ class _Item:
     timeout_cause: str | None = None
     has_failed: bool = False
     """Its last result calls for another gateway."""
-    authorization_retry_count: int = 0
+    unlisted_gateways: set[int] = field(default_factory=set)
+    """The indexes of the gateways that returned `authorization_required`."""
+    may_be_stored: bool = False
+    """An earlier submission ended with a 5xx for this item."""
 
     def is_polled_by_id(self) -> bool:
         is_large = self.message_bytes > _MAX_RESUBMITTED_MESSAGE_BYTES
@@ -52,33 +59,40 @@ def submit_requests(
     chunks: deque[list[_Item]] = deque()
     next_call_at = 0.0
     while chunks or unfinished:
-        is_new_round = not chunks
-        if is_new_round:
-            chunks, unfinished = _split_items(unfinished), []
-        chunk = chunks.popleft()
-        # Only a round's first poll by id waits, so that pending requests do not block the others.
-        may_wait = is_new_round or not chunk[0].is_polled_by_id()
-        if may_wait:
-            sleep_until(min(next_call_at, deadline))
+        sleep_until(min(next_call_at, deadline))
         next_poll_at = time.monotonic() + _MIN_POLL_INTERVAL_SECONDS
+        if not chunks:
+            polled, chunks = _split_items(unfinished)
+            results.update(_poll_items(gateways, polled, deadline))
+            unfinished = [item for item in polled if item.index not in results]
+            if not chunks:
+                next_call_at = next_poll_at
+                continue
+        chunk = chunks.popleft()
         try:
-            response, bodies = _exchange_chunk(
-                gateways, chunk, deadline, wait_for_result and may_wait
-            )
+            response, bodies = _submit_chunk(gateways, chunk, deadline, wait_for_result)
         except FrostproofError as error:
             results.update((item.index, _convert_call_error(item, error)) for item in chunk)
             continue
         for item, body in zip(chunk, bodies, strict=True):
+            retry_after_seconds = response.retry_after_seconds
+            if isinstance(body, Problem) and body.code == _AUTHORIZATION_REQUIRED:
+                if response.gateway_index in item.unlisted_gateways:
+                    retry_after_seconds = max(
+                        retry_after_seconds, _REPEATED_REJECTION_DELAY_SECONDS
+                    )
+                item.unlisted_gateways.add(response.gateway_index)
+                gateways.health.penalize_gateway(response.gateway_index)
             result = _handle_body(item, body, wait_for_result, gateways.count_urls())
             if result is not None:
                 results[item.index] = result
                 continue
             unfinished.append(item)
-            retry_at = time.monotonic() + response.retry_after_seconds
+            retry_at = time.monotonic() + retry_after_seconds
             next_call_at = max(next_call_at, next_poll_at, retry_at)
         statuses = {body.status for body in bodies if isinstance(body, Problem)}
         # A gateway that has lost the leader answers the batch with 200 and each item with 503.
-        is_unavailable = any(item.has_failed for item in chunk)
+        is_unavailable = any(status >= 500 for status in statuses)
         can_fail_over = is_unavailable and gateways.health.record_failure(response.gateway_index)
         if 429 in statuses:
             gateways.health.suspend_hedging(next_call_at)
@@ -87,13 +101,15 @@ def submit_requests(
     return [results[index] for index in range(len(requests))]
 
 
-def _split_items(items: list[_Item]) -> deque[list[_Item]]:
-    """Return the chunks of one round: first the polls by id, and then the submissions."""
-    chunks = deque([item] for item in items if item.is_polled_by_id())
+def _split_items(items: list[_Item]) -> tuple[list[_Item], deque[list[_Item]]]:
+    """Return the items that one round polls by id, and the chunks that it submits."""
+    chunks: deque[list[_Item]] = deque()
+    if len(items) == 1 and items[0].acknowledged_id is not None:
+        return items, chunks
     queue = deque(item for item in items if not item.is_polled_by_id())
     while queue:
         chunks.append(_take_chunk(queue))
-    return chunks
+    return [item for item in items if item.is_polled_by_id()], chunks
 
 
 def _take_chunk(queue: deque[_Item]) -> list[_Item]:
@@ -105,18 +121,32 @@ def _take_chunk(queue: deque[_Item]) -> list[_Item]:
     return chunk
 
 
-def _exchange_chunk(
+def _poll_items(
+    gateways: Gateways, items: list[_Item], deadline: float
+) -> dict[int, RequestStatus | FrostproofError]:
+    """Return the results of the acknowledged `items` that have one, by index."""
+    futures = []
+    for item in items:
+        assert item.acknowledged_id is not None
+        # Only the first poll waits, so that pending requests do not block the others.
+        path, is_long_poll = ["requests", item.acknowledged_id], item is items[0]
+        call = Call("GET", path, is_long_poll=is_long_poll, is_repeated_poll=True)
+        futures.append(gateways.start_call(call, deadline))
+    results = {}
+    for item, future in zip(items, futures, strict=True):
+        try:
+            status = parse_body(RequestStatus, future.result().content)
+            result = _handle_body(item, status, True, gateways.count_urls())
+        except FrostproofError as error:
+            result = _convert_call_error(item, error)
+        if result is not None:
+            results[item.index] = result
+    return results
+
+
+def _submit_chunk(
     gateways: Gateways, chunk: list[_Item], deadline: float, is_long_poll: bool
 ) -> tuple[Response, list[RequestStatus | Problem]]:
-    if len(chunk) == 1 and chunk[0].acknowledged_id is not None:
-        call = Call(
-            "GET",
-            ["requests", chunk[0].acknowledged_id],
-            is_long_poll=is_long_poll,
-            is_repeated_poll=True,
-        )
-        response = gateways.execute_call(call, deadline)
-        return response, [parse_body(RequestStatus, response.content)]
     body = {"requests": [item.request.build_batch_item() for item in chunk]}
     call = Call(
         "POST",
@@ -126,6 +156,8 @@ def _exchange_chunk(
         is_idempotent=True,
         is_repeated_poll=all(item.acknowledged_id for item in chunk),
         is_retry=any(item.has_failed for item in chunk),
+        is_submission=True,
+        rejection_counts=Counter(index for item in chunk for index in item.unlisted_gateways),
     )
     response = gateways.execute_call(call, deadline)
     bodies = parse_body(BatchResults, response.content).results
@@ -139,13 +171,11 @@ def _handle_body(
 ) -> RequestStatus | FrostproofError | None:
     """Return `None` if `item` needs another call."""
     item.has_failed = isinstance(body, Problem) and body.status >= 500
+    item.may_be_stored |= item.has_failed
     if isinstance(body, Problem):
         rejection = RejectedError(body.status, body.code, body.detail)
         # The group may list another gateway as a requester, or none.
-        if body.code == "authorization_required" and item.authorization_retry_count < 2 * (
-            gateway_count - 1
-        ):
-            item.authorization_retry_count += 1
+        if body.code == _AUTHORIZATION_REQUIRED and len(item.unlisted_gateways) < gateway_count:
             item.has_failed = True
         elif not is_retryable_status(body.status):
             return _convert_call_error(item, rejection)
@@ -168,4 +198,4 @@ def _convert_call_error(item: _Item, error: FrostproofError) -> FrostproofError:
     if item.acknowledged_id is not None and isinstance(error, RejectedError | CertificateError):
         cause = f"request {item.acknowledged_id} was acknowledged, but has no result yet ({error})"
         return ClientTimeoutError(cause, item.acknowledged_id)
-    return error
+    return mark_possibly_stored(error) if item.may_be_stored else error

@@ -54,3 +54,10 @@ class InvalidResponseError(FrostproofError):
 
 class InvalidSignatureError(FrostproofError):
     """A returned signature does not verify over the statement under the group's key."""
+
+
+def mark_possibly_stored(error: FrostproofError) -> FrostproofError:
+    """A gateway replays a stored request, unless the token has expired or was revoked meanwhile."""
+    if isinstance(error, RejectedError) and error.status == 401:
+        return ClientTimeoutError(f"an earlier attempt may have stored the request ({error})")
+    return error

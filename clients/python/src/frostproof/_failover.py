@@ -9,7 +9,7 @@ import queue
 import random
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import Generic, TypeVar
 
@@ -23,6 +23,9 @@ _MAX_PROBE_INTERVAL_SECONDS = 1.0
 _RANK_REFRESH_INTERVAL_SECONDS = 0.2
 # 100 Mbit/s. A body delays the probes that share its uplink, and costs more to repeat.
 _UPLOAD_BYTES_PER_SECOND = 12.5e6
+# After this much silence a call without a body has timed out. One with a body still has its upload
+# allowance, which is for gateways that answer probes, so it moves on without hedge credit.
+_RESPONSE_TIMEOUTS_UNTIL_LOST = 2
 _MIN_BACKOFF_SECONDS = 0.05
 _MAX_BACKOFF_SECONDS = 2.0
 
@@ -37,6 +40,7 @@ class CallProfile:
     body_bytes: int
     is_repeated_poll: bool
     is_retry: bool
+    rejection_counts: Mapping[int, int]
 
 
 @dataclass
@@ -57,6 +61,7 @@ class Execution(Generic[ResultT]):
         self._health, self._profile, self._send = health, profile, send
         self._started_at = time.monotonic()
         self._is_retry = profile.is_retry
+        self._is_stopped = False
         indexes = range(profile.gateway_count)
         self._slots = [_Slot(profile.response_timeout_seconds) for _ in indexes]
         # The end of each upload, by gateway index, for the attempts in flight in order of start.
@@ -67,7 +72,12 @@ class Execution(Generic[ResultT]):
     def wait_for_attempt(self, deadline: float) -> tuple[int, ResultT | Exception] | None:
         """Return the gateway and the result of the next attempt to end, or `None` at `deadline`."""
         while (now := time.monotonic()) < deadline:
-            wake_at = self._check_attempts(now) if self._uploaded_at else self._start_retry(now)
+            if self._uploaded_at:
+                wake_at = math.inf if self._is_stopped else self._check_attempts(now)
+            elif self._is_stopped:
+                break
+            else:
+                wake_at = self._start_retry(now)
             try:
                 timeout_seconds = max(0, min(wake_at, deadline) - time.monotonic())
                 index, result = self._results.get(timeout=timeout_seconds)
@@ -76,6 +86,13 @@ class Execution(Generic[ResultT]):
             del self._uploaded_at[index]
             return index, result
         return None
+
+    def stop_retries(self) -> None:
+        """Make `wait_for_attempt` return `None` once the attempts in flight have ended."""
+        self._is_stopped = True
+
+    def has_attempt_in_flight(self) -> bool:
+        return bool(self._uploaded_at)
 
     def handle_failure(self, index: int, retry_after_seconds: float, *, is_timeout: bool) -> None:
         self._delay_retry(index, retry_after_seconds)
@@ -109,7 +126,9 @@ class Execution(Generic[ResultT]):
 
     def _start_retry(self, now: float) -> float:
         """Start an attempt if a gateway may be tried, and return the time of the next step."""
-        index = self._health.select_gateway(self._list_candidates(now), is_retry=self._is_retry)
+        index = self._health.select_gateway(
+            self._list_candidates(now), self._profile.rejection_counts, is_retry=self._is_retry
+        )
         if index is None:
             return min(slot.retry_at for slot in self._slots)
         self._start_attempt(index, now)
@@ -129,7 +148,12 @@ class Execution(Generic[ResultT]):
         hedge_at = max(self._health.get_silence_deadline(index), uploaded_at)
         if now < hedge_at:
             return min(now + interval, hedge_at)
-        target = self._health.request_hedge(index, self._list_candidates(now), interval / 2)
+        lost_at = (
+            hedge_at + _RESPONSE_TIMEOUTS_UNTIL_LOST * self._slots[index].response_timeout_seconds
+        )
+        target = self._health.request_hedge(
+            index, self._list_candidates(now), interval / 2, is_lost=now >= lost_at
+        )
         if target is None:
             # The hedge waits for a target's answer, at intervals that double.
             return now + min(interval, now - hedge_at + 0.001)

@@ -4,21 +4,29 @@ import json
 import math
 import os
 import ssl
+import threading
 import time
 from collections.abc import Mapping, Sequence
+from concurrent.futures import Future
 from dataclasses import dataclass, field
 from functools import partial
 from os import PathLike
 from pathlib import Path
 from urllib.parse import quote
-from urllib.request import getproxies, proxy_bypass
 
 import httpx
 
 from ._connections import ConnectionPool
-from ._errors import CertificateError, ClientTimeoutError, InvalidResponseError, RejectedError
+from ._errors import (
+    CertificateError,
+    ClientTimeoutError,
+    InvalidResponseError,
+    RejectedError,
+    mark_possibly_stored,
+)
 from ._failover import CallProfile, Execution
 from ._health import Health
+from ._proxies import find_proxy
 from ._responses import Problem, parse_body
 
 # Short, because probes do not detect the loss of a single connection.
@@ -29,6 +37,7 @@ _MAX_RESPONSE_BYTES = 128 * 2**20
 # it has stalled. The client allows for 128 kbit/s, up to the gateway's limit for a whole body.
 _MIN_UPLOAD_BYTES_PER_SECOND = 16_000
 _MAX_UPLOAD_SECONDS = 120
+_MAX_BACKGROUND_CALL_COUNT = 32
 
 
 @dataclass(frozen=True)
@@ -43,6 +52,9 @@ class Call:
     is_repeated_poll: bool = False
     is_retry: bool = False
     """A gateway has already failed these requests."""
+    is_submission: bool = False
+    rejection_counts: Mapping[int, int] = field(default_factory=dict)
+    """How many of these requests got `authorization_required`, by gateway index."""
 
 
 @dataclass(frozen=True)
@@ -57,6 +69,7 @@ class Response:
 class _ProcessState:
     pool: ConnectionPool
     health: Health
+    background_permits: threading.Semaphore
 
 
 def compute_deadline(timeout_seconds: float) -> float:
@@ -99,9 +112,7 @@ class Gateways:
         self._headers, self._tls_context = headers, _create_tls_context(ca_file)
         # A proxy would read the token of a call without TLS.
         is_encrypted = all(url.startswith("https:") for url in self._urls)
-        self._proxies = [
-            _find_proxy(httpx.URL(url)) if is_encrypted else None for url in self._urls
-        ]
+        self._proxies = [find_proxy(httpx.URL(url)) if is_encrypted else None for url in self._urls]
         # A proxy that needs a missing package raises here, not on the thread of a probe.
         for index in range(len(self._urls)):
             self._create_http_client(index).close()
@@ -125,7 +136,8 @@ class Gateways:
         if process_id not in self._states:
             pool = ConnectionPool(self._create_http_client)
             health = Health(len(self._urls), self._probe_gateway)
-            self._states.setdefault(process_id, _ProcessState(pool, health))
+            permits = threading.Semaphore(_MAX_BACKGROUND_CALL_COUNT)
+            self._states.setdefault(process_id, _ProcessState(pool, health, permits))
             if self._is_closed:
                 pool.close()
         return self._states[process_id]
@@ -138,6 +150,25 @@ class Gateways:
         self._is_closed = True
         self._get_state().pool.close()
 
+    def start_call(self, call: Call, deadline: float) -> Future[Response]:
+        """Execute `call` in the background, unless it is a long poll or no permit is left."""
+        future: Future[Response] = Future()
+
+        def run_call() -> None:
+            try:
+                future.set_result(self.execute_call(call, deadline))
+            except Exception as error:  # The calling thread handles or raises it.
+                future.set_exception(error)
+
+        permits = self._get_state().background_permits
+        if not call.is_long_poll and permits.acquire(blocking=False):
+            future.add_done_callback(lambda _: permits.release())
+            # An executor's threads would delay the interpreter's exit until `deadline`.
+            threading.Thread(target=run_call, daemon=True).start()
+        else:
+            run_call()
+        return future
+
     def execute_call(self, call: Call, deadline: float) -> Response:
         """Repeat `call` until it succeeds, returns a refused request or fails permanently."""
         body = b"" if call.body is None else json.dumps(call.body).encode()
@@ -148,12 +179,15 @@ class Gateways:
             body_bytes=len(body),
             is_repeated_poll=call.is_repeated_poll,
             is_retry=call.is_retry,
+            rejection_counts=call.rejection_counts,
         )
         execution = Execution(self.health, profile, partial(self._send_call, call, body, deadline))
         last_failure = "no gateway answered"
         certificate_failures: dict[int, str] = {}
+        token_rejection, may_be_stored = None, False
         while attempt := execution.wait_for_attempt(deadline):
             index, result = attempt
+            may_be_stored |= _is_outcome_unknown(result)
             if isinstance(result, httpx.RequestError):
                 failure = f"{self._urls[index]}: {type(result).__name__}: {result}"
                 if _is_certificate_error(result):
@@ -171,6 +205,11 @@ class Gateways:
                 self.health.record_answer(index)
                 return result
             rejection = _parse_rejection(result)
+            if result.status == 401 and call.is_submission:
+                # An attempt in flight may have passed authentication.
+                token_rejection = rejection
+                execution.stop_retries()
+                continue
             if not is_retryable_status(result.status):
                 raise rejection
             last_failure = f"{self._urls[index]}: {rejection}"
@@ -178,6 +217,9 @@ class Gateways:
                 execution.handle_throttling(index, result.retry_after_seconds)
             else:
                 execution.handle_failure(index, result.retry_after_seconds, is_timeout=False)
+        if token_rejection is not None:
+            may_be_stored |= execution.has_attempt_in_flight()
+            raise mark_possibly_stored(token_rejection) if may_be_stored else token_rejection
         raise ClientTimeoutError("; ".join([*certificate_failures.values(), last_failure]))
 
     def _probe_gateway(self, index: int) -> bool:
@@ -234,18 +276,6 @@ def _validate_url(text: str) -> str:
     return str(url).rstrip("/")
 
 
-def _find_proxy(url: httpx.URL) -> httpx.Proxy | None:
-    """The HTTP library's own look-up fails on variables that do not apply to `url`."""
-    proxies = getproxies()
-    proxy = proxies.get("https") or proxies.get("all")
-    if not proxy or proxy_bypass(url.host) or proxy_bypass(url.netloc.decode()):
-        return None
-    try:
-        return httpx.Proxy(proxy if "://" in proxy else f"http://{proxy}")
-    except httpx.InvalidURL as error:
-        raise ValueError(f"HTTPS_PROXY or ALL_PROXY is not a URL: {error}") from error
-
-
 def _encode_path_segment(segment: str) -> str:
     if segment in ("", ".", ".."):
         raise ValueError(f"{segment!r} is not a valid name or id")
@@ -270,6 +300,13 @@ def _is_certificate_error(error: BaseException | None) -> bool:
         isinstance(error, ssl.SSLCertVerificationError)
         or _is_certificate_error(error.__cause__ or error.__context__)
     )
+
+
+def _is_outcome_unknown(result: Response | Exception) -> bool:
+    if isinstance(result, Response):
+        # A gateway fails a whole batch only before it stores an item. A proxy may do so afterwards.
+        return result.status >= 500 and _parse_rejection(result).code == "unknown"
+    return not isinstance(result, httpx.ConnectError | httpx.ConnectTimeout | httpx.ProxyError)
 
 
 def _parse_rejection(response: Response) -> RejectedError:

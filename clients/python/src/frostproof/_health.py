@@ -4,7 +4,7 @@ import math
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field
 
 # How long a probe may stay unanswered beyond the gateway's round trip.
@@ -60,19 +60,27 @@ class Health:
         is_silent = self.get_silence_deadline(index) <= time.monotonic()
         return is_silent or self._gateways[index].is_unready
 
-    def select_gateway(self, candidates: Iterable[int], *, is_retry: bool = False) -> int | None:
+    def select_gateway(
+        self,
+        candidates: Iterable[int],
+        rejection_counts: Mapping[int, int],
+        *,
+        is_retry: bool = False,
+    ) -> int | None:
         """Select the first of the healthiest `candidates`.
 
-        A retry prefers the oldest failure, so that it reaches every gateway that is up.
+        A retry prefers the fewest rejections of its call and then the oldest failure, so that it
+        reaches every gateway that is up.
         """
 
         def compute_rank(index: int) -> tuple[float, ...]:
             gateway = self._gateways[index]
             if self._is_down(index):
                 # The one whose last failure is oldest comes first.
-                return (True, gateway.penalized_until)
+                return (True, rejection_counts.get(index, 0), gateway.penalized_until)
             return (
                 False,
+                rejection_counts.get(index, 0),
                 gateway.failed_at if is_retry else 0,
                 math.isinf(gateway.heard_at),
                 gateway.penalized_until > time.monotonic(),
@@ -83,22 +91,29 @@ class Health:
             return min(candidates, key=compute_rank, default=None)
 
     def request_hedge(
-        self, silent_index: int, candidates: list[int], probe_interval_seconds: float
+        self,
+        silent_index: int,
+        candidates: list[int],
+        probe_interval_seconds: float,
+        *,
+        is_lost: bool,
     ) -> int | None:
         """Return a candidate that worked while `silent_index` did not, or else probe for one."""
         with self._lock:
-            if self._hedge_credit < _CALLS_PER_HEDGE or time.monotonic() < self._throttled_until:
+            cost = 0 if is_lost else _CALLS_PER_HEDGE
+            if self._hedge_credit < cost or time.monotonic() < self._throttled_until:
                 return None
             silent_since = self._gateways[silent_index].silent_since
-            target = self.select_gateway(
+            working = (
                 index
                 for index in candidates
                 if self._gateways[index].heard_at > silent_since and not self._is_down(index)
             )
+            target = self.select_gateway(working, {})
             if target is None:
                 self.probe_gateways(candidates, probe_interval_seconds)
             else:
-                self._hedge_credit -= _CALLS_PER_HEDGE
+                self._hedge_credit -= cost
             return target
 
     def earn_hedge_credit(self) -> None:
@@ -117,13 +132,17 @@ class Health:
                 gateway.penalized_until = now + _PENALTY_SECONDS
             gateway.heard_at, gateway.silent_since = now, math.inf
 
+    def penalize_gateway(self, index: int) -> None:
+        with self._lock:
+            self._gateways[index].penalized_until = time.monotonic() + _PENALTY_SECONDS
+
     def record_failure(self, index: int) -> bool:
         """Return whether a retry need not wait: the failure is new, or another gateway works."""
         with self._lock:
             gateway, now = self._gateways[index], time.monotonic()
             is_new = gateway.penalized_until <= now
-            gateway.is_unready, gateway.penalized_until = True, now + _PENALTY_SECONDS
-            gateway.failed_at = now
+            gateway.is_unready, gateway.failed_at = True, now
+            self.penalize_gateway(index)
             return (is_new and len(self._gateways) > 1) or any(
                 other.penalized_until <= now and not self._is_down(other_index)
                 for other_index, other in enumerate(self._gateways)

@@ -16,7 +16,7 @@ use frostproof_formats::{
 };
 use frostproof_protocol::{Format, Hash, Name, Priority, PublicKey, SigningKey, Statement};
 use frostproof_provision::{load_signing_key, map_in_parallel};
-use futures::{StreamExt, stream};
+use futures::{StreamExt, channel::mpsc, future, stream};
 use indicatif::{ProgressBar, ProgressStyle};
 use tokio::{
     sync::Semaphore,
@@ -34,7 +34,8 @@ use super::{
     signature_path::*,
 };
 
-const MAX_CONCURRENT_LOOKUPS: usize = 32;
+const MAX_CONCURRENT_LOOKUPS: usize = 128;
+const MAX_CONCURRENT_REATTACHMENTS: usize = 32;
 /// The threads that write signature files contend for one directory lock.
 static WRITE_PERMITS: Semaphore = Semaphore::const_new(2);
 
@@ -352,47 +353,40 @@ impl Arguments {
 async fn execute_jobs(
     run: &Run<'_>,
     files: &[SelectedFile<'_>],
-    jobs: Vec<Job>,
+    mut jobs: Vec<Job>,
     on_result: impl FnMut(usize, &SignRequest, Result<SignedRequest, Error>),
 ) {
     let on_result = RefCell::new(on_result);
-    let assign_key = async |mut job: Job| {
-        let step = match job.step {
-            Some(step) => Ok(step),
-            None => {
-                run.assign_key(&mut job.request, &files[job.file_index].get_name())
-                    .await
-            }
-        };
-        (job, step)
+    let handle_result = |file_index, request: &SignRequest, result| {
+        on_result.borrow_mut()(file_index, request, result)
     };
-    let mut keyed_jobs = stream::iter(jobs)
-        .map(assign_key)
-        .buffered(MAX_CONCURRENT_LOOKUPS);
-    let (mut file_indexes, mut requests, mut stored_jobs) = (Vec::new(), Vec::new(), Vec::new());
-    while let Some((job, step)) = keyed_jobs.next().await {
-        match step {
-            Ok(Step::Submit) => {
-                file_indexes.push(job.file_index);
-                requests.push(job.request);
+    let (stored_sender, stored_jobs) = mpsc::unbounded();
+    let submissions = stream::iter(&mut jobs)
+        .map(|job| async move {
+            let file_name = files[job.file_index].get_name();
+            let step = match job.step {
+                Some(step) => Ok(step),
+                None => run.assign_key(&mut job.request, &file_name).await,
+            };
+            (job, step)
+        })
+        .buffer_unordered(MAX_CONCURRENT_LOOKUPS)
+        .filter_map(move |(job, step)| {
+            match step {
+                Ok(Step::Submit) => return future::ready(Some((job.file_index, &job.request))),
+                Ok(Step::Reattach) => {
+                    (stored_sender.unbounded_send(job)).expect("the receiver outlives the sender")
+                }
+                Ok(Step::Signed(signed)) => handle_result(job.file_index, &job.request, Ok(signed)),
+                Err(error) => handle_result(job.file_index, &job.request, Err(error)),
             }
-            Ok(Step::Reattach) => stored_jobs.push(job),
-            Ok(Step::Signed(signed)) => {
-                on_result.borrow_mut()(job.file_index, &job.request, Ok(signed))
-            }
-            Err(error) => on_result.borrow_mut()(job.file_index, &job.request, Err(error)),
-        }
-    }
-
-    let batch = run
-        .client
-        .sign_batch(&requests, run.get_remaining_timeout(), |index, result| {
-            on_result.borrow_mut()(file_indexes[index], &requests[index], result);
+            future::ready(None)
         });
+    let batch = (run.client).sign_stream(submissions, run.get_remaining_timeout(), handle_result);
     let reattachments =
-        stream::iter(stored_jobs).for_each_concurrent(MAX_CONCURRENT_LOOKUPS, async |mut job| {
+        stored_jobs.for_each_concurrent(MAX_CONCURRENT_REATTACHMENTS, async |job: &mut Job| {
             let result = run.reattach_request(&mut job.request).await;
-            on_result.borrow_mut()(job.file_index, &job.request, result);
+            handle_result(job.file_index, &job.request, result);
         });
     tokio::join!(batch, reattachments);
 }

@@ -5,9 +5,12 @@ use std::{
     io,
     net::{TcpListener, TcpStream},
     process::{Child, Stdio},
-    sync::mpsc::{self, Receiver},
+    sync::{
+        Arc, OnceLock,
+        mpsc::{self, Receiver},
+    },
     thread,
-    time::{Duration, SystemTime},
+    time::{Duration, Instant, SystemTime},
 };
 
 use frostproof_client::{Client, SignRequest, Statement};
@@ -21,22 +24,34 @@ const MODIFIED_UNIX_SECONDS: u32 = 1_700_000_000;
 
 /// Forwards the connections of `listener` to a gateway. The channel gets a message for each POST.
 fn start_proxy(harness: &Harness, listener: TcpListener) -> Receiver<()> {
-    let address = harness.cluster.gateway_urls[0].replace("http://", "");
     let (sender, receiver) = mpsc::channel();
+    start_filtering_proxy(harness, listener, move |bytes| {
+        if bytes.starts_with(b"POST") {
+            let _ = sender.send(());
+        }
+        true
+    });
+    receiver
+}
+
+/// Closes a connection once `is_forwarded` returns `false` for the client's bytes.
+fn start_filtering_proxy(
+    harness: &Harness,
+    listener: TcpListener,
+    is_forwarded: impl Fn(&[u8]) -> bool + Clone + Send + 'static,
+) {
+    let address = harness.cluster.gateway_urls[0].replace("http://", "");
     thread::spawn(move || -> io::Result<()> {
         loop {
             let (client, gateway) = (listener.accept()?.0, TcpStream::connect(&address)?);
-            let sender = sender.clone();
-            relay_bytes(client.try_clone()?, gateway.try_clone()?, move |bytes| {
-                if bytes.starts_with(b"POST") {
-                    let _ = sender.send(());
-                }
-                true
-            });
+            relay_bytes(
+                client.try_clone()?,
+                gateway.try_clone()?,
+                is_forwarded.clone(),
+            );
             relay_bytes(gateway, client, |_| true);
         }
     });
-    receiver
 }
 
 /// Starts `sign --retry-refused` with the returned listener as its only gateway.
@@ -151,4 +166,50 @@ async fn openpgp_rerun_reattaches_to_a_request_of_release_0_2_0() {
     client.submit(&request, TIMEOUT).await.unwrap();
     harness.run_command(&format!("{SIGN} --format openpgp"), 0);
     assert_eq!(harness.list_request_ids("").len(), 1);
+}
+
+#[test]
+fn unanswered_lookup_does_not_delay_the_other_files() {
+    let harness = Harness::start_with_formats(&[Format::Openpgp]);
+    let files = harness.write_files("package", 2);
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    let signature_paths = ["package-0.asc", "package-1.asc"].map(|name| harness.get_path(name));
+    let first_id = Arc::new(OnceLock::new());
+    start_filtering_proxy(&harness, listener, move |bytes| {
+        let id = bytes
+            .strip_prefix(b"GET /v1/requests/")
+            .map(|rest| &rest[..32]);
+        id.is_none_or(|id| first_id.get_or_init(|| id.to_vec()) != id)
+            || signature_paths.iter().any(|path| path.exists())
+    });
+    harness.run_command(
+        &format!("sign --group group-0 --format openpgp --url http://{address} {files}"),
+        0,
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a retry replaced a cancellation that followed its start")]
+fn known_issue_slow_lookup_dates_a_cancellation_before_the_retry() {
+    let mut harness = start_with_pending_request();
+    let started_at = Instant::now();
+    let (mut retry, listener) = start_retry(&harness);
+    listener.accept().unwrap();
+    harness.run_command("cancel --release v1", 0);
+    let lookup_delay = started_at.elapsed();
+    harness.restart_signers();
+    start_filtering_proxy(&harness, listener, move |bytes| {
+        if bytes.starts_with(b"GET") {
+            thread::sleep(lookup_delay);
+        }
+        true
+    });
+    let status = retry.wait().unwrap().code();
+    assert_ne!(
+        status,
+        Some(0),
+        "known issue: a retry replaced a cancellation that followed its start"
+    );
+    assert_eq!(status, Some(3));
 }

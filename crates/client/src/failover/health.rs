@@ -108,14 +108,21 @@ impl Health {
         })
     }
 
-    /// Selects among the candidates whose last failure is oldest, so that retries reach every gateway
-    /// that is up, however many have failed and however long each failure takes.
+    /// Selects among the candidates with the fewest rejections of this call and the oldest failure, so
+    /// that retries reach every gateway that is up, however many have failed and however slowly.
     pub fn select_retry_gateway(
         &self,
         candidates: impl Iterator<Item = usize>,
+        get_rejection_count: impl Fn(usize) -> usize,
         now: Instant,
     ) -> Option<usize> {
-        let get_rank = |&index: &usize| (self.is_down(index, now), self.gateways[index].failed_at);
+        let get_rank = |&index: &usize| {
+            (
+                self.is_down(index, now),
+                get_rejection_count(index),
+                self.gateways[index].failed_at,
+            )
+        };
         let mut candidates = Vec::from_iter(candidates);
         let best_rank = candidates.iter().map(get_rank).min()?;
         candidates.retain(|index| get_rank(index) == best_rank);
@@ -141,8 +148,12 @@ impl Health {
         self.select_gateway(candidates.filter(is_working), now)
     }
 
-    pub fn can_hedge(&self, now: Instant) -> bool {
-        self.hedge_credit >= CALLS_PER_HEDGE && self.throttled_until <= Some(now)
+    pub fn has_hedge_credit(&self) -> bool {
+        self.hedge_credit >= CALLS_PER_HEDGE
+    }
+
+    pub fn is_throttled(&self, now: Instant) -> bool {
+        self.throttled_until > Some(now)
     }
 
     pub fn charge_hedge(&mut self) {
@@ -177,6 +188,10 @@ impl Health {
     pub fn record_failure(&mut self, index: usize, now: Instant) {
         self.gateways[index].is_unready = true;
         self.gateways[index].failed_at = Some(now);
+        self.penalize_gateway(index, now);
+    }
+
+    pub fn penalize_gateway(&mut self, index: usize, now: Instant) {
         self.gateways[index].penalized_until = Some(now + PENALTY_DURATION);
     }
 

@@ -34,6 +34,9 @@ const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const RANK_REFRESH_INTERVAL: Duration = Duration::from_millis(200);
 /// At 100 Mbit/s. A body delays the probes that share its uplink, and costs more to repeat.
 const UPLOAD_TIME_PER_BYTE: Duration = Duration::from_nanos(80);
+/// After this much silence a call without a body has timed out. One with a body still has its upload
+/// allowance, which is for gateways that answer probes, so it moves on without hedge credit.
+const RESPONSE_TIMEOUTS_UNTIL_LOST: u32 = 2;
 const MIN_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
 
@@ -53,6 +56,10 @@ pub struct CallProfile {
 pub enum AttemptOutcome<T> {
     /// Ends the call.
     Final(T),
+    /// Ends the call once the attempts in flight have ended, unless one of them is final.
+    Provisional(T),
+    /// This gateway works, but only another can accept the call.
+    Rejected,
     /// A 429. Admission limits are those of the cluster, so no gateway is tried for this long.
     Throttled(Duration),
     /// A connection error or a 5xx. This gateway is not tried again for at least this long.
@@ -78,6 +85,7 @@ struct Slot {
     retry_at: Instant,
     backoff: Duration,
     response_timeout: Duration,
+    rejection_count: usize,
 }
 
 impl Slot {
@@ -121,6 +129,11 @@ impl Failover {
         is_new && self.gateway_count > 1 || health.has_working_gateway(now)
     }
 
+    /// As [`AttemptOutcome::Rejected`], for a rejection that showed only in a response's body.
+    pub(crate) fn report_rejection(&self, gateway_index: usize) {
+        lock_health(&self.health).penalize_gateway(gateway_index, Instant::now());
+    }
+
     /// Suspends hedging after a 429 that did not pass through [`AttemptOutcome::Throttled`].
     pub fn report_throttling(&self, retry_after: Duration) {
         lock_health(&self.health).suspend_hedging(Instant::now() + retry_after.min(MAX_TIMEOUT));
@@ -133,12 +146,23 @@ impl Failover {
         profile: CallProfile,
         send: impl Fn(usize, Duration) -> F,
     ) -> T {
+        self.execute_avoiding_gateways(profile, &[], send).await
+    }
+
+    /// `avoided_gateways` has a gateway's index once for each of the call's requests that it rejected.
+    pub(crate) async fn execute_avoiding_gateways<T, F: Future<Output = AttemptOutcome<T>>>(
+        &self,
+        profile: CallProfile,
+        avoided_gateways: &[usize],
+        send: impl Fn(usize, Duration) -> F,
+    ) -> T {
         let started_at = Instant::now();
         let slot = Slot {
             sent_at: None,
             retry_at: started_at,
             backoff: MIN_BACKOFF,
             response_timeout: self.response_timeout,
+            rejection_count: 0,
         };
         let mut call = Execution {
             failover: self,
@@ -146,15 +170,20 @@ impl Failover {
             started_at,
             slots: vec![slot; self.gateway_count],
         };
+        for &index in avoided_gateways {
+            call.slots[index].rejection_count += 1;
+        }
         lock_health(&self.health).earn_hedge_credit();
         self.probe_gateways(0..self.gateway_count, RANK_REFRESH_INTERVAL);
         let mut attempts = FuturesUnordered::new();
         loop {
             let now = Instant::now();
             let next_index = match attempts.is_empty() {
-                true if call.profile.is_retry => {
-                    lock_health(&self.health).select_retry_gateway(call.list_candidates(now), now)
-                }
+                true if call.profile.is_retry => lock_health(&self.health).select_retry_gateway(
+                    call.list_candidates(now),
+                    |index| call.slots[index].rejection_count,
+                    now,
+                ),
                 true => lock_health(&self.health).select_gateway(call.list_candidates(now), now),
                 false => call.check_attempts(now),
             };
@@ -172,7 +201,13 @@ impl Failover {
             tokio::select! {
                 biased;
                 Some((index, outcome)) = attempts.next() => {
+                    let is_provisional = matches!(outcome, AttemptOutcome::Provisional(_));
                     if let Some(result) = call.handle_outcome(index, outcome) {
+                        while is_provisional && let Some((_, outcome)) = attempts.next().await {
+                            if let AttemptOutcome::Final(result) = outcome {
+                                return result;
+                            }
+                        }
                         return result;
                     }
                 }
@@ -244,7 +279,10 @@ impl Execution<'_> {
             failover.probe_gateways([index], interval / 2);
         }
         let mut health = lock_health(&failover.health);
-        if now < health.get_silence_deadline(index)?.max(uploaded_at) || !health.can_hedge(now) {
+        let hedge_at = health.get_silence_deadline(index)?.max(uploaded_at);
+        let is_lost =
+            now >= hedge_at + RESPONSE_TIMEOUTS_UNTIL_LOST * self.slots[index].response_timeout;
+        if now < hedge_at || health.is_throttled(now) || !(is_lost || health.has_hedge_credit()) {
             return None;
         }
         let Some(target) = health.select_hedge_target(index, self.list_candidates(now), now) else {
@@ -252,8 +290,10 @@ impl Execution<'_> {
             failover.probe_gateways(self.list_candidates(now), interval / 2);
             return None;
         };
-        health.charge_hedge();
-        failover.hedge_count.fetch_add(1, Ordering::Relaxed);
+        if health.has_hedge_credit() {
+            health.charge_hedge();
+            failover.hedge_count.fetch_add(1, Ordering::Relaxed);
+        }
         Some(target)
     }
 
@@ -280,9 +320,16 @@ impl Execution<'_> {
         let slot = &mut self.slots[index];
         slot.sent_at = None;
         match outcome {
-            AttemptOutcome::Final(result) => {
+            AttemptOutcome::Final(result) | AttemptOutcome::Provisional(result) => {
                 health.record_answer(index, now);
                 return Some(result);
+            }
+            AttemptOutcome::Rejected => {
+                slot.delay_retry(slot.retry_at.max(now));
+                slot.rejection_count += 1;
+                health.record_answer(index, now);
+                health.penalize_gateway(index, now);
+                self.profile.is_retry = true;
             }
             AttemptOutcome::Throttled(retry_after) => {
                 slot.delay_retry(now + retry_after.min(MAX_TIMEOUT));

@@ -169,3 +169,28 @@ async fn hedges_stay_within_their_budget() {
     join_all((0..2000).map(|_| cluster.execute_call(SUBMISSION, SIGNING_TIME))).await;
     assert_eq!(cluster.failover.get_hedge_count(), 16 + 2000 / 20);
 }
+
+#[tokio::test(start_paused = true)]
+async fn uploads_leave_a_silent_gateway_after_the_hedges_are_spent() {
+    let upload_time = Duration::from_secs(100);
+    for (state, expected_attempt_count) in [(State::Working, 1), (State::Silent, 2)] {
+        let cluster = Cluster::create_warm().await;
+        cluster.set_states(0..1, state);
+        let count_attempts = async |_| {
+            let attempt_count = AtomicU64::new(0);
+            let send = |index, _| {
+                attempt_count.fetch_add(1, Ordering::Relaxed);
+                let is_hung = index == 0 && state == State::Silent;
+                sleep(if is_hung { MAX_TIMEOUT } else { upload_time }).map(AttemptOutcome::Final)
+            };
+            cluster.failover.execute(SUBMISSION, send).await;
+            attempt_count.into_inner()
+        };
+        let timeout = upload_time + 3 * DEFAULT_RESPONSE_TIMEOUT;
+        let attempt_counts = tokio::time::timeout(timeout, join_all((0..200).map(count_attempts)));
+        assert_eq!(
+            attempt_counts.await.unwrap().into_iter().max(),
+            Some(expected_attempt_count)
+        );
+    }
+}
