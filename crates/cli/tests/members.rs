@@ -122,6 +122,40 @@ fn enroll_does_not_undo_a_withdrawal_with_an_earlier_edition() {
 }
 
 #[test]
+fn approve_does_not_undo_a_withdrawal_with_an_earlier_edition() {
+    let mut shell = start_deployment();
+    shell.run(&format!("{REMOVE_FORMAT_SCRIPT}; {APPROVE}"));
+    shell.run(r#"kill "$(cat alpha/pid)"; wait "$(cat alpha/pid)"; rm -r alpha/data"#);
+    for arguments in ["", "--manifest alpha/manifest.json"] {
+        let command = format!("{APPROVE} {arguments}");
+        shell.assert_failure(&command, "withdrew terms under serial 3");
+    }
+    let approvals = shell.run("cat alpha/node.approvals.json");
+    assert!(!approvals.contains("sshsig"));
+}
+
+#[test]
+fn rejected_skip_blocks_no_later_enrollment() {
+    let mut shell = start_deployment();
+    shell.run("cd alpha");
+    let enroll = "frostproof manifest enroll --organization alpha.example --yes";
+    // Release 0.2.0 kept no copy of an uploaded enrollment.
+    for (script, arguments, expected) in [
+        ("true", "--online", "cannot be retracted"),
+        ("true", "", "cannot be retracted"),
+        ("rm node.enrollment.json", "--online", "omits a group"),
+    ] {
+        shell.run(script);
+        let error = shell.run(&format!(
+            "if {enroll} {arguments} --skip-group left-pad 2>&1; then false; fi"
+        ));
+        let output = shell.run(&format!("{enroll} --online"));
+        assert!(output.contains("Enrolled in 1 group(s)"), "{output}");
+        assert!(error.contains(expected), "{error}");
+    }
+}
+
+#[test]
 fn enroll_writes_nothing_beside_a_current_manifest() {
     let mut shell = start_deployment();
     shell.run(

@@ -10,7 +10,7 @@ use frostproof_provision::{
 };
 use frostproof_signer::Config;
 
-use super::consent::{Consent, describe_skipped_group};
+use super::consent::{Consent, check_withdrawal_serial, describe_skipped_group};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -75,6 +75,9 @@ impl Arguments {
         // An invalid file blocks each addition, and no withdrawal.
         let decisions_path = Decisions::get_path(&config.key_file, &path);
         let decisions = Decisions::load(&decisions_path);
+        if let Ok(decisions) = &decisions {
+            check_withdrawal_serial(&manifest, decisions, &decisions_path)?;
+        }
         for review in &mut reviews {
             match &decisions {
                 Ok(decisions) if !decisions.is_skipped(&review.group) => continue,

@@ -1,11 +1,14 @@
 //! Shows changes to a signer's approvals in plain words, and asks its operator to confirm them.
 
-use std::io::{self, IsTerminal, Write};
+use std::{
+    io::{self, IsTerminal, Write},
+    path::Path,
+};
 
 use anyhow::{Result, ensure};
 use frostproof_formats::compute_key_id;
-use frostproof_protocol::{Format, Name};
-use frostproof_provision::approvals::{Requester, Review};
+use frostproof_protocol::{Format, Manifest, Name};
+use frostproof_provision::approvals::{Decisions, Requester, Review};
 
 #[derive(clap::Args)]
 pub struct Consent {
@@ -48,6 +51,22 @@ impl Consent {
         }
         Ok(())
     }
+}
+
+/// Fails if `manifest` precedes a withdrawal that `decisions`, loaded from `path`, records.
+pub fn check_withdrawal_serial(
+    manifest: &Manifest,
+    decisions: &Decisions,
+    path: &Path,
+) -> Result<()> {
+    let serial = manifest.get_document().serial;
+    let min_serial = decisions.get_withdrawal_serial();
+    ensure!(
+        serial >= min_serial,
+        "the manifest has serial {serial}, but {} records that you withdrew terms under serial {min_serial}; use a file or a gateway that has the current edition",
+        path.display()
+    );
+    Ok(())
 }
 
 pub fn describe_skipped_group(id: &Name) -> String {

@@ -17,7 +17,7 @@ use frostproof_provision::{
     read_manifest, save_manifest, validate_manifest,
 };
 
-use super::consent::{Consent, describe_skipped_group};
+use super::consent::{Consent, check_withdrawal_serial, describe_skipped_group};
 use crate::{
     client_commands::connection::Connection,
     commands::{
@@ -72,15 +72,23 @@ impl Arguments {
             false => load_manifest(&self.manifest)?,
         };
         let joined_groups = find_groups(&manifest, "--join-group", &self.joined_groups)?;
-        let skipped_groups = self.apply_decisions(&manifest, &joined_groups)?;
+        let operator_key = get_public_key(&key);
         let approvals = Approvals::load(&self.get_approvals_path())?;
+        let mut accepted_hashes = self.list_enrolled_hashes(&manifest, &operator_key)?;
+        let named_groups = self.find_skipped_groups(&manifest, &accepted_hashes)?;
+        accepted_hashes.extend(self.list_accepted_hashes(&approvals, &operator_key)?);
+        // The gateways may hold an enrollment in an accepted group, and then reject its omission.
+        let (accepted_groups, new_groups): (Vec<_>, Vec<_>) = (named_groups.into_iter())
+            .partition(|group| accepted_hashes.contains(&group.descriptor_hash));
+        self.record_skipped_groups(&new_groups)?;
+        let skipped_groups = self.apply_decisions(&manifest, &accepted_groups, &joined_groups)?;
         let file = create_enrollment(
             &manifest,
             &self.organization,
             &key,
             &shares,
             &skipped_groups,
-            self.list_accepted_hashes(&approvals, &get_public_key(&key))?,
+            accepted_hashes,
         )
         .with_context(|| self.manifest.display().to_string())?;
         self.approve_terms(&manifest, &approvals, &file.enrollment.body)?;
@@ -107,7 +115,7 @@ impl Arguments {
                 self.output.display()
             );
         }
-        Ok(())
+        self.record_skipped_groups(&accepted_groups)
     }
 
     fn pin_registry_key(&self, key: &PublicKey) -> Result<()> {
@@ -177,29 +185,47 @@ impl Arguments {
         Decisions::get_path(&self.secrets.key_file, &self.get_approvals_path())
     }
 
-    /// Records `--skip-group`, refuses an edition that precedes a withdrawal, and returns all declined groups.
-    fn apply_decisions(&self, manifest: &Manifest, joined_groups: &[&Group]) -> Result<Vec<Name>> {
-        for id in &self.joined_groups {
+    /// Returns the groups that `--skip-group` names.
+    fn find_skipped_groups<'a>(
+        &self,
+        manifest: &'a Manifest,
+        enrolled_hashes: &HashSet<Hash>,
+    ) -> Result<Vec<&'a Group>> {
+        let groups = find_groups(manifest, "--skip-group", &self.skipped_groups)?;
+        for group in &groups {
+            let id = group.get_id();
             ensure!(
-                !self.skipped_groups.contains(id),
+                !self.joined_groups.contains(id),
                 "--skip-group and --join-group both name {id}"
             );
+            ensure!(
+                !enrolled_hashes.contains(&group.descriptor_hash),
+                "--skip-group is {id}, but you have enrolled in that group, and an enrollment cannot be retracted"
+            );
         }
+        Ok(groups)
+    }
+
+    fn record_skipped_groups(&self, groups: &[&Group]) -> Result<()> {
+        if !groups.is_empty() {
+            Decisions::update_file(&self.get_decisions_path(), |decisions| {
+                decisions.skip_groups(groups)
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Refuses an edition that precedes a withdrawal, and returns all declined groups.
+    fn apply_decisions(
+        &self,
+        manifest: &Manifest,
+        skipped_groups: &[&Group],
+        joined_groups: &[&Group],
+    ) -> Result<Vec<Name>> {
         let path = self.get_decisions_path();
-        let skipped_groups = find_groups(manifest, "--skip-group", &self.skipped_groups)?;
-        if !skipped_groups.is_empty() {
-            Decisions::update_file(&path, |decisions| decisions.skip_groups(&skipped_groups))?;
-        }
         let mut decisions = Decisions::load(&path)?;
-        let (serial, min_serial) = (
-            manifest.get_document().serial,
-            decisions.get_withdrawal_serial(),
-        );
-        ensure!(
-            serial >= min_serial,
-            "the manifest has serial {serial}, but {} records that you withdrew terms under serial {min_serial}; use a file or a gateway that has the current edition",
-            path.display()
-        );
+        check_withdrawal_serial(manifest, &decisions, &path)?;
+        decisions.skip_groups(skipped_groups);
         decisions.join_groups(joined_groups);
         let mut ids = Vec::new();
         for (id, group) in manifest.get_groups() {
@@ -211,17 +237,33 @@ impl Arguments {
         Ok(ids)
     }
 
-    /// Returns the descriptors that the operator has approved or enrolled in before.
+    /// Returns the descriptors of the enrollments that are known to have reached the registry or the gateways.
+    fn list_enrolled_hashes(
+        &self,
+        manifest: &Manifest,
+        operator_key: &PublicKey,
+    ) -> Result<HashSet<Hash>> {
+        let listed = manifest
+            .get_signer(operator_key)
+            .and_then(|signer| signer.enrollment.clone());
+        let uploaded = EnrollmentFile::load(&self.get_uploaded_path())?;
+        Ok(list_verified_hashes(uploaded, operator_key)
+            .chain(
+                listed
+                    .into_iter()
+                    .flat_map(|listed| listed.body.descriptor_hashes),
+            )
+            .collect())
+    }
+
+    /// Returns the descriptors that the operator has approved or written to `--output` before.
     fn list_accepted_hashes(
         &self,
         approvals: &Approvals,
         operator_key: &PublicKey,
     ) -> Result<HashSet<Hash>> {
         let earlier = read_earlier_output::<EnrollmentFile>(&self.output)?;
-        let uploaded = EnrollmentFile::load(&self.get_uploaded_path())?;
-        Ok((earlier.into_iter().chain(uploaded))
-            .filter(|file| file.enrollment.verify(operator_key).is_ok())
-            .flat_map(|file| file.enrollment.body.descriptor_hashes)
+        Ok(list_verified_hashes(earlier, operator_key)
             .chain(approvals.list_descriptor_hashes())
             .collect())
     }
@@ -268,6 +310,15 @@ impl Arguments {
         }
         Ok(Approvals::update_file(&path, changes)?)
     }
+}
+
+fn list_verified_hashes(
+    file: Option<EnrollmentFile>,
+    operator_key: &PublicKey,
+) -> impl Iterator<Item = Hash> {
+    file.into_iter()
+        .filter(|file| file.enrollment.verify(operator_key).is_ok())
+        .flat_map(|file| file.enrollment.body.descriptor_hashes)
 }
 
 fn find_groups<'a>(manifest: &'a Manifest, option: &str, ids: &[Name]) -> Result<Vec<&'a Group>> {
