@@ -30,34 +30,53 @@ page.on("request", (call) => {
   }
 });
 
-/**
- * Returns null unless the gateway is ready and has the leader's report.
- * @param {import("playwright-core").Route} route
- * @param {number} timeout In milliseconds, or 0 for none.
- */
-async function fetchFromReadyGateway(route, timeout) {
-  const response = await route.fetch({ timeout });
-  const body = await response.body();
-  if (response.status() >= 500 || /"ready":false|"coordinators":\[\],/.test(isStatusCall(route) ? body.toString() : "")) return null;
-  return { status: response.status(), contentType: "application/json", body };
-}
+/** Below the console's timeout for the status, which an election can exceed. */
+const STATUS_REPLAY_DELAY_MS = 1000;
 
 const isStatusCall = (/** @type {import("playwright-core").Route} */ route) => route.request().url().includes("/v1/status");
-/** @type {Map<string, Awaited<ReturnType<typeof fetchFromReadyGateway>>>} By Authorization header. */
+
+/**
+ * Returns the gateway's response unchanged, or null if it shows an election. Any other 5xx, a content type that is not JSON and a
+ * failed call are violations.
+ * @param {import("playwright-core").Route} route
+ */
+async function fetchUnlessElecting(route) {
+  try {
+    // Like Chromium, it retries once if the server has closed an idle connection.
+    const response = await route.fetch({ timeout: 0, maxRetries: 1 });
+    const [status, headers, body] = [response.status(), response.headers(), await response.body()];
+    assert.match(headers["content-type"], response.ok() ? /^application\/json\b/ : /^application\/problem\+json\b/);
+    const json = JSON.parse(body.toString());
+    if (status === 503 && json.detail.startsWith("this gateway cannot confirm that its state is current")) return null;
+    assert.ok(status < 500, `status ${status}: ${body}`);
+    if (status === 200 && isStatusCall(route) && (json.leader === null || json.cluster.coordinators.length === 0)) return null;
+    return { status, headers, body };
+  } catch (error) {
+    violations.push(`response: ${route.request().url()}: ${error}`);
+    throw error;
+  }
+}
+
+/** @type {Map<string, Awaited<ReturnType<typeof fetchUnlessElecting>>>} By Authorization header. */
 const lastStatuses = new Map();
 
-// A loaded machine causes elections, during which the console rightly removes what a test is inspecting. So each call waits for a
-// ready gateway, and the page sees only the outages that a test injects with `page.route`, which takes precedence.
-await page.context().route(/\/v1\//, async (route) => {
+/** @param {import("playwright-core").Route} route */
+async function forwardCall(route) {
   const { authorization } = route.request().headers();
   const lastStatus = isStatusCall(route) ? lastStatuses.get(authorization) : null;
   while (!page.isClosed()) {
-    const response = await fetchFromReadyGateway(route, lastStatus ? 1000 : 0).catch(() => null) ?? lastStatus;
+    // A response that arrives after the replay is still checked for violations.
+    const call = fetchUnlessElecting(route);
+    const response = await (lastStatus ? Promise.race([call, sleep(STATUS_REPLAY_DELAY_MS, null)]) : call) ?? lastStatus;
     if (response && isStatusCall(route)) lastStatuses.set(authorization, response);
-    if (response) return route.fulfill(response).catch(() => {});
+    if (response) return route.fulfill(response);
     await sleep(100);
   }
-});
+}
+
+// A loaded machine causes elections, during which the console rightly removes what a test is inspecting. So a call waits for the
+// new leader, and a poll of the status gets the previous one. An outage that a test injects with `page.route` takes precedence.
+await page.context().route(/\/v1\//, (route) => forwardCall(route).catch(() => route.abort().catch(() => {})));
 
 export const getPanel = (/** @type {string} */ name) => page.getByRole("region", { name, exact: true });
 export const getRows = (/** @type {string} */ name) => getPanel(name).locator("tbody tr");
