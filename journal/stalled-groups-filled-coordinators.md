@@ -9,8 +9,9 @@ nor for trials, and raised a small grant by itself. The coordinator counted all 
 of the healthy group. Smaller large requests also kept passing one of 8 MiB.
 
 **Fix.** The leader counts all that a coordinator holds. Kept dispatches get a quarter of the credit, and probes of stalled groups half of the rest.
-Both ends apply one minimum to a grant. From 1 MiB, a request needs room for the largest. Requiring that from 16 KiB delayed requests of 20 kB by
-11 s, which an independent model's check of the fix found (`unanswered_largest_requests_delay_no_request_of_20_kb`).
+Both ends apply one minimum to a grant. A large request needs room for the largest, except the first 4 MiB of requests below 1 MiB.
+Independent models' checks rejected two simpler rules. With no exception, requests of 20 kB waited 11 s (`unanswered_largest_requests_delay_no_request_of_20_kb`). With room in
+proportion to the size, those of 600 kB starved one of 1 MiB (`requests_below_1_mib_do_not_keep_passing_a_larger_one`).
 
 A dispatch that finds that quarter full is cancelled itself. Cancelling the oldest would, with 2,000 stalled groups, keep each for a quarter of a second, too
 short for any slow member.

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use frostproof_flow::Cost;
+use frostproof_flow::{Cost, SizeClass};
 use frostproof_protocol::{Priority, RoundId, wire::CoordinatorToSigner};
 
 use super::Coordinator;
@@ -346,7 +346,10 @@ impl Coordinator {
             // A second copy would only queue behind the first.
             omitted_mask |= self.attempts.compute_receiving_mask(now, serial);
         }
-        let has_backlog = self.requests.has_backlog(request.group_index);
+        // Groups without a backlog may keep the reserved half of each window full.
+        let has_backlog = self.requests.has_backlog(request.group_index)
+            && !(request.get_size_class() == SizeClass::Large
+                && self.requests.is_oldest_in_group(serial));
         Candidates::collect(
             now,
             &self.groups[request.group_index],

@@ -153,6 +153,29 @@ fn overdue_copies_of_several_groups_do_not_hold_the_uplink() {
 }
 
 #[test]
+fn oldest_large_request_of_a_group_may_use_the_whole_window() {
+    let config = SchedulingConfig {
+        pool_size: 64,
+        ..create_single_set_config()
+    };
+    let mut network = Network::with_groups(config, 22, 15, Cryptography::Modelled);
+    network.start();
+    for signer_index in 0..5 {
+        network.deliver_input(0, Input::Disconnected(network.get_signer_key(signer_index)));
+    }
+    for group_index in 0..22 {
+        let size_bytes = if group_index < 21 { 500_000 } else { 600_000 };
+        let index = network.create_request(group_index, Priority::Normal);
+        network.requests[index].dispatch.statement = Statement::Raw {
+            payload: vec![0; size_bytes].into(),
+        };
+        network.dispatch_request(0, index);
+        network.run_for(ms(1));
+    }
+    assert_eq!(network.list_attempts().len(), 22);
+}
+
+#[test]
 fn members_that_keep_emptying_their_pools_do_not_stop_a_group_with_a_demoted_member() {
     let mut network = start_model(1, 15);
     network.set_behavior(0..5, Behavior::WithholdCommitments);

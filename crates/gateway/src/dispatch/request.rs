@@ -10,7 +10,7 @@ use frostproof_store::Request;
 
 use super::{
     Lane,
-    coordinators::{CoordinatorIndex, Coordinators, Load},
+    coordinators::{CoordinatorIndex, Coordinators, Load, is_medium},
     groups::{GroupIndex, GroupState},
 };
 
@@ -98,9 +98,9 @@ impl DispatchRecord {
         self.state
     }
 
-    /// Returns the charges to the coordinator's active, parked and probing loads, and to the group's
+    /// Returns the charges to the coordinator's active, parked, probing and medium loads, and to the group's
     /// share and its backfill part.
-    fn compute_loads(&self, size_bytes: usize, priority: Priority) -> [Load; 5] {
+    fn compute_loads(&self, size_bytes: usize, priority: Priority) -> [Load; 6] {
         let create_load = |is_counted: bool, size_bytes: usize| Load {
             request_count: is_counted.into(),
             size_bytes: size_bytes * usize::from(is_counted),
@@ -115,6 +115,7 @@ impl DispatchRecord {
             create_load(is_active, size_bytes),
             create_load(self.state.is_parked(), size_bytes),
             create_load(is_active && self.is_probe, size_bytes),
+            create_load(is_active && is_medium(size_bytes), size_bytes),
             create_load(holds_credit, large_bytes),
             create_load(holds_credit && priority == Priority::Backfill, large_bytes),
         ]
@@ -275,6 +276,7 @@ impl PendingRequest {
             &mut window.used,
             &mut window.parked,
             &mut window.probing,
+            &mut window.medium,
             &mut share.load,
             &mut share.backfill_load,
         ];

@@ -449,3 +449,23 @@ fn new_leader_refuses_by_its_current_edition() {
         assert_eq!(harness.get_result(id).is_none(), is_corrected);
     }
 }
+
+#[test]
+fn requests_below_1_mib_do_not_keep_passing_a_larger_one() {
+    let mut harness = submit_to_many_groups(300, 2, 600_000);
+    harness.padding_bytes = 1 << 20;
+    let id = harness.submit_request("group-1", "a", NO_DEADLINE);
+    harness.padding_bytes = 600_000;
+    let is_dispatched = (0..1200).any(|index| {
+        let dispatch = harness.dispatches.pop_front().unwrap();
+        let group = harness
+            .manifest
+            .get_group_by_hash(&dispatch.1.descriptor_hash)
+            .unwrap()
+            .clone();
+        harness.submit_request(group.get_id(), &format!("later-{index}"), NO_DEADLINE);
+        harness.return_signature(&dispatch);
+        dispatch.1.request_id == id
+    });
+    assert!(is_dispatched);
+}

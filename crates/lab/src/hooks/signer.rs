@@ -70,7 +70,14 @@ impl Chain<SignerRole> {
         Ok(chain)
     }
 
+    /// The checker compares the times of different nodes, so no record may follow a jump of the node's clock.
+    fn correct_time(&self, now: Time) -> Time {
+        let unix_ms = (self.context.get_unix_ms)(now.monotonic);
+        Time { unix_ms, ..now }
+    }
+
     fn apply_effects(&mut self, now: Time, actions: &mut Actions<Signer>) {
+        let now = self.correct_time(now);
         while let Some((peer, effect)) = self.poll_effect(now) {
             match effect {
                 Effect::Deliver(message) => actions.inputs.push_back((peer, message)),
@@ -105,6 +112,7 @@ impl Hooks<Signer> for Chain<SignerRole> {
         cause: Option<Cause<'_>>,
         actions: &mut Actions<Signer>,
     ) {
+        let now = self.correct_time(now);
         let Output::Send { peer, message } = output else {
             return actions.outputs.push_back(output);
         };

@@ -18,6 +18,10 @@ const BYTE_SHARE_DIVISOR: usize = 32;
 /// Backfill leaves most of its group's share to the other requests.
 pub(in crate::dispatch) const BACKFILL_SHARE_DIVISOR: usize = 4;
 
+pub(in crate::dispatch) fn is_medium(size_bytes: usize) -> bool {
+    SizeClass::from_size_bytes(size_bytes) == SizeClass::Large && size_bytes < 1 << 20
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(in crate::dispatch) struct Load {
     pub request_count: usize,
@@ -51,6 +55,8 @@ pub(in crate::dispatch) struct CreditWindow {
     pub parked: Load,
     /// The part of `used` that probes stalled groups.
     pub probing: Load,
+    /// The part of `used` for which `is_medium` holds.
+    pub medium: Load,
 }
 
 impl Default for CreditWindow {
@@ -61,6 +67,7 @@ impl Default for CreditWindow {
             used: Load::default(),
             parked: Load::default(),
             probing: Load::default(),
+            medium: Load::default(),
         }
     }
 }
@@ -132,10 +139,16 @@ impl CreditWindow {
                 subtract_reserve(self.granted.size_bytes).saturating_sub(self.get_held_bytes())
             }
         };
-        // From 1 MiB, a request needs room for the largest, which it would otherwise keep passing.
+        // A large request needs room for the largest, which it would otherwise keep passing. A few
+        // medium ones may pass, so that they do not wait for the timeouts of stalled groups.
         let needed_bytes = match SizeClass::from_size_bytes(size_bytes) {
             SizeClass::Small => size_bytes,
-            SizeClass::Large => MAX_PAYLOAD_BYTES.min(8 * size_bytes),
+            SizeClass::Large
+                if is_medium(size_bytes) && self.medium.size_bytes < MAX_PAYLOAD_BYTES / 2 =>
+            {
+                size_bytes
+            }
+            SizeClass::Large => MAX_PAYLOAD_BYTES,
         };
         share.request_count < max_count.max(TURN_SIZE) && needed_bytes <= usable_bytes / 2
     }

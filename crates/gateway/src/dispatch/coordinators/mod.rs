@@ -22,7 +22,7 @@ use self::{
     total_window::TotalWindow,
 };
 pub(super) use self::{
-    credit::{BACKFILL_SHARE_DIVISOR, Load},
+    credit::{BACKFILL_SHARE_DIVISOR, Load, is_medium},
     liveness::{HEARTBEAT_INTERVAL, MAX_SILENCE_TIMEOUT},
 };
 use super::{MAX_BATCH_SIZE, MIN_MARGIN, trials::Trial};
