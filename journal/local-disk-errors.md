@@ -13,3 +13,6 @@ A review had also noted that a snapshot or backup read all 64 values of a locato
 a time (`scan_reads_large_values_one_at_a_time`).
 
 **Cost.** One failed read or write that a retry would have passed now restarts the gateway.
+
+Two of the finder's scripts filled the log with repeated requests, which no longer enter it, and so cannot reach their fault. With a new idempotency key for each
+request, both pass, as do the three other scripts that fill the log in that way.
