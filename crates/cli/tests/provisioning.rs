@@ -116,6 +116,21 @@ fn new_group_gets_the_payload_limit_that_all_its_members_support() {
 }
 
 #[test]
+fn removing_the_payload_limit_from_the_plan_restores_the_default() {
+    let mut shell = import_group();
+    shell.run("sed 's/serial = 1/serial = 2/' plan.toml > next.toml");
+    shell.run("sed -i 's/id = \"g\",/& max_payload_bytes = 8192,/' plan.toml");
+    shell.run(&format!(
+        "{BUILD} --draft; for n in s? s??; do enroll $n; done; {BUILD}"
+    ));
+    let build_next = "rm -rf next; frostproof manifest build next.toml --previous edition/manifest.json --output-directory next";
+    shell.run(&format!("{build_next} --public-shares public"));
+    let limit = shell.run("grep -o 'max_payload_bytes[^,]*' next/manifest.json");
+    assert!(limit.contains("8388608"), "{limit}");
+    shell.assert_failure(build_next, "the default of max_payload_bytes is unknown");
+}
+
+#[test]
 fn signer_enrolls_only_under_its_own_name_and_shares() {
     let mut shell = import_group();
     shell.run(&format!("{BUILD} --draft; cd s0"));

@@ -4,7 +4,10 @@ use std::collections::{HashMap, HashSet};
 
 use frostproof_protocol::{GroupEntry, Manifest, ManifestDocument};
 
-use super::{Plan, create_document, share_table::ShareTable};
+use super::{
+    Plan, create_document,
+    share_table::{ShareTable, is_same_share, list_previous_shares},
+};
 use crate::{
     Error, PublicShares, Result, error::ResultExt, map_in_parallel, publication::copy_header,
     validate_group,
@@ -20,6 +23,7 @@ pub fn remove_unready_groups(
     previous: Option<&Manifest>,
 ) -> Result<Vec<Error>> {
     let is_new = |id: &str| previous.is_none_or(|manifest| manifest.get_group(id).is_none());
+    let previous_shares: HashMap<_, _> = list_previous_shares(previous).collect();
     let mut known_shares = HashSet::new();
     for PublicShares {
         operator_key,
@@ -27,7 +31,11 @@ pub fn remove_unready_groups(
         ..
     } in public_shares.iter_mut().rev()
     {
-        shares.retain(|id, _| is_new(id) && known_shares.insert((*operator_key, id.clone())));
+        shares.retain(|id, share| {
+            let is_published = (previous_shares.get(&(*operator_key, id)))
+                .is_some_and(|published| is_same_share(published, share));
+            (is_new(id) || is_published) && known_shares.insert((*operator_key, id.clone()))
+        });
     }
 
     let table = ShareTable::new(plan, public_shares, None)?;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use frostproof_protocol::{GroupEntry, Manifest, MemberEntry, Name, PublicKey};
+use frostproof_protocol::{GroupEntry, Manifest, MemberEntry, Name, PayloadLimit, PublicKey};
 
 use super::{GroupPlan, Plan, SignerPlan};
 use crate::{
@@ -17,6 +17,48 @@ pub(super) struct ShareTable<'a> {
     plan: &'a Plan,
 }
 
+/// The `max_payload_bytes` of each share is its group's limit, which the plan may have set.
+pub(super) fn list_previous_shares(
+    previous: Option<&Manifest>,
+) -> impl Iterator<Item = ((PublicKey, &Name), PublicShare)> {
+    let groups = previous.into_iter().flat_map(Manifest::get_groups);
+    groups.flat_map(|(id, group)| {
+        group.descriptor.members.iter().map(move |member| {
+            let share = PublicShare {
+                threshold: group.descriptor.threshold.into(),
+                group_key: group.descriptor.group_key,
+                identifier: member.identifier,
+                verifying_share: member.verifying_share,
+                max_payload_bytes: group.max_payload_bytes,
+            };
+            ((member.operator_key, id), share)
+        })
+    })
+}
+
+/// Compares all fields but `max_payload_bytes`.
+pub(super) fn is_same_share(left: &PublicShare, right: &PublicShare) -> bool {
+    *left
+        == PublicShare {
+            max_payload_bytes: left.max_payload_bytes,
+            ..*right
+        }
+}
+
+/// Fails if the lowest limit of `shares` is not that of a release, and so is an earlier plan's setting.
+fn compute_default_payload_limit(id: &Name, shares: &[PublicShare]) -> Result<PayloadLimit> {
+    let limits = shares.iter().map(|share| share.max_payload_bytes);
+    let limit = limits.min().unwrap_or_default();
+    ensure!(
+        limit.is_default() || limit == PayloadLimit::MAX,
+        format_args!("group {id}"),
+        "the default of max_payload_bytes is unknown, since {} is not the limit of a release; \
+         set max_payload_bytes in the plan, or pass all members' files with --public-shares",
+        limit.0
+    );
+    Ok(limit)
+}
+
 impl<'a> ShareTable<'a> {
     /// Shares of signers or groups that `plan` does not list are unused: they may be for a later edition.
     pub fn new(
@@ -25,33 +67,16 @@ impl<'a> ShareTable<'a> {
         previous: Option<&'a Manifest>,
     ) -> Result<Self> {
         let mut shares = HashMap::new();
-        for (id, group) in previous.into_iter().flat_map(Manifest::get_groups) {
-            for member in &group.descriptor.members {
-                let share = PublicShare {
-                    threshold: group.descriptor.threshold.into(),
-                    group_key: group.descriptor.group_key,
-                    identifier: member.identifier,
-                    verifying_share: member.verifying_share,
-                    max_payload_bytes: group.max_payload_bytes,
-                };
-                shares.insert((member.operator_key, id), share);
-            }
-        }
-        for file in public_shares {
-            for (id, share) in &file.shares {
-                let known_share = *shares.entry((file.operator_key, id)).or_insert(*share);
-                let max_payload_bytes = known_share.max_payload_bytes;
-                ensure!(
-                    known_share
-                        == PublicShare {
-                            max_payload_bytes,
-                            ..*share
-                        },
-                    format_args!("group {id}"),
-                    "the signer with the key {} has two different public shares, in the files or the previous edition",
-                    file.operator_key
-                );
-            }
+        let file_shares = public_shares.iter().flat_map(|file| {
+            (file.shares.iter()).map(|(id, share)| ((file.operator_key, id), *share))
+        });
+        // The files take precedence, since only they state the limit that a member supports.
+        for ((operator_key, id), share) in file_shares.chain(list_previous_shares(previous)) {
+            ensure!(
+                is_same_share(shares.entry((operator_key, id)).or_insert(share), &share),
+                format_args!("group {id}"),
+                "the signer with the key {operator_key} has two different public shares, in the files or the previous edition"
+            );
         }
         let signers = plan.signers.iter().map(|signer| (&signer.name, signer));
         Ok(Self {
@@ -157,9 +182,10 @@ impl<'a> ShareTable<'a> {
             threshold,
             group_key,
             formats: group.formats.as_ref().unwrap_or(&defaults.formats).clone(),
-            max_payload_bytes: (group.max_payload_bytes.or(defaults.max_payload_bytes))
-                .or(shares.iter().map(|share| share.max_payload_bytes).min())
-                .unwrap_or_default(),
+            max_payload_bytes: match group.max_payload_bytes.or(defaults.max_payload_bytes) {
+                Some(limit) => limit,
+                None => compute_default_payload_limit(&group.id, shares)?,
+            },
             requesters: requesters.clone(),
             members,
             retired: group.retired,
