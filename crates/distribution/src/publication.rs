@@ -6,7 +6,7 @@ use bytes::Bytes;
 use frostproof_protocol::{Manifest, PublicKey, Role};
 use frostproof_provision::{
     Extractor,
-    publication::{Signatures, SignedManifest, copy_header},
+    publication::{PartSignature, Signatures, SignedManifest, copy_header},
 };
 
 use crate::message::Offer;
@@ -32,6 +32,10 @@ impl Publication {
 
     pub fn get_serial(&self) -> u64 {
         self.manifest.get_document().serial
+    }
+
+    pub fn get_signature(&self) -> PartSignature {
+        self.signatures.document
     }
 
     /// Returns `None` unless the node with `key` is listed and may need this edition.

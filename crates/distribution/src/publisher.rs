@@ -10,7 +10,7 @@ use std::{
 use anyhow::Result;
 use bytes::Bytes;
 use frostproof_protocol::{Enrollment, PublicKey, Role, Signed, json::parse_json};
-use frostproof_provision::publication::{RegistryKeys, Signatures, SignedManifest};
+use frostproof_provision::publication::{PartSignature, RegistryKeys, Signatures, SignedManifest};
 use frostproof_transport::{Link, LinkEvent, LinkId};
 use tokio::{
     runtime::Handle,
@@ -53,6 +53,8 @@ struct Peer {
     link: Link,
     /// `None` until the peer reports it, which release 0.1 never does. Such a peer is sent nothing.
     loaded_serial: Option<u64>,
+    /// The published serial has got other signatures since the peer's last report.
+    is_report_stale: bool,
     /// Started by the first fetch, and notified of each.
     transfers: Option<(Arc<Notify>, AbortOnDropHandle<()>)>,
 }
@@ -133,6 +135,14 @@ impl Publisher {
 
         let mut state = self.lock_state();
         let previous = state.publication.replace(publication.clone());
+        if previous.as_ref().is_some_and(|previous| {
+            previous.get_serial() == publication.get_serial()
+                && previous.get_signature() != publication.get_signature()
+        }) {
+            for peer in state.peers.values_mut() {
+                peer.is_report_stale = peer.loaded_serial.is_some();
+            }
+        }
         state
             .peers
             .values()
@@ -148,6 +158,23 @@ impl Publisher {
             .publication
             .as_deref()
             .map(Publication::get_serial)
+    }
+
+    /// Returns the signature of the published edition, if that has `serial`.
+    pub(crate) fn get_published_signature(&self, serial: u64) -> Option<PartSignature> {
+        (self.lock_state().publication.as_deref())
+            .filter(|publication| publication.get_serial() == serial)
+            .map(Publication::get_signature)
+    }
+
+    /// Counts the connected gateways that have reported no reload since the edition was signed again.
+    pub fn count_stale_gateways(&self) -> usize {
+        let manifest = self.installer.get_manifest();
+        (self.lock_state().peers.values())
+            .filter(|peer| peer.is_report_stale)
+            .filter_map(|peer| manifest.get_peer(&PublicKey(peer.link.get_peer_key())))
+            .filter(|peer| peer.role == Role::Gateway)
+            .count()
     }
 
     /// Returns the serial that each node with a link to this gateway reported last.
@@ -180,6 +207,7 @@ impl Publisher {
                 let peer = Peer {
                     link: link.clone(),
                     loaded_serial: None,
+                    is_report_stale: false,
                     transfers: None,
                 };
                 self.lock_state().peers.insert(link.get_id(), peer);
@@ -205,6 +233,7 @@ impl Publisher {
         };
         match message {
             ToPublisher::Loaded { serial } => {
+                peer.is_report_stale = false;
                 if peer.loaded_serial.replace(serial).is_none()
                     && let Some(publication) = &state.publication
                 {

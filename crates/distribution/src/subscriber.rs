@@ -237,12 +237,15 @@ impl Subscriber {
         let header: ManifestDocument = parse_json(&offer.header_json)?;
         let current = self.installer.get_manifest();
         let loaded_serial = current.get_document().serial;
-        let (signer_key, held_serial) = match &self.recipient {
-            Recipient::Signer { operator_key, .. } => (Some(*operator_key), Some(loaded_serial)),
-            Recipient::Coordinator => (None, Some(loaded_serial)),
-            Recipient::Gateway(publisher) => (None, publisher.get_published_serial()),
+        let (signer_key, held_signature) = match &self.recipient {
+            Recipient::Gateway(publisher) => {
+                (None, publisher.get_published_signature(header.serial))
+            }
+            _ if header.serial == loaded_serial => return Ok(()),
+            Recipient::Signer { operator_key, .. } => (Some(*operator_key), None),
+            Recipient::Coordinator => (None, None),
         };
-        if header.serial < loaded_serial || Some(header.serial) == held_serial {
+        if header.serial < loaded_serial || held_signature == Some(offer.signature) {
             return Ok(());
         }
         let (keys_path, signature) = (self.installer.registry_keys_path.clone(), offer.signature);
@@ -250,6 +253,11 @@ impl Subscriber {
         registry_keys.verify_header(&header, signer_key, &signature)?;
 
         if let Recipient::Gateway(publisher) = &self.recipient {
+            // Of two signatures of one edition, that of the later pinned key wins, so that gateways converge.
+            let find_key_index = |part| registry_keys.find_key_index(&header, None, &part);
+            if held_signature.and_then(find_key_index) >= find_key_index(signature) {
+                return Ok(());
+            }
             let json = self.fetch_part(link, offer).await?;
             return publisher
                 .publish_edition(json.into(), async { Ok(()) })

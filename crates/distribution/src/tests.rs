@@ -1,4 +1,4 @@
-//! A signer's subscriber against gateways that a test scripts.
+//! A node's subscriber against gateways that a test scripts.
 
 use std::{fs, sync::Arc, time::Duration};
 
@@ -19,7 +19,7 @@ use tokio::{
 };
 
 use crate::{
-    Reloads, Subscriber,
+    Publisher, Reloads, Subscriber,
     message::{ToPublisher, ToSubscriber, decode_frame, send_message},
     publication::Publication,
     publisher::send_chunks,
@@ -90,6 +90,22 @@ impl Signer {
     }
 
     async fn connect_gateway(&self) -> Gateway {
+        Gateway::connect_subscriber(&self.subscriber, &self.key).await
+    }
+
+    /// Asserts that the next delivery is this signer's extract of `expected`, and loads it.
+    async fn expect_delivery(&mut self, expected: &Deployment) {
+        let reload = timeout(TIMEOUT, self.reloads.wait_for_reload())
+            .await
+            .unwrap();
+        let manifest = reload.update.delivered.clone().unwrap();
+        assert_eq!(*manifest.get_document(), extract_first_signer(expected));
+        reload.finish(Ok(manifest));
+    }
+}
+
+impl Gateway {
+    async fn connect_subscriber(subscriber: &Arc<Subscriber>, subscriber_key: &SigningKey) -> Self {
         let key = SigningKey::from_bytes(&[1; 32]);
         let (sender, mut events) = mpsc::channel(16);
         let address = ([127, 0, 0, 1], 0).into();
@@ -103,14 +119,14 @@ impl Signer {
         let listener = listener.await.unwrap();
         let (sender, mut signer_events) = mpsc::channel(16);
         let dialer = spawn_dialer(
-            Identity::new(&self.key),
+            Identity::new(subscriber_key),
             listener.get_local_address().to_string(),
             get_public_key(&key).0,
             LinkOptions::default(),
             Arc::new(TcpConnector),
             sender,
         );
-        let subscriber = self.subscriber.clone();
+        let subscriber = subscriber.clone();
         tokio::spawn(async move {
             while let Some(event) = signer_events.recv().await {
                 subscriber.filter_event(event);
@@ -130,18 +146,6 @@ impl Signer {
         gateway
     }
 
-    /// Asserts that the next delivery is this signer's extract of `expected`, and loads it.
-    async fn expect_delivery(&mut self, expected: &Deployment) {
-        let reload = timeout(TIMEOUT, self.reloads.wait_for_reload())
-            .await
-            .unwrap();
-        let manifest = reload.update.delivered.clone().unwrap();
-        assert_eq!(*manifest.get_document(), extract_first_signer(expected));
-        reload.finish(Ok(manifest));
-    }
-}
-
-impl Gateway {
     fn send_offer(&self, publication: &Publication, recipient: &PublicKey) {
         let offer = publication.create_offer(recipient, 0).unwrap();
         send_message(&self.link, &ToSubscriber::Offer(offer));
@@ -230,4 +234,53 @@ async fn forged_foreign_and_old_offers_are_not_delivered() {
     }
     gateway.send_offer(&publication, &own_key);
     gateway.expect_message(ToPublisher::Fetch).await;
+}
+
+#[tokio::test]
+async fn gateway_replaces_its_signatures_only_with_those_of_a_later_registry_key() {
+    let edition = generate_edition(1, 1);
+    let (node_key, new_key) = (&edition.gateway_keys[0], SigningKey::from_bytes(&[2; 32]));
+    let (recipient, manifest) = (get_public_key(node_key), Arc::new(edition.to_manifest()));
+    let registry_keys = [&edition.registry_key, &new_key];
+    let directory = tempfile::tempdir().unwrap();
+    let key_file = directory.path().join("node.key");
+    let lines = registry_keys.map(|key| format!("{}\n", get_public_key(key)));
+    fs::write(RegistryKeys::get_path(&key_file), lines.concat()).unwrap();
+    let [old_signatures, new_signatures] =
+        registry_keys.map(|key| Signatures::sign(&manifest, key));
+    old_signatures.save(directory.path()).unwrap();
+    let mut reloads = Reloads::new(
+        ReloadSignal::install(),
+        &key_file,
+        watch::Sender::new(manifest.clone()),
+    );
+    let publisher = Publisher::open(reloads.get_installer(), directory.path());
+    let subscriber = Subscriber::start_for_gateway(publisher.clone());
+    tokio::spawn(async move {
+        loop {
+            reloads.wait_for_reload().await.finish(Ok(manifest.clone()));
+        }
+    });
+    let mut peer = Gateway::connect_subscriber(&subscriber, node_key).await;
+
+    let publication = sign_edition(&edition, &new_key);
+    let new_part = publication.encode_part(&recipient).unwrap();
+    peer.send_offer(&publication, &recipient);
+    peer.expect_message(ToPublisher::Fetch).await;
+    send_chunks(&peer.link, new_part.clone()).await;
+    peer.expect_message(ToPublisher::Loaded { serial: 1 }).await;
+    assert_eq!(publisher.encode_part(recipient).await, Some(new_part));
+
+    // Nothing answers a fetch, so `accept_offer` succeeds only if it ignores the old signatures.
+    let old_offer = sign_edition(&edition, &edition.registry_key)
+        .create_offer(&recipient, 1)
+        .unwrap();
+    subscriber
+        .accept_offer(&peer.link, &old_offer)
+        .await
+        .unwrap();
+    assert_eq!(
+        Signatures::load(directory.path()).unwrap(),
+        Some(new_signatures)
+    );
 }

@@ -58,6 +58,17 @@ impl RegistryKeys {
         self.keys.contains(key)
     }
 
+    /// Returns the index, in file order, of the key under which [`Self::verify_header`] accepts `part`.
+    pub fn find_key_index(
+        &self,
+        document: &ManifestDocument,
+        signer_key: Option<PublicKey>,
+        part: &PartSignature,
+    ) -> Option<usize> {
+        let message = encode_part(document, signer_key, part.content);
+        (self.keys.iter()).position(|key| verify_signature(key, &message, &part.signature).is_ok())
+    }
+
     /// Verifies that `part` belongs to the header of `document` and to `signer_key`, which is
     /// `None` for the whole manifest. The content of `document` is not read.
     pub fn verify_header(
@@ -66,9 +77,8 @@ impl RegistryKeys {
         signer_key: Option<PublicKey>,
         part: &PartSignature,
     ) -> Result<()> {
-        let message = encode_part(document, signer_key, part.content);
         ensure!(
-            (self.keys.iter()).any(|key| verify_signature(key, &message, &part.signature).is_ok()),
+            self.find_key_index(document, signer_key, part).is_some(),
             format_args!("edition {}", document.serial),
             "no key in {} has signed it",
             self.path.display()

@@ -133,8 +133,9 @@ pub(super) async fn publish_manifest(
         let voter_names = api.context.replica.get_status().voter_names;
         let has_majority = status.has_majority(serial, &Vec::from_iter(voter_names.values()));
         // The caller's next call may reach any gateway, so it waits for all that are connected.
-        let lagging_count =
-            status.count_gateways(|loaded| loaded.is_some_and(|loaded| loaded < serial));
+        let lagging_count = status
+            .count_gateways(|loaded| loaded.is_some_and(|loaded| loaded < serial))
+            + api.context.publisher.count_stale_gateways();
         let is_expired = Instant::now() >= deadline;
         if has_majority && (lagging_count == 0 || is_expired) {
             return Ok(Json(status));
