@@ -115,6 +115,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [announcement-of-a-lower-term](announcement-of-a-lower-term.md) | A restored leader's announcement was lost |
 | [api-memory-outside-budgets](api-memory-outside-budgets.md) | The API held gigabytes outside its budgets |
 | [approve-beside-an-unsaved-edition](approve-beside-an-unsaved-edition.md) | `manifest approve` read an earlier edition than the signer ran |
+| [approve-restores-withdrawn-term](approve-restores-withdrawn-term.md) | `approve` restored a withdrawn term |
 | [arguments-skipped-by-name](arguments-skipped-by-name.md) | `sign` and `verify` skipped files by name alone |
 | [attempts-across-coordinators](attempts-across-coordinators.md) | A cheater spoiled ten attempts of one request |
 | [audit-damage-as-torn-write](audit-damage-as-torn-write.md) | A zeroed sector in the audit log passed as a torn write |
@@ -125,6 +126,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [batched-heartbeats-stopped-dispatches](batched-heartbeats-stopped-dispatches.md) | Batched heartbeats stopped every repeated dispatch |
 | [blocked-log-pipe](blocked-log-pipe.md) | A blocked log pipe stopped all signing |
 | [browser-tests-fail-during-elections](browser-tests-fail-during-elections.md) | End-to-end tests that failed now and then |
+| [browser-tests-hid-server-errors](browser-tests-hid-server-errors.md) | The browser tests hid server errors |
 | [cancel-stopped-at-its-first-error](cancel-stopped-at-its-first-error.md) | `cancel` stopped at its first error |
 | [case-burst-on-connect](case-burst-on-connect.md) | A connecting signer got all open cases at once |
 | [cases-after-a-ban](cases-after-a-ban.md) | A ban dismissed the cases of correct rounds |
@@ -132,6 +134,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [chown-under-the-systemd-filter](chown-under-the-systemd-filter.md) | A redundant `fchown` blocked editions and imports |
 | [clock-jump-refusals](clock-jump-refusals.md) | A short jump of the leader's clock refused a stalled group's backlog |
 | [closed-standard-error](closed-standard-error.md) | Client commands aborted when standard error was closed |
+| [concurrent-calls-missed-the-listed-gateway](concurrent-calls-missed-the-listed-gateway.md) | Concurrent calls missed the gateway that their group lists |
 | [concurrent-imports](concurrent-imports.md) | Overlapping imports lost a secret share |
 | [concurrent-uploads](concurrent-uploads.md) | Overlapping uploads lost a public share |
 | [console-keeps-old-requests](console-keeps-old-requests.md) | The console showed requests as pending after they had finished |
@@ -141,6 +144,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [declined-groups-and-withdrawn-terms](declined-groups-and-withdrawn-terms.md) | Later commands undid an operator's refusal |
 | [dependency-audit](dependency-audit.md) | A second audit of the dependencies, with an old database |
 | [dropped-share-checks](dropped-share-checks.md) | A coordinator dropped invalid shares unchecked |
+| [edition-signed-again](edition-signed-again.md) | An edition that was signed again reached only one gateway |
 | [edition-without-a-remaining-gateway](edition-without-a-remaining-gateway.md) | Re-keying a single gateway stopped the service |
 | [editions-rolled-back-with-the-disk](editions-rolled-back-with-the-disk.md) | The list of gateways rolled back with `data_dir` |
 | [empty-pools-stalled-a-group](empty-pools-stalled-a-group.md) | Members that kept emptying their pools stopped their group |
@@ -150,8 +154,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [expired-token-keeps-connection](expired-token-keeps-connection.md) | An expired token protected a connection from eviction |
 | [failover-missed-the-healthy-gateway](failover-missed-the-healthy-gateway.md) | Retries alternated between two failing gateways |
 | [follower-kept-refusals](follower-kept-refusals.md) | A follower kept the refusals of a corrected edition |
+| [foreign-signature-failed-verification](foreign-signature-failed-verification.md) | Another tool's `.sig` failed `verify` |
 | [forged-header-debt](forged-header-debt.md) | Forged header reports could occupy the leader |
 | [former-gateway-in-the-evidence-specification](former-gateway-in-the-evidence-specification.md) | The second checker could not read a manifest with a former gateway |
+| [halved-window-starved-a-group](halved-window-starved-a-group.md) | A group with over 512 KiB pending got no attempt |
 | [handovers-for-an-undecided-case](handovers-for-an-undecided-case.md) | An undecided case changed the leader every second |
 | [hook-child-processes](hook-child-processes.md) | A hook's children outlived it, and turned `allow` into a decline |
 | [hook-slots-of-one-group](hook-slots-of-one-group.md) | One group's hung hook took all hook processes |
@@ -163,10 +169,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [large-requests-were-resent](large-requests-were-resent.md) | Large requests were resent without end |
 | [large-round-counters](large-round-counters.md) | A round counter that JSON tools change |
 | [leader-with-an-earlier-edition](leader-with-an-earlier-edition.md) | A leader with an earlier edition stopped all signing |
+| [leaving-voter-blocked-the-election](leaving-voter-blocked-the-election.md) | A leaving voter blocked the election |
 | [limits-weaker-than-the-brief](limits-weaker-than-the-brief.md) | Documented limits that are weaker than the brief |
 | [link-before-its-edition](link-before-its-edition.md) | A coordinator ignored a signer that connected during a reload |
 | [local-disk-errors](local-disk-errors.md) | Local disk errors did not stop a gateway |
 | [local-fault-blocks-revocation](local-fault-blocks-revocation.md) | A signer's own files blocked the edition that revoked a stolen key |
+| [log-without-its-newest-segments](log-without-its-newest-segments.md) | A log without its newest segments looked intact |
+| [lookups-consumed-the-signing-timeout](lookups-consumed-the-signing-timeout.md) | Look-ups consumed the timeout of `sign` |
 | [lost-disk-under-new-key](lost-disk-under-new-key.md) | A lost gateway's disk rejoined under a new key |
 | [lost-headers](lost-headers.md) | An equivocator escaped when a holder crashed or paused |
 | [lowered-payload-limit](lowered-payload-limit.md) | A lower payload limit hid cheaters |
@@ -179,20 +188,26 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [openpgp-rerun-did-not-reattach](openpgp-rerun-did-not-reattach.md) | An `openpgp` rerun signed a cancelled release |
 | [oversized-bundle](oversized-bundle.md) | A bundle that fitted no frame |
 | [path-of-a-later-release](path-of-a-later-release.md) | `manifest publish` stopped at a gateway of 0.1.0 |
+| [payload-limit-not-undone](payload-limit-not-undone.md) | Publishing the old settings did not undo `max_payload_bytes` |
 | [piped-input-signed-as-empty](piped-input-signed-as-empty.md) | `sign` signed the empty document in place of piped input |
 | [policy-refusals-opened-the-circuit](policy-refusals-opened-the-circuit.md) | Policy refusals opened a group's circuit |
 | [probes-ignored-requester-and-format](probes-ignored-requester-and-format.md) | A signable request waited behind another format's backlog |
 | [probes-stayed-with-one-coordinator](probes-stayed-with-one-coordinator.md) | Probes stayed with one coordinator while their group had other traffic |
 | [proxy-blocks-and-truncates-calls](proxy-blocks-and-truncates-calls.md) | The HAProxy file blocked, truncated and wrongly repeated calls |
 | [publish-before-added-gateways-start](publish-before-added-gateways-start.md) | Publishing failed when a cluster grew from one gateway |
+| [python-batch-polled-serially](python-batch-polled-serially.md) | A Python batch polled one request at a time |
 | [python-checker-error-read-as-not-proven](python-checker-error-read-as-not-proven.md) | An error of the Python checker read as `not_proven` |
 | [python-client-after-fork](python-client-after-fork.md) | A forked Python client returned another process's acknowledgement |
 | [python-close-corrupted-the-next-file](python-close-corrupted-the-next-file.md) | A closed Python client read from and wrote to other files |
+| [python-ignored-no-proxy-entries](python-ignored-no-proxy-entries.md) | The Python client ignored entries of `no_proxy` |
 | [python-proxy-variables](python-proxy-variables.md) | Unrelated proxy variables broke the Python client |
 | [redefined-group-replaces-approval](redefined-group-replaces-approval.md) | Approving a draft withdrew a running group's terms |
+| [rejected-skip-blocks-enrollments](rejected-skip-blocks-enrollments.md) | A rejected `--skip-group` blocked later enrollments |
+| [rejection-after-a-lost-response](rejection-after-a-lost-response.md) | A request was signed after its final rejection |
 | [rekey-beside-a-full-disk](rekey-beside-a-full-disk.md) | A re-key beside a full disk stopped all commits |
 | [replaced-file-loses-owner](replaced-file-loses-owner.md) | `keys import` took `shares.json` from the signer's user |
 | [replaced-key-and-an-unlisted-leader](replaced-key-and-an-unlisted-leader.md) | A replaced key's request was authorized again only if its group accepted the leader |
+| [rerun-signed-a-damaged-signature-file](rerun-signed-a-damaged-signature-file.md) | A rerun signed a truncated signature file |
 | [restart-after-replaced-program](restart-after-replaced-program.md) | A node whose program was replaced could not execute itself again |
 | [restore-as-root](restore-as-root.md) | A restore by root left files that the gateway could not use |
 | [restore-loses-enrollments](restore-loses-enrollments.md) | A restore lost enrollments |
@@ -207,6 +222,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [setup-lock-in-the-data-directory](setup-lock-in-the-data-directory.md) | Setup commands waited for a running signer |
 | [shares-lost-with-a-coordinator](shares-lost-with-a-coordinator.md) | A killed coordinator takes its unreported shares with it |
 | [silently-lost-http2-connection](silently-lost-http2-connection.md) | The Rust client kept a silently lost connection for 20 s |
+| [simulator-search-after-the-fixes](simulator-search-after-the-fixes.md) | Seven simulator seeds failed the stricter count of spoiled attempts |
 | [slow-bundle-fetch](slow-bundle-fetch.md) | A restarted signer on a slow link never became ready |
 | [slow-connection-never-opened](slow-connection-never-opened.md) | The Rust client never opened a connection that takes over 3 s |
 | [slow-followers-grew-logs](slow-followers-grew-logs.md) | One slow follower made a log grow without bound |
@@ -228,7 +244,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [unlisted-gateway-failed-part-of-a-release](unlisted-gateway-failed-part-of-a-release.md) | A gateway that its group does not list failed part of a release |
 | [upgrade-on-a-full-disk](upgrade-on-a-full-disk.md) | An upgraded node did not start on a full disk |
 | [uploads-on-a-slow-uplink](uploads-on-a-slow-uplink.md) | The clients aborted their own uploads |
+| [uploads-stayed-on-a-hung-gateway](uploads-stayed-on-a-hung-gateway.md) | Uploads stayed on a hung gateway |
 | [uri-subject-passes-name-policy](uri-subject-passes-name-policy.md) | A subject name that reads as a URI passed `name_patterns` |
 | [verify-rejected-valid-attestations](verify-rejected-valid-attestations.md) | `verify` rejected valid attestations |
+| [verify-skipped-an-altered-cleartext](verify-skipped-an-altered-cleartext.md) | `verify` skipped an altered cleartext signature |
 | [whole-manifest-blocks-extract](whole-manifest-blocks-extract.md) | A signer that once had the whole manifest could not start with its extract |
 | [wildcard-in-a-pattern-scheme](wildcard-in-a-pattern-scheme.md) | A wildcard in the scheme made a URI pattern match no URI |
