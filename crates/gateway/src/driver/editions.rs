@@ -12,6 +12,7 @@ use frostproof_provision::{ManifestUpdate, load_node_manifest, read_manifest, sa
 pub(super) fn reload_manifest(
     manifest_path: &Path,
     data_dir: &Path,
+    own_key: PublicKey,
     update: &ManifestUpdate,
 ) -> anyhow::Result<Arc<Manifest>> {
     load_node_manifest(manifest_path, data_dir, Some(update), |manifest| {
@@ -21,7 +22,8 @@ pub(super) fn reload_manifest(
         }
         check_gateway_remains(current, next)?;
         let result = install_edition(manifest_path, data_dir, next);
-        if current.gateways.len() == 1 && next.gateways.len() > 1 {
+        let is_only_gateway = matches!(&current.gateways[..], [entry] if entry.key == own_key);
+        if is_only_gateway && next.gateways.len() > 1 {
             // With an old `data_dir` and the old file, this gateway would ask nobody and lead alone.
             result.with_context(|| {
                 format!(
@@ -123,8 +125,18 @@ mod tests {
         Arc::new(Manifest::new(document).unwrap())
     }
 
-    /// Delivers serial 2 to a single gateway, and returns the serial that an empty `data_dir` starts with.
     fn deliver_edition(manifest_name: &str, gateway_indexes: Range<u16>) -> anyhow::Result<u64> {
+        deliver_edition_to("gateway-0", manifest_name, gateway_indexes)
+    }
+
+    /// Delivers serial 2 after a serial 1 that lists only `gateway-0`, and returns the serial that an
+    /// empty `data_dir` starts with.
+    fn deliver_edition_to(
+        receiver_name: &str,
+        manifest_name: &str,
+        gateway_indexes: Range<u16>,
+    ) -> anyhow::Result<u64> {
+        let own_key = get_public_key(&derive_node_key(receiver_name));
         let directory = TempDir::new()?;
         let [manifest_path, data_dir] =
             [manifest_name, "data"].map(|name| directory.path().join(name));
@@ -134,7 +146,7 @@ mod tests {
         };
         fs::create_dir(&data_dir)?;
         save_manifest(&manifest_path, update.current.get_document())?;
-        reload_manifest(&manifest_path, &data_dir, &update)?;
+        reload_manifest(&manifest_path, &data_dir, own_key, &update)?;
         let (manifest, _) = read_node_manifest(&manifest_path, &directory.path().join("empty"))?;
         Ok(manifest.get_document().serial)
     }
@@ -149,6 +161,11 @@ mod tests {
     fn single_gateway_refuses_peers_that_a_rollback_would_remove() {
         let error = deliver_edition("data/manifest.json", 0..3).unwrap_err();
         assert!(error.to_string().contains("install it by hand"), "{error}");
+    }
+
+    #[test]
+    fn added_gateway_accepts_an_edition_that_it_cannot_install() {
+        deliver_edition_to("gateway-1", "data/manifest.json", 0..2).unwrap();
     }
 
     #[test]

@@ -24,7 +24,7 @@ use frostproof_node::{
     ClusterClock, ReloadSignal, disable_core_dumps, init_logging, lock_data_directory,
     raise_open_file_limit, serve_metrics, wait_for_shutdown,
 };
-use frostproof_protocol::{Manifest, PublicKey, wire::MAX_FRAME_BYTES};
+use frostproof_protocol::{Manifest, PublicKey, get_public_key, wire::MAX_FRAME_BYTES};
 use frostproof_provision::load_signing_key;
 use frostproof_replication::Replica;
 use frostproof_store::Store;
@@ -88,6 +88,7 @@ async fn serve(
     let mut shutdown = pin!(wait_for_shutdown());
     let reload_signal = ReloadSignal::install();
     let node_key = load_signing_key(&config.key_file)?;
+    let own_key = get_public_key(&node_key);
     let manifest = watch::Sender::new(load_initial_manifest(&config, &node_key)?);
     let mut reloads = Reloads::new(reload_signal, &config.key_file, manifest.clone());
     let publisher = Publisher::open(reloads.get_installer(), &config.data_dir);
@@ -218,7 +219,7 @@ async fn serve(
             result = &mut driver_task => return Ok(result?),
             reload = reloads.wait_for_reload() => {
                 // This blocks only the main thread, which serves no traffic.
-                let result = editions::reload_manifest(&config.manifest, &config.data_dir, &reload.update);
+                let result = editions::reload_manifest(&config.manifest, &config.data_dir, own_key, &reload.update);
                 reload.finish(result.inspect(|manifest| {
                     update_peers(&replica, manifest);
                 }));

@@ -115,7 +115,8 @@ pub(super) async fn wait_for_replica_config(
                 config.manifest.display()
             );
         };
-        let result = reload_manifest(&config.manifest, &config.data_dir, &reload.update);
+        let own_key = get_public_key(node_key);
+        let result = reload_manifest(&config.manifest, &config.data_dir, own_key, &reload.update);
         reload.finish(result);
     }
 }
