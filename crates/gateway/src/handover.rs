@@ -4,7 +4,8 @@
 use std::{collections::BTreeMap, mem, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use frostproof_protocol::{Group, PublicKey, SignerEntry};
+use bytes::Bytes;
+use frostproof_protocol::{Group, PublicKey, SignerEntry, wire::decode_message};
 use frostproof_transport::LinkOptions;
 
 use crate::context::Context;
@@ -98,6 +99,29 @@ impl Reachability {
                 .filter_map(|member| context.manifest.get_peer(&member.operator_key))
                 .any(|peer| self.has_signer(peer.index))
     }
+}
+
+/// Substitutes `assumed_report` for the empty report of a follower of version 0.1. Such a follower
+/// may be unable to lead, so `previous_successor` is omitted if another follower has a coordinator.
+pub(crate) fn decode_reports(
+    encoded_reports: Vec<(usize, Bytes)>,
+    assumed_report: &Reachability,
+    previous_successor: Option<usize>,
+) -> Vec<(usize, Reachability)> {
+    let (mut reports, mut repeated_report) = (Vec::new(), None);
+    for (index, bytes) in encoded_reports {
+        if !bytes.is_empty() {
+            reports.extend(decode_message(&bytes).ok().map(|report| (index, report)));
+        } else if Some(index) == previous_successor {
+            repeated_report = Some((index, assumed_report.clone()));
+        } else {
+            reports.push((index, assumed_report.clone()));
+        }
+    }
+    if (reports.iter()).all(|(_, report)| report.coordinators.is_empty()) {
+        reports.extend(repeated_report);
+    }
+    reports
 }
 
 impl Handover {
@@ -224,5 +248,29 @@ impl Handover {
         candidates
             .into_iter()
             .min_by_key(|index| index.wrapping_sub(own_index))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use frostproof_protocol::wire::encode_message;
+
+    use super::*;
+
+    #[test]
+    fn follower_without_a_report_is_retried_only_as_the_last_candidate() {
+        let (mut connected, isolated) = (Reachability::default(), Reachability::default());
+        connected.add_coordinators([PublicKey([1; 32])]);
+        for (other_report, previous_successor, is_candidate) in [
+            (&connected, None, true),
+            (&connected, Some(0), true),
+            (&connected, Some(3), false),
+            (&isolated, Some(3), true),
+        ] {
+            let encoded = vec![(0, encode_message(other_report)), (3, Bytes::new())];
+            let reports = decode_reports(encoded, &connected, previous_successor);
+            assert!(reports.contains(&(0, other_report.clone())));
+            assert_eq!(reports.contains(&(3, connected.clone())), is_candidate);
+        }
     }
 }

@@ -26,7 +26,10 @@ use super::{
     term::{Term, receive_verdicts},
     view_publisher::ViewPublisher,
 };
-use crate::{Gateway, Hooks, Metrics, Now, Output, REACHABILITY_INTERVAL, Reachability};
+use crate::{
+    Gateway, Hooks, Metrics, Now, Output, REACHABILITY_INTERVAL, Reachability,
+    handover::decode_reports,
+};
 
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
 /// Longer than an election. After a restore, the old cluster's leader never learns of a successor.
@@ -55,6 +58,8 @@ pub(super) struct LeaderDriver<H> {
     gateway: Gateway,
     store_events: UnboundedReceiver<StoreEvent>,
     term: Option<Term>,
+    /// The `requested_successor` of this gateway's previous term.
+    previous_successor: Option<usize>,
     /// Connected nodes may still follow a term of this gateway.
     has_announced_term: bool,
     leaderless_since: Option<Instant>,
@@ -103,6 +108,7 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
             gateway,
             store_events,
             term: None,
+            previous_successor: None,
             has_announced_term: false,
             leaderless_since: None,
             clock_sender: ClockSender::default(),
@@ -180,7 +186,9 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
     }
 
     fn restart_standby(&mut self) {
-        self.term = None;
+        if let Some(term) = self.term.take() {
+            self.previous_successor = term.requested_successor;
+        }
         (self.gateway, self.store_events) = self.inputs.create_standby(&self.links);
     }
 
@@ -253,12 +261,11 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
         if !self.view_publisher.has_coordinator() {
             assumed_report.add_coordinators(self.view_publisher.iter_lost_coordinators(&manifest));
         }
-        let reports = Vec::from_iter((replica.get_follower_reports().into_iter()).filter_map(
-            |(index, report)| match report.is_empty() {
-                true => Some((index, assumed_report.clone())),
-                false => Some((index, decode_message(&report).ok()?)),
-            },
-        ));
+        let reports = decode_reports(
+            replica.get_follower_reports(),
+            &assumed_report,
+            self.previous_successor,
+        );
         let voter_names = replica.watch_status().borrow().voter_names.clone();
         let needed_names = self.gateway.list_needed_requesters();
         let requester_index = (reports.iter())
