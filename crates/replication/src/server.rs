@@ -23,7 +23,7 @@ use crate::snapshot_transfer::{SnapshotExport, install_leader_snapshot};
 use crate::types::{Payload, TypeConfig};
 use crate::{Error, catch_up, gate, proposals, read_barrier};
 
-const MAX_REQUESTS_IN_FLIGHT: usize = 4096;
+pub(crate) const MAX_REQUESTS_IN_FLIGHT: usize = 4096;
 
 struct Session {
     link: Link,
@@ -111,7 +111,11 @@ pub(crate) async fn serve_requests(node: &Node, mut events: mpsc::Receiver<LinkE
                     continue;
                 }
                 match decode_frame(&frame) {
-                    Ok((request_id, request)) if requests.len() < MAX_REQUESTS_IN_FLIGHT => {
+                    // `Identify` completes at its first poll, and its sender does not repeat it.
+                    Ok((request_id, request))
+                        if requests.len() < MAX_REQUESTS_IN_FLIGHT
+                            || matches!(request, Request::Identify(_)) =>
+                    {
                         requests.push(answer_request(node, session.clone(), request_id, request));
                     }
                     Ok((request_id, _)) => {

@@ -4,13 +4,17 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use ed25519_dalek::SigningKey;
-use frostproof_transport::{Identity, LinkEvent, LinkOptions, spawn_listener};
+use frostproof_transport::{
+    Identity, LinkEvent, LinkOptions, TcpConnector, spawn_dialer, spawn_listener,
+};
 use tempfile::TempDir;
+use tokio::net::TcpSocket;
 use tokio::sync::mpsc;
 
 use crate::log::{LogStore, Record};
-use crate::rpc::messages::{LINK_PROBE_ID, decode_frame, encode_frame};
-use crate::rpc::{ProbeResponse, Request, Response};
+use crate::rpc::messages::{LINK_PROBE_ID, NOTIFICATION_ID, decode_frame, encode_frame};
+use crate::rpc::{LinkIdentity, OperatorRequest, ProbeResponse, Request, Response};
+use crate::server::MAX_REQUESTS_IN_FLIGHT;
 use crate::storage_contract_tests::PositionMachine;
 use crate::types::{Ballot, ClusterIdentity, Entry, LogId, Payload, Vote};
 use crate::{GateState, Peer, Replica, ReplicaConfig, ReplicaSettings, Status};
@@ -81,9 +85,9 @@ async fn spawn_scripted_peer(node_index: u32, script: &'static [(u128, u64)]) ->
     peer
 }
 
-/// Starts replica 0, which lists `other_peers` after itself.
-async fn start_replica(directory: &TempDir, other_peers: &[Peer]) -> Replica {
-    let config = ReplicaConfig {
+/// Configures replica 0, which lists `other_peers` after itself.
+fn build_config(directory: &TempDir, other_peers: &[Peer]) -> ReplicaConfig {
+    ReplicaConfig {
         data_dir: directory.path().to_owned(),
         node_index: 0,
         peers: [&[build_peer(0, "127.0.0.1:0".to_owned())], other_peers].concat(),
@@ -96,7 +100,11 @@ async fn start_replica(directory: &TempDir, other_peers: &[Peer]) -> Replica {
             segment_bytes: 16 << 10,
             ..ReplicaSettings::default()
         },
-    };
+    }
+}
+
+async fn start_replica(directory: &TempDir, other_peers: &[Peer]) -> Replica {
+    let config = build_config(directory, other_peers);
     Replica::start(config, PositionMachine::default())
         .await
         .unwrap()
@@ -176,4 +184,74 @@ async fn gate_persists_the_highest_ballot_of_a_sweep_without_restarts() {
         is_committed: false,
     };
     assert_eq!(log.lock_index().metadata.vote, Some(expected_vote));
+}
+
+#[tokio::test]
+async fn overloaded_replica_records_the_identity_of_a_link() {
+    let directory = create_directory_without_member_keys();
+    let peers = [
+        spawn_scripted_peer(1, &[(1, 1)]).await,
+        spawn_scripted_peer(2, &[(1, 1)]).await,
+    ];
+    let port_reservation = TcpSocket::new_v4().unwrap();
+    port_reservation.set_reuseaddr(true).unwrap();
+    port_reservation.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let mut config = build_config(&directory, &peers);
+    config.listen = port_reservation.local_addr().unwrap();
+    let replica = Replica::start(config.clone(), PositionMachine::default())
+        .await
+        .unwrap();
+    let is_leaderless = |status: &Status| status.gate == GateState::WaitingForLeader;
+    replica
+        .watch_status()
+        .wait_for(is_leaderless)
+        .await
+        .unwrap();
+    let (event_sender, mut events) = mpsc::channel(16);
+    let _dialer = spawn_dialer(
+        Identity::new(&config.signing_key),
+        config.listen.to_string(),
+        config.peers[0].public_key,
+        LinkOptions::default(),
+        Arc::new(TcpConnector),
+        event_sender,
+    );
+    let Some(LinkEvent::Connected(link)) = events.recv().await else {
+        panic!("expected a link")
+    };
+    let mut receive_response = async |expected_id| loop {
+        let Some(LinkEvent::Frame(_, frame)) = events.recv().await else {
+            panic!("the link was closed")
+        };
+        let (request_id, response) = decode_frame::<Response>(&frame).unwrap();
+        if request_id == expected_id {
+            break response;
+        }
+    };
+
+    // Without a leader, each barrier stays in flight for `request_timeout`.
+    let barrier = Request::Operator(OperatorRequest::WaitForBarrier);
+    for _ in 0..MAX_REQUESTS_IN_FLIGHT {
+        link.send_with_backpressure(encode_frame(1, &barrier))
+            .await
+            .unwrap();
+    }
+    let identify = Request::Identify(LinkIdentity {
+        incarnation: 2,
+        own_fences: Default::default(),
+    });
+    link.send_with_backpressure(encode_frame(NOTIFICATION_ID, &identify))
+        .await
+        .unwrap();
+    receive_response(1).await;
+    link.send_with_backpressure(encode_frame(2, &Request::ReadIndex))
+        .await
+        .unwrap();
+    let Response::Rejected(cause) = receive_response(2).await else {
+        panic!("expected a rejection")
+    };
+    assert!(
+        cause.contains("restored or initialized separately"),
+        "{cause}"
+    );
 }
