@@ -182,20 +182,23 @@ async fn requests_of_a_revoked_token_are_listed_by_its_id() {
     assert_eq!(Vec::from_iter(keys), ["second", "first"]);
 }
 
+fn sign_next_edition(cluster: &Cluster) -> String {
+    let mut manifest = cluster.manifest.borrow().get_document().clone();
+    manifest.serial += 1;
+    let registry_key = derive_node_key("registry");
+    let signatures = Signatures::sign(&Manifest::new(manifest.clone()).unwrap(), &registry_key);
+    json!(SignedManifest {
+        manifest,
+        signatures
+    })
+    .to_string()
+}
+
 #[tokio::test]
 async fn edition_is_not_installed_after_the_revocation_of_its_token() {
     let (cluster, _leader, follower) = Cluster::start(Default::default()).await;
     let get_serial = || cluster.manifest.borrow().get_document().serial;
-    let mut manifest = cluster.manifest.borrow().get_document().clone();
-    let serial = manifest.serial;
-    manifest.serial += 1;
-    let registry_key = derive_node_key("registry");
-    let signatures = Signatures::sign(&Manifest::new(manifest.clone()).unwrap(), &registry_key);
-    let body = json!(SignedManifest {
-        manifest,
-        signatures
-    })
-    .to_string();
+    let (serial, body) = (get_serial(), sign_next_edition(&cluster));
     let publish_edition = |client: &Client| {
         Reply::fetch(
             client
@@ -283,4 +286,21 @@ async fn known_issue_revoked_token_reads_the_status_of_a_gateway_without_a_leade
         reply.status, 200,
         "known issue: a revoked token reads the status of a gateway without a leader"
     );
+}
+
+/// The token check needs a leader, even if the edition has the address that would end the outage.
+#[tokio::test]
+#[should_panic(expected = "known issue: no edition is published without a leader")]
+async fn known_issue_publication_needs_a_leader() {
+    let (cluster, _leader, follower) = Cluster::start(Default::default()).await;
+    let get_serial = || cluster.manifest.borrow().get_document().serial;
+    let (serial, body) = (get_serial(), sign_next_edition(&cluster));
+    (follower.replica.is_partitioned).store(true, Ordering::Relaxed);
+    let call = follower.client.build_call(Method::PUT, "/v1/manifest");
+    let reply = Reply::fetch(call.body(body)).await;
+    if get_serial() == serial {
+        let detail = reply.expect_problem(503, "unavailable");
+        assert!(detail.contains("no leader is known"), "{detail}");
+        panic!("known issue: no edition is published without a leader");
+    }
 }

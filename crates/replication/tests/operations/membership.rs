@@ -1,6 +1,7 @@
 //! Adding, removing and replacing replicas.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use frostproof_replication::{GateState, HandoverPriority, Peer};
 
@@ -261,4 +262,63 @@ async fn known_issue_restart_during_a_rekey_waits_for_the_new_key() {
         gate.is_open()
     })
     .await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a rolled-back first replica leads alone")]
+async fn known_issue_rollback_of_disk_and_peer_list_to_a_single_replica_forks_the_log() {
+    let mut deployment = Deployment::launch(3, &[0]).await;
+    deployment.cluster.shut_down_node(0).await;
+    deployment.cluster.back_up_disk(0);
+    let old_config = deployment.cluster.configs[0].clone();
+    deployment.start_voters(&[0]).await;
+    deployment.publish_peers(&[0, 1, 2], &[0, 1, 2]);
+    deployment.start_voters(&[0, 1, 2]).await;
+    let cluster = &mut deployment.cluster;
+    cluster.commit_commands(0, 5, 100).await;
+
+    cluster.crash_node(0).await;
+    cluster.restore_disk(0);
+    cluster.configs[0] = old_config;
+    cluster.start_node(0).await;
+    cluster.wait_for_gate(0, GateState::is_open).await;
+    let applied = cluster.get_machine(0).state.lock().get_sequence_numbers();
+    assert!(
+        applied.len() >= cluster.history.get_acknowledged_count(),
+        "known issue: a rolled-back first replica leads alone, without acknowledged commands"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a lagging voter refuses the added voters")]
+async fn known_issue_voter_that_missed_an_addition_elects_no_added_voter() {
+    let mut deployment = Deployment::launch(5, &[0, 1, 2]).await;
+    // Revoking its peers' keys partitions replica 2 without a restart.
+    let peer_keys = [0, 1].map(|index| deployment.machines[index].public_key);
+    let lagging = deployment.cluster.get_replica(2).clone();
+    lagging.set_revoked_keys(peer_keys.to_vec());
+    let has_leader = || lagging.watch_status().borrow().leader_index.is_some();
+    wait_until("the partition", || !has_leader()).await;
+    deployment.publish_peers(&[0, 1, 2, 3, 4], &[0, 1, 3, 4]);
+    let cluster = &mut deployment.cluster;
+    for index in [3, 4] {
+        cluster.start_node(index).await;
+    }
+    for index in [3, 4] {
+        wait_until("five voters", || {
+            let status = cluster.get_status(index);
+            status.gate.is_open() && status.voter_names.len() == 5
+        })
+        .await;
+        cluster.commit_commands(index, 5, 100).await;
+    }
+
+    for index in [0, 1] {
+        cluster.crash_node(index).await;
+    }
+    lagging.set_revoked_keys(Vec::new());
+    let commit = cluster.commit_commands(2, 1, 100);
+    tokio::time::timeout(Duration::from_secs(15), commit)
+        .await
+        .expect("known issue: a lagging voter refuses the added voters");
 }
