@@ -109,13 +109,16 @@ pub(crate) async fn declare_lost(
             declaration_id,
         })
         .collect();
-    accept_declaration(node, &fences)
-        .await
-        .map_err(SweepError::Fatal)?;
-    for (client, _) in &sweep.peers {
-        client
-            .call(Request::AcceptDeclaration(fences.clone()))
-            .await?;
+    // Probes spread a stored fence, so a round without fences first records every remaining disk's key.
+    for fences in [Fences::new(), fences] {
+        accept_declaration(node, &fences)
+            .await
+            .map_err(SweepError::Fatal)?;
+        for (client, _) in &sweep.peers {
+            client
+                .call(Request::AcceptDeclaration(fences.clone()))
+                .await?;
+        }
     }
     Ok(())
 }

@@ -193,6 +193,18 @@ async fn gate_copies_nothing_from_a_revoked_key() {
 
 #[tokio::test]
 async fn rekeyed_replica_declares_its_former_key_lost_and_keeps_its_disk() {
+    declare_former_key_lost(3).await;
+}
+
+#[tokio::test]
+async fn rekeyed_replica_keeps_its_disk_when_a_peer_declares_its_former_key_lost() {
+    // The declaration races with the probes that spread its fences.
+    for _ in 0..10 {
+        declare_former_key_lost(0).await;
+    }
+}
+
+async fn declare_former_key_lost(declaring_index: usize) {
     let mut cluster = launch_with_spare_machine().await;
     cluster.commit_commands(2, 10, 100).await;
     cluster.crash_all().await;
@@ -205,6 +217,6 @@ async fn rekeyed_replica_declares_its_former_key_lost_and_keeps_its_disk() {
     let [source, destination] = [2, 3].map(|index| get_node_directory(&cluster.configs[index]));
     copy_directory(source, destination);
     start_nodes(&mut cluster, &[0, 1, 3]).await;
-    expect_declaration(&cluster, 3, &[2], false, Ok(())).await;
+    expect_declaration(&cluster, declaring_index, &[2], false, Ok(())).await;
     cluster.assert_nothing_lost().await;
 }
