@@ -55,11 +55,17 @@ pub(crate) async fn change_membership(
             let status = status.borrow();
             (status.leading_term.is_some(), status.common_feature_version)
         };
+        // An entry that a majority of full disks refuses would block the next term's read barriers.
+        let has_writable_majority = current.voter_sets.iter().all(|voters| {
+            let is_writable = |node_id: &&u64| !failover.is_unable_to_lead(**node_id as usize);
+            voters.iter().filter(is_writable).count() * 2 > voters.len()
+        });
         let step = match (is_leading, current.has_keys()) {
             (false, _) => None,
             (true, false) => (feature_version >= 2)
                 .then(|| Step::SetMembers(Membership::clone(&peers.initial_membership))),
-            (true, true) => plan_step(current, &target, metrics.id, has_caught_up),
+            (true, true) => plan_step(current, &target, metrics.id, has_caught_up)
+                .filter(|step| has_writable_majority || !matches!(step, Step::SetMembers(_))),
         };
         let precondition = Precondition::LastMembershipLogId {
             last_membership_log_id: *metrics.membership_config.log_id(),

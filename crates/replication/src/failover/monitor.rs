@@ -208,7 +208,7 @@ impl ClusterMonitor {
             .is_some_and(PeerMonitor::is_reachable)
     }
 
-    fn get_peer_state(&self, peer_index: usize) -> Option<&ReplicaState> {
+    pub fn get_peer_state(&self, peer_index: usize) -> Option<&ReplicaState> {
         Some(&self.peers.get(&peer_index)?.get_heartbeat()?.state)
     }
 

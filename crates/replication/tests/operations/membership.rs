@@ -187,29 +187,58 @@ async fn mistaken_addresses_stop_neither_running_nor_restarted_replicas() {
     deployment.cluster.assert_nothing_lost().await;
 }
 
-#[tokio::test]
-async fn voter_stays_while_a_full_disk_would_be_needed_without_it() {
-    let mut deployment = Deployment::launch(4, &[0, 1, 2]).await;
-    // Below its reserve, replica 1 passes the gate only if the others have added no entry yet.
+/// Restarts replicas 0 to 2, with those at `full_indexes` below their disk reserve.
+async fn restart_with_full_disks(deployment: &mut Deployment, full_indexes: &[usize]) {
+    let mut start_order = [0, 1, 2];
+    start_order.sort_by_key(|index| full_indexes.contains(index));
+    // Below its reserve, a replica passes the gate only if the others have added no entry yet.
     loop {
         deployment.cluster.assert_nothing_lost().await;
         let cluster = &mut deployment.cluster;
         cluster.crash_all().await;
-        cluster.configs[1].settings.reserved_disk_bytes = u64::MAX;
-        for index in [0, 2, 1] {
+        for &index in full_indexes {
+            cluster.configs[index].settings.reserved_disk_bytes = u64::MAX;
+        }
+        for index in start_order {
             cluster.start_node(index).await;
         }
-        let is_settled =
-            |gate: &GateState| gate.is_open() || *gate == GateState::WaitingForDiskSpace;
-        cluster.wait_for_gate(1, is_settled).await;
-        if cluster.get_status(1).gate.is_open() {
-            break;
+        let mut is_open = false;
+        wait_until("the gates of the full disks", || {
+            let statuses =
+                Vec::from_iter(full_indexes.iter().map(|index| cluster.get_status(*index)));
+            is_open =
+                (statuses.iter()).all(|status| status.gate.is_open() && status.is_disk_blocked);
+            is_open || (statuses.iter()).any(|status| status.gate == GateState::WaitingForDiskSpace)
+        })
+        .await;
+        if is_open {
+            return cluster.assert_nothing_lost().await;
         }
-        cluster.crash_node(1).await;
-        cluster.configs[1].settings.reserved_disk_bytes = 0;
+        for &index in full_indexes {
+            cluster.crash_node(index).await;
+            cluster.configs[index].settings.reserved_disk_bytes = 0;
+        }
         deployment.start_voters(&[0, 1, 2]).await;
     }
-    deployment.cluster.assert_nothing_lost().await;
+}
+
+#[tokio::test]
+async fn full_disks_serve_reads_after_a_new_serial_and_a_restart_of_the_leader() {
+    let mut deployment = Deployment::launch(3, &[0, 1, 2]).await;
+    restart_with_full_disks(&mut deployment, &[1, 2]).await;
+    deployment.publish_peers(&[0, 1, 2], &[0, 1, 2]);
+    // Time for the entry that the leader must not append.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    let cluster = &mut deployment.cluster;
+    cluster.crash_node(0).await;
+    cluster.start_node(0).await;
+    cluster.assert_nothing_lost().await;
+}
+
+#[tokio::test]
+async fn voter_stays_while_a_full_disk_would_be_needed_without_it() {
+    let mut deployment = Deployment::launch(4, &[0, 1, 2]).await;
+    restart_with_full_disks(&mut deployment, &[1]).await;
     deployment.publish_peers(&[0, 1, 3], &[0, 1, 2, 3]);
     // Time for the step that the leader must not take.
     tokio::time::sleep(std::time::Duration::from_secs(3)).await;

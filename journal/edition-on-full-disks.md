@@ -1,0 +1,9 @@
+# On full disks, an edition and a restart of the leader stopped all reads
+
+**Found by** an independent model's check of [an earlier fix](rekey-beside-a-full-disk.md).
+
+**Cause.** Each serial appends a membership entry. Full disks refused it, and so the next term's blank entry too.
+
+**Fix.** The leader postpones that entry until a majority of voters can lead. The cost is that it also waits while they reach no majority themselves.
+
+**Test.** `full_disks_serve_reads_after_a_new_serial_and_a_restart_of_the_leader`.
