@@ -109,6 +109,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | --- | --- |
 | [abandoned-lists-block-gateway](abandoned-lists-block-gateway.md) | Abandoned list calls blocked other tokens for minutes |
 | [acknowledged-request-reported-as-rejected](acknowledged-request-reported-as-rejected.md) | An acknowledged request was reported as rejected |
+| [added-gateway-refused-its-edition](added-gateway-refused-its-edition.md) | A gateway that was added to a single one refused the edition that listed it |
 | [admission-counts-replays](admission-counts-replays.md) | Replays and just-committed requests counted against admission |
 | [alerts-miss-or-invent-faults](alerts-miss-or-invent-faults.md) | Alerts and counters missed faults, and one alert invented one |
 | [already-signed-but-not-verifiable](already-signed-but-not-verifiable.md) | `sign` kept signature files that stock verifiers reject |
@@ -141,9 +142,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [console-misreports-recovery](console-misreports-recovery.md) | The console misreported groups while gateways recovered |
 | [cursor-reveals-other-groups](cursor-reveals-other-groups.md) | A cursor revealed other groups' release labels |
 | [damaged-index-files](damaged-index-files.md) | A damaged index was served as a complete store |
+| [declaration-raced-with-probes](declaration-raced-with-probes.md) | Declaring a former name lost on a peer stopped the re-keyed gateway |
 | [declined-groups-and-withdrawn-terms](declined-groups-and-withdrawn-terms.md) | Later commands undid an operator's refusal |
 | [dependency-audit](dependency-audit.md) | A second audit of the dependencies, with an old database |
 | [dropped-share-checks](dropped-share-checks.md) | A coordinator dropped invalid shares unchecked |
+| [edition-on-full-disks](edition-on-full-disks.md) | On full disks, an edition and a restart of the leader stopped all reads |
 | [edition-signed-again](edition-signed-again.md) | An edition that was signed again reached only one gateway |
 | [edition-without-a-remaining-gateway](edition-without-a-remaining-gateway.md) | Re-keying a single gateway stopped the service |
 | [editions-rolled-back-with-the-disk](editions-rolled-back-with-the-disk.md) | The list of gateways rolled back with `data_dir` |
@@ -172,6 +175,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [leaving-voter-blocked-the-election](leaving-voter-blocked-the-election.md) | A leaving voter blocked the election |
 | [limits-weaker-than-the-brief](limits-weaker-than-the-brief.md) | Documented limits that are weaker than the brief |
 | [link-before-its-edition](link-before-its-edition.md) | A coordinator ignored a signer that connected during a reload |
+| [link-identity-dropped-under-overload](link-identity-dropped-under-overload.md) | An overloaded replica dropped the identity of a new link |
 | [local-disk-errors](local-disk-errors.md) | Local disk errors did not stop a gateway |
 | [local-fault-blocks-revocation](local-fault-blocks-revocation.md) | A signer's own files blocked the edition that revoked a stolen key |
 | [log-without-its-newest-segments](log-without-its-newest-segments.md) | A log without its newest segments looked intact |
@@ -205,6 +209,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [rejected-skip-blocks-enrollments](rejected-skip-blocks-enrollments.md) | A rejected `--skip-group` blocked later enrollments |
 | [rejection-after-a-lost-response](rejection-after-a-lost-response.md) | A request was signed after its final rejection |
 | [rekey-beside-a-full-disk](rekey-beside-a-full-disk.md) | A re-key beside a full disk stopped all commits |
+| [repeated-handover-to-an-old-follower](repeated-handover-to-an-old-follower.md) | Leaders kept handing over to a follower of 0.1.0 that could not lead |
 | [replaced-file-loses-owner](replaced-file-loses-owner.md) | `keys import` took `shares.json` from the signer's user |
 | [replaced-key-and-an-unlisted-leader](replaced-key-and-an-unlisted-leader.md) | A replaced key's request was authorized again only if its group accepted the leader |
 | [rerun-signed-a-damaged-signature-file](rerun-signed-a-damaged-signature-file.md) | A rerun signed a truncated signature file |
