@@ -271,3 +271,61 @@ fn edition_that_adds_no_group_is_built_without_the_gateways_enrollments() {
 frostproof manifest build registry/registry.toml --previous registry/edition-2/manifest.json --output-directory next",
     );
 }
+
+/// Takes a backup under serial 2, publishes a serial 3 that lists `gateway-2` as stolen, and stops all gateways.
+const LOSE_GATEWAYS_AFTER_THEFT_SCRIPT: &str = r#"
+frostproof gateway backup --config gateway-0/config.toml --output backup
+stolen_key=$(sed -n 's/.*"gateway-2", key = "\([0-9a-f]*\)".*/\1/p' registry/registry.toml)
+sed -i -e '/name = "gateway-2"/d' -e 's/, "gateway-2"\]/]/' registry/registry.toml
+printf '[[requesters]]\nname = "gateway-2"\nkey = "%s"\nretired = true\nformer_gateway = "stolen"\n' $stolen_key >> registry/registry.toml
+publish 3
+until frostproof manifest status --url ${FROSTPROOF_URL%%,*} | grep 'All 6 nodes have loaded serial 3'; do sleep 0.1; done
+stop() { for node; do kill -KILL "$(cat $node/pid)"; wait "$(cat $node/pid)" || true; done; }
+stop gateway-?
+mv gateway-0/data old-data; cp registry/edition-2/manifest.json gateway-0
+"#;
+const RESTORE_COMMAND: &str = "frostproof gateway restore --config gateway-0/config.toml --from";
+
+#[test]
+fn restore_refuses_a_manifest_that_the_running_nodes_have_replaced() {
+    let mut shell = start_deployment();
+    shell.run(LOSE_GATEWAYS_AFTER_THEFT_SCRIPT);
+    let restore = format!("{RESTORE_COMMAND} backup");
+    shell.assert_failure(&restore, "loaded serial 3");
+    shell.run("stop coordinator-0");
+    shell.assert_failure(&restore, "members of group left-pad have loaded serial 3");
+    // One member of three may lie.
+    shell.run(&format!("stop alpha beta; {restore}"));
+}
+
+#[test]
+fn restore_refuses_a_manifest_that_the_source_directory_has_replaced() {
+    let mut shell = start_deployment();
+    shell.run(LOSE_GATEWAYS_AFTER_THEFT_SCRIPT);
+    // Without a leader, an edition reaches no log.
+    shell.run(
+        r#"stop coordinator-0 alpha beta gamma
+sed -E 's/("serial": *)3,/\14,/' registry/edition-3/manifest.json > gateway-1/manifest.json
+start gateway gateway-1
+until grep '"serial": 4' gateway-1/data/loaded-edition.json; do sleep 0.1; done
+stop gateway-1; cp registry/edition-3/manifest.json gateway-0"#,
+    );
+    shell.assert_failure(
+        &format!("{RESTORE_COMMAND} gateway-1/data"),
+        "its gateway has loaded serial 4",
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: an earlier manifest is restored")]
+fn known_issue_restore_accepts_the_manifest_of_its_backup_while_all_nodes_are_down() {
+    let mut shell = start_deployment();
+    shell.run(LOSE_GATEWAYS_AFTER_THEFT_SCRIPT);
+    let output = shell.run(&format!(
+        "stop coordinator-0 alpha beta gamma; {RESTORE_COMMAND} backup || true"
+    ));
+    assert!(
+        !output.contains("Restored"),
+        "known issue: an earlier manifest is restored"
+    );
+}

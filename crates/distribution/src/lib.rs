@@ -13,9 +13,11 @@ mod publication;
 mod publisher;
 mod reloads;
 mod subscriber;
+mod survey;
 #[cfg(test)]
 mod tests;
 
 pub use publisher::Publisher;
 pub use reloads::{Installer, Reload, Reloads};
 pub use subscriber::Subscriber;
+pub use survey::find_later_edition;

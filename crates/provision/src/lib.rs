@@ -32,7 +32,8 @@ pub use key_files::{
 };
 pub use loader::{
     LOADED_EDITION_FILE_NAME, MAX_MANIFEST_BYTES, ManifestUpdate, SignerFiles, load_manifest,
-    load_node_manifest, load_signer_manifest, read_manifest, read_node_manifest, save_manifest,
+    load_node_manifest, load_signer_manifest, read_loaded_serial, read_manifest,
+    read_node_manifest, save_manifest,
 };
 pub use parallel::map_in_parallel;
 pub use signer_token::{create_signer_token, verify_signer_token};

@@ -60,6 +60,21 @@ pub fn read_node_manifest(path: &Path, data_directory: &Path) -> Result<(Manifes
     Ok((installed, path.to_owned()))
 }
 
+/// Returns the serial that the node with `data_directory` loaded last, if its record is readable.
+pub fn read_loaded_serial(data_directory: &Path) -> Option<u64> {
+    #[derive(Deserialize)]
+    struct SerialField {
+        serial: u64,
+    }
+    [LOADED_EDITION_FILE_NAME, KNOWN_GROUPS_FILE_NAME]
+        .iter()
+        .filter_map(|name| {
+            read_optional_json(&data_directory.join(name), MAX_MANIFEST_BYTES).ok()?
+        })
+        .map(|SerialField { serial }| serial)
+        .max()
+}
+
 /// What distinguishes a reload from a start.
 #[derive(Clone)]
 pub struct ManifestUpdate {

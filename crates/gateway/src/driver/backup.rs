@@ -8,10 +8,12 @@ use std::{
     sync::{Arc, Weak},
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use frostproof_api::{create_admin_token_command, generate_token};
+use frostproof_distribution::find_later_edition;
 use frostproof_node::lock_data_directory;
-use frostproof_provision::load_signing_key;
+use frostproof_protocol::{Manifest, SigningKey};
+use frostproof_provision::{load_signing_key, read_loaded_serial};
 use frostproof_replication::{SnapshotSink, SnapshotSource, StateMachine};
 use frostproof_store::{COMMAND_VERSION, Command, Store, StoreReader};
 use tempfile::NamedTempFile;
@@ -126,8 +128,8 @@ pub async fn restore_source(
             data_dir.display()
         );
     }
-    let (_, mut replica_config) =
-        load_replica_config(config, &load_signing_key(&config.key_file)?)?;
+    let node_key = load_signing_key(&config.key_file)?;
+    let (manifest, mut replica_config) = load_replica_config(config, &node_key)?;
     let staging = StagingDirectory::create_in(data_dir)?;
     let [caller_uid, owner_uid] =
         [staging.get_path(), data_dir].map(|path| path.metadata().map(|metadata| metadata.uid()));
@@ -171,6 +173,7 @@ pub async fn restore_source(
         .collect()
     };
     frostproof_replication::restore(&replica_config, store, create_commands).await?;
+    check_latest_edition(config, &node_key, manifest, source).await?;
     let summary = BackupSummary::read(&reader)?;
     // Closes the store.
     drop(reader);
@@ -179,6 +182,35 @@ pub async fn restore_source(
         File::open(data_dir)?.sync_all()?;
     }
     Ok((admin_token, summary))
+}
+
+/// An earlier manifest could make a stolen key a voter again. The restored log has been checked, but
+/// it lacks the editions that followed the backup, or that were loaded without a leader.
+async fn check_latest_edition(
+    config: &Config,
+    node_key: &SigningKey,
+    manifest: Arc<Manifest>,
+    source: &Path,
+) -> anyhow::Result<()> {
+    let serial = manifest.get_document().serial;
+    let cause = match read_loaded_serial(source).filter(|loaded| *loaded > serial) {
+        Some(loaded_serial) => Some(format!("its gateway has loaded serial {loaded_serial}")),
+        // A separate cluster may be prepared beside a running gateway, or on another machine.
+        None => (find_later_edition(manifest, node_key, config.listen).await)
+            .inspect_err(|error| {
+                eprintln!(
+                    "Cannot ask the signers and coordinators for later editions on listen {}: {error}",
+                    config.listen
+                );
+            })
+            .unwrap_or_default(),
+    };
+    if let Some(cause) = cause {
+        bail!(
+            "the manifest has serial {serial}, but {cause}: install the latest manifest on every gateway"
+        );
+    }
+    Ok(())
 }
 
 /// The gateway's user could not write the files that root creates in its directory.

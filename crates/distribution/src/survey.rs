@@ -1,0 +1,95 @@
+//! Asks the nodes that dial a stopped gateway for their serials. Only they know of an edition that
+//! was published after a backup.
+
+use std::{collections::HashMap, io, net::SocketAddr, sync::Arc, time::Duration};
+
+use frostproof_protocol::{Manifest, PublicKey, Role, SigningKey, wire::MAX_FRAME_BYTES};
+use frostproof_transport::{Identity, LinkEvent, LinkOptions, spawn_listener};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, timeout_at},
+};
+
+use crate::message::{ToPublisher, decode_frame};
+
+/// A signer's longest reconnect backoff, and a handshake.
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(4);
+const EVENT_CHANNEL_CAPACITY: usize = 256;
+
+/// Listens on `listen` as the gateway with `node_key`, and describes the nodes that have loaded a
+/// later edition than `manifest`, if there are enough to believe.
+pub async fn find_later_edition(
+    manifest: Arc<Manifest>,
+    node_key: &SigningKey,
+    listen: SocketAddr,
+) -> io::Result<Option<String>> {
+    let (sender, mut events) = mpsc::channel(EVENT_CHANNEL_CAPACITY);
+    let listed = manifest.clone();
+    let is_node = move |key: &PublicKey| {
+        (listed.get_peer(key)).is_some_and(|peer| !peer.retired && peer.role != Role::Gateway)
+    };
+    let document = manifest.get_document();
+    let node_count = (document.coordinators.iter().map(|node| &node.key))
+        .chain(document.signers.iter().map(|node| &node.key))
+        .filter(|key| is_node(key))
+        .count();
+    let listener = spawn_listener(
+        Identity::new(node_key),
+        listen,
+        Arc::new(move |key| is_node(&PublicKey(*key))),
+        LinkOptions {
+            max_frame_bytes: MAX_FRAME_BYTES,
+            ..LinkOptions::default()
+        },
+        sender,
+    )
+    .await?;
+
+    let deadline = Instant::now() + SURVEY_TIMEOUT;
+    let (mut links, mut serials) = (HashMap::new(), HashMap::new());
+    while serials.len() < node_count
+        && Instant::now() < deadline
+        && let Ok(Some(event)) = timeout_at(deadline, events.recv()).await
+    {
+        match event {
+            LinkEvent::Connected(link) => drop(links.insert(link.get_id(), link)),
+            LinkEvent::Disconnected(link_id) => drop(links.remove(&link_id)),
+            LinkEvent::Frame(link_id, frame) => {
+                if let (Some(link), Some(ToPublisher::Loaded { serial })) =
+                    (links.get(&link_id), decode_frame(&frame))
+                {
+                    serials.insert(PublicKey(link.get_peer_key()), serial);
+                }
+            }
+        }
+    }
+    drop(events);
+    listener.stop_and_wait().await;
+    Ok(describe_later_edition(&manifest, &serials))
+}
+
+/// A report is unverified. The registry can stop a coordinator that lies, and of f + 1 members of
+/// a group one is honest.
+fn describe_later_edition(
+    manifest: &Manifest,
+    serials: &HashMap<PublicKey, u64>,
+) -> Option<String> {
+    let document = manifest.get_document();
+    let get_later_serial = |key| serials.get(key).filter(|serial| **serial > document.serial);
+    let by_coordinator = document.coordinators.iter().find_map(|node| {
+        let serial = get_later_serial(&node.key)?;
+        Some(format!("{} has loaded serial {serial}", node.name))
+    });
+    by_coordinator.or_else(|| {
+        manifest.get_groups().iter().find_map(|(id, group)| {
+            let members = &group.descriptor.members;
+            let later_serials = Vec::from_iter(
+                (members.iter()).filter_map(|member| get_later_serial(&member.operator_key)),
+            );
+            let (member_count, serial) = (later_serials.len(), later_serials.iter().min()?);
+            (member_count > members.len() - usize::from(group.descriptor.threshold)).then(|| {
+                format!("{member_count} members of group {id} have loaded serial {serial} or later")
+            })
+        })
+    })
+}

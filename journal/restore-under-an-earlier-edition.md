@@ -1,0 +1,20 @@
+# A restore undid the editions after its backup
+
+**Found by** a model's reading of the restore, and then shown on processes.
+
+**Symptom.** A backup was taken, and then an edition listed a gateway's key as stolen and retired a group. A restore with the manifest of the backup's time
+made that key a voter again, and the gateways accepted requests for the group.
+
+**Cause.** The restore compared the manifest only with the serial in the restored log, which cannot know of later editions.
+
+**Fix.** Before it moves its result into place, the restore accepts the links of signers and coordinators, which report their serials as on any link. It refuses if a coordinator
+or f + 1 members of one group have a later one, so that no malicious minority can block it. It also reads the edition record of a source directory.
+
+**Rejected.** A check in the running gateways: the stolen key would vote until the first report, and a gateway that merely lags could stop.
+Signed proofs from the nodes: those of 0.2.0, and those that are given files, hold no signature.
+
+**What remains.** If no such node reaches the restoring gateway, nothing tells it of a later edition. The log records a serial up to 250 ms after the leader has loaded it.
+
+**Cost.** A restore takes up to 4 s longer. No format changes.
+
+**Tests.** `restore_refuses_a_manifest_that_*` and `known_issue_restore_accepts_*` in `crates/cli/tests/members.rs`.
