@@ -1,19 +1,13 @@
 //! One HTTP call, sent to the gateways that [`Failover`] selects until its deadline.
 
-use std::{
-    collections::BTreeMap,
-    error::Error as _,
-    io, iter,
-    sync::Mutex,
-    time::{Duration, SystemTime},
-};
+use std::{collections::BTreeMap, error::Error as _, io, iter, sync::Mutex, time::Duration};
 
 use bytes::Bytes;
 use frostproof_protocol::json::parse_json;
 use futures::FutureExt;
 use reqwest::{
     Method, Url,
-    header::{CONTENT_TYPE, DATE, HeaderMap, HeaderValue, RETRY_AFTER},
+    header::{CONTENT_TYPE, HeaderMap, HeaderValue, RETRY_AFTER},
 };
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::{Value, json};
@@ -86,8 +80,6 @@ pub(crate) struct Response {
     pub gateway_index: usize,
     pub status: u16,
     pub retry_after: Option<Duration>,
-    pub sent_at: Instant,
-    pub date: Option<SystemTime>,
     pub body: Bytes,
 }
 
@@ -371,7 +363,6 @@ impl Gateways {
             .body(call.body.clone());
         let upload_timeout =
             (UPLOAD_TIMEOUT_PER_BYTE.mul_f64(call.body.len() as f64)).min(MAX_UPLOAD_TIMEOUT);
-        let sent_at = Instant::now();
         let response = apply_timeout(
             upload_timeout + call.wait + response_timeout,
             request.send(),
@@ -381,9 +372,6 @@ impl Gateways {
             gateway_index,
             status: response.status().as_u16(),
             retry_after: parse_retry_after(response.headers()),
-            sent_at,
-            date: (response.headers().get(DATE))
-                .and_then(|value| httpdate::parse_http_date(value.to_str().ok()?).ok()),
             body: read_body(response, response_timeout).await?,
         };
         Ok(match call.is_single_item_batch {

@@ -1,12 +1,12 @@
 //! The calls that read state or manage tokens.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use bytes::Bytes;
 use frostproof_formats::parse_public_key;
 use frostproof_protocol::{Hash, Name, PublicKey, RequestId};
 use reqwest::Method;
-use serde::de::DeserializeOwned;
+use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
@@ -16,7 +16,6 @@ use crate::{
     http::{Call, Response, compute_deadline},
 };
 
-const DATE_HEADER_RESOLUTION: Duration = Duration::from_secs(1);
 /// Exceeds the time for which a gateway that is cut off can still accept a revoked token.
 const REVOCATION_DELAY: Duration = Duration::from_secs(2);
 const PAGE_SIZE: usize = 1000;
@@ -48,17 +47,23 @@ pub struct TokenLimits {
     pub expires_in_seconds: Option<u32>,
 }
 
-#[derive(Clone, Debug)]
-pub struct StoredRequest {
-    pub status: RequestStatus,
-    /// The earliest time on this machine's clock at which the request can have finished. `None` if it
-    /// is pending, or if the gateways' clocks put that time in the future.
-    pub earliest_finished_at: Option<std::time::Instant>,
-}
-
 impl Client {
     pub async fn get_status(&self) -> Result<ClusterStatus, Error> {
         self.fetch(&["status"]).await?.parse_body()
+    }
+
+    /// Returns a lower bound of the `finished_at_unix_ms` of any request that finishes from now on.
+    pub async fn get_earliest_unix_ms(&self, timeout: Duration) -> Result<u64, Error> {
+        #[derive(Deserialize)]
+        struct Times {
+            now_unix_ms: u64,
+            /// Releases up to 0.2.0 report only their own clock.
+            earliest_now_unix_ms: Option<u64>,
+        }
+        let call = Call::new(Method::GET, &["status"]);
+        let response = self.gateways.execute(&call, compute_deadline(timeout));
+        let times: Times = response.await?.parse_body()?;
+        Ok(times.earliest_now_unix_ms.unwrap_or(times.now_unix_ms))
     }
 
     pub async fn get_group(&self, group: &Name) -> Result<GroupInfo, Error> {
@@ -105,29 +110,13 @@ impl Client {
         &self,
         id: &RequestId,
         timeout: Duration,
-    ) -> Result<Option<StoredRequest>, Error> {
+    ) -> Result<Option<RequestStatus>, Error> {
         let call = Call::new(Method::GET, &["requests", &id.to_string()]);
-        let deadline = compute_deadline(timeout);
-        let mut response = match self.gateways.execute(&call, deadline).await {
+        let response = match (self.gateways.execute(&call, compute_deadline(timeout))).await {
             Err(Error::Rejected(problem)) if problem.status == 404 => return Ok(None),
             result => result?,
         };
-        // The duration of the call adds to the uncertainty of a refusal's time.
-        if response.status == 409 && response.sent_at.elapsed() > DATE_HEADER_RESOLUTION {
-            response = self.gateways.execute(&call, deadline).await?;
-        }
-        let status = response.parse_body::<RequestStatus>()?.require_id(id)?;
-        let earliest_finished_at = response.date.and_then(|date| {
-            let finished_unix_ms = status.other_fields.get("finished_at_unix_ms")?.as_u64()?;
-            let unix_time = date.duration_since(SystemTime::UNIX_EPOCH).ok()?;
-            let max_age = (unix_time + DATE_HEADER_RESOLUTION)
-                .checked_sub(Duration::from_millis(finished_unix_ms))?;
-            response.sent_at.into_std().checked_sub(max_age)
-        });
-        Ok(Some(StoredRequest {
-            status,
-            earliest_finished_at,
-        }))
+        (response.parse_body::<RequestStatus>()?.require_id(id)).map(Some)
     }
 
     /// Refuses the request with the code `cancelled` unless it has finished, and returns its final

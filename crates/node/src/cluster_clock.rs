@@ -76,6 +76,11 @@ impl ClusterClock {
         self.update_readings().get_event_unix_ms()
     }
 
+    /// Returns the earliest time that any gateway would now store with an event.
+    pub fn get_earliest_event_unix_ms(&self) -> u64 {
+        self.update_readings().get_earliest_event_unix_ms()
+    }
+
     /// Returns a time that has passed on a majority of the clocks, or `None` if too few are known.
     pub fn get_confirmed_unix_ms(&self, retention: Duration) -> Option<u64> {
         let mut readings = self.update_readings();
@@ -162,13 +167,25 @@ impl Readings {
         }
     }
 
-    fn get_event_unix_ms(&self) -> u64 {
+    /// Returns the earliest time that a majority of the clocks has not passed.
+    fn get_majority_unix_ms(&self) -> u64 {
         let times = self.list_times(i64::MAX);
-        let unix_ms = times[self.get_majority_count().min(times.len()) - 1];
+        times[self.get_majority_count().min(times.len()) - 1]
+    }
+
+    fn get_event_unix_ms(&self) -> u64 {
+        let unix_ms = self.get_majority_unix_ms();
         match self.own.agrees_with(unix_ms) {
             true => self.own.unix_ms,
             false => unix_ms,
         }
+    }
+
+    fn get_earliest_event_unix_ms(&self) -> u64 {
+        let majority_unix_ms = self.get_majority_unix_ms();
+        (self.list_times(i64::MAX).into_iter())
+            .find(|unix_ms| unix_ms.abs_diff(majority_unix_ms) < TOLERANCE_MS)
+            .unwrap_or(majority_unix_ms)
     }
 
     fn get_confirmed_unix_ms(&self) -> Option<u64> {
@@ -248,6 +265,24 @@ mod tests {
                     Some(START_UNIX_MS - TOLERANCE_MS)
                 );
                 assert_nothing_expires_early(&create_readings(own, &[Some(peer), None]));
+            }
+        }
+    }
+
+    #[test]
+    fn earliest_event_time_is_that_of_the_slowest_clock_within_the_tolerance() {
+        let [right, slow] = [START_UNIX_MS, START_UNIX_MS - 30_000];
+        for (times, expected_unix_ms) in [
+            ([right, right, slow], slow),
+            ([right, right + 30_000, right], right),
+            ([right, right, WRONG_TIMES[0]], right),
+            ([right, slow, WRONG_TIMES[1]], slow),
+        ] {
+            for index in 0..3 {
+                let peer_times = [1, 2].map(|offset| Some(times[(index + offset) % 3]));
+                let readings = create_readings(times[index], &peer_times);
+                assert_eq!(readings.get_earliest_event_unix_ms(), expected_unix_ms);
+                assert!(readings.get_event_unix_ms() >= expected_unix_ms);
             }
         }
     }

@@ -42,6 +42,8 @@ pub(super) struct Status {
     unavailable_group_count: usize,
     signer_count: usize,
     now_unix_ms: u64,
+    /// The time on the slowest gateway clock that dates outcomes.
+    earliest_now_unix_ms: u64,
     /// True for a token with a list of groups: finished requests are counted from this gateway's start.
     is_counted_from_start: bool,
     accepted_request_count: u64,
@@ -147,6 +149,7 @@ pub(super) async fn get_status(
             .count(),
         signer_count,
         now_unix_ms,
+        earliest_now_unix_ms: api.context.clock.get_earliest_event_unix_ms(),
         is_counted_from_start: token.scope.get_groups().is_some(),
         accepted_request_count: activity.signed_count
             + activity.refused_count

@@ -1,16 +1,55 @@
 //! The idempotency keys of `frostproof sign`, by which a run attaches to earlier runs' requests.
 
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
-use frostproof_client::{
-    Client, Error, RequestState, RequestStatus, SignRequest, SignedRequest, StoredRequest,
-};
+use frostproof_client::{Client, Error, RequestState, RequestStatus, SignRequest, SignedRequest};
 use frostproof_formats::ExistingSignature;
 use frostproof_protocol::{Canonical, Hash, OpenpgpStatement, Statement};
-use frostproof_store::derive_request_id;
+use frostproof_store::{RefusalCode, derive_request_id};
+use tokio::sync::OnceCell;
 
 /// How often `--retry-refused` can replace the request of one statement, over all runs.
 const MAX_RETRY_COUNT: u32 = 100;
+/// Each reading of the gateways' clocks bounds the start of a run. The fastest gives the best bound.
+const CLOCK_READING_COUNT: usize = 3;
+/// Covers the uncertainty of a run's start, so that a retry can directly follow a refusal. It does
+/// not apply to a cancellation.
+const REFUSAL_TOLERANCE_MS: u64 = 1000;
+
+/// The start of the command, before any file was read.
+pub struct StartTime {
+    instant: Instant,
+    system_time: SystemTime,
+    earliest_unix_ms: OnceCell<u64>,
+}
+
+impl StartTime {
+    pub fn now() -> Self {
+        Self {
+            instant: Instant::now(),
+            system_time: SystemTime::now(),
+            earliest_unix_ms: OnceCell::new(),
+        }
+    }
+
+    /// Returns a lower bound of the start on the gateways' clocks, which may differ from this machine's.
+    async fn get_earliest_unix_ms(&self, run: &Run<'_>) -> Result<u64, Error> {
+        let read_clocks = async || {
+            let mut earliest_unix_ms = 0;
+            for _ in 0..CLOCK_READING_COUNT {
+                let reading = run.client.get_earliest_unix_ms(run.get_remaining_timeout());
+                let unix_ms = reading.await?;
+                // The monotonic clock stops while the machine is suspended.
+                let age =
+                    (self.instant.elapsed()).max(self.system_time.elapsed().unwrap_or_default());
+                earliest_unix_ms =
+                    earliest_unix_ms.max(unix_ms.saturating_sub(age.as_millis() as u64 + 1));
+            }
+            Ok(earliest_unix_ms)
+        };
+        (self.earliest_unix_ms.get_or_try_init(read_clocks).await).copied()
+    }
+}
 
 /// How a request gets its result.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -26,8 +65,7 @@ pub enum Step {
 pub struct Run<'a> {
     pub client: &'a Client,
     pub retry_refused: bool,
-    /// The start of the command, before any file was read.
-    pub started_at: Instant,
+    pub started_at: StartTime,
     pub signing_started_at: Instant,
     pub signing_timeout: Duration,
 }
@@ -58,12 +96,12 @@ impl Run<'_> {
         let mut retry_count = 0;
         let status = loop {
             request.idempotency_key = format_key(key_hash, retry_count);
-            let Some(stored) = self.find_request(request).await? else {
+            let Some(status) = self.find_request(request).await? else {
                 return Ok(Step::Submit);
             };
-            let is_replaced = self.retry_refused && self.was_refused_before_run(&stored);
+            let is_replaced = self.retry_refused && self.was_refused_before_run(&status).await?;
             if !is_replaced || retry_count == MAX_RETRY_COUNT {
-                break stored.status;
+                break status;
             }
             retry_count += 1;
         };
@@ -105,17 +143,28 @@ impl Run<'_> {
         )
     }
 
-    async fn find_request(&self, request: &SignRequest) -> Result<Option<StoredRequest>, Error> {
+    async fn find_request(&self, request: &SignRequest) -> Result<Option<RequestStatus>, Error> {
         let id = derive_request_id(&request.group, &request.idempotency_key);
         self.client
             .find_request(&id, self.get_remaining_timeout())
             .await
     }
 
-    /// Reading large files or an outage can delay the look-up beyond a cancellation.
-    fn was_refused_before_run(&self, stored: &StoredRequest) -> bool {
-        matches!(stored.status.state, RequestState::Refused { .. })
-            && (stored.earliest_finished_at).is_none_or(|time| time < self.started_at)
+    /// Reading large files or an outage can delay the look-up beyond a cancellation. So a
+    /// cancellation counts only if it is certain to be earlier.
+    async fn was_refused_before_run(&self, status: &RequestStatus) -> Result<bool, Error> {
+        let finished_unix_ms =
+            (status.other_fields.get("finished_at_unix_ms")).and_then(|value| value.as_u64());
+        Ok(match (&status.state, finished_unix_ms) {
+            (RequestState::Refused { code, .. }, Some(unix_ms)) => {
+                let start_unix_ms = self.started_at.get_earliest_unix_ms(self).await?;
+                match code == RefusalCode::Cancelled.as_str() {
+                    true => unix_ms < start_unix_ms,
+                    false => unix_ms.saturating_sub(REFUSAL_TOLERANCE_MS) < start_unix_ms,
+                }
+            }
+            _ => false,
+        })
     }
 }
 

@@ -29,7 +29,7 @@ use super::{
     group_key::KeyPin,
     input_file::{GivenDigest, InputFile},
     output::OutputOptions,
-    reattachment::{Run, Step},
+    reattachment::{Run, StartTime, Step},
     sign_report::{FileReport, FileState, print_reports},
     signature_path::*,
 };
@@ -100,7 +100,7 @@ struct Job {
 
 impl Arguments {
     pub async fn run(self) -> Result<ExitCode> {
-        let started_at = Instant::now();
+        let started_at = StartTime::now();
         if let Some(message) = self.find_usage_error() {
             clap::Error::raw(clap::error::ErrorKind::ArgumentConflict, message + "\n").exit();
         }
@@ -193,7 +193,7 @@ impl Arguments {
         group: &GroupContext,
         files: &[SelectedFile<'_>],
         reports: &mut [FileReport],
-        started_at: Instant,
+        started_at: StartTime,
     ) {
         let progress = create_progress_bar("reading", files.len());
         let prepared = map_in_parallel(files, 1, |file| {

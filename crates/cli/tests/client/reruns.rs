@@ -97,8 +97,6 @@ fn after_an_outage_only_a_retry_that_began_after_the_cancellation_replaces_the_r
     let mut harness = start_with_pending_request();
     let (mut earlier_retry, earlier_listener) = start_retry(&harness);
     earlier_listener.accept().unwrap();
-    // The time of a refusal is known to within one second plus the duration of a look-up.
-    thread::sleep(Duration::from_secs(10));
     harness.run_command("cancel --release v1", 0);
     let (mut later_retry, later_listener) = start_retry(&harness);
     later_listener.accept().unwrap();
@@ -190,8 +188,7 @@ fn unanswered_lookup_does_not_delay_the_other_files() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a retry replaced a cancellation that followed its start")]
-fn known_issue_slow_lookup_dates_a_cancellation_before_the_retry() {
+fn retry_with_slow_lookups_keeps_a_cancellation_that_follows_its_start() {
     let mut harness = start_with_pending_request();
     let started_at = Instant::now();
     let (mut retry, listener) = start_retry(&harness);
@@ -205,11 +202,18 @@ fn known_issue_slow_lookup_dates_a_cancellation_before_the_retry() {
         }
         true
     });
-    let status = retry.wait().unwrap().code();
-    assert_ne!(
-        status,
-        Some(0),
-        "known issue: a retry replaced a cancellation that followed its start"
-    );
-    assert_eq!(status, Some(3));
+    assert_eq!(retry.wait().unwrap().code(), Some(3));
+    assert_eq!(harness.list_request_ids("").len(), 1);
+}
+
+#[test]
+fn retry_directly_after_a_cancellation_replaces_the_request() {
+    let mut harness = start_with_pending_request();
+    harness.run_command("cancel --release v1", 0);
+    let (mut retry, listener) = start_retry(&harness);
+    start_proxy(&harness, listener)
+        .recv_timeout(TIMEOUT)
+        .unwrap();
+    harness.restart_signers();
+    assert_eq!(retry.wait().unwrap().code(), Some(0));
 }
