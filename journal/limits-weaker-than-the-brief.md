@@ -19,7 +19,7 @@ An independent model compared the limits that the manual of 0.2.0 admits with th
 | After retention a request gets 404, and its idempotency key is free. | Intended: an operator sets it, and only finished requests are deleted. Early deletion by one wrong clock is [fixed for clusters, and open for a single gateway](retention-and-wrong-clocks.md). |
 | Progress needs a majority of the gateways and one honest coordinator. | No fix for the majority: two sides of a partition would give one request two outcomes. Signers that coordinate among themselves are possible, not built. |
 | A malicious gateway can stop progress and blame, and lie to its clients. | Byzantine replication is possible, not built; it would replace Raft. No server can protect a caller that does not verify under a pinned key. |
-| Policy, a deadline, a cancellation, a retirement or a stolen gateway key refuses a request although ten honest members are reachable. | Intended: each is an explicit refusal that a member, the caller or the registry has asked for. Refusals by [a withdrawn decline](stale-policy-declines.md) and [behind other requests' refusals](policy-refusals-opened-the-circuit.md) are fixed. A malicious coordinator can still replay declines; binding them to a dispatch is possible, not built. |
+| Policy, a deadline, a cancellation, a retirement or a stolen gateway key refuses a request although ten honest members are reachable. | Intended: each is an explicit refusal that a member, the caller or the registry has asked for. Refusals by [a withdrawn decline](stale-policy-declines.md) and [behind other requests' refusals](policy-refusals-opened-the-circuit.md) are fixed. So are replayed declines, except those of signers that run 0.2.0 or earlier. |
 | A refusal does not prove that no signature exists. | No fix: a coordinator that has t shares can withhold the signature. |
 
 ## A cheater is excluded within three attempts

@@ -9,7 +9,7 @@ use std::{
 use frostproof_api::acceptance::Authorizer;
 use frostproof_protocol::{
     Manifest, Name, PublicKey, Role, SignerEntry, SigningKey,
-    wire::{CoordinatorToGateway, DeclineReason, SignerToGateway},
+    wire::{CoordinatorToGateway, DeclineQuery, DeclineReason, SignerToGateway},
 };
 use frostproof_store::{ClusterView, StoreEvent, StoreReader};
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -19,7 +19,7 @@ use crate::{
     announcements::Announcements,
     blame::Blame,
     context::Context,
-    dispatch::{Answer, Dispatcher},
+    dispatch::{Answer, DeclineAnswer, Dispatcher},
     handover::{Handover, Stall},
     reports::Reports,
     verification::{Check, CheckResult},
@@ -300,7 +300,17 @@ impl Gateway {
             SignerToGateway::Transcript(transcript) => {
                 self.blame.submit_transcript(context, sender, *transcript)
             }
+            SignerToGateway::DeclineStatus { query, decline } => {
+                let answer = decline.map_or(DeclineAnswer::NotDeclined, DeclineAnswer::Declined);
+                (self.dispatcher).handle_decline_answer(context, &sender, &query, &answer)
+            }
         }
+    }
+
+    /// The driver calls this in place of sending a `QueryDecline` on a link below version 3.
+    pub fn handle_unsupported_query(&mut self, signer: PublicKey, query: &DeclineQuery) {
+        let answer = DeclineAnswer::Unsupported;
+        (self.dispatcher).handle_decline_answer(&mut self.context, &signer, query, &answer)
     }
 
     pub fn handle_timeout(&mut self, now: Now) {

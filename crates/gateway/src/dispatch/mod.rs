@@ -5,6 +5,7 @@
 
 mod authorizations;
 mod coordinators;
+mod declines;
 mod groups;
 mod hedges;
 mod links;
@@ -32,6 +33,7 @@ use frostproof_store::Request;
 pub use self::groups::StalledGroup;
 pub(crate) use self::{
     coordinators::MAX_CREDIT_BYTES,
+    declines::DeclineAnswer,
     results::{Answer, SignatureCheck, SignatureVerdict},
 };
 use self::{
@@ -125,7 +127,13 @@ impl Dispatcher {
         self.refusals.add_deadline(&request.header);
         let previous = (self.requests).insert(
             id,
-            PendingRequest::new(sequence, request, group_index, !self.is_leading),
+            PendingRequest::new(
+                sequence,
+                request,
+                group_index,
+                !self.is_leading,
+                context.now.monotonic,
+            ),
         );
         assert!(
             previous.is_none(),

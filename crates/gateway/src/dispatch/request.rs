@@ -5,12 +5,14 @@ use std::{sync::Arc, time::Duration};
 use frostproof_flow::SizeClass;
 use frostproof_protocol::{
     Group, MemberIndex, PolicyDecline, PolicyReason, Priority, RequestId, Signed,
+    wire::DeclineQuery,
 };
 use frostproof_store::Request;
 
 use super::{
     Lane,
     coordinators::{CoordinatorIndex, Coordinators, Load, is_medium},
+    declines::Confirmation,
     groups::{GroupIndex, GroupState},
 };
 
@@ -29,6 +31,8 @@ pub(super) struct PendingRequest {
     pub key: RequestKey,
     pub group_index: GroupIndex,
     pub stage: Stage,
+    /// When this gateway learned of the request.
+    pub received_at: Duration,
     /// The latest dispatch to each coordinator.
     pub dispatches: Vec<DispatchRecord>,
     pub dispatch_count: u32,
@@ -71,6 +75,7 @@ pub(super) struct DispatchRecord {
     is_probe: bool,
     /// False if it was closed only because the link ended.
     pub has_failed: bool,
+    pub confirmation: Option<Box<Confirmation>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -128,6 +133,7 @@ impl PendingRequest {
         request: Arc<Request>,
         group_index: GroupIndex,
         is_inherited: bool,
+        received_at: Duration,
     ) -> Self {
         Self {
             key: RequestKey {
@@ -137,6 +143,7 @@ impl PendingRequest {
             request,
             group_index,
             stage: Stage::Held,
+            received_at,
             dispatches: Vec::new(),
             dispatch_count: 0,
             is_inherited,
@@ -248,6 +255,7 @@ impl PendingRequest {
             is_adopted: !is_timed,
             is_probe,
             has_failed: false,
+            confirmation: None,
         });
         self.dispatch_count = self.dispatch_count.saturating_add(1);
     }
@@ -312,6 +320,16 @@ impl PendingRequest {
         (self.dispatches.iter_mut()).find(|record| record.coordinator_index == index)
     }
 
+    pub(super) fn create_decline_query(&self, group: &Group) -> DeclineQuery {
+        let header = &self.request.header;
+        DeclineQuery {
+            descriptor_hash: group.descriptor_hash,
+            statement_hash: header.statement_hash,
+            requester_key: header.authorization.requester_key,
+            request_id: header.id,
+        }
+    }
+
     /// Returns the declines that verify, up to the first that does not.
     pub(super) fn verify_declines(
         &self,
@@ -323,10 +341,7 @@ impl PendingRequest {
             if verified.iter().any(|(known, _)| known == index) {
                 continue;
             }
-            let is_valid = decline.body.descriptor_hash == group.descriptor_hash
-                && decline.body.requester_key == self.request.header.authorization.requester_key
-                && decline.body.request_id == self.request.header.id
-                && decline.body.statement_hash == self.request.header.statement_hash
+            let is_valid = DeclineQuery::from(&decline.body) == self.create_decline_query(group)
                 && (group.descriptor.members.get(usize::from(*index)))
                     .is_some_and(|member| decline.verify(&member.operator_key).is_ok());
             if !is_valid {

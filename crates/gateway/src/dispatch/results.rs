@@ -5,14 +5,14 @@ use std::{sync::Arc, time::Duration};
 use frostproof_formats::build_message;
 use frostproof_frost::SignatureVerifier;
 use frostproof_protocol::{
-    MemberIndex, Name, PolicyDecline, PolicyReason, RequestId, Signature, Signed,
+    Name, RequestId, Signature,
     wire::{AttemptSummary, GatewayToCoordinator, MAX_ATTEMPT_SUMMARY_COUNT},
 };
 use frostproof_store::{Request, RequestResult};
 
 use super::{
-    CoordinatorIndex, DispatchState, Dispatcher, Stage, Timer, groups::compute_transfer_time,
-    refusals::find_refusal, terms::get_terms,
+    CoordinatorIndex, DispatchState, Dispatcher, Timer, groups::compute_transfer_time,
+    terms::get_terms,
 };
 use crate::context::Context;
 
@@ -147,48 +147,6 @@ impl Dispatcher {
         }
         for key in released_keys.into_iter().flatten().chain(waiting_keys) {
             self.resume_request(context, key.id);
-        }
-    }
-
-    /// The coordinator has given the request up. Only the declines of this one report count, since a
-    /// member may have changed its policy after an earlier one.
-    pub(crate) fn handle_declines(
-        &mut self,
-        context: &mut Context,
-        index: CoordinatorIndex,
-        id: RequestId,
-        declines: &[(MemberIndex, Signed<PolicyDecline>)],
-    ) {
-        self.coordinators[index].last_answer_at = Some(context.now.monotonic);
-        if let Some(pending) = self.requests.get_mut(&id)
-            && let Some(group) = &self.groups[pending.group_index].entry
-            && pending.take_expected_answer(index)
-        {
-            let declines = pending.verify_declines(group, declines);
-            let Some(result) = find_refusal(context, group, &declines) else {
-                return self.fail_dispatch(context, id, index, DispatchState::Closed);
-            };
-            let (group_index, key, was_suspended) =
-                (pending.group_index, pending.key, pending.was_suspended);
-            let terms = get_terms(pending);
-            if declines
-                .iter()
-                .any(|entry| entry.1 == PolicyReason::RequesterNotAllowed)
-                && self.record_declined_requester(context, id)
-            {
-                return self.fail_dispatch(context, id, index, DispatchState::Closed);
-            }
-            self.refuse_request(context, id, result);
-            // A refusal is no failure of the group. It does not show that t members work either,
-            // so the circuit stays as it is, and the backlog moves as probes.
-            if was_suspended {
-                let released_keys = self.groups[group_index]
-                    .breaker
-                    .release_neighbors(key, &terms);
-                for key in released_keys.into_iter().flatten() {
-                    self.set_stage(context, key.id, Stage::Queued { is_probe: true });
-                }
-            }
         }
     }
 

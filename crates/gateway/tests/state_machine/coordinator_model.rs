@@ -15,6 +15,7 @@ pub enum Reply {
     SixMembersDecline,
     SixMembersAreSilent,
     SixMembersDeclineByPolicy,
+    ReplayPolicyDeclines,
 }
 
 pub const SIGN: Reply = Reply::Sign {
@@ -60,6 +61,10 @@ impl CoordinatorModel {
                     report_policy_declines(harness, &dispatch, 0..6);
                     continue;
                 }
+                if reply == Reply::ReplayPolicyDeclines {
+                    replay_policy_declines(harness, &dispatch, 0..6);
+                    continue;
+                }
                 let get_mask = |expected| if reply == expected { 0b11_1111 } else { 0 };
                 let message = CoordinatorToGateway::Blocked {
                     request_id: dispatch.1.request_id,
@@ -75,18 +80,32 @@ impl CoordinatorModel {
     }
 }
 
-pub fn report_policy_declines(
-    harness: &mut Harness,
-    (coordinator, dispatch): &(PublicKey, Dispatch),
-    members: Range<u8>,
-) {
-    let body = PolicyDecline {
+fn create_decline(dispatch: &Dispatch) -> PolicyDecline {
+    PolicyDecline {
         descriptor_hash: dispatch.descriptor_hash,
         statement_hash: dispatch.statement.compute_hash(),
         requester_key: dispatch.authorization.requester_key,
         request_id: dispatch.request_id,
         reason: PolicyReason::RequesterNotAllowed,
-    };
+    }
+}
+
+pub fn report_policy_declines(
+    harness: &mut Harness,
+    dispatch: &(PublicKey, Dispatch),
+    members: Range<u8>,
+) {
+    harness.set_current_declines(&create_decline(&dispatch.1), members.clone());
+    replay_policy_declines(harness, dispatch, members);
+}
+
+/// Reports declines that `members` have signed, whatever their present policies.
+pub fn replay_policy_declines(
+    harness: &mut Harness,
+    (coordinator, dispatch): &(PublicKey, Dispatch),
+    members: Range<u8>,
+) {
+    let body = create_decline(dispatch);
     let group = harness
         .manifest
         .get_group_by_hash(&body.descriptor_hash)

@@ -282,6 +282,7 @@ fn policy_refusal_needs_six_verified_declines() {
             ),
         )
     };
+    harness.set_current_declines(&body, 0..6);
     let mut declines: Vec<_> = [0, 1, 2, 3, 4, 4]
         .map(|index| (index, sign_decline(index, body)))
         .into();
@@ -436,24 +437,4 @@ fn probes_reach_every_coordinator_while_their_group_has_other_traffic() {
     submit_traffic(&mut harness, "during", Some(id), Reply::SixMembersDecline);
     submit_traffic(&mut harness, "after", Some(id), SIGN);
     assert!(harness.get_result(id).is_some());
-}
-
-/// A decline carries no time, so the leader cannot tell these from declines of an earlier policy.
-#[test]
-#[should_panic(expected = "known issue: one coordinator's old policy declines refuse a request")]
-fn known_issue_coordinator_replays_declines_after_the_policy_has_changed() {
-    let (mut harness, mut model) = (Harness::new(), CoordinatorModel::default());
-    let id = harness.submit_request("group-1", "a", NO_DEADLINE);
-    let malicious = harness.dispatches[0].0;
-    model.run(&mut harness, 1000, |key, _| match key == malicious {
-        true => Reply::SixMembersDeclineByPolicy,
-        false => SIGN,
-    });
-    assert!(
-        matches!(
-            harness.get_result(id).unwrap(),
-            RequestResult::Signed { .. }
-        ),
-        "known issue: one coordinator's old policy declines refuse a request"
-    );
 }

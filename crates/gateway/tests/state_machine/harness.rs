@@ -1,4 +1,9 @@
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::{HashMap, VecDeque},
+    ops::Range,
+    sync::Arc,
+    time::Duration,
+};
 
 use frostproof_evidence::fixture::{Fixture, derive_node_key};
 use frostproof_gateway::{Gateway, Metrics, Now, Output, Verdict};
@@ -21,6 +26,9 @@ pub struct Harness {
     pub paused_coordinator: Option<PublicKey>,
     pub dispatches: VecDeque<(PublicKey, Dispatch)>,
     pub outputs: Vec<Output>,
+    pub is_answering_queries: bool,
+    /// The members' answers to `QueryDecline`, by operator key.
+    current_declines: HashMap<(PublicKey, DeclineQuery), CurrentDecline>,
     pub elapsed: Duration,
     pub wall_clock_offset_ms: u64,
     /// Applies to the gateway's own proposals.
@@ -79,6 +87,8 @@ impl Harness {
             paused_coordinator: None,
             dispatches: VecDeque::new(),
             outputs: Vec::new(),
+            is_answering_queries: true,
+            current_declines: HashMap::new(),
             elapsed: Duration::ZERO,
             wall_clock_offset_ms: 0,
             commit_delay: Duration::ZERO,
@@ -226,6 +236,18 @@ impl Harness {
         Some(self.gateway.poll_verification()?.run())
     }
 
+    pub fn set_current_declines(&mut self, body: &PolicyDecline, members: Range<u8>) {
+        let group = self.manifest.get_group_by_hash(&body.descriptor_hash);
+        let (query, reason) = (DeclineQuery::from(body), body.reason);
+        for (index, member) in group.unwrap().descriptor.iter_members() {
+            let key = (member.operator_key, query);
+            match members.contains(&index) {
+                true => (self.current_declines).insert(key, CurrentDecline { reason, age_ms: 0 }),
+                false => self.current_declines.remove(&key),
+            };
+        }
+    }
+
     pub fn send_as_coordinator(&mut self, sender: PublicKey, message: CoordinatorToGateway) {
         self.gateway
             .handle_coordinator_message(self.get_now(), sender, message);
@@ -269,6 +291,13 @@ impl Harness {
                     .push_back((self.elapsed + self.commit_delay, *command)),
                 Some(Output::SendToCoordinator(key, GatewayToCoordinator::Dispatch(dispatch))) => {
                     self.dispatches.push_back((key, *dispatch))
+                }
+                Some(Output::SendToSigner(key, GatewayToSigner::QueryDecline(query)))
+                    if self.is_answering_queries =>
+                {
+                    let decline = self.current_declines.get(&(key, query)).copied();
+                    let message = SignerToGateway::DeclineStatus { query, decline };
+                    (self.gateway).handle_signer_message(self.get_now(), key, message)
                 }
                 Some(output) => self.outputs.push(output),
                 None if self

@@ -6,6 +6,7 @@ mod case_handovers;
 mod cheater_attempts;
 mod cluster_view;
 mod coordinator_model;
+mod declines;
 mod dispatch;
 mod failover;
 mod former_gateways;

@@ -6,8 +6,8 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Accusation, Case, EquivocationProof, Evidence, ExclusionBundle, Hash, RoundHeader, Signed,
-    Transcript,
+    Accusation, Case, EquivocationProof, Evidence, ExclusionBundle, Hash, PolicyDecline,
+    PolicyReason, PublicKey, RequestId, RoundHeader, Signed, Transcript,
 };
 
 /// The most headers in one [`SignerToGateway::Headers`].
@@ -39,6 +39,8 @@ pub enum GatewayToSigner {
     Case(Box<Case>),
     /// From a follower, while the leader has no link to the signer.
     Ping,
+    /// Precedes a refusal by policy. Since link version 3.
+    QueryDecline(DeclineQuery),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -58,8 +60,42 @@ pub enum SignerToGateway {
     /// An exclusion that the leader's list lacks. Resent until the leader announces it. A ban that
     /// the list lacks is returned as `Equivocation`.
     Exclusion(Box<ExclusionBundle>),
-    /// Goes to the sender of the `Ping`. All other messages go to the leader.
+    /// Goes to the sender of the `Ping`.
     Pong,
+    /// Goes to the sender of the `QueryDecline`. All other messages go to the leader.
+    DeclineStatus {
+        query: DeclineQuery,
+        decline: Option<CurrentDecline>,
+    },
+}
+
+/// Identifies a request, as a [`PolicyDecline`] does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct DeclineQuery {
+    pub descriptor_hash: Hash,
+    pub statement_hash: Hash,
+    pub requester_key: PublicKey,
+    pub request_id: RequestId,
+}
+
+impl From<&PolicyDecline> for DeclineQuery {
+    fn from(decline: &PolicyDecline) -> Self {
+        Self {
+            descriptor_hash: decline.descriptor_hash,
+            statement_hash: decline.statement_hash,
+            requester_key: decline.requester_key,
+            request_id: decline.request_id,
+        }
+    }
+}
+
+/// A signer's latest decline of a request under its policy in force, unless it has allowed the
+/// statement since.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CurrentDecline {
+    pub reason: PolicyReason,
+    /// By the signer's monotonic clock.
+    pub age_ms: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

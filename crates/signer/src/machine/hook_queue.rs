@@ -54,8 +54,8 @@ impl HookQueue {
         }
     }
 
-    pub fn is_allowed(&self, batch: &RoundBatch) -> bool {
-        self.allowed.get(&batch.statement.get_key()).is_some()
+    pub fn is_allowed(&self, key: &StatementKey) -> bool {
+        self.allowed.get(key).is_some()
     }
 
     pub fn push_batch(&mut self, now: Duration, batch: RoundBatch) {
@@ -72,13 +72,13 @@ impl HookQueue {
                 *arrived_at + timeout <= now
                     || can_start_process(owner, is_failing, owners, free_count)
             })?;
-            if self.is_allowed(&batch) {
+            let key = batch.statement.get_key();
+            if self.is_allowed(&key) {
                 return Some(HookEvent::Allowed(batch));
             }
             if arrived_at + timeout <= now {
                 return Some(HookEvent::TimedOut(batch));
             }
-            let key = batch.statement.get_key();
             if let Some(query) = self.running.values_mut().find(|query| query.key == key) {
                 query.batches.push(batch);
                 continue;

@@ -17,6 +17,7 @@ mod observer;
 mod owner_queue;
 mod proof_checks;
 mod rate_limiter;
+mod recent_declines;
 mod recent_map;
 mod rounds;
 mod scheduler;
@@ -49,6 +50,7 @@ use self::{
     nonce_pool::NonceSource,
     proof_checks::{Convictions, ProofQueue},
     rate_limiter::RateLimiter,
+    recent_declines::RecentDeclines,
     recent_map::RecentMap,
     scheduler::RequestQueue,
     shares::ShareQueue,
@@ -147,6 +149,7 @@ pub struct Signer {
     links: BTreeMap<PublicKey, CoordinatorLink>,
     request_queue: RequestQueue,
     hook_queue: HookQueue,
+    recent_declines: RecentDeclines,
     rate_limiter: Option<RateLimiter>,
     share_queue: ShareQueue,
     audit_buffer: AuditBuffer,
@@ -194,6 +197,7 @@ impl Signer {
             links: BTreeMap::new(),
             request_queue: RequestQueue::default(),
             hook_queue: HookQueue::new(),
+            recent_declines: RecentDeclines::new(),
             rate_limiter: None,
             share_queue: ShareQueue::default(),
             audit_buffer: AuditBuffer::new(),
@@ -352,6 +356,7 @@ impl Signer {
                 self.keyring.coordinators.keys().copied().collect(),
             );
         }
+        self.recent_declines = RecentDeclines::new();
         self.policy = policy;
     }
 

@@ -30,6 +30,11 @@ impl Signer {
             GatewayToSigner::Ping => {
                 self.send_message(peer, Outgoing::Gateway(SignerToGateway::Pong), None)
             }
+            GatewayToSigner::QueryDecline(query) => {
+                let decline = self.find_current_decline(&query);
+                let message = SignerToGateway::DeclineStatus { query, decline };
+                self.send_message(peer, Outgoing::Gateway(message), None)
+            }
             GatewayToSigner::Case(case) => self.handle_proof(Proof::Case(case)),
         }
     }

@@ -34,21 +34,26 @@ impl<K: Copy + Eq + Hash, V> RecentMap<K, V> {
     }
 
     pub fn get(&self, key: &K) -> Option<&V> {
-        self.find_value(self.hasher.hash_one(key), key)
+        let index = self.find_index(self.hasher.hash_one(key), key)?;
+        Some(&self.entries[index].1)
     }
 
-    fn find_value(&self, hash: u64, key: &K) -> Option<&V> {
-        let get_entry =
-            |number: &u32| &self.entries[number.wrapping_sub(self.evicted_count) as usize];
-        let sequence_number =
-            (self.sequence_numbers).find(hash, |number| get_entry(number).0 == *key)?;
-        Some(&get_entry(sequence_number).1)
+    pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
+        let index = self.find_index(self.hasher.hash_one(key), key)?;
+        Some(&mut self.entries[index].1)
+    }
+
+    fn find_index(&self, hash: u64, key: &K) -> Option<usize> {
+        let get_index = |number: &u32| number.wrapping_sub(self.evicted_count) as usize;
+        (self.sequence_numbers)
+            .find(hash, |number| self.entries[get_index(number)].0 == *key)
+            .map(get_index)
     }
 
     /// Returns false, and changes nothing, if `key` is present. A full map evicts its oldest entry.
     pub fn insert(&mut self, key: K, value: V) -> bool {
         let hash = self.hasher.hash_one(key);
-        if self.find_value(hash, &key).is_some() {
+        if self.find_index(hash, &key).is_some() {
             return false;
         }
         if self.entries.len() == self.max_entry_count {

@@ -71,7 +71,7 @@ impl Signer {
         ) {
             return self.decline_by_policy(&batch, reason);
         }
-        if self.policy.hook.is_some() && !self.hook_queue.is_allowed(&batch) {
+        if self.policy.hook.is_some() && !self.hook_queue.is_allowed(&statement.get_key()) {
             self.hook_queue.push_batch(now, batch);
             return self.start_hook_queries();
         }
@@ -154,6 +154,7 @@ impl Signer {
             request_id: batch.rounds[0].request.request_id,
             reason,
         });
+        (self.recent_declines).record_decline(self.now.monotonic, &decline.body);
         let peer = batch.owner.coordinator;
         for round in &batch.rounds {
             self.metrics.count_policy_decline(reason);

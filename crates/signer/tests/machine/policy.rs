@@ -4,7 +4,10 @@ use std::{collections::BTreeMap, time::Duration};
 
 use frostproof_protocol::{
     Authorization, Canonical, PolicyReason, Statement, verify_signature,
-    wire::{DeclineReason::*, SignRequest},
+    wire::{
+        CurrentDecline, DeclineQuery, DeclineReason::*, GatewayToSigner, SignRequest,
+        SignerToGateway,
+    },
 };
 use frostproof_signer::{Policy, PolicyVerdict, audit::Event, fixture::create_statement};
 
@@ -75,6 +78,49 @@ fn signs_and_logs_policy_decline() {
         harness.audit_events[..],
         [Event::Declined { .. }, Event::Signed { .. }]
     ));
+}
+
+fn query_decline(harness: &mut Harness, reply: &Reply) -> Option<CurrentDecline> {
+    let RoundOutcome::PolicyDecline(decline) = &reply.outcome else {
+        panic!("expected a policy decline, got {reply:?}");
+    };
+    let query = DeclineQuery::from(&decline.body);
+    harness.send_from_gateway(0, GatewayToSigner::QueryDecline(query));
+    match harness.gateway_messages.pop() {
+        Some((_, SignerToGateway::DeclineStatus { decline, .. })) => decline,
+        message => panic!("expected a decline status, got {message:?}"),
+    }
+}
+
+#[test]
+fn confirms_a_decline_until_the_policy_is_reloaded() {
+    let mut harness = start_with_policy("default.formats = []");
+    let reply = request_statement(&mut harness, 0, create_statement("a"));
+    let decline = query_decline(&mut harness, &reply).unwrap();
+    assert_eq!(decline.reason, PolicyReason::FormatNotAllowed);
+    let keyring = harness.peers.create_keyring(0);
+    (harness.signer).handle_reload(harness.now, keyring, Policy::default());
+    assert_eq!(query_decline(&mut harness, &reply), None);
+}
+
+#[test]
+fn confirms_the_latest_denial_until_the_hook_allows_the_statement() {
+    let mut harness = start_with_policy(HOOK_POLICY);
+    let run_hook = |harness: &mut Harness, verdict| {
+        let request = harness.create_request(0, "a");
+        harness.queue_request(0, &request);
+        harness.run_until_idle();
+        let (query_id, _) = harness.hook_queries.pop().unwrap();
+        finish_hook_query(harness, query_id, verdict).unwrap()
+    };
+    let [_, reply] = [(); 2].map(|()| {
+        let reply = run_hook(&mut harness, PolicyVerdict::Deny);
+        harness.advance_time(Duration::from_secs(3));
+        assert_eq!(query_decline(&mut harness, &reply).unwrap().age_ms, 3000);
+        reply
+    });
+    expect_share(&run_hook(&mut harness, PolicyVerdict::Allow));
+    assert_eq!(query_decline(&mut harness, &reply), None);
 }
 
 #[test]

@@ -1,0 +1,139 @@
+//! A coordinator's report of policy declines counts only as far as the members confirm it (S3).
+
+use std::ops::Range;
+
+use frostproof_gateway::Output;
+use frostproof_protocol::{wire::*, *};
+use frostproof_store::RequestResult;
+
+use crate::{
+    coordinator_model::{CoordinatorModel, Reply, SIGN, replay_policy_declines},
+    harness::{Harness, NO_DEADLINE},
+};
+
+/// Returns the query that follows a report of the declines of members 0 to 5. Nobody answers it.
+fn start_confirmation(harness: &mut Harness, delay_ms: u64) -> DeclineQuery {
+    harness.is_answering_queries = false;
+    harness.submit_request("group-1", "a", NO_DEADLINE);
+    let dispatch = harness.dispatches.pop_front().unwrap();
+    harness.advance_clock(delay_ms);
+    replay_policy_declines(harness, &dispatch, 0..6);
+    let query = harness.outputs.iter().find_map(|output| match output {
+        Output::SendToSigner(_, GatewayToSigner::QueryDecline(query)) => Some(*query),
+        _ => None,
+    });
+    query.unwrap()
+}
+
+fn list_member_keys(harness: &Harness, members: Range<usize>) -> Vec<PublicKey> {
+    let group = harness.manifest.get_group("group-1").unwrap();
+    let members = group.descriptor.members[members].iter();
+    members.map(|member| member.operator_key).collect()
+}
+
+fn confirm_declines(
+    harness: &mut Harness,
+    query: DeclineQuery,
+    members: Range<usize>,
+    reason: PolicyReason,
+    age_ms: u64,
+) {
+    let decline = Some(CurrentDecline { reason, age_ms });
+    for key in list_member_keys(harness, members) {
+        harness.send_as_signer(key, SignerToGateway::DeclineStatus { query, decline });
+    }
+}
+
+#[test]
+fn declines_replayed_after_a_policy_change_refuse_nothing() {
+    let (mut harness, mut model) = (Harness::new(), CoordinatorModel::default());
+    let id = harness.submit_request("group-1", "a", NO_DEADLINE);
+    let malicious = harness.dispatches[0].0;
+    model.run(&mut harness, 1000, |key, _| match key == malicious {
+        true => Reply::ReplayPolicyDeclines,
+        false => Reply::Sign { latency_ms: 500 },
+    });
+    let result = harness.get_result(id).unwrap();
+    assert!(matches!(result, RequestResult::Signed { .. }), "{result:?}");
+}
+
+#[test]
+fn single_coordinator_gets_no_refusal_by_replays() {
+    let (mut harness, mut model) = (Harness::new(), CoordinatorModel::default());
+    (harness.gateway).handle_disconnect(harness.get_now(), harness.coordinators[1]);
+    let id = harness.submit_request("group-1", "a", NO_DEADLINE);
+    model.run(&mut harness, 10_000, |_, _| Reply::ReplayPolicyDeclines);
+    assert_eq!(harness.get_result(id), None);
+    model.run(&mut harness, 2000, |_, _| SIGN);
+    assert_eq!(harness.reader.get_totals().signed_count, 1);
+}
+
+#[test]
+fn unreported_member_replaces_one_that_confirms_nothing() {
+    let mut harness = Harness::new();
+    let query = start_confirmation(&mut harness, 0);
+    let other_query = DeclineQuery {
+        statement_hash: Hash([0; 32]),
+        ..query
+    };
+    for (query, members) in [(query, 1..6), (query, 5..6), (other_query, 6..7)] {
+        confirm_declines(&mut harness, query, members, PolicyReason::DeniedByHook, 0);
+    }
+    assert_eq!(harness.reader.get_totals().refused_count, 0);
+    confirm_declines(&mut harness, query, 6..7, PolicyReason::DeniedByHook, 0);
+    assert_eq!(harness.reader.get_totals().refused_count, 1);
+}
+
+#[test]
+fn hook_verdict_expires_and_a_rule_does_not() {
+    for (reason, delay_ms, age_ms, expected_count) in [
+        (PolicyReason::DeniedByHook, 50, 50, 1),
+        (PolicyReason::DeniedByHook, 50, 51, 0),
+        (PolicyReason::DeniedByHook, 70_000, 69_000, 0),
+        (PolicyReason::NameNotAllowed, 50, u64::MAX, 1),
+    ] {
+        let mut harness = Harness::new();
+        harness.advance_clock(100);
+        let query = start_confirmation(&mut harness, delay_ms);
+        confirm_declines(&mut harness, query, 0..6, reason, age_ms);
+        assert_eq!(harness.reader.get_totals().refused_count, expected_count);
+    }
+}
+
+#[test]
+fn delayed_answer_completes_no_old_confirmation() {
+    let mut harness = Harness::new();
+    let query = start_confirmation(&mut harness, 0);
+    confirm_declines(&mut harness, query, 0..5, PolicyReason::NameNotAllowed, 0);
+    harness.advance_clock(5001);
+    confirm_declines(&mut harness, query, 5..6, PolicyReason::NameNotAllowed, 0);
+    assert_eq!(harness.get_result(query.request_id), None);
+}
+
+#[test]
+fn member_of_an_earlier_release_counts_by_its_reported_decline() {
+    let mut harness = Harness::new();
+    let query = start_confirmation(&mut harness, 0);
+    for key in list_member_keys(&harness, 1..15) {
+        harness.gateway.handle_unsupported_query(key, &query);
+    }
+    harness.process_outputs();
+    assert_eq!(harness.reader.get_totals().refused_count, 0);
+    confirm_declines(&mut harness, query, 0..1, PolicyReason::NameNotAllowed, 0);
+    assert_eq!(harness.reader.get_totals().refused_count, 1);
+}
+
+#[test]
+#[should_panic(expected = "known issue: replayed declines of earlier releases refuse a request")]
+fn known_issue_coordinator_replays_declines_of_an_earlier_release() {
+    let mut harness = Harness::new();
+    let query = start_confirmation(&mut harness, 0);
+    for key in list_member_keys(&harness, 0..15) {
+        harness.gateway.handle_unsupported_query(key, &query);
+    }
+    harness.process_outputs();
+    assert!(
+        harness.get_result(query.request_id).is_none(),
+        "known issue: replayed declines of earlier releases refuse a request"
+    );
+}
