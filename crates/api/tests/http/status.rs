@@ -123,6 +123,7 @@ async fn responses_to_a_scoped_token_do_not_depend_on_other_groups() {
         ] {
             let mut body = scoped.get(path).await.json;
             body["now_unix_ms"].take();
+            body["earliest_now_unix_ms"].take();
             responses.push(body);
         }
         responses
