@@ -13,8 +13,8 @@ use crate::{
 
 /// Bounds the work of one page. A page may therefore be short, or empty, and still have a cursor.
 const MAX_SCAN_COUNT: usize = 10_000;
-/// Requests outside the token's scope have their own bound, far above the size of a release, because
-/// the cursor of a page that they end reveals them.
+/// Requests outside the token's scope have their own bound, because the cursor of a page that they
+/// end reveals them. With a release label, which can be guessed, the scan changes its index instead.
 const MAX_HIDDEN_COUNT: usize = 250_000;
 /// Opening a group's index costs about as much as scanning ten requests.
 const MAX_MERGED_INDEX_COUNT: usize = MAX_SCAN_COUNT / 10;
@@ -82,17 +82,29 @@ impl StoreReader {
     ) -> io::Result<Page> {
         let is_visible = scope.create_filter();
         let group_scope = (filter.group.clone()).map(|group| TokenScope::Groups(vec![group]));
-        let end = cursor.unwrap_or(u64::MAX);
-        let candidates =
-            self.scan_candidates(filter, group_scope.as_ref().unwrap_or(scope), end)?;
+        let scan_from = |filter: &RequestFilter, end| {
+            self.scan_candidates(filter, group_scope.as_ref().unwrap_or(scope), end)
+        };
+        let mut candidates = scan_from(filter, cursor.unwrap_or(u64::MAX))?;
         let mut items = Vec::new();
         let (mut scan_count, mut hidden_count) = (0, 0);
-        for sequence in candidates {
+        let mut uses_scope_index = false;
+        while let Some(sequence) = candidates.next() {
             let sequence = sequence?;
             let status = (self.get_request_by_sequence(sequence)?)
-                .filter(|status| is_visible(&status.header.group));
+                .filter(|status| is_visible(&status.header.group))
+                .filter(|status| !uses_scope_index || status.header.release == filter.release);
             match status {
                 None if hidden_count < MAX_HIDDEN_COUNT => hidden_count += 1,
+                // Both indexes hold every match, and the end of either ends the scan. Alternating
+                // takes about twice the work of the shorter one.
+                None if filter.release.is_some() => {
+                    (uses_scope_index, hidden_count) = (!uses_scope_index, 0);
+                    candidates = match uses_scope_index {
+                        true => scan_from(&RequestFilter::default(), sequence)?,
+                        false => scan_from(filter, sequence)?,
+                    };
+                }
                 Some(status) if items.len() < limit && scan_count < MAX_SCAN_COUNT => {
                     scan_count += 1;
                     items.extend(filter.matches(&status).then_some(status));

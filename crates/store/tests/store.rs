@@ -373,32 +373,32 @@ fn pages_cover_each_filter_and_retention_stops_at_a_pending_request() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a cursor confirms the release of another group")]
-fn known_issue_cursor_reveals_a_release_of_over_250_000_requests_in_another_group() {
+fn cursor_does_not_reveal_a_release_of_over_250_000_requests_in_another_group() {
     let mut store = Store::create_in_memory();
-    let scope = TokenScope::Groups(vec![parse_name("own")]);
+    // The length of the key selects the release.
+    let mut requests = vec![
+        create_request("own", "oldest", b""),
+        create_request("own", "other-release", b""),
+    ];
+    requests.extend((0..250_001).map(|index| create_request("other", &format!("{index:06}"), b"")));
+    requests.push(create_request("own", "newest", b""));
+    let position = AppliedPosition {
+        index: 1,
+        metadata: vec![],
+    };
+    let commands = requests.into_iter().map(Command::Submit).collect();
+    store.apply_commands(commands, position).unwrap();
     let filter = RequestFilter {
         release: Some("release-6".into()),
         ..Default::default()
     };
-    let [cursor_at_limit, cursor_beyond_limit] = [0..250_000, 250_000..250_001].map(|indexes| {
-        let position = AppliedPosition {
-            index: indexes.end,
-            metadata: vec![],
-        };
-        let commands = indexes
-            .map(|index| Command::Submit(create_request("other", &format!("{index:06}"), b"")));
-        store.apply_commands(commands.collect(), position).unwrap();
+    for (group, expected_sequences) in [("unused", vec![]), ("own", vec![250_003, 0])] {
+        let scope = TokenScope::Groups(vec![parse_name(group)]);
         let reader = store.get_reader();
-        let page = reader.list_requests(&filter, None, 1, &scope).unwrap();
-        assert!(page.items.is_empty());
-        page.next_cursor
-    });
-    assert_eq!(cursor_at_limit, None);
-    assert!(
-        cursor_beyond_limit.is_none(),
-        "known issue: a cursor confirms the release of another group"
-    );
+        let page = reader.list_requests(&filter, None, 2, &scope).unwrap();
+        let sequences = Vec::from_iter(page.items.iter().map(|status| status.sequence));
+        assert_eq!((sequences, page.next_cursor), (expected_sequences, None));
+    }
 }
 
 #[tokio::test]
