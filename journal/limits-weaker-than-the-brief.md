@@ -16,7 +16,7 @@ An independent model compared the limits that the manual of 0.2.0 admits with th
 | If the leader dies within a membership change and only a leaving voter has its last entries, no election succeeds. | Not fixed. Letting that voter campaign [loses a commit](membership.md). Copying its entries to a remaining voter may be possible, and is not built. |
 | A restore loses later requests, outcomes and cancellations, and later exclusions that no signer holds. | No fix: it is for the loss of a majority of the disks, and a backup cannot hold what came after it. Fixed around it: [enrollments return](restore-loses-enrollments.md) once their members connect, and [an incomplete disk is refused](restore-of-an-incomplete-disk.md). |
 | A backup holds no keys and no manifest. | Keys are left out on purpose. Including the manifest is possible, not built. |
-| After retention a request gets 404, and its idempotency key is free. | Intended: an operator sets it, and only finished requests are deleted. Early deletion by one wrong clock is [fixed for clusters, and open for a single gateway](retention-and-wrong-clocks.md). |
+| After retention a request gets 404, and its idempotency key is free. | Intended: an operator sets it, and only finished requests are deleted. Early deletion by one wrong clock is [fixed](retention-and-wrong-clocks.md). |
 | Progress needs a majority of the gateways and one honest coordinator. | No fix for the majority: two sides of a partition would give one request two outcomes. Signers that coordinate among themselves are possible, not built. |
 | A malicious gateway can stop progress and blame, and lie to its clients. | Byzantine replication is possible, not built; it would replace Raft. No server can protect a caller that does not verify under a pinned key. |
 | Policy, a deadline, a cancellation, a retirement or a stolen gateway key refuses a request although ten honest members are reachable. | Intended: each is an explicit refusal that a member, the caller or the registry has asked for. Refusals by [a withdrawn decline](stale-policy-declines.md) and [behind other requests' refusals](policy-refusals-opened-the-circuit.md) are fixed. So are replayed declines, except those of signers that run 0.2.0 or earlier. |

@@ -11,16 +11,20 @@ stopped all further deletion.
 **Fix.** Each gateway sends its wall time every second on the links that carry editions between gateways, where 0.2.0 drops unknown frames. The
 cutoff is a time that a majority of recent readings has passed. A stored time is the own clock's unless the majority differs by a minute; without a majority
 a finish time is the latest known. At first acceptance times were too; a second model's check showed that this postponed deadlines after a clock's correction.
-A single gateway uses its monotonic clock as the second one. No command changes.
 
-**Not chosen.** The monotonic clock alone, in every cluster: it cannot detect a clock that is wrong from the boot, and it delays retention after each
-restart. Skipping a stored finish time that is in the future: the cutoff would also delete up to 999 later requests of any age.
+A single gateway first compared its clock with its monotonic one. It still believed a clock that was ahead from its start, and a restart made it forget a step.
+Now each gateway sums its running time in a file, with marks of the first pending sequence. The leader proposes `PruneBySequence`, of command version 3, for
+the newest mark that is a retention period old. A single gateway deletes in no other way, and in a cluster this passes a finish time in the future.
+
+**Not chosen.** The running time alone, in every cluster: each upgrade, restore and replaced disk would double the stored requests for a while.
+The running time in the replicated state: an idle cluster would write to its log forever. Coordinators as further clocks: they may be malicious, and often share the machine.
+Skipping a stored finish time that is in the future: the cutoff would also delete up to 999 later requests of any age.
 
 **Cost.** Deletion comes a minute later, and pauses until a majority of gateways is upgraded and reaches each other's `listen` address. A single gateway
-deletes nothing for ten minutes after its start.
+deletes nothing for one retention period after an upgrade or a restore, counts no downtime, and loses up to a minute at each stop. Each gateway writes up to 32 kB a minute.
 
-**What remains.** A single gateway believes a clock that is ahead beyond those ten minutes or for a whole retention period, and a restart makes it forget a step. A future finish time, from
-0.2.0, a single gateway or clocks without a majority, still delays deletion. A gateway that has not yet received any peer's time stores its own; it redials
+**What remains.** A cluster trusts the finish times that it inherits: those of 0.2.0, and those of a single gateway that it has grown from. A gateway that has not yet received any peer's time stores its own; it redials
 every 200 ms. A leader of an earlier release behaves as before.
 
-**Tests.** `retention_follows_the_clocks_of_a_majority` on processes, and those in `crates/node/src/cluster_clock.rs`.
+**Tests.** `retention_follows_the_clocks_of_a_majority`, `single_gateway_deletes_by_its_running_time` and `finish_time_in_the_future_stalls_no_retention` on processes, and those in
+`crates/node/src/cluster_clock.rs` and `crates/gateway/src/driver/running_time.rs`.

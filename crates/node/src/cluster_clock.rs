@@ -4,7 +4,7 @@
 use std::{
     collections::BTreeMap,
     sync::{Mutex, MutexGuard},
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use frostproof_protocol::PublicKey;
@@ -15,9 +15,7 @@ use crate::get_unix_ms;
 const TOLERANCE_MS: u64 = 60_000;
 /// An older reading of a peer permits no deletion, since that clock may have been corrected.
 const MAX_READING_AGE_MS: i64 = 5_000;
-/// Without peers, time synchronization gets this long to correct the clock of the start.
-const START_CONFIRMATION_MS: i64 = 600_000;
-/// Without peers, a later step of the clock must hold for this long.
+/// Without peers, a step of the clock must hold for this long.
 const STEP_CONFIRMATION_MS: i64 = 3_600_000;
 
 pub struct ClusterClock {
@@ -40,9 +38,6 @@ struct Readings {
     last_step: Reading,
     /// Without peers, the monotonic clock is the second clock. It continues this reading.
     reference: Reading,
-    /// Like `reference`, but it follows a step only after the whole retention period, because
-    /// requests may have been stored with a time from before the step.
-    retention_reference: Reading,
 }
 
 impl Default for ClusterClock {
@@ -82,10 +77,9 @@ impl ClusterClock {
     }
 
     /// Returns a time that has passed on a majority of the clocks, or `None` if too few are known.
-    pub fn get_confirmed_unix_ms(&self, retention: Duration) -> Option<u64> {
-        let mut readings = self.update_readings();
-        let limit_unix_ms = readings.update_retention_limit(retention);
-        Some(readings.get_confirmed_unix_ms()?.min(limit_unix_ms))
+    /// A single gateway's time is never confirmed.
+    pub fn get_confirmed_unix_ms(&self) -> Option<u64> {
+        self.update_readings().get_confirmed_unix_ms()
     }
 
     fn update_readings(&self) -> MutexGuard<'_, Readings> {
@@ -123,7 +117,6 @@ impl Readings {
             own,
             last_step: own,
             reference: own,
-            retention_reference: own,
         }
     }
 
@@ -157,16 +150,6 @@ impl Readings {
         }
     }
 
-    fn update_retention_limit(&mut self, retention: Duration) -> u64 {
-        if self.last_step.get_age_ms(self.own) >= retention.as_millis() as i64 {
-            self.retention_reference = self.own;
-        }
-        match self.peers.is_empty() {
-            true => self.retention_reference.extrapolate_unix_ms(self.own),
-            false => u64::MAX,
-        }
-    }
-
     /// Returns the earliest time that a majority of the clocks has not passed.
     fn get_majority_unix_ms(&self) -> u64 {
         let times = self.list_times(i64::MAX);
@@ -189,7 +172,7 @@ impl Readings {
     }
 
     fn get_confirmed_unix_ms(&self) -> Option<u64> {
-        if self.peers.is_empty() && self.own.monotonic_ms < START_CONFIRMATION_MS {
+        if self.peers.is_empty() {
             return None;
         }
         let times = self.list_times(MAX_READING_AGE_MS);
@@ -304,40 +287,6 @@ mod tests {
     }
 
     #[test]
-    fn single_gateway_keeps_what_finished_before_a_forward_step() {
-        let retention = Duration::from_hours(24);
-        let retention_ms = retention.as_millis() as i64;
-        let mut readings = create_readings(0, &[]);
-        advance_clock(&mut readings, 0, START_UNIX_MS);
-        advance_clock(&mut readings, retention_ms - 1, START_UNIX_MS);
-        assert!(readings.update_retention_limit(retention) < retention_ms as u64);
-        let unix_ms = advance_clock(&mut readings, retention_ms, START_UNIX_MS);
-        assert_eq!(readings.update_retention_limit(retention), unix_ms);
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue: a single gateway confirms a clock that stays ahead")]
-    fn known_issue_single_gateway_starts_with_a_clock_that_stays_ahead() {
-        let mut readings = create_readings(WRONG_TIMES[1], &[]);
-        advance_clock(&mut readings, START_CONFIRMATION_MS, WRONG_TIMES[1]);
-        assert!(
-            readings.get_confirmed_unix_ms() <= Some(START_UNIX_MS + START_CONFIRMATION_MS as u64),
-            "known issue: a single gateway confirms a clock that stays ahead"
-        );
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue: a finish time in the future delays retention")]
-    fn known_issue_one_of_two_clocks_is_ahead() {
-        let readings = create_readings(START_UNIX_MS, &[Some(WRONG_TIMES[1])]);
-        assert_eq!(
-            readings.get_event_unix_ms(),
-            START_UNIX_MS,
-            "known issue: a finish time in the future delays retention"
-        );
-    }
-
-    #[test]
     fn no_time_is_confirmed_without_recent_readings_of_a_majority() {
         let readings = create_readings(START_UNIX_MS, &[None, None]);
         assert_eq!(readings.get_confirmed_unix_ms(), None);
@@ -361,21 +310,13 @@ mod tests {
                 stepped_unix_ms,
             );
             assert_eq!(readings.get_event_unix_ms(), unix_ms);
-            assert_eq!(
-                readings.get_confirmed_unix_ms(),
-                Some(unix_ms - TOLERANCE_MS)
-            );
         }
     }
 
     #[test]
-    fn single_gateway_waits_for_the_correction_of_its_initial_clock() {
-        for wrong_unix_ms in WRONG_TIMES {
-            let mut readings = create_readings(wrong_unix_ms, &[]);
-            advance_clock(&mut readings, START_CONFIRMATION_MS - 1, wrong_unix_ms);
-            assert_eq!(readings.get_confirmed_unix_ms(), None);
-            advance_clock(&mut readings, START_CONFIRMATION_MS, START_UNIX_MS);
-            assert_nothing_expires_early(&readings);
-        }
+    fn single_gateway_confirms_no_time() {
+        let mut readings = create_readings(WRONG_TIMES[1], &[]);
+        advance_clock(&mut readings, 2 * STEP_CONFIRMATION_MS, WRONG_TIMES[1]);
+        assert_eq!(readings.get_confirmed_unix_ms(), None);
     }
 }

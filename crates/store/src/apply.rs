@@ -73,10 +73,20 @@ impl Applier<'_> {
             Command::RevokeToken { token_hash } => self.revoke_token(token_hash)?,
             Command::Prune {
                 finished_before_unix_ms,
-            } => self.prune_requests(finished_before_unix_ms, |_, _| ())?,
+            } => self.prune_requests(
+                |_, outcome| outcome.finished_at_unix_ms < finished_before_unix_ms,
+                |_, _| (),
+            )?,
             Command::PruneAndKeepBindings {
                 finished_before_unix_ms,
-            } => self.prune_requests(finished_before_unix_ms, save_authorization_binding)?,
+            } => self.prune_requests(
+                |_, outcome| outcome.finished_at_unix_ms < finished_before_unix_ms,
+                save_authorization_binding,
+            )?,
+            Command::PruneBySequence { end_sequence } => self.prune_requests(
+                |sequence, _| sequence < end_sequence,
+                save_authorization_binding,
+            )?,
             Command::RaiseCommandVersion(version) => self.raise_command_version(version)?,
         };
         Ok(if is_changed {
@@ -199,7 +209,7 @@ impl Applier<'_> {
     /// Calls `save_binding` for each deleted request of command version 1.
     fn prune_requests(
         &mut self,
-        finished_before_unix_ms: u64,
+        is_expired: impl Fn(u64, &Outcome) -> bool,
         save_binding: fn(&mut Transaction, &RequestHeader),
     ) -> io::Result<bool> {
         let first_sequence = self.totals.pruned_count;
@@ -207,8 +217,7 @@ impl Applier<'_> {
             let outcome: Option<Outcome> = self
                 .transaction
                 .read(&Table::Outcome.build_sequence_key(sequence))?;
-            if outcome.is_none_or(|outcome| outcome.finished_at_unix_ms >= finished_before_unix_ms)
-            {
+            if outcome.is_none_or(|outcome| !is_expired(sequence, &outcome)) {
                 break;
             }
             let StoredHeader { header, origin } = self

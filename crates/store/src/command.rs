@@ -81,6 +81,10 @@ pub enum Command {
     PruneAndKeepBindings {
         finished_before_unix_ms: u64,
     },
+    /// Like `PruneAndKeepBindings`, for the finished requests below a sequence, whatever their times.
+    PruneBySequence {
+        end_sequence: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

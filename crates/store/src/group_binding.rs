@@ -76,6 +76,12 @@ impl StoreReader {
                 finished_before_unix_ms,
             })
     }
+
+    /// Returns `None` if no request below `end_sequence` remains, or a gateway may not know the command.
+    pub fn create_expiry_command(&self, end_sequence: u64) -> Option<Command> {
+        (self.get_command_version() >= 3 && self.get_totals().pruned_count < end_sequence)
+            .then_some(Command::PruneBySequence { end_sequence })
+    }
 }
 
 pub(crate) fn save_authorization_binding(transaction: &mut Transaction, header: &RequestHeader) {

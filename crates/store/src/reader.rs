@@ -99,6 +99,11 @@ impl StoreReader {
         self.lock().loads.total.all
     }
 
+    /// Every request with a lower sequence has finished.
+    pub fn get_first_pending_sequence(&self) -> u64 {
+        self.lock().get_first_pending_sequence()
+    }
+
     pub fn get_oldest_pending_unix_ms(&self) -> Option<u64> {
         let working_set = self.lock();
         let id = working_set.pending_order.values().next()?;

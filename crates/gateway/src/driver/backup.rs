@@ -20,6 +20,7 @@ use tempfile::NamedTempFile;
 
 use super::{
     operator::connect_to_gateway,
+    running_time::RUNNING_TIME_FILE_NAME,
     setup::{LOG_DIRECTORY_NAME, STATE_DIRECTORY_NAME, load_replica_config},
     staging::StagingDirectory,
 };
@@ -143,6 +144,11 @@ pub async fn restore_source(
             }
             copy_directory(&source.join(name), &staging.get_path().join(name))
                 .with_context(|| format!("cannot copy its directory {name}"))?;
+        }
+        // If the source has lost requests, the new cluster reuses their sequences.
+        let running_time_path = replica_config.data_dir.join(RUNNING_TIME_FILE_NAME);
+        if running_time_path.try_exists()? {
+            fs::remove_file(running_time_path)?;
         }
         ensure!(
             accepts_data_loss || frostproof_replication::has_complete_log(&replica_config)?,

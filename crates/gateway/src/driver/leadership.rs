@@ -304,8 +304,12 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
         let (Some(retention), Some(term)) = (self.inputs.retention, &mut self.term) else {
             return;
         };
+        // No second clock confirms a single gateway's time, so only its running time counts.
+        if self.inputs.manifest.borrow().get_document().gateways.len() == 1 {
+            return;
+        }
         let (unix_ms, totals) = (
-            self.inputs.clock.get_confirmed_unix_ms(retention),
+            self.inputs.clock.get_confirmed_unix_ms(),
             self.inputs.reader.get_totals(),
         );
         match unix_ms {

@@ -8,6 +8,7 @@ mod editions;
 mod leadership;
 mod link_events;
 mod operator;
+mod running_time;
 mod setup;
 mod staging;
 mod state_metrics;
@@ -131,6 +132,15 @@ async fn serve(
         reader.clone(),
     ));
 
+    let retention = (config.retention_days).map(|days| Duration::from_hours(24) * days.get());
+    tokio::spawn(running_time::expire_requests(
+        (config.data_dir.join(setup::LOG_DIRECTORY_NAME))
+            .join(running_time::RUNNING_TIME_FILE_NAME),
+        retention,
+        replica.clone(),
+        reader.clone(),
+    ));
+
     let mut registry = Registry::default();
     let metrics = Metrics::register(&mut registry);
     let api_metrics = ApiMetrics::register(&mut registry);
@@ -201,9 +211,7 @@ async fn serve(
         manifest: manifest.subscribe(),
         cluster_view,
         clock,
-        retention: config
-            .retention_days
-            .map(|days| Duration::from_hours(24) * days.get()),
+        retention,
         metrics,
         hooks,
         started_at: tokio::time::Instant::now(),

@@ -7,8 +7,9 @@ use frostproof_lab::{
     harness::{WAIT_TIMEOUT, wait_until},
     load::Workload,
 };
+use frostproof_protocol::{Hash, wire::encode_message};
 
-use super::cluster::FaultCluster;
+use super::cluster::{FaultCluster, FaultOptions};
 use crate::{operations::is_request_stored, support::create_request};
 
 const HOUR_S: i64 = 3600;
@@ -110,4 +111,51 @@ async fn retention_follows_the_clocks_of_a_majority() {
     for id in &retained {
         wait_for_deletion(id).await;
     }
+}
+
+/// The first request finishes `first_offset_s` from the true time, and the clocks are then corrected.
+async fn assert_retention_follows_the_running_time(gateway_count: usize, first_offset_s: i64) {
+    let mut options = FaultOptions::default();
+    options.topology.gateways = gateway_count;
+    let cluster = FaultCluster::start_with(options).await;
+    let gateways = cluster.list_gateways().await.unwrap();
+    let sign_request = async |offset_s| {
+        for name in &gateways {
+            cluster.set_clock_offset(name, offset_s).unwrap();
+        }
+        cluster.restart_nodes(&gateways).await.unwrap();
+        let request = create_request("group-0", "payload");
+        let signed = cluster.client.sign(&request, WAIT_TIMEOUT).await;
+        signed.unwrap().id
+    };
+    let expired = sign_request(first_offset_s).await;
+    let retained = sign_request(0).await;
+    for name in &gateways {
+        cluster.kill_node(name).unwrap();
+        let node = cluster.cluster.get_node(name).unwrap();
+        let config = fs::read_to_string(&node.config).unwrap();
+        fs::write(&node.config, format!("retention_days = 1\n{config}")).unwrap();
+        // The gateway has run for a day less 2 s since the first request, and not since the second.
+        let running_ms = 86_398_000_u64;
+        let content = encode_message(&(1_u8, running_ms, vec![(0, 1_u64), (running_ms, 2)]));
+        let bytes = [&content[..], &Hash::digest(&content).0].concat();
+        fs::write(node.data_dir.join("log/running-time"), bytes).unwrap();
+    }
+    cluster.restart_nodes(&gateways).await.unwrap();
+    let is_deleted =
+        async || Ok((!is_request_stored(&cluster.client, &expired).await).then_some(()));
+    wait_until("the request is deleted", is_deleted)
+        .await
+        .unwrap();
+    assert!(is_request_stored(&cluster.client, &retained).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn single_gateway_deletes_by_its_running_time() {
+    assert_retention_follows_the_running_time(1, -400 * 24 * HOUR_S).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn finish_time_in_the_future_stalls_no_retention() {
+    assert_retention_follows_the_running_time(2, 400 * 24 * HOUR_S).await;
 }
