@@ -24,6 +24,7 @@ mod log;
 mod membership;
 mod membership_change;
 mod node;
+mod notice;
 mod operator;
 mod peer_table;
 mod proposal_queue;
@@ -51,6 +52,7 @@ pub use error::{Error, ProposeError, ReadBarrierError};
 pub use failover::HandoverPriority;
 #[cfg(feature = "bulk-load")]
 pub use import::import_commands;
+pub use notice::MembershipNotice;
 pub use operator::{OperatorClient, OperatorError};
 pub use replica::Replica;
 pub use restore::{has_complete_log, restore};

@@ -14,6 +14,7 @@ use crate::byte_window::ByteWindow;
 use crate::error::CallError;
 use crate::failover::FailoverHandle;
 use crate::membership::PublicKey;
+use crate::notice::{MembershipNotice, derive_notice_key};
 use crate::peer_table::PeerTable;
 use crate::proposal_queue::Proposal;
 use crate::rpc::{IncomingBatches, LinkIdentity, PeerDialer};
@@ -37,6 +38,10 @@ pub(crate) struct Node {
     pub status: StatusPublisher,
     /// The last report that this replica published or received.
     pub leader_report: watch::Sender<Bytes>,
+    /// Sent with this replica's notices.
+    pub notice_payload: watch::Sender<Bytes>,
+    /// Its serial is 0 until a notice has arrived.
+    pub received_notice: watch::Sender<MembershipNotice>,
     /// Held while a snapshot from the leader is downloaded and installed.
     pub snapshot_installation: Mutex<()>,
     pub failover: Arc<FailoverHandle>,
@@ -68,6 +73,8 @@ impl Node {
             proposals,
             raft: OnceLock::new(),
             leader_report: watch::Sender::default(),
+            notice_payload: watch::Sender::default(),
+            received_notice: watch::Sender::default(),
             snapshot_installation: Mutex::default(),
             staging_window: ByteWindow::new(),
             staged_batches: IncomingBatches::default(),
@@ -86,6 +93,21 @@ impl Node {
             own_fences,
         });
         self.peers.dialer.link_identity.send_replace(link_identity);
+        if let Some(identity) = identity {
+            let signing_key = derive_notice_key(identity.incarnation);
+            let _ = (self.peers.notice_key).set(signing_key.verifying_key().to_bytes());
+        }
+    }
+
+    /// Returns whether the last membership in the log has no voter but this replica.
+    pub fn is_sole_voter(&self) -> bool {
+        self.storage.get_membership().is_some_and(|membership| {
+            let node_id = match membership.has_keys() {
+                true => membership.find_node_id(&self.peers.own_key),
+                false => Some(self.config.node_index as u64),
+            };
+            (membership.voter_sets.iter().flatten()).all(|voter| Some(*voter) == node_id)
+        })
     }
 
     pub fn is_fenced(&self, key: &PublicKey) -> bool {

@@ -1,7 +1,7 @@
 //! The replicas that this one dials and accepts: the members in its log, and those of a newer list.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -32,6 +32,8 @@ pub(crate) struct PeerTable {
     pub configured: watch::Sender<PeerList>,
     /// Supplies the keys until the log has them.
     pub initial_membership: Arc<Membership>,
+    /// The public key of membership notices. Set once the replica has an incarnation.
+    pub notice_key: OnceLock<PublicKey>,
     state: Mutex<State>,
 }
 
@@ -48,6 +50,7 @@ impl PeerTable {
                 peers: config.peers.clone(),
             }),
             initial_membership: Arc::new(Membership::new(&config.peers, 0)),
+            notice_key: OnceLock::new(),
             state: Mutex::default(),
         }
     }
@@ -131,6 +134,10 @@ impl PeerTable {
     pub fn is_authorized(&self, key: &PublicKey) -> bool {
         *key == self.own_key
             || (self.state.lock().clients.contains_key(key) && !self.dialer.is_revoked(key))
+    }
+
+    pub fn is_notice_key(&self, key: &PublicKey) -> bool {
+        self.notice_key.get() == Some(key)
     }
 
     /// Returns `None` for this replica.

@@ -19,8 +19,8 @@ use crate::rpc::LINK_EVENT_CAPACITY;
 use crate::storage::Storage;
 use crate::tasks::{NodeInputs, StopMode, run_tasks};
 use crate::{
-    Error, MAX_COMMAND_BYTES, Peer, ProposeError, ReadBarrierError, ReplicaConfig, StateMachine,
-    Status,
+    Error, MAX_COMMAND_BYTES, MembershipNotice, Peer, ProposeError, ReadBarrierError,
+    ReplicaConfig, StateMachine, Status,
 };
 
 /// One replica of the command log. Dropping the last clone stops it.
@@ -38,6 +38,8 @@ pub struct Replica {
     failover: Arc<FailoverHandle>,
     revoked_keys: watch::Sender<Vec<[u8; 32]>>,
     configured_peers: watch::Sender<PeerList>,
+    notice_payload: watch::Sender<Bytes>,
+    received_notice: watch::Receiver<MembershipNotice>,
 }
 
 impl Replica {
@@ -131,7 +133,7 @@ impl Replica {
         let listener = spawn_listener_with_acceptor(
             Identity::new(&node.config.signing_key),
             acceptor,
-            Arc::new(move |key| peers.is_authorized(key)),
+            Arc::new(move |key| peers.is_authorized(key) || peers.is_notice_key(key)),
             node.config.settings.build_link_options(),
             event_sender,
         )?;
@@ -148,6 +150,8 @@ impl Replica {
             failover: node.failover.clone(),
             revoked_keys: node.peers.dialer.revoked_keys.clone(),
             configured_peers: node.peers.configured.clone(),
+            notice_payload: node.notice_payload.clone(),
+            received_notice: node.received_notice.subscribe(),
         };
         tokio::spawn(async move {
             run_tasks(
@@ -216,6 +220,17 @@ impl Replica {
     pub fn set_peers(&self, serial: u64, peers: Vec<Peer>) {
         self.configured_peers
             .send_replace(PeerList { serial, peers });
+    }
+
+    /// Sends `payload` to the members that refuse this replica's key. A notice over 16 KiB is dropped.
+    pub fn set_notice_payload(&self, payload: Bytes) {
+        self.notice_payload.send_replace(payload);
+    }
+
+    /// Returns the received notice with the highest serial, which is 0 before the first one.
+    /// Anyone who knows the incarnation can forge a notice.
+    pub fn watch_notice(&self) -> watch::Receiver<MembershipNotice> {
+        self.received_notice.clone()
     }
 
     /// If this replica leads, hands over to the peer at `successor_index`.

@@ -15,6 +15,7 @@ use crate::applier::Raft;
 use crate::compaction::check_apply_backlog;
 use crate::error::CallError;
 use crate::node::Node;
+use crate::notice::receive_notice;
 use crate::proposal_queue::submit_proposal;
 use crate::rpc::RESPONSE_TIMEOUT;
 use crate::rpc::messages::{NOTIFICATION_ID, decode_frame, encode_announcements, encode_frame};
@@ -90,8 +91,10 @@ pub(crate) async fn serve_requests(node: &Node, mut events: mpsc::Receiver<LinkE
         };
         match event {
             Some(LinkEvent::Connected(link)) => {
-                for frame in encode_announcements() {
-                    let _ = link.send(frame);
+                if !node.peers.is_notice_key(&link.get_peer_key()) {
+                    for frame in encode_announcements() {
+                        let _ = link.send(frame);
+                    }
                 }
                 sessions.insert(
                     link.get_id(),
@@ -106,7 +109,11 @@ pub(crate) async fn serve_requests(node: &Node, mut events: mpsc::Receiver<LinkE
                 let Some(session) = sessions.get(&link_id) else {
                     continue;
                 };
-                if !node.peers.is_authorized(&session.link.get_peer_key()) {
+                let peer_key = session.link.get_peer_key();
+                if !node.peers.is_authorized(&peer_key) {
+                    if node.peers.is_notice_key(&peer_key) {
+                        receive_notice(node, &frame);
+                    }
                     session.link.close();
                     continue;
                 }
@@ -125,7 +132,7 @@ pub(crate) async fn serve_requests(node: &Node, mut events: mpsc::Receiver<LinkE
                         let _ = session.link.send(encode_frame(request_id, &response));
                     }
                     Err(error) => {
-                        let peer = hex::encode(session.link.get_peer_key());
+                        let peer = hex::encode(peer_key);
                         tracing::warn!(peer, %error, "closing a replication link after an invalid request");
                         session.link.close();
                     }

@@ -15,6 +15,7 @@ use crate::gate::{pass_gate, probe_periodically};
 use crate::leader_report::broadcast_reports;
 use crate::membership_change::change_membership;
 use crate::node::{LEADER_RETRY_DELAY, Node};
+use crate::notice::{send_notices, wait_for_rollback_notice};
 use crate::proposal_queue::Proposal;
 use crate::proposals::commit_proposals;
 use crate::raft_network::RaftNetwork;
@@ -70,6 +71,10 @@ pub(crate) async fn run_tasks(
     });
     spawn_task(&node, &mut tasks, |node| async move {
         broadcast_reports(&node).await;
+        None
+    });
+    spawn_task(&node, &mut tasks, |node| async move {
+        send_notices(&node).await;
         None
     });
 
@@ -139,6 +144,7 @@ async fn run_raft(node: &Node) -> Result<(), Error> {
     };
     tokio::select! {
         error = failover.run() => Err(error),
+        error = wait_for_rollback_notice(node) => Err(error),
         never = open_gate => never,
     }
 }

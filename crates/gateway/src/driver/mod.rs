@@ -33,7 +33,7 @@ use frostproof_transport::{Authorizer, Identity, LinkOptions, spawn_listener};
 use prometheus_client::registry::Registry;
 use tokio::{
     runtime::{Builder, Handle},
-    sync::watch,
+    sync::{oneshot, watch},
 };
 
 pub use self::backup::{BackupSummary, restore_backup, restore_source, write_backup};
@@ -94,12 +94,14 @@ async fn serve(
     let mut reloads = Reloads::new(reload_signal, &config.key_file, manifest.clone());
     let publisher = Publisher::open(reloads.get_installer(), &config.data_dir);
     let clock = Arc::new(ClusterClock::default());
+    let (notice_sender, replica_notices) = oneshot::channel();
     tokio::spawn(subscription::subscribe_to_gateways(
         publisher.clone(),
         node_key.clone(),
         hooks.get_connector(),
         manifest.subscribe(),
         clock.clone(),
+        replica_notices,
     ));
     let replica_config = tokio::select! {
         () = &mut shutdown => return Ok(()),
@@ -127,6 +129,7 @@ async fn serve(
         };
 
     update_peers(&replica, &manifest.borrow());
+    let _ = notice_sender.send(replica.watch_notice());
     tokio::spawn(command_version::raise_command_version(
         replica.clone(),
         reader.clone(),

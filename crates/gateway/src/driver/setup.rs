@@ -16,6 +16,7 @@ use tokio::{
 };
 
 use super::editions::{reload_manifest, update_installed_manifest};
+use super::subscription::encode_notice_payload;
 use crate::Config;
 
 pub(super) const STATE_DIRECTORY_NAME: &str = "state";
@@ -122,6 +123,7 @@ pub(super) async fn wait_for_replica_config(
 }
 
 pub(super) fn update_peers(replica: &Replica, manifest: &Manifest) {
+    replica.set_notice_payload(encode_notice_payload(manifest));
     replica.set_revoked_keys(list_stolen_keys(manifest));
     replica.set_peers(manifest.get_document().serial, list_peers(manifest));
 }

@@ -2,24 +2,56 @@
 
 use std::{sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use frostproof_distribution::{Publisher, Subscriber};
 use frostproof_node::{ClusterClock, Dialers};
-use frostproof_protocol::{Manifest, SigningKey, get_public_key};
+use frostproof_protocol::{
+    Manifest, PublicKey, SigningKey, get_public_key,
+    wire::{decode_message, encode_message},
+};
+use frostproof_replication::MembershipNotice;
 use frostproof_transport::{Connector, Identity, LinkOptions};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use super::clock_exchange::ClockReceiver;
 
 /// Short, so that the clocks are compared before a restarted cluster signs.
 const MAX_RECONNECT_BACKOFF: Duration = Duration::from_millis(200);
 const EVENT_CHANNEL_CAPACITY: usize = 16;
+/// Bounds the dialers that a forged notice can start.
+const MAX_NOTICE_GATEWAY_COUNT: usize = 16;
 
+/// The keys and addresses from which a gateway that has missed this edition can fetch it.
+pub(super) fn encode_notice_payload(manifest: &Manifest) -> Bytes {
+    let gateways = manifest.get_document().gateways.iter();
+    encode_message(&Vec::from_iter(
+        gateways.map(|entry| (entry.key, &entry.address)),
+    ))
+}
+
+/// Returns the gateways of a later edition that `manifest` lacks. A notice proves nothing, but what
+/// they offer needs the registry's signature.
+fn list_unknown_gateways(
+    notice: &MembershipNotice,
+    manifest: &Manifest,
+) -> Vec<(PublicKey, String)> {
+    let mut gateways: Vec<(PublicKey, String)> =
+        decode_message(&notice.payload).unwrap_or_default();
+    gateways.retain(|(key, _)| {
+        notice.serial > manifest.get_document().serial && manifest.get_peer(key).is_none()
+    });
+    gateways.truncate(MAX_NOTICE_GATEWAY_COUNT);
+    gateways
+}
+
+/// `replica_notices` yields the replica's channel once it has started.
 pub(super) async fn subscribe_to_gateways(
     publisher: Arc<Publisher>,
     node_key: SigningKey,
     connector: Arc<dyn Connector>,
     mut manifests: watch::Receiver<Arc<Manifest>>,
     clock: Arc<ClusterClock>,
+    mut replica_notices: oneshot::Receiver<watch::Receiver<MembershipNotice>>,
 ) {
     let mut clock_receiver = ClockReceiver::new(clock.clone());
     let subscriber = Subscriber::start_for_gateway(publisher);
@@ -34,6 +66,7 @@ pub(super) async fn subscribe_to_gateways(
         sender,
     );
     let own_key = get_public_key(&node_key);
+    let mut notices = watch::channel(MembershipNotice::default()).1;
     manifests.mark_changed();
     loop {
         tokio::select! {
@@ -41,13 +74,22 @@ pub(super) async fn subscribe_to_gateways(
                 if let Some(event) = subscriber.filter_event(event) {
                     clock_receiver.handle_link_event(event, &manifests.borrow());
                 }
+                continue;
             }
-            Ok(()) = manifests.changed() => {
-                let manifest = manifests.borrow().clone();
-                let peers = manifest.get_document().gateways.iter().filter(|entry| entry.key != own_key);
-                clock.set_peers(peers.clone().map(|entry| entry.key));
-                dialers.set_targets(peers.map(|entry| (entry.key, &entry.address)));
-            }
+            Ok(receiver) = &mut replica_notices, if !replica_notices.is_terminated() => notices = receiver,
+            Ok(()) = notices.changed() => {}
+            Ok(()) = manifests.changed() => {}
         }
+        let manifest = manifests.borrow().clone();
+        let peers = (manifest.get_document().gateways.iter()).filter(|entry| entry.key != own_key);
+        let unknown_gateways = list_unknown_gateways(&notices.borrow(), &manifest);
+        clock.set_peers(peers.clone().map(|entry| entry.key));
+        dialers.set_targets(
+            (peers.map(|entry| (entry.key, &entry.address))).chain(
+                unknown_gateways
+                    .iter()
+                    .map(|(key, address)| (*key, address)),
+            ),
+        );
     }
 }

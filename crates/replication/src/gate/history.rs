@@ -3,6 +3,7 @@
 //! Applied entries are committed, so of two logs the higher one contains those of both replicas.
 
 use crate::error::CallError;
+use crate::log::{ENTRY_BATCH_BYTES, LogStore};
 use crate::node::Node;
 use crate::rpc::{FetchResponse, PeerClient, Request, Response};
 use crate::types::LogId;
@@ -13,6 +14,9 @@ pub(super) async fn has_same_history(
     source: &PeerClient,
     target: LogId,
 ) -> Result<bool, CallError> {
+    if node.is_sole_voter() && !has_same_entry(node, source, target).await? {
+        return Ok(false);
+    }
     let log = &node.storage.log;
     if log.lock_index().get_last_log_id() <= Some(target) {
         let Some(applied) = node.storage.applier.get_applied_log_id() else {
@@ -34,11 +38,50 @@ pub(super) async fn has_same_history(
         || index.get_log_id(target.index) == Some(target))
 }
 
+/// A sole voter that has led after a rollback has used its log ids a second time, so only the
+/// payloads tell. All its entries are committed, so a higher log must contain the last one.
+async fn has_same_entry(
+    node: &Node,
+    source: &PeerClient,
+    target: LogId,
+) -> Result<bool, CallError> {
+    let (log_id, own_entries) = {
+        let index = node.storage.log.lock_index();
+        let Some(log_id) =
+            (index.get_last_log_id().map(|last| last.min(target))).filter(|log_id| {
+                log_id.index >= index.get_first_index()
+                    && index.get_log_id(log_id.index) == Some(*log_id)
+            })
+        else {
+            return Ok(true);
+        };
+        let range = log_id.index..log_id.index + 1;
+        (
+            log_id,
+            LogStore::read_entries(&index, range, ENTRY_BATCH_BYTES),
+        )
+    };
+    let own_entries = own_entries.await?;
+    Ok(match fetch_entries(source, log_id.index, log_id).await? {
+        FetchResponse::Entries { entries, .. } => entries == own_entries,
+        FetchResponse::Purged => true,
+        FetchResponse::TargetMissing => false,
+    })
+}
+
 /// Fetches no entry, so the response only tells whether the log of `peer` contains `log_id`.
 async fn find_entry(peer: &PeerClient, log_id: LogId) -> Result<FetchResponse, CallError> {
+    fetch_entries(peer, log_id.index + 1, log_id).await
+}
+
+async fn fetch_entries(
+    peer: &PeerClient,
+    first_index: u64,
+    target: LogId,
+) -> Result<FetchResponse, CallError> {
     let request = Request::Fetch {
-        first_index: log_id.index + 1,
-        target: log_id,
+        first_index,
+        target,
     };
     match peer.call(request).await? {
         Response::Fetch(response) => Ok(response),

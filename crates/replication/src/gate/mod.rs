@@ -11,6 +11,8 @@
 //! - **G4.** Copy the log up to the highest reported log id.
 //! - **G5.** Instead of G1 and G2, have the leader commit a new entry, and use its ballot and log id.
 //! - **G6.** G1 may omit a replica that an operator has declared lost since this start.
+//! - **G7.** A replica that knows no peer waits for `notice_timeout`, and stays out after a notice of a
+//!   later membership. No rule can cover a notice that takes longer.
 
 mod declaration;
 mod history;

@@ -1,11 +1,14 @@
-//! Rules G1 and G2, which need no leader but every replica.
+//! Rules G1, G2 and G7, which need no leader but every replica.
 
 use std::sync::Arc;
+
+use tokio::time::Instant;
 
 use super::probe::{probe_peer, probe_self};
 use super::{RETRY_DELAY, RecoveryPlan};
 use crate::membership::{Membership, PublicKey};
 use crate::node::Node;
+use crate::notice::find_later_notice;
 use crate::rpc::{DetailedProbe, PeerClient};
 use crate::types::ClusterIdentity;
 use crate::{Error, GateState};
@@ -23,8 +26,9 @@ pub(super) enum SweepError {
 
 /// Waits for as long as a peer does not answer.
 pub(super) async fn plan_recovery(node: &Node) -> Result<RecoveryPlan, Error> {
+    let notice_deadline = Instant::now() + node.config.settings.notice_timeout;
     loop {
-        match sweep_twice(node).await {
+        match sweep_twice(node, notice_deadline).await {
             Ok(plan) => return Ok(plan),
             Err(SweepError::Blocked(state)) => node.set_gate_state(state),
             Err(SweepError::Fatal(error)) => return Err(error),
@@ -33,7 +37,7 @@ pub(super) async fn plan_recovery(node: &Node) -> Result<RecoveryPlan, Error> {
     }
 }
 
-async fn sweep_twice(node: &Node) -> Result<RecoveryPlan, SweepError> {
+async fn sweep_twice(node: &Node, notice_deadline: Instant) -> Result<RecoveryPlan, SweepError> {
     let mut lost_keys = node.lost_keys.lock().clone();
     lost_keys.retain(|key| node.is_fenced(key));
     let first_sweep = Sweep::run(node, &lost_keys).await?;
@@ -41,6 +45,17 @@ async fn sweep_twice(node: &Node) -> Result<RecoveryPlan, SweepError> {
     let get_boot_id = |probe: &DetailedProbe| probe.summary.boot_id;
     if (first_sweep.iter_probes().map(get_boot_id)).ne(sweep.iter_probes().map(get_boot_id)) {
         return Err(SweepError::Blocked(GateState::Probing));
+    }
+    if sweep.peers.is_empty() {
+        if let Some(notice) = find_later_notice(node) {
+            return Err(SweepError::Blocked(GateState::PeerMismatch {
+                cause: notice.describe_rollback(),
+                peer: notice.sender_name,
+            }));
+        }
+        if Instant::now() < notice_deadline {
+            return Err(SweepError::Blocked(GateState::Probing));
+        }
     }
     let ballots = sweep
         .iter_probes()

@@ -44,6 +44,10 @@ impl PeerClient {
         dialer.connect(&self.name, self.public_key, self.addresses.subscribe())
     }
 
+    pub fn watch_addresses(&self) -> watch::Receiver<Vec<String>> {
+        self.addresses.subscribe()
+    }
+
     /// The first address is preferred.
     pub fn set_addresses(&self, addresses: Vec<String>) {
         if *self.addresses.borrow() != addresses {

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use ed25519_dalek::SigningKey;
 use frostproof_transport::{
-    Connector, DialerGroup, Identity, Link, LinkEvent, LinkOptions, spawn_dialer_in_group,
+    Connector, DialerGroup, Identity, Link, LinkEvent, LinkOptions, TaskGuard,
+    spawn_dialer_in_group,
 };
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until};
@@ -72,6 +73,32 @@ impl PeerDialer {
         PeerConnection::new(name, peer_key, self.clone(), state, task)
     }
 
+    /// Returns a copy that authenticates with `signing_key`.
+    pub fn with_key(&self, signing_key: &SigningKey) -> Self {
+        Self {
+            identity: Identity::new(signing_key),
+            ..self.clone()
+        }
+    }
+
+    pub fn spawn_dialer(
+        &self,
+        peer_key: PublicKey,
+        addresses: watch::Receiver<Vec<String>>,
+    ) -> (TaskGuard, mpsc::Receiver<LinkEvent>) {
+        let (event_sender, events) = mpsc::channel(LINK_EVENT_CAPACITY);
+        let task = spawn_dialer_in_group(
+            self.identity.clone(),
+            addresses,
+            peer_key,
+            self.options.clone(),
+            self.connector.clone(),
+            event_sender,
+            DialerGroup::default(),
+        );
+        (task, events)
+    }
+
     async fn maintain_link(
         self,
         peer_key: PublicKey,
@@ -82,16 +109,7 @@ impl PeerDialer {
         loop {
             let _ = (revoked_keys.wait_for(|keys| !keys.contains(&peer_key))).await;
             // A channel per dialer, so that no event of the old link follows the new link's.
-            let (event_sender, events) = mpsc::channel(LINK_EVENT_CAPACITY);
-            let _dialer = spawn_dialer_in_group(
-                self.identity.clone(),
-                addresses.clone(),
-                peer_key,
-                self.options.clone(),
-                self.connector.clone(),
-                event_sender,
-                DialerGroup::default(),
-            );
+            let (_dialer, events) = self.spawn_dialer(peer_key, addresses.clone());
             tokio::select! {
                 biased;
                 _ = revoked_keys.wait_for(|keys| keys.contains(&peer_key)) => {}

@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use frostproof_replication::{GateState, HandoverPriority, Peer};
+use frostproof_replication::{GateState, HandoverPriority, Peer, ReplicaConfig};
 
-use crate::cluster::{Cluster, wait_until};
+use crate::cluster::{Cluster, limit_duration, wait_until};
 use crate::support::get_node_name;
 
 /// More machines than the cluster has members.
@@ -33,6 +33,11 @@ impl Deployment {
     /// Gives the list `indexes` to the machines at `receiver_indexes`.
     fn publish_peers(&mut self, indexes: &[usize], receiver_indexes: &[usize]) {
         self.serial += 1;
+        self.publish_peers_again(indexes, receiver_indexes);
+    }
+
+    /// Like `publish_peers`, under the last serial.
+    fn publish_peers_again(&mut self, indexes: &[usize], receiver_indexes: &[usize]) {
         let peers = Vec::from_iter(indexes.iter().map(|index| self.machines[*index].clone()));
         for &receiver in receiver_indexes {
             if let Some(node_index) = indexes.iter().position(|index| *index == receiver) {
@@ -293,24 +298,80 @@ async fn known_issue_restart_during_a_rekey_waits_for_the_new_key() {
     .await;
 }
 
-#[tokio::test]
-#[should_panic(expected = "known issue: a rolled-back first replica leads alone")]
-async fn known_issue_rollback_of_disk_and_peer_list_to_a_single_replica_forks_the_log() {
+/// Grows a cluster from replica 0 to three, and then stops that replica and restores the disk and
+/// the configuration that it had alone. Also returns its latest configuration.
+async fn roll_back_to_a_single_replica() -> (Cluster, ReplicaConfig) {
     let mut deployment = Deployment::launch(3, &[0]).await;
     deployment.cluster.shut_down_node(0).await;
     deployment.cluster.back_up_disk(0);
     let old_config = deployment.cluster.configs[0].clone();
     deployment.start_voters(&[0]).await;
+    deployment.cluster.commit_commands(0, 5, 100).await;
     deployment.publish_peers(&[0, 1, 2], &[0, 1, 2]);
     deployment.start_voters(&[0, 1, 2]).await;
-    let cluster = &mut deployment.cluster;
+    let mut cluster = deployment.cluster;
     cluster.commit_commands(0, 5, 100).await;
 
     cluster.crash_node(0).await;
     cluster.restore_disk(0);
-    cluster.configs[0] = old_config;
+    let latest_config = std::mem::replace(&mut cluster.configs[0], old_config);
+    (cluster, latest_config)
+}
+
+fn has_mismatch(gate: &GateState, text: &str) -> bool {
+    matches!(gate, GateState::PeerMismatch { cause, .. } if cause.contains(text))
+}
+
+#[tokio::test]
+async fn replica_that_is_rolled_back_to_a_single_one_waits_for_the_later_list() {
+    let (mut cluster, latest_config) = roll_back_to_a_single_replica().await;
+    // The notice must arrive in time on any machine.
+    cluster.configs[0].settings.notice_timeout = Duration::from_secs(600);
+    cluster.start_node(0).await;
+    cluster
+        .wait_for_gate(0, |gate| *gate != GateState::Probing)
+        .await;
+    let gate = cluster.get_status(0).gate;
+    assert!(has_mismatch(&gate, "out of date"), "{gate}");
+
+    (cluster.get_replica(0)).set_peers(latest_config.peers_serial, latest_config.peers);
+    cluster.wait_for_gate(0, GateState::is_open).await;
+    cluster.assert_nothing_lost().await;
+}
+
+/// Returns once the rolled-back replica leads alone while its peers are down.
+async fn fork_single_replica() -> (Cluster, ReplicaConfig) {
+    let (mut cluster, latest_config) = roll_back_to_a_single_replica().await;
+    cluster.crash_all().await;
     cluster.start_node(0).await;
     cluster.wait_for_gate(0, GateState::is_open).await;
+    (cluster, latest_config)
+}
+
+#[tokio::test]
+async fn forked_single_replica_stops_at_a_notice_and_does_not_rejoin() {
+    let (mut cluster, latest_config) = fork_single_replica().await;
+    // This entry has the log id of another command in the peers' logs.
+    cluster.commit_commands(0, 1, 100).await;
+    cluster.start_node(1).await;
+    let error = limit_duration("failure", cluster.get_replica(0).wait_for_failure()).await;
+    assert!(error.to_string().contains("has led alone"), "{error}");
+
+    cluster.crash_node(0).await;
+    cluster.configs[0] = latest_config;
+    cluster.start_node(2).await;
+    cluster.start_node(0).await;
+    let is_refused = |gate: &GateState| has_mismatch(gate, "different histories");
+    cluster
+        .wait_for_gate(0, |gate| gate.is_open() || is_refused(gate))
+        .await;
+    assert!(is_refused(&cluster.get_status(0).gate));
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a rolled-back first replica leads alone")]
+async fn known_issue_replica_that_is_rolled_back_to_a_single_one_leads_while_no_peer_reaches_it() {
+    let (cluster, _) = fork_single_replica().await;
     let applied = cluster.get_machine(0).state.lock().get_sequence_numbers();
     assert!(
         applied.len() >= cluster.history.get_acknowledged_count(),
@@ -319,8 +380,7 @@ async fn known_issue_rollback_of_disk_and_peer_list_to_a_single_replica_forks_th
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a lagging voter refuses the added voters")]
-async fn known_issue_voter_that_missed_an_addition_elects_no_added_voter() {
+async fn voter_that_missed_an_addition_is_told_of_it_and_elects_an_added_voter() {
     let mut deployment = Deployment::launch(5, &[0, 1, 2]).await;
     // Revoking its peers' keys partitions replica 2 without a restart.
     let peer_keys = [0, 1].map(|index| deployment.machines[index].public_key);
@@ -346,8 +406,11 @@ async fn known_issue_voter_that_missed_an_addition_elects_no_added_voter() {
         cluster.crash_node(index).await;
     }
     lagging.set_revoked_keys(Vec::new());
-    let commit = cluster.commit_commands(2, 1, 100);
-    tokio::time::timeout(Duration::from_secs(15), commit)
-        .await
-        .expect("known issue: a lagging voter refuses the added voters");
+    let mut notices = lagging.watch_notice();
+    let notice = notices.wait_for(|notice| notice.serial == deployment.serial);
+    drop(limit_duration("notice", notice).await.unwrap());
+    // A gateway does this once it has fetched and verified the edition.
+    deployment.publish_peers_again(&[0, 1, 2, 3, 4], &[2]);
+    deployment.cluster.commit_commands(2, 1, 100).await;
+    deployment.cluster.assert_nothing_lost().await;
 }

@@ -1,6 +1,6 @@
 //! The changes that a registry makes over the years, all under load.
 
-use std::{collections::BTreeSet, fs};
+use std::{collections::BTreeSet, fs, time::Duration};
 
 use anyhow::{Result, ensure};
 use frostproof::cluster::Node;
@@ -142,6 +142,42 @@ async fn added_and_rekeyed_gateways_fetch_the_edition_that_lists_them() -> Resul
     .await?;
     added.start(&cluster)?;
     wait_for_voters(&cluster).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn gateway_that_missed_an_addition_fetches_the_edition_from_an_added_one() -> Result<()> {
+    let cluster = TestCluster::start(json!([])).await;
+    let nodes = ["gateway-3", "gateway-4"]
+        .map(|name| NewNode::create(&cluster, name, "gateway-0").unwrap());
+    cluster.pause_node("gateway-2")?;
+    // Its replication links time out, so that its sockets do not buffer the new membership.
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    publish_edition(&cluster, |document| {
+        (nodes.iter()).for_each(|node| add_gateway(document, describe_gateway(node)))
+    })
+    .await?;
+    for node in &nodes {
+        node.start(&cluster)?;
+    }
+    for node in &nodes {
+        let client = connect(node, &cluster.cluster.token)?;
+        let has_joined = async || {
+            let is_published = client
+                .get_manifest_status()
+                .await?
+                .published_serial
+                .is_some();
+            Ok((is_published && client.get_status().await?.voters.len() == 5).then_some(()))
+        };
+        wait_until("the added gateway votes", has_joined).await?;
+    }
+    // A commit without the paused gateway shows that the change has ended.
+    cluster.sign_release("group-0", 1).await?;
+
+    cluster.kill_node("gateway-0")?;
+    cluster.kill_node("gateway-1")?;
+    cluster.resume_node("gateway-2")?;
+    cluster.sign_release("group-0", 1).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
