@@ -32,6 +32,8 @@ pub use hooks::{Actions, Hooks, NoHooks, StateMachine};
 pub use link_table::{EncodedMessage, LinkTable, PeerEvent};
 pub use logging::{LogConfig, LogFormat, LogLevel, init_logging, report_exit_error};
 pub use metrics::{METRICS_CONTENT_TYPE, MetricsServer, encode_metrics, serve_metrics};
-pub use process::{ReloadSignal, disable_core_dumps, raise_open_file_limit, wait_for_shutdown};
+pub use process::{
+    ReloadSignal, disable_core_dumps, raise_open_file_limit, restart_process, wait_for_shutdown,
+};
 pub use token_bucket::TokenBucket;
 pub use vm_generation::{GenerationRng, VmGeneration};

@@ -1,6 +1,10 @@
-//! Signals and resource limits.
+//! Signals, restarts and resource limits.
 
-use std::io;
+use std::{
+    env, io,
+    os::unix::process::CommandExt,
+    process::{self, Command},
+};
 
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
@@ -18,6 +22,18 @@ pub fn wait_for_shutdown() -> impl Future<Output = ()> + Send + 'static {
             _ = interrupt.recv() => {}
         }
     }
+}
+
+/// Executes this program again with the same arguments and process id, or exits with status 1.
+pub fn restart_process() -> ! {
+    // The program's own path fails once an upgrade has replaced the file.
+    let mut arguments = env::args_os();
+    let error = Command::new("/proc/self/exe")
+        .arg0(arguments.next().unwrap_or_default())
+        .args(arguments)
+        .exec();
+    tracing::error!(%error, "cannot restart");
+    process::exit(1);
 }
 
 /// The stream of SIGHUP signals. Install it early: until then SIGHUP terminates the process.

@@ -3,22 +3,15 @@
 //! The copy shares nonces, round ids and TLS keys with the original, so it replaces its whole
 //! memory by executing itself again. The layout is that of Linux's `vmclock-abi.h`.
 
-use std::{
-    convert::Infallible,
-    env,
-    fs::File,
-    io,
-    os::unix::{fs::FileExt, process::CommandExt},
-    path::Path,
-    process::{self, Command},
-    time::UNIX_EPOCH,
-};
+use std::{convert::Infallible, fs::File, io, os::unix::fs::FileExt, path::Path, time::UNIX_EPOCH};
 
 use rand::{
     Rng, SeedableRng, TryCryptoRng, TryRng,
     rand_core::UnwrapErr,
     rngs::{StdRng, SysRng},
 };
+
+use crate::restart_process;
 
 const DEFAULT_DEVICE: &str = "/dev/vmclock0";
 const MAGIC: &[u8] = b"VCLK";
@@ -76,14 +69,7 @@ impl VmGeneration {
                 tracing::error!(%error, "cannot read the VM generation counter; restarting")
             }
         }
-        // The program's own path fails once an upgrade has replaced the file.
-        let mut arguments = env::args_os();
-        let error = Command::new("/proc/self/exe")
-            .arg0(arguments.next().unwrap_or_default())
-            .args(arguments)
-            .exec();
-        tracing::error!(%error, "cannot restart");
-        process::exit(1);
+        restart_process();
     }
 
     /// Returns the generator for nonces and boot ids.

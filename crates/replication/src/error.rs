@@ -30,6 +30,9 @@ pub enum Error {
         "an operator has declared this replica lost; it can rejoin only with an empty data directory"
     )]
     DeclaredLost,
+    /// Raft cannot change its node id, so only a new start takes the new one.
+    #[error("this replica was removed and added again, and must be restarted")]
+    AddedAgain,
     #[error("replication I/O error: {0}")]
     Io(String),
     #[error("{0}")]

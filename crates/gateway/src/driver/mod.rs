@@ -23,7 +23,7 @@ use frostproof_api::{ApiContext, ApiMetrics, HttpConfig};
 use frostproof_distribution::{Publisher, Reloads};
 use frostproof_node::{
     ClusterClock, ReloadSignal, disable_core_dumps, init_logging, lock_data_directory,
-    raise_open_file_limit, serve_metrics, wait_for_shutdown,
+    raise_open_file_limit, restart_process, serve_metrics, wait_for_shutdown,
 };
 use frostproof_protocol::{Manifest, PublicKey, get_public_key, wire::MAX_FRAME_BYTES};
 use frostproof_provision::load_signing_key;
@@ -225,7 +225,13 @@ async fn serve(
     loop {
         tokio::select! {
             () = &mut shutdown => break,
-            error = replica.wait_for_failure() => return Err(error).context(format!("the replica in {} stopped", config.data_dir.display())),
+            error = replica.wait_for_failure() => {
+                if error == frostproof_replication::Error::AddedAgain {
+                    tracing::warn!("this gateway was removed and is listed again; restarting");
+                    restart_process();
+                }
+                return Err(error).context(format!("the replica in {} stopped", config.data_dir.display()));
+            }
             error = &mut damage => return Err(error).with_context(describe_failure),
             result = &mut driver_task => return Ok(result?),
             reload = reloads.wait_for_reload() => {

@@ -114,9 +114,7 @@ impl FailoverDriver<'_> {
         if (membership.find_node_id(&self.peers.own_key))
             .is_some_and(|node_id| node_id != metrics.id)
         {
-            return Err(Error::from_fatal(
-                "it was removed and added again, and must be restarted",
-            ));
+            return Err(Error::AddedAgain);
         }
         let voter_names = (metrics.membership_config.voter_ids())
             .map(|node_id| (node_id as usize, membership.members[&node_id].name.clone()));

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use frostproof_replication::{GateState, HandoverPriority, Peer, ReplicaConfig};
+use frostproof_replication::{Error, GateState, HandoverPriority, Peer, ReplicaConfig};
 
 use crate::cluster::{Cluster, limit_duration, wait_until};
 use crate::support::get_node_name;
@@ -258,21 +258,15 @@ async fn voter_stays_while_a_full_disk_would_be_needed_without_it() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a replica that is removed and added again stops")]
-async fn known_issue_undone_removal_stops_the_replica() {
+async fn replica_that_is_added_again_asks_for_a_restart_and_then_votes() {
     let mut deployment = Deployment::launch(3, &[0, 1, 2]).await;
     deployment.publish_peers(&[0, 1], &[0, 1, 2]);
     deployment.start_voters(&[0, 1]).await;
     deployment.publish_peers(&[0, 1, 2], &[0, 1, 2]);
-    let cluster = &deployment.cluster;
-    let has_new_node_id = || cluster.get_status(2).voter_names.contains_key(&3);
-    tokio::select! {
-        () = wait_until("promotion", has_new_node_id) => {}
-        error = cluster.get_replica(2).wait_for_failure() => {
-            assert!(error.to_string().contains("must be restarted"), "{error}");
-            panic!("known issue: a replica that is removed and added again stops");
-        }
-    }
+    let failure = deployment.cluster.get_replica(2).wait_for_failure();
+    assert_eq!(limit_duration("failure", failure).await, Error::AddedAgain);
+    deployment.cluster.crash_node(2).await;
+    deployment.start_voters(&[0, 1, 2]).await;
 }
 
 #[tokio::test]

@@ -181,6 +181,36 @@ async fn gateway_that_missed_an_addition_fetches_the_edition_from_an_added_one()
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn running_gateway_votes_again_after_its_removal_is_undone() -> Result<()> {
+    let cluster = TestCluster::start(json!([])).await;
+    let original = read_manifest(&cluster.cluster.manifest)?
+        .get_document()
+        .clone();
+    publish_edition(&cluster, |document| {
+        drop(remove_gateway(document, "gateway-2"))
+    })
+    .await?;
+    wait_for_removal(&cluster, "gateway-2").await?;
+    publish_edition(&cluster, |document| {
+        *document = ManifestDocument {
+            serial: document.serial,
+            ..original
+        }
+    })
+    .await?;
+    let urls = &cluster.cluster.gateway_urls;
+    let client = Client::new(ClientOptions::new([&urls[0]], Some(&cluster.cluster.token)))?;
+    let is_voter = async || {
+        if let Some(name) = cluster.reap_exited_nodes().pop() {
+            panic!("{name} has exited");
+        }
+        Ok((client.get_status().await?.voters.len() == 3).then_some(()))
+    };
+    wait_until("the gateway votes again", is_voter).await?;
+    cluster.wait_until_ready().await
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn registry_adds_a_group_replaces_a_coordinator_grows_rekeys_and_backs_up_under_load()
 -> Result<()> {
     let cluster =
