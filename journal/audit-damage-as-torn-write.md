@@ -12,8 +12,6 @@ first bad line again before it reports anything, and `search` prints the notes. 
 
 **Rejected.** Calling any complete line after a gap damage: a disk may write the sectors of one write in any order.
 
-**Limits.** Damage within the last write, or followed only by records of 0.2.0 or earlier, is still noted as a torn write.
-
 **Cost.** About 25 bytes a record.
 
 **A second bug, found by reading.** If creating the next segment failed after its rename, the writer extended the old segment. A crash then left
@@ -21,3 +19,21 @@ a gap in the chain for good. The old segment is now sealed before the attempt.
 
 **Tests.** `lost_sector_before_a_later_write_is_damage_also_after_a_restart`, `writes_during_a_read_are_neither_torn_nor_damage`,
 `error_after_the_next_segment_was_created_leaves_no_gap`.
+
+## Damage to the last writes
+
+**Symptom.** No later record covers the last write, or a record of 0.2.0. Zeros there still passed as a torn write, and from a line's start as padding.
+
+**Cause.** A large batch could extend the file, so a crash could leave zeros too.
+
+**Fix.** The writer syncs padding up to 4 KiB beyond each write first, and writes the padding again at a start. A crash then leaves only a prefix of a record before a sector of spaces,
+and the reader calls all else damage. A segment of an earlier release follows that rule if it ends in more than 4 KiB of padding.
+
+**Rejected.** A separate file with the synced line count: a copy of a running signer's directory could hold a later count than its segment, and would look damaged for good.
+
+**Limits.** A last write that reverts to spaces equals a crash before its sync, byte for byte. Only `--expect-hash` shows it.
+
+**Cost.** A start writes up to 1.3 MiB of padding. A batch that outgrows the padding takes one more sync.
+
+**Tests.** `overwritten_last_writes_are_damage_also_after_a_restart`, `record_that_is_torn_at_any_byte_is_no_damage`,
+`records_overwrite_only_padding_after_a_torn_extension_and_in_a_large_batch`. `recovers_from_a_write_torn_at_any_sector` now tears with zeros only the format of 0.2.0.

@@ -89,4 +89,14 @@ key is on the same machine. `--expect-hash` with a hash kept elsewhere does.
 ## Replays
 
 A statement among the last 4,096 only increments a counter, which is written once a minute. A coordinator that cycles
-through more authorizations than that is bounded only by its rate limit.
+through more authorizations than that is bounded only by its rate limit, and by the policy's `rate_limit` if one is set
+(`known_issue_cycle_of_replayed_authorizations_grows_the_audit_log`). That is open:
+
+| option | why it was not built |
+| --- | --- |
+| A larger window | The coordinator sees every authorization, so it only waits longer. |
+| A Bloom filter | A false positive lets a share leave without its record. |
+| An index of all statements on disk | It is a second store with its own recovery, read before each first share. A statement that is requested again later would also get no record with its request id. |
+| Authorizations that expire | They need a new signed object from every requester, and members' clocks. |
+
+A full disk makes the signer decline. It loses no record and signs nothing unrecorded.

@@ -22,6 +22,6 @@ replica then acknowledged entries that its disk lacked. This was found by readin
 | Read with `O_DIRECT` | Needs aligned buffers, is refused by some file systems, and cannot reach fjall's reads. |
 | Evict when the fsync fails | Misses a process that is killed between the failure and the eviction. |
 | Evict the data directory at every start | Chosen: one call covers every file of every role. A restart then has a cold cache, as after a reboot. |
-| Write the last write again | Chosen as well for the log, since eviction is only advice: it skips pages that another process has mapped. |
+| Write the last write again | Chosen as well for the log and the audit log (`restart_rewrites_the_last_write`), since eviction is only advice: it skips pages that another process has mapped. |
 
 The log's tests give recovery one image as the cache and another as the disk.

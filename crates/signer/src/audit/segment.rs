@@ -6,10 +6,10 @@ use std::{
 };
 
 use frostproof_protocol::Hash;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::IgnoredAny};
 use sha2::{Digest, Sha256};
 
-use super::Record;
+use super::{Record, segment_file::DIRECT_BLOCK_BYTES};
 
 /// Preallocated space holds white space, so that JSON tools can read a segment as it is.
 pub(super) const PADDING: u8 = b' ';
@@ -95,6 +95,21 @@ fn parse_synced_line_count(line: &[u8]) -> Option<usize> {
     rest.split_once('}')?.0.parse().ok()
 }
 
+/// Returns whether an interrupted write over durable padding can leave `line`: the beginning of a
+/// record, if any, and then an unwritten sector.
+fn is_torn_over_padding(line: &[u8]) -> bool {
+    if line.first().is_none_or(|byte| *byte == PADDING) {
+        return true;
+    }
+    let mut sectors = line.windows(SECTOR_BYTES);
+    let Some(length) = sectors.position(|sector| sector == [PADDING; SECTOR_BYTES]) else {
+        return false;
+    };
+    let text = &line[..length];
+    (str::from_utf8(text).err()).is_none_or(|error| error.error_len().is_none())
+        && (serde_json::from_slice::<IgnoredAny>(text).err()).is_none_or(|error| error.is_eof())
+}
+
 /// The fields of the first record that every version keeps.
 #[derive(Deserialize)]
 pub(super) struct SegmentHeader {
@@ -109,7 +124,7 @@ pub(super) enum Tail {
     Padding,
     /// A write that a crash interrupted: the next line is incomplete or has an unwritten sector.
     Torn { byte_count: usize },
-    /// A complete line that does not verify, or any damaged line that was synced. No crash leaves one.
+    /// Bytes that no crash leaves, or any damaged line that a later record counts as synced.
     Modified,
 }
 
@@ -122,6 +137,10 @@ pub(super) struct SegmentScanner<R> {
     pub head_hash: Hash,
     pub line_count: usize,
     pub verified_bytes: u64,
+    /// The start of the last write. Releases up to 0.2.0 did not mark theirs.
+    pub last_write_offset: u64,
+    /// Of the last verified line.
+    synced_line_count: Option<usize>,
 }
 
 impl<R: io::BufRead + io::Seek> SegmentScanner<R> {
@@ -136,6 +155,8 @@ impl<R: io::BufRead + io::Seek> SegmentScanner<R> {
             head_hash: INITIAL_HASH,
             line_count: 0,
             verified_bytes: 0,
+            last_write_offset: 0,
+            synced_line_count: None,
         }
     }
 
@@ -156,6 +177,10 @@ impl<R: io::BufRead + io::Seek> SegmentScanner<R> {
             return Ok(None);
         }
         self.head_hash = hash;
+        self.synced_line_count = parse_synced_line_count(&self.line);
+        if self.synced_line_count == Some(self.line_count) {
+            self.last_write_offset = self.verified_bytes;
+        }
         self.line_count += 1;
         self.verified_bytes += self.line.len() as u64;
         Ok(Some(json))
@@ -195,13 +220,20 @@ impl<R: io::BufRead + io::Seek> SegmentScanner<R> {
         if !is_torn || self.line_count == 0 {
             return Ok(Tail::Modified);
         }
+        let is_torn_over_padding = is_torn_over_padding(line);
+        // Releases up to 0.2.0 could extend the file with records, and then left at most a block of padding.
+        let mut was_padded = self.synced_line_count.is_some();
         let mut byte_count = 0;
         while !self.line.is_empty() {
             if parse_synced_line_count(&self.line).is_some_and(|count| count > self.line_count) {
                 return Ok(Tail::Modified);
             }
+            was_padded |= self.line.ends_with(&[PADDING; DIRECT_BLOCK_BYTES + 1]);
             byte_count += self.line.iter().filter(|byte| !is_padding(byte)).count();
             self.read_line()?;
+        }
+        if was_padded && !is_torn_over_padding {
+            return Ok(Tail::Modified);
         }
         Ok(match byte_count {
             0 => Tail::Padding,

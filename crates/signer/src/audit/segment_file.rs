@@ -9,7 +9,7 @@ use rustix::fs::{AtFlags, OFlags, StatxFlags, fcntl_setfl, statx};
 use super::segment::PADDING;
 
 /// The alignment of a direct write's address, offset and length.
-const DIRECT_BLOCK_BYTES: usize = 4096;
+pub(super) const DIRECT_BLOCK_BYTES: usize = 4096;
 
 /// A position in a segment, after which there is only padding or an unsynced write.
 #[derive(Clone)]

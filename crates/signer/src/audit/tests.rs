@@ -1,4 +1,4 @@
-use std::{fs, path::Path};
+use std::{fs, path::Path, time::UNIX_EPOCH};
 
 use frostproof_protocol::{Hash, PublicKey};
 use tempfile::TempDir;
@@ -89,13 +89,25 @@ fn hashes_lines_as_documented() {
     assert!(lines[0].contains(r#""event":"segment","version":1,"#));
 }
 
+/// Returns `text` as release 0.2.0 wrote it, without padding.
+fn remove_synced_line_counts(text: &str) -> String {
+    let mut hash = Hash([0; 32]);
+    let lines = text.trim_end().lines().map(|line| {
+        let record = line[84..].split_once(r#","synced_line_count""#).unwrap().0;
+        hash = Hash::digest(&[&hash.0, record.as_bytes(), b"}"].concat());
+        format!("{{\"hash\":\"{hash}\",\"record\":{record}}}}}\n")
+    });
+    lines.collect()
+}
+
 #[test]
 fn recovers_from_a_write_torn_at_any_sector() {
     let (_, text) = create_log(20);
-    let batch_start = text.find('\n').unwrap() + 1;
-    let batch_end = text.trim_end().len();
-    for sector_index in 0..batch_end.div_ceil(512) {
-        for padding in [b' ', 0] {
+    // Only an earlier release's write could extend the file, and so leave zeros.
+    let extending_text = remove_synced_line_counts(&text) + &" ".repeat(512);
+    for (text, padding) in [(&text, b' '), (&extending_text, b' '), (&extending_text, 0)] {
+        let batch_start = text.find('\n').unwrap() + 1;
+        for sector_index in 0..text.trim_end().len().div_ceil(512) {
             let (directory, _) = create_log(0);
             let mut bytes = text.clone().into_bytes();
             let lost_start = batch_start.max(512 * sector_index);
@@ -109,6 +121,22 @@ fn recovers_from_a_write_torn_at_any_sector() {
             assert_eq!(summary.torn_tails.len(), 1);
             assert_eq!(fs::read(&summary.torn_tails[0].path).unwrap(), bytes);
         }
+    }
+}
+
+#[test]
+fn record_that_is_torn_at_any_byte_is_no_damage() {
+    let (directory, text) = create_log(0);
+    let line = r#"{"hash":"00","record":{"unix_ms":15,"names":["é \u0001\"€"],"count":true}}"#;
+    for length in 0..=line.len() {
+        let parts = [
+            text.trim_end().as_bytes(),
+            b"\n",
+            &line.as_bytes()[..length],
+        ];
+        overwrite_segment(&directory, [&parts.concat()[..], &[b' '; 512]].concat());
+        let (_, summary) = read_counts(directory.path()).unwrap();
+        assert_eq!(summary.torn_tails.len(), length.min(1));
     }
 }
 
@@ -140,21 +168,65 @@ fn lost_sector_before_a_later_write_is_damage_also_after_a_restart() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: damage at the end of a segment passes")]
-fn known_issue_zeroed_last_writes_pass_as_a_torn_write() {
+fn overwritten_last_writes_are_damage_also_after_a_restart() {
     let (directory, text) = create_log(10);
     for count in 10..13 {
         append_counts(&mut open_log(directory.path()), [count]);
     }
-    assert_eq!(read_counts(directory.path()).unwrap().0.len(), 13);
-    let mut bytes = fs::read(get_segment_path(directory.path(), 1)).unwrap();
-    let lost_range = text.trim_end().len() + 10..bytes.trim_ascii_end().len() + 1;
-    bytes[lost_range].fill(0);
-    overwrite_segment(&directory, bytes);
-    assert!(
-        read_counts(directory.path()).is_err(),
-        "known issue: damage at the end of a segment passes"
-    );
+    let start = text.trim_end().len() + 1;
+    let text = fs::read_to_string(get_segment_path(directory.path(), 1)).unwrap();
+    let end = text.trim_end().len() + 1;
+    let earlier_text = remove_synced_line_counts(&text) + &text[end..];
+    for (text, lost_range) in [
+        (&text, start + 9..end),
+        (&text, start..end),
+        (&text, start..text.len()),
+        (&text, end - 1..end),
+        (&earlier_text, 1024..1536),
+    ] {
+        for byte in [0, 0xff] {
+            let (directory, _) = create_log(0);
+            let mut bytes = text.clone().into_bytes();
+            bytes[lost_range.clone()].fill(byte);
+            overwrite_segment(&directory, bytes);
+            for _ in 0..2 {
+                let result = read_counts(directory.path());
+                assert!(
+                    matches!(result, Err(AuditError::Modified { .. })),
+                    "{lost_range:?}: {result:?}"
+                );
+                append_counts(&mut open_log(directory.path()), [99]);
+            }
+        }
+    }
+}
+
+#[test]
+fn records_overwrite_only_padding_after_a_torn_extension_and_in_a_large_batch() {
+    let (directory, text) = create_log(1);
+    overwrite_segment(&directory, [text.as_bytes(), &[0; 1 << 16]].concat());
+    let mut writer = open_log(directory.path());
+    for record_count in [0, 2000] {
+        (writer.append_records(&create_records(0..record_count))).unwrap();
+        let bytes = fs::read(get_segment_path(directory.path(), 1)).unwrap();
+        assert!(!bytes.contains(&0) && bytes.ends_with(&[b' '; 4096]));
+    }
+    let (counts, summary) = read_counts(directory.path()).unwrap();
+    assert_eq!((counts.len(), summary.segment_count), (2001, 1));
+}
+
+/// Only a write makes a clean page dirty again. The torn tail keeps padding from being written.
+#[test]
+fn restart_rewrites_the_last_write() {
+    let (directory, text) = create_log(1);
+    let bytes = [text.trim_end().as_bytes(), b"\n{", &[b' '; 512]].concat();
+    overwrite_segment(&directory, &bytes);
+    let path = get_segment_path(directory.path(), 1);
+    let file = fs::File::open(&path).unwrap();
+    file.set_modified(UNIX_EPOCH).unwrap();
+    open_log(directory.path());
+    assert!(file.metadata().unwrap().modified().unwrap() > UNIX_EPOCH);
+    assert_eq!(fs::read(path).unwrap(), bytes);
 }
 
 #[test]

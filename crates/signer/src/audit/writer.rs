@@ -2,11 +2,13 @@
 //!
 //! Records overwrite padding that is already on disk, so a sync changes no metadata and needs no
 //! file system journal commit. `fallocate` would not do: its extents change state on first write.
+//! A torn write thus leaves only padding, which lets the reader tell it from damage.
 
 use std::{
-    borrow::Cow,
     fs::File,
     io::{self, BufReader},
+    ops::Range,
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
 
@@ -19,7 +21,7 @@ use super::{
     segment::{
         INITIAL_HASH, PADDING, SegmentScanner, Tail, encode_line, get_segment_path, list_segments,
     },
-    segment_file::{Cursor, SegmentFile},
+    segment_file::{Cursor, DIRECT_BLOCK_BYTES, SegmentFile},
 };
 
 /// Bounds the time of a restart, which scans only the last segment.
@@ -53,14 +55,11 @@ impl LogWriter {
         };
         let path = get_segment_path(directory, segment_index);
         let file = File::options().read(true).write(true).open(&path)?;
-        // After a failed sync, clean pages can hold records that the disk lacks.
-        file.sync_data()?;
-        rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
         let mut scanner = SegmentScanner::new(BufReader::new(&file));
         while scanner.read_record()?.is_some() {}
         let tail = scanner.classify_tail()?;
         let (head_hash, written_bytes) = (scanner.head_hash, scanner.verified_bytes);
-        let line_count = scanner.line_count;
+        let (line_count, last_write_offset) = (scanner.line_count, scanner.last_write_offset);
         let version = scanner.header.map(|header| header.version);
         if let Some(version) = version.filter(|version| *version != AUDIT_LOG_VERSION) {
             return Err(io::Error::other(format!(
@@ -68,21 +67,26 @@ impl LogWriter {
                 path.display()
             )));
         }
+        // After a failed sync, clean pages can hold records that the disk lacks.
+        rewrite_range(&file, last_write_offset..written_bytes)?;
         match tail {
             Tail::Padding => {
-                let allocated_bytes = file.metadata()?.len();
+                let length = file.metadata()?.len();
                 let (file, cursor) = SegmentFile::new(file, written_bytes)?;
-                return Ok(Self {
+                let mut writer = Self {
                     directory: directory.to_owned(),
                     operator_key,
                     segment_index,
-                    allocated_bytes,
+                    allocated_bytes: written_bytes,
                     file,
                     head_hash,
-                    cursor,
+                    cursor: cursor.clone(),
                     line_count,
                     is_sealed: false,
-                });
+                };
+                // A crash during an extension can have left zeros.
+                writer.write_padding(&cursor, length)?;
+                return Ok(writer);
             }
             Tail::Torn { byte_count } => {
                 tracing::warn!(path = %path.display(), byte_count, "the audit log ends in a torn write; starting a new segment");
@@ -109,18 +113,21 @@ impl LogWriter {
         if self.is_sealed {
             self.start_next_segment(first_record.unix_ms)?;
         }
-        let (mut head_hash, mut cursor) = (self.head_hash, Cow::Borrowed(&self.cursor));
+        let (mut head_hash, mut cursor) = (self.head_hash, self.cursor.clone());
         for chunk in records.chunks(RECORDS_PER_WRITE) {
             let mut bytes = Vec::new();
             for record in chunk {
                 head_hash = encode_line(&head_hash, record, self.line_count, &mut bytes);
             }
-            cursor = Cow::Owned(self.file.write_bytes(&cursor, &bytes)?);
+            let end_offset = cursor.offset + (bytes.len() + DIRECT_BLOCK_BYTES) as u64;
+            if end_offset > self.allocated_bytes {
+                self.write_padding(&cursor, end_offset + self.get_extension_bytes())?;
+            }
+            cursor = self.file.write_bytes(&cursor, &bytes)?;
         }
         self.file.sync_data()?;
-        (self.head_hash, self.cursor) = (head_hash, cursor.into_owned());
+        (self.head_hash, self.cursor) = (head_hash, cursor);
         self.line_count += records.len();
-        self.allocated_bytes = self.allocated_bytes.max(self.cursor.offset);
         Ok(())
     }
 
@@ -141,8 +148,12 @@ impl LogWriter {
             return self.start_next_segment(unix_ms);
         }
         let end_offset = self.allocated_bytes + self.get_extension_bytes();
+        self.write_padding(&self.cursor.clone(), end_offset)
+    }
+
+    fn write_padding(&mut self, start: &Cursor, end_offset: u64) -> io::Result<()> {
         let padding = vec![PADDING; MIN_PREALLOCATED_BYTES as usize];
-        let mut cursor = self.cursor.clone();
+        let mut cursor = start.clone();
         while cursor.offset < end_offset {
             let length = padding.len().min((end_offset - cursor.offset) as usize);
             cursor = self.file.write_bytes(&cursor, &padding[..length])?;
@@ -191,4 +202,15 @@ impl LogWriter {
             allocated_bytes: MIN_PREALLOCATED_BYTES,
         })
     }
+}
+
+/// Makes the bytes that a read of `range` returns durable.
+fn rewrite_range(file: &File, range: Range<u64>) -> io::Result<()> {
+    let mut buffer = vec![0; MIN_PREALLOCATED_BYTES as usize];
+    for offset in range.clone().step_by(buffer.len()) {
+        let length = buffer.len().min((range.end - offset) as usize);
+        file.read_exact_at(&mut buffer[..length], offset)?;
+        file.write_all_at(&buffer[..length], offset)?;
+    }
+    file.sync_data()
 }

@@ -1,5 +1,7 @@
 //! P10: a share leaves only after its audit record is durable.
 
+use std::time::Duration;
+
 use frostproof_signer::Output;
 
 use super::*;
@@ -80,4 +82,18 @@ fn declines_a_held_share_when_the_log_fails() {
     assert_eq!(harness.replies.len(), 1);
     assert_declined(&harness.replies[0], DeclineReason::AuditLogUnavailable);
     assert!(harness.replies[0].replacement.is_some());
+}
+
+#[test]
+#[should_panic(expected = "known issue: each replay adds a record")]
+fn known_issue_cycle_of_replayed_authorizations_grows_the_audit_log() {
+    let (mut harness, statement_count) = (start_signer(), 4097);
+    for index in (0..statement_count).chain(0..10) {
+        expect_share(&request_share(&mut harness, 0, &index.to_string()));
+        harness.advance_time(Duration::from_millis(1));
+    }
+    assert!(
+        harness.audit_events.len() <= statement_count,
+        "known issue: each replay adds a record"
+    );
 }
