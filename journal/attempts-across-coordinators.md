@@ -15,8 +15,7 @@ have accused. In the simulator that found two more causes:
 - Seed 4485: a coordinator whose link to the leader was half-open selected an excluded member every second, although it had proven each share invalid. It now does so only when a leader repeats the dispatch.
 - Seed 5867: a share whose check was skipped, because its sender had just been reported, counted as no failure. The request retried with the same set five times in 150 ms.
 
-Seed 5867 also showed what is left. Accusations are not stored, so after a leader change a case lacks that of a member which is down, and the cheater is used again where no other set exists. The new rule therefore counts only accusers
-that never crashed. Storing each accusation would take a new log command and f + 1 commits a case, and still lose those in flight.
+Seed 5867 also showed that a case can stay open after f + 1 accusations, and the cheater was then used again where no other set existed. [That is now limited too](simulator-search-after-the-fixes.md).
 
 Before any proof reaches the leader, no bound is possible. Each coordinator that fails without a word has used t of n members, and P2 requires another dispatch. After five of those, some member of a 10-of-15 group has been in four attempts,
 whatever the sets. In 6,000 seeds, 44 requests had more than three spoiled attempts with some before the accusations. In 4,000 seeds after the first change, none of those was in a seed without faults.

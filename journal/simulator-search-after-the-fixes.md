@@ -7,7 +7,29 @@
 | seeds | cause | state |
 | --- | --- | --- |
 | 7021505, 7043041, 7066034, 7073166, 7085638 | The lab stamped a signer's records with its wall clock, which the simulator makes jump, and the checker compares the times of different signers. | Fixed: signers' records use the same true time as coordinators'. These seeds pass. |
-| 7037670 | One of the accusers could not reach the leader for over 10 s, and no set without the cheater existed. | Open; the seed still fails. |
-| 7024068 | By its trace, the cheater's shares came late, for attempts that several coordinators had started before the accusations. | Open; the seed still fails. |
+| 7037670 | The third of three accusers could send to nobody for 26 s, and no set without the cheater existed. Each time its 5 s suspension ended, it was selected again. | Fixed in the coordinator. |
+| 7024068 | A slow cheater answered four attempts after its exclusion. All had started before it sent its first share. | The count was wrong, and is replaced. |
 
-The open ones are the [known limit](attempts-across-coordinators.md) that coordinators learn of a cheater only from the leader. The checker was not loosened for them.
+## An accusation that reaches nobody
+
+No node can tell that run from one in which the third member is down, and has observed nothing. There, omitting the accused for good would be an exclusion without f + 1 accusations.
+
+| option | verdict |
+| --- | --- |
+| Accusers tell the coordinators | A new message, which in this seed would not have arrived either. |
+| Accusers decline packages that list the accused | One accusation would act as an exclusion, and the cheater would still send its share. |
+| Suspend the accused while its case is open | An exclusion without accusations. |
+| The leader counts spoiled attempts for each request | Each leader change resets the count, and a cheater that delays its shares is counted too late. |
+| Each request has two attempts with the accused, and its id assigns them to coordinators | Chosen. It needs no message, and holds across leader changes. Every new request still tries the accused. |
+
+An attempt that the accused declines, or answers with a valid share, is not counted. One that it leaves unanswered is, since it may answer later.
+
+**Cost.** While a case stays open for over 5 s and a group has no set without the accused, a request waits if it has used both attempts, or if both of its coordinators are down or banned. The group then has fewer than t honest members,
+so P2 allows that. A coordinator that restarts forgets its attempts.
+
+**Tests.** `crates/coordinator/src/tests/open_cases.rs`.
+
+## The count
+
+It dated an attempt by the cheater's share. The cheater chooses that time, so no product could pass: it holds back its shares until it is accused. The checker now dates an attempt by its start, and by the share only if the start has no record.
+It also lost three exemptions: accusers that crash later, groups that end with fewer than f + 1 members running, and a banned coordinator's correct rounds beside a silent member.

@@ -85,7 +85,7 @@ impl Candidates {
         rng: &mut impl Rng,
     ) -> Self {
         let (margin, threshold) = (signers.get_timeout_margin(), group.get_threshold());
-        let barred_mask = group.excluded_mask | group.compute_suspended_mask(now) | omitted_mask;
+        let barred_mask = group.excluded_mask | omitted_mask;
         let failed_mask = request.since_dispatch.failed_mask | progress.overdue_mask;
         let describe_member = |(member, signer_index): (MemberIndex, usize)| {
             let signer = &signers[signer_index];

@@ -22,6 +22,7 @@ impl Coordinator {
                     self.send_status(now);
                     self.gateways.send_handover(now, self.requests.list_ids());
                     self.transcripts.handle_new_leader();
+                    self.open_cases.handle_new_leader(now);
                 }
             }
             _ if self.gateways.get_leader() != Some(key) => {}
@@ -37,17 +38,17 @@ impl Coordinator {
                 accused,
                 request_id,
             } => {
-                (self.groups).suspend_member(
-                    now,
-                    case_id,
-                    descriptor_hash,
-                    accused,
-                    &mut self.signers,
-                );
+                if let Some(group_index) = self.groups.find_index(&descriptor_hash)
+                    && let Some(signer_index) =
+                        self.groups.find_signer_index(&descriptor_hash, accused)
+                {
+                    self.signers.mark_cheater(signer_index);
+                    self.open_cases.add_case(now, case_id, group_index, accused);
+                }
                 self.holds.add_hold(now, case_id, request_id, false);
             }
             GatewayToCoordinator::CaseClosed { case_id } => {
-                self.groups.end_suspension(case_id);
+                self.open_cases.remove_case(case_id);
                 self.release_hold(case_id);
             }
             GatewayToCoordinator::Excluded {

@@ -19,7 +19,7 @@ use rand::{Rng, RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use crate::{
     Input, Job, JobResult, Metrics, Output, SchedulingConfig,
     attempts::Attempts,
-    blame::{CheckQueue, Holds, Transcripts},
+    blame::{CheckQueue, Holds, OpenCases, Transcripts},
     covering::Covering,
     gateways::Gateways,
     groups::Groups,
@@ -56,6 +56,7 @@ pub struct Coordinator {
     checks: CheckQueue,
     transcripts: Transcripts,
     holds: Holds,
+    open_cases: OpenCases,
 
     jobs: VecDeque<Job>,
     preparing_count: usize,
@@ -91,6 +92,7 @@ impl Coordinator {
             checks: CheckQueue::default(),
             transcripts: Transcripts::default(),
             holds: Holds::default(),
+            open_cases: OpenCases::default(),
             jobs: VecDeque::new(),
             preparing_count: 0,
             outputs: VecDeque::new(),
@@ -116,6 +118,7 @@ impl Coordinator {
     pub fn handle_manifest(&mut self, now: Duration, manifest: Arc<Manifest>) {
         self.signers.index_manifest(&manifest);
         self.groups.index_manifest(&manifest, &mut self.signers);
+        (self.open_cases).index_manifest(&manifest, self.identity.public_key);
         for signer in manifest
             .get_document()
             .signers

@@ -15,7 +15,7 @@ use crate::{
     covering::MAX_SET_COUNT,
     failure::Failure,
     job::Work,
-    member_mask::{has_member, iter_members},
+    member_mask::{build_mask, has_member, iter_members},
 };
 
 impl Coordinator {
@@ -230,6 +230,9 @@ impl Coordinator {
     ) {
         let attempt = &mut self.attempts[round_counter];
         attempt.is_live = false;
+        if matches!(failure, Failure::Decline(_) | Failure::PolicyDecline) {
+            (self.open_cases).remove_selections(attempt.group_index, round_counter, 1 << member);
+        }
         self.metrics.count_failure(failure);
         self.signers[attempt.get_slot(member).signer_index].has_failed_large_package |=
             attempt.cost > LARGE_PACKAGE_COST;
@@ -331,6 +334,12 @@ impl Coordinator {
     pub(super) fn remove_attempt(&mut self, round_counter: u64) {
         self.record_stalls(round_counter);
         let attempt = &self.attempts[round_counter];
+        let cleared_mask = match attempt.prepared {
+            None => u64::MAX,
+            Some(_) if attempt.has_culprit => 0,
+            Some(_) => build_mask(attempt.envelopes.iter().map(|(member, _)| *member)),
+        };
+        (self.open_cases).remove_selections(attempt.group_index, round_counter, cleared_mask);
         for slot in attempt.iter_slots(attempt.pending_mask) {
             self.signers
                 .release_round(slot.signer_index, round_counter, attempt.cost);

@@ -342,6 +342,9 @@ impl Coordinator {
         mut omitted_mask: u64,
     ) -> Candidates {
         let request = &self.requests[serial];
+        let request_id = request.dispatch.request_id;
+        omitted_mask |=
+            (self.open_cases).compute_omitted_mask(now, request.group_index, request_id);
         if request.get_cost() > LARGE_PACKAGE_COST {
             // A second copy would only queue behind the first.
             omitted_mask |= self.attempts.compute_receiving_mask(now, serial);
@@ -456,7 +459,9 @@ impl Coordinator {
             },
             commitments: commitments.collect(),
         };
-        self.holds.record_attempt(request.dispatch.request_id);
+        let request_id = request.dispatch.request_id;
+        self.holds.record_attempt(request_id);
+        (self.open_cases).add_selections(now, request.group_index, round_counter, request_id, mask);
         self.covering.record_attempt(now);
         self.metrics.attempts[kind as usize].inc();
         self.outputs.push_back(Output::Event(Event::AttemptStarted {

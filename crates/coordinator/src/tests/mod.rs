@@ -9,6 +9,7 @@ mod load;
 mod loss_model;
 mod lossy_stream;
 mod network;
+mod open_cases;
 mod random_faults;
 mod retention;
 mod saturation;

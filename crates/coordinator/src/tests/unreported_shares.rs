@@ -11,7 +11,7 @@ use super::{
 use crate::{Coordinator, Input};
 
 /// Creates request 0. Member 0 cheats, and members 0 to 9 are each coordinator's first choice.
-fn start_network(coordinator_count: usize) -> (Network, Deployment) {
+pub fn start_network(coordinator_count: usize) -> (Network, Deployment) {
     let options = DealerOptions {
         group_count: 1,
         signer_count: 15,

@@ -133,19 +133,19 @@ impl BlameCheck<'_> {
             let mut accusers = BTreeMap::<_, BTreeSet<_>>::new();
             let mut accusations = accusations.clone();
             accusations.sort_by_key(|item| item.unix_ms);
-            for item in accusations.iter().filter(|item| !self.is_spared(item)) {
+            let group = self.manifest.get_group(&accused.0);
+            for item in accusations.iter().filter(|item| !self.is_dismissed(item)) {
                 let names = accusers.entry(item.round).or_default();
                 names.insert(&item.accuser);
-                if get_required_count(accused).is_some_and(|count| names.len() >= count) {
-                    observed.insert(accused, format!("{} honest members", names.len()));
-                }
-                // A new leader asks for each accusation again, which a crashed member cannot repeat.
-                let reliable_count = (names
-                    .iter()
-                    .filter(|name| self.conditions.is_reliable(name)))
-                .count();
-                if get_required_count(accused).is_some_and(|count| reliable_count >= count) {
+                if group.is_some_and(|group| {
+                    names.len() >= group.descriptor.get_required_accuser_count()
+                }) {
                     observation_times.entry(accused).or_insert(item.unix_ms);
+                }
+                if get_required_count(accused).is_some_and(|count| names.len() >= count)
+                    && !self.is_undecidable(item)
+                {
+                    observed.insert(accused, format!("{} honest members", names.len()));
                 }
             }
         }
@@ -189,26 +189,25 @@ impl BlameCheck<'_> {
         report.add_note("cheaters neither observed nor excluded", unobserved.count());
     }
 
-    /// P6 spares the accused if the round has two headers. After a ban for another round, that is ruled
-    /// out only once every member has answered.
-    fn is_spared(&self, accusation: &RecordedAccusation) -> bool {
+    fn has_banned_coordinator(&self, accusation: &RecordedAccusation) -> bool {
+        (self.manifest.get_document().coordinators.iter()).any(|entry| {
+            entry.key.0.starts_with(&accusation.coordinator_prefix)
+                && self.digest.bans.contains_key(&entry.name)
+        })
+    }
+
+    /// P6 spares the accused if the round has two headers.
+    fn is_dismissed(&self, accusation: &RecordedAccusation) -> bool {
+        self.has_banned_coordinator(accusation)
+            && (self.digest.injected_equivocations).contains(&accusation.round)
+    }
+
+    /// After a ban for another round, a second header is ruled out only once every member has answered.
+    fn is_undecidable(&self, accusation: &RecordedAccusation) -> bool {
         let (group, accused) = &accusation.accused;
-        let is_banned = self
-            .manifest
-            .get_document()
-            .coordinators
-            .iter()
-            .any(|entry| {
-                entry.key.0.starts_with(&accusation.coordinator_prefix)
-                    && self.digest.bans.contains_key(&entry.name)
-            });
-        is_banned
-            && (self
-                .digest
-                .injected_equivocations
-                .contains(&accusation.round)
-                || (self.manifest.get_group(group))
-                    .is_some_and(|group| !self.conditions.can_collect_all_answers(group, accused)))
+        self.has_banned_coordinator(accusation)
+            && (self.manifest.get_group(group))
+                .is_some_and(|group| !self.conditions.can_collect_all_answers(group, accused))
     }
 
     /// P4, second sense: S2 requires a cheater only if fewer than t other members are usable.

@@ -1,6 +1,7 @@
 //! P4: unless S2 requires it, an honest coordinator lets one cheater spoil at most three attempts
 //! of a dispatch, whether or not it has seen an invalid share yet. Once f + 1 honest members have
-//! accused the cheater, that limit holds for the request over all coordinators, without exception.
+//! accused the cheater, that limit holds for the attempts of the request that start at any coordinators,
+//! without exception. An attempt counts by its start, since the cheater chooses the time of its share.
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -22,10 +23,20 @@ const MAX_SPOILED_COUNT: usize = 3;
 pub(super) struct CheaterAttempts {
     /// Each invalid share's round and sender.
     invalid_shares: Vec<(RoundFingerprint, Name)>,
-    /// The coordinator's key in hex and the time of each invalid share, by sender and request.
-    spoiled_requests: BTreeMap<(Membership, RequestFingerprint), Vec<(String, u64)>>,
+    /// By sender and request.
+    spoiled_requests: BTreeMap<(Membership, RequestFingerprint), Vec<InvalidShare>>,
+    /// The start time of each attempt of an honest coordinator.
+    start_times: Vec<(RoundFingerprint, u64)>,
     /// Only those with more than `MAX_SPOILED_COUNT` attempts.
     dispatches: Vec<Dispatch>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct InvalidShare {
+    /// In hex.
+    coordinator_key: String,
+    round: RoundFingerprint,
+    unix_ms: u64,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -56,7 +67,11 @@ impl CheaterAttempts {
                     .spoiled_requests
                     .entry((cheater, compute_fingerprint(&[&item.request_id.0]))))
                 .or_default()
-                .push((coordinator_key.to_owned(), item.unix_ms));
+                .push(InvalidShare {
+                    coordinator_key: coordinator_key.to_owned(),
+                    round: compute_round_fingerprint(&item.round_id),
+                    unix_ms: item.unix_ms,
+                });
             }
             self.invalid_shares.extend(
                 envelopes.map(|item| (compute_round_fingerprint(&item.round_id), name.clone())),
@@ -67,6 +82,8 @@ impl CheaterAttempts {
     pub fn add_coordinator(&mut self, name: &str, records: &NodeRecords) {
         let mut requests = BTreeMap::<_, Vec<_>>::new();
         for attempt in &records.attempts {
+            let round = compute_round_fingerprint(&attempt.round_id);
+            self.start_times.push((round, attempt.unix_ms));
             requests
                 .entry((get_process_id(&attempt.round_id), attempt.request_id))
                 .or_default()
@@ -92,6 +109,7 @@ impl CheaterAttempts {
     pub fn merge(&mut self, other: Self) {
         self.invalid_shares.extend(other.invalid_shares);
         self.spoiled_requests.extend(other.spoiled_requests);
+        self.start_times.extend(other.start_times);
         self.dispatches.extend(other.dispatches);
     }
 
@@ -102,13 +120,20 @@ impl CheaterAttempts {
         observation_times: &BTreeMap<&Membership, u64>,
         report: &mut CheckReport,
     ) {
+        let start_times: HashMap<_, _> = self.start_times.iter().copied().collect();
+        // The share's time stands in for an attempt whose record is missing.
+        let get_start_ms =
+            |share: &InvalidShare| *start_times.get(&share.round).unwrap_or(&share.unix_ms);
         for ((cheater @ (group, member), _), shares) in &self.spoiled_requests {
-            let shares = shares.iter().filter(|(key, _)| is_honest_key(key));
+            let shares = (shares.iter()).filter(|share| is_honest_key(&share.coordinator_key));
             let observed_ms = observation_times.get(cheater).copied().unwrap_or(u64::MAX);
-            let count = (shares.clone().filter(|(_, unix_ms)| *unix_ms > observed_ms)).count();
+            let count = (shares
+                .clone()
+                .filter(|share| get_start_ms(share) > observed_ms))
+            .count();
             if count > MAX_SPOILED_COUNT {
                 let description = format!(
-                    "{member} spoiled {count} attempts of one request after f + 1 members of {group} had accused it"
+                    "{member} spoiled {count} attempts of one request that started after f + 1 members of {group} had accused it"
                 );
                 report.add_violation(Promise::P4Spoiled, description);
             } else if shares.count() > MAX_SPOILED_COUNT {

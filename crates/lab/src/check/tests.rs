@@ -393,12 +393,15 @@ fn fourth_attempt_with_an_unseen_cheater_breaks_p4_unless_no_other_set_exists() 
 
 #[test]
 fn fourth_spoiled_attempt_after_the_accusations_breaks_p4_at_any_coordinators() {
-    for (first_ms, count, expected) in [
-        (OBSERVED_MS + 20, 3, &[][..]),
-        (OBSERVED_MS + 20, 4, &[P4Spoiled]),
-        (OBSERVED_MS - 20, 4, &[]),
+    for (first_ms, count, is_start_recorded, expected) in [
+        (OBSERVED_MS + 20, 3, true, &[][..]),
+        (OBSERVED_MS + 20, 4, true, &[P4Spoiled]),
+        (OBSERVED_MS - 20, 4, true, &[]),
+        (OBSERVED_MS - 20, 4, false, &[P4Spoiled]),
     ] {
         assert_broken(expected, |test| {
+            let crashed_nodes = &mut test.history.conditions.crashed_nodes;
+            crashed_nodes.insert("signer-1".to_owned());
             for index in 0..count {
                 let node = format!("coordinator-{}", index + 1);
                 let attempt = test.add_attempt(&node, first_ms + u64::from(index), 0);
@@ -406,7 +409,10 @@ fn fourth_spoiled_attempt_after_the_accusations_breaks_p4_at_any_coordinators() 
                 let round_id = attempt.round_id.clone();
                 let envelope = test.add_envelope("signer-0", 10 + index);
                 (envelope.round_id, envelope.injected_invalid) = (round_id, true);
-                envelope.unix_ms = first_ms + u64::from(index);
+                envelope.unix_ms = OBSERVED_MS + 100;
+                if !is_start_recorded {
+                    test.get_records(&node).attempts.clear();
+                }
             }
         });
     }
