@@ -5,11 +5,12 @@ use std::{io, sync::Arc};
 use frostproof_protocol::{
     Canonical, EquivocationProof, Evidence, ExclusionBundle, Hash, Name, RequestId,
 };
+use itertools::Itertools;
 
 use crate::{
-    BanRecord, CaseKey, CaseRecord, Command, ExclusionRecord, GroupBinding, MemberKey, Outcome,
-    Request, RequestHeader, RequestOrigin, RequestResult, Response, StoreEvent, StoreReader,
-    TokenRecord, Totals,
+    BanRecord, CaseAnswers, CaseKey, CaseRecord, Command, ExclusionRecord, GroupBinding, MemberKey,
+    Outcome, Request, RequestHeader, RequestOrigin, RequestResult, Response, StoreEvent,
+    StoreReader, TokenRecord, Totals,
     checkpoint::check_command_version,
     group_binding::save_authorization_binding,
     keys::{Key, Table, append_sequence},
@@ -50,6 +51,11 @@ impl Applier<'_> {
             Command::SavePublicShares(record) => return self.save_public_shares(&record),
             Command::SaveEnrollment(enrollment) => return self.save_enrollment(&enrollment),
             Command::OpenCase(record) => self.open_case(record)?,
+            Command::SaveAnswers {
+                key,
+                case_id,
+                answers,
+            } => self.save_answers(key, case_id, answers)?,
             Command::Exclude {
                 key,
                 group,
@@ -263,6 +269,37 @@ impl Applier<'_> {
         Ok(true)
     }
 
+    fn save_answers(
+        &mut self,
+        key: CaseKey,
+        case_id: Hash,
+        answers: CaseAnswers,
+    ) -> io::Result<bool> {
+        let case_key = Table::Case.build_key(&key);
+        // The working set holds the state before this batch, and a stored case may be large.
+        let record = match self.transaction.is_changed(&case_key) {
+            true => self.transaction.read(&case_key)?,
+            false => self.reader.get_open_case(&key),
+        };
+        if record.is_none_or(|record| record.case_id != case_id) {
+            return Ok(false);
+        }
+        let answers_key = Table::CaseAnswers.build_key(&key);
+        let stored: CaseAnswers = self.transaction.read(&answers_key)?.unwrap_or_default();
+        let merged = CaseAnswers {
+            accusations: (stored.accusations.iter().chain(&answers.accusations))
+                .unique_by(|accusation| accusation.body.accuser)
+                .copied()
+                .collect(),
+            answered_mask: stored.answered_mask | answers.answered_mask,
+        };
+        let is_changed = merged != stored;
+        if is_changed {
+            self.transaction.put(answers_key, &merged);
+        }
+        Ok(is_changed)
+    }
+
     fn close_cases(
         &mut self,
         prefix: Key,
@@ -272,6 +309,10 @@ impl Applier<'_> {
         records.retain(is_selected);
         for record in &records {
             self.transaction.delete(Table::Case.build_key(&record.key));
+            let answers_key = Table::CaseAnswers.build_key(&record.key);
+            if self.transaction.contains(&answers_key)? {
+                self.transaction.delete(answers_key);
+            }
             self.totals.evidence_bytes -= borsh::object_length(record)? as u64;
             self.events.push(StoreEvent::CaseClosed(record.key));
         }

@@ -9,8 +9,8 @@ use frostproof_protocol::{
 };
 
 use crate::{
-    CaseKey, CaseRecord, MemberKey, Outcome, PublicSharesRecord, Request, RequestOrigin,
-    TokenRecord, keys::encode_value,
+    CaseAnswers, CaseKey, CaseRecord, MemberKey, Outcome, PublicSharesRecord, Request,
+    RequestOrigin, TokenRecord, keys::encode_value,
 };
 
 /// The newest command version. Version 1 ends with [`Command::Prune`], and version 2 with
@@ -84,6 +84,12 @@ pub enum Command {
     /// Like `PruneAndKeepBindings`, for the finished requests below a sequence, whatever their times.
     PruneBySequence {
         end_sequence: u64,
+    },
+    /// Adds to the stored answers. Ignored unless that case is open.
+    SaveAnswers {
+        key: CaseKey,
+        case_id: Hash,
+        answers: CaseAnswers,
     },
 }
 

@@ -54,6 +54,8 @@ pub(crate) enum Table {
     /// Hash of a group id to that id, and the statement hash and authorization of its newest
     /// deleted request of command version 1. Needs command version 3.
     AuthorizationBinding = 18,
+    /// `CaseKey` of an open case to `CaseAnswers`. Needs command version 3.
+    CaseAnswers = 21,
     /// Operator key to `PublicSharesRecord`.
     PublicShares = 24,
     /// Operator key to `Signed<Enrollment>`.

@@ -9,9 +9,9 @@ use frostproof_protocol::{Evidence, Hash, Name, RequestId, Statement};
 use tokio::sync::watch;
 
 use crate::{
-    BanRecord, CaseKey, CaseRecord, ExclusionRecord, GroupBinding, Outcome, PendingLoad,
-    PriorityLoads, RequestStatus, Subscription, TokenRecord, Totals, backend::Backend, keys::Table,
-    records::StoredHeader, working_set::WorkingSet,
+    BanRecord, CaseAnswers, CaseKey, CaseRecord, ExclusionRecord, GroupBinding, Outcome,
+    PendingLoad, PriorityLoads, RequestStatus, Subscription, TokenRecord, Totals, backend::Backend,
+    keys::Table, records::StoredHeader, working_set::WorkingSet,
 };
 
 /// Methods that return `io::Result` may read the disk; the others use memory only.
@@ -121,6 +121,11 @@ impl StoreReader {
 
     pub fn get_open_case(&self, key: &CaseKey) -> Option<Arc<CaseRecord>> {
         self.lock().cases.get(key).cloned()
+    }
+
+    pub fn get_case_answers(&self, key: &CaseKey) -> io::Result<CaseAnswers> {
+        let answers = self.backend.read(&Table::CaseAnswers.build_key(key))?;
+        Ok(answers.unwrap_or_default())
     }
 
     pub fn get_open_case_count(&self) -> usize {

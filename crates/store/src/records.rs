@@ -4,8 +4,8 @@ use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use frostproof_protocol::{
-    Case, Hash, MemberIndex, Name, Priority, PublicKey, RequestId, RequesterSignature, Signature,
-    Statement, wire::AttemptSummary,
+    Accusation, Case, Hash, MemberIndex, Name, Priority, PublicKey, RequestId, RequesterSignature,
+    Signature, Signed, Statement, wire::AttemptSummary,
 };
 
 /// Derives the id from the idempotency key, so that the key needs no index of its own (P7).
@@ -152,6 +152,15 @@ pub struct CaseRecord {
     pub key: CaseKey,
     pub case_id: Hash,
     pub case: Case,
+}
+
+/// What members have answered to an open case, in any term.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CaseAnswers {
+    /// At most one of each accuser.
+    pub accusations: Vec<Signed<Accusation>>,
+    /// Bit i is set if member index i has answered, and held no other header of the round.
+    pub answered_mask: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -610,3 +610,43 @@ fn retention_keeps_the_binding_of_a_request_of_command_version_1() {
         assert_eq!(reader.get_totals().pruned_count, expected_pruned_count);
     }
 }
+
+#[test]
+fn answers_add_up_across_a_restart_and_end_with_their_case() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut store = Store::open(directory.path()).unwrap();
+    let record = create_case(4, 1, 0);
+    let create_answers = |members: &[u8]| CaseAnswers {
+        accusations: Vec::from_iter(members.iter().map(|member| Signed {
+            body: Accusation {
+                descriptor_hash: record.key.accused.descriptor_hash,
+                accused: Identifier([4; 32]),
+                accuser: Identifier([*member; 32]),
+                proof_hash: record.case_id,
+            },
+            signature: Signature([*member; 64]),
+        })),
+        answered_mask: members.iter().map(|member| 1 << member).sum(),
+    };
+    let create_save = |case_id, members: &[u8]| Command::SaveAnswers {
+        key: record.key,
+        case_id,
+        answers: create_answers(members),
+    };
+    let commands = [
+        create_save(record.case_id, &[0]),
+        Command::OpenCase(record.clone()),
+        create_save(record.case_id, &[1, 2]),
+        create_save(Hash([0xee; 32]), &[5]),
+    ];
+    apply(&mut store, &commands);
+    let mut store = reopen_store(store, directory.path());
+    apply(&mut store, &[create_save(record.case_id, &[2, 3])]);
+    let reader = store.get_reader();
+    let read_answers = || reader.get_case_answers(&record.key).unwrap();
+    assert_eq!(read_answers(), create_answers(&[1, 2, 3]));
+
+    let commands = [create_exclude(&record), create_save(record.case_id, &[6])];
+    apply(&mut store, &commands);
+    assert_eq!(read_answers(), CaseAnswers::default());
+}

@@ -8,13 +8,18 @@ use frostproof_protocol::{
     Accusation, ExclusionBundle, Group, Hash, Manifest, PublicKey, Signed, Transcript,
     wire::{CaseAnswer, GatewayToCoordinator, OBJECTION_TIMEOUT},
 };
-use frostproof_store::{CaseKey, CaseRecord, Command, MemberKey};
+use frostproof_store::{CaseAnswers, CaseKey, CaseRecord, Command, MemberKey};
 
 use super::{Blame, Judgement, Source, proposals::ProposalKind};
 use crate::{Document, context::Context, handover::Stall};
 
 /// `OBJECTION_TIMEOUT` is timed in this many parts, so that a pause of the leader uses up only one.
 const OBJECTION_INTERVAL_COUNT: u32 = 8;
+/// On stored accusations, `OBJECTION_TIMEOUT` starts once f + 1 members have answered this leader, or
+/// after this many such parts: a member takes up to 17 s to reconnect.
+const RECONNECT_INTERVAL_COUNT: u32 = 40;
+/// Most cases are decided sooner, and store no answers.
+const SAVE_DELAY: Duration = Duration::from_millis(100);
 const MIN_RESEND_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_RESEND_INTERVAL: Duration = Duration::from_secs(60);
 
@@ -32,10 +37,14 @@ pub(super) struct CaseState {
     conviction: Option<ProvenInvalid>,
     is_inherited: bool,
     accusations: Vec<Signed<Accusation>>,
-    /// These two masks include the accused, whose answer is never awaited.
+    /// These three masks include the accused, whose answer is never awaited.
     accuser_mask: u64,
+    /// In any term.
     answered_mask: u64,
+    /// The members that have answered this leader.
+    heard_mask: u64,
     is_awaiting_objections: bool,
+    reconnect_interval_count: u32,
     objection_interval_count: u32,
     send_count: u32,
     /// Whether it has waited once for another case of the same member.
@@ -57,7 +66,9 @@ impl CaseState {
             accusations: Vec::new(),
             accuser_mask: accused_mask,
             answered_mask: accused_mask,
+            heard_mask: accused_mask,
             is_awaiting_objections: false,
+            reconnect_interval_count: 0,
             objection_interval_count: 0,
             send_count: 0,
             was_deferred: false,
@@ -85,11 +96,32 @@ impl CaseState {
         self.accusations.len() >= group.descriptor.get_required_accuser_count()
     }
 
+    fn has_heard_members(&self, group: &Group) -> bool {
+        self.heard_mask.count_ones() as usize > group.descriptor.get_required_accuser_count()
+    }
+
+    /// Returns false unless `accusation` verifies, and its accuser is in `accuser_mask`.
+    fn try_add_accusation(
+        &mut self,
+        group: &Group,
+        accusation: Signed<Accusation>,
+        accuser_mask: u64,
+    ) -> bool {
+        let accuser = (self.conviction.as_ref())
+            .and_then(|conviction| verify_accusation(group, conviction, &accusation).ok())
+            .filter(|accuser| (accuser_mask & !self.accuser_mask) >> accuser & 1 == 1);
+        if let Some(accuser) = accuser {
+            self.accuser_mask |= 1 << accuser;
+            self.accusations.push(accusation);
+        }
+        accuser.is_some()
+    }
+
     /// Returns the members from which the case needs nothing more.
     fn get_settled_mask(&self, group: &Group) -> u64 {
         match self.has_accusations(group) {
-            true => self.answered_mask,
-            false => self.accuser_mask,
+            true => self.heard_mask,
+            false => self.heard_mask & self.accuser_mask,
         }
     }
 
@@ -101,6 +133,12 @@ impl CaseState {
                 || (context.manifest.get_peer(&member.operator_key))
                     .is_some_and(|peer| peer.retired)
         })
+    }
+
+    fn is_overdue(&self, group: &Group) -> bool {
+        self.send_count > 1
+            && self.is_collecting()
+            && !(self.is_awaiting_objections && self.has_heard_members(group))
     }
 
     fn is_collecting(&self) -> bool {
@@ -185,7 +223,9 @@ impl Blame {
         &mut self,
         context: &mut Context,
         key: CaseKey,
+        group: &Group,
         conviction: Option<ProvenInvalid>,
+        answers: CaseAnswers,
     ) {
         let Some(case) = self
             .cases
@@ -198,6 +238,12 @@ impl Blame {
             conviction.filter(|proven| proven.get_proof_hash() == case.record.case_id);
         if case.conviction.is_none() {
             tracing::error!(case = %case.record.case_id, "a stored case does not satisfy B1");
+        }
+        case.answered_mask |= answers.answered_mask;
+        for accusation in answers.accusations {
+            if !case.has_accusations(group) {
+                case.try_add_accusation(group, accusation, u64::MAX);
+            }
         }
         self.send_case(context, key);
     }
@@ -217,18 +263,19 @@ impl Blame {
         }
     }
 
-    /// Returns the cases that lack accusations and had to be sent again.
+    /// Returns the cases that had to be sent again, and lack accusations or this leader's f + 1 answers.
     pub(crate) fn iter_overdue_cases<'a>(
         &self,
         manifest: &'a Manifest,
     ) -> impl Iterator<Item = Stall<'a>> {
         (self.cases.iter())
-            .filter(|(_, case)| {
-                case.send_count > 1 && case.is_collecting() && !case.is_awaiting_objections
+            .filter_map(|(key, case)| {
+                let group = manifest.get_group_by_hash(&key.accused.descriptor_hash)?;
+                case.is_overdue(group).then_some((case, &**group))
             })
-            .map(|(key, case)| Stall {
+            .map(|(case, group)| Stall {
                 needs_coordinator: false,
-                group: (manifest.get_group_by_hash(&key.accused.descriptor_hash)).map(Arc::as_ref),
+                group: Some(group),
                 skipped_mask: case.answered_mask,
                 // A case has no stored time. Short terms would keep restarting every other timer.
                 age: if case.is_inherited {
@@ -280,23 +327,36 @@ impl Blame {
         let Some((member, _)) = group.descriptor.find_operator(&sender) else {
             return;
         };
+        let previous_masks = (case.answered_mask, case.accuser_mask);
         case.answered_mask |= 1 << member;
+        case.heard_mask |= 1 << member;
         if let Some(accusation) = accusation
-            && let Some(conviction) = &case.conviction
             && case.accuser_mask >> member & 1 == 0
             && !case.has_accusations(&group)
             && !self.budgets.is_exhausted(context, &sender)
+            && !case.try_add_accusation(&group, accusation, 1 << member)
         {
-            if verify_accusation(&group, conviction, &accusation)
-                .is_ok_and(|accuser| accuser == member)
-            {
-                case.accuser_mask |= 1 << member;
-                case.accusations.push(accusation);
-            } else {
-                self.budgets.charge(context, sender);
-            }
+            self.budgets.charge(context, sender);
+        }
+        if (case.answered_mask, case.accuser_mask) != previous_masks {
+            (self.save_timers).advance(key, context.now.monotonic + SAVE_DELAY);
         }
         self.advance_case(context, key);
+    }
+
+    /// Lets the next leader add to these answers, whose senders it may never reach (P4).
+    pub(super) fn save_answers(&self, context: &mut Context, key: CaseKey) {
+        let case = &self.cases[&key];
+        if !case.is_decided && context.reader.get_command_version() >= 3 {
+            context.propose(Command::SaveAnswers {
+                key,
+                case_id: case.record.case_id,
+                answers: CaseAnswers {
+                    accusations: case.accusations.clone(),
+                    answered_mask: case.answered_mask,
+                },
+            });
+        }
     }
 
     fn advance_case(&mut self, context: &mut Context, key: CaseKey) {
@@ -321,7 +381,13 @@ impl Blame {
         if case.objection_interval_count == OBJECTION_INTERVAL_COUNT {
             return self.exclude_accused(context, key);
         }
-        case.objection_interval_count += 1;
+        if case.reconnect_interval_count == RECONNECT_INTERVAL_COUNT
+            || find_group(context, &key).is_some_and(|group| case.has_heard_members(&group))
+        {
+            case.objection_interval_count += 1;
+        } else {
+            case.reconnect_interval_count += 1;
+        }
         let interval = OBJECTION_TIMEOUT / OBJECTION_INTERVAL_COUNT;
         self.decision_timers
             .set(key, context.now.monotonic + interval);

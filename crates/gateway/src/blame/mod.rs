@@ -54,6 +54,8 @@ pub(crate) struct Blame {
     /// The cases whose send timer has fired, by descriptor hash. Some may be closed.
     due_cases: FairQueue<Hash, CaseKey>,
     decision_timers: Timers<CaseKey>,
+    /// The cases that have answers which only this leader knows.
+    save_timers: Timers<CaseKey>,
     large_proposals: LargeProposals,
     transcripts: TranscriptQueue,
     returned_exclusions: ReturnedExclusions,
@@ -74,6 +76,7 @@ impl Blame {
             case_keys_by_round: HashMap::new(),
             send_timers: Timers::default(),
             decision_timers: Timers::default(),
+            save_timers: Timers::default(),
             large_proposals: LargeProposals::default(),
             transcripts: TranscriptQueue::default(),
             returned_exclusions: ReturnedExclusions::default(),
@@ -189,6 +192,7 @@ impl Blame {
                 .then(|| self.case_budget.get_refill_time(1.0)),
             self.send_timers.get_next_deadline(),
             self.decision_timers.get_next_deadline(),
+            self.save_timers.get_next_deadline(),
             self.large_proposals.get_next_timeout(),
         ]
         .into_iter()
@@ -200,6 +204,9 @@ impl Blame {
         let now = context.now.monotonic;
         while let Some(key) = self.decision_timers.pop_expired(now) {
             self.await_objections(context, key);
+        }
+        while let Some(key) = self.save_timers.pop_expired(now) {
+            self.save_answers(context, key);
         }
         self.propose_large_commands(context);
         while let Some(key) = self.send_timers.pop_expired(now) {
@@ -245,7 +252,8 @@ impl Blame {
             // The sender repeats an unacknowledged transcript, and the send timer a stored case.
             _ if verdict.is_deferred => {}
             Source::StoredCase(key) => {
-                self.convict_stored_case(context, key, verdict.convictions.pop())
+                let conviction = verdict.convictions.pop();
+                self.convict_stored_case(context, key, &group, conviction, verdict.stored_answers)
             }
             Source::Submission {
                 sender,
@@ -314,6 +322,7 @@ impl Blame {
         }
         self.send_timers.cancel(key);
         self.decision_timers.cancel(key);
+        self.save_timers.cancel(key);
         (self.large_proposals).finish_proposal(context.now.monotonic, key);
         Some(record)
     }

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use frostproof_evidence::{fixture::FixtureRound, verify_equivocation};
+use frostproof_evidence::{fixture::FixtureRound, verify_equivocation, verify_exclusion};
 use frostproof_protocol::*;
+use frostproof_store::Store;
 
 use crate::{
     blame::{
@@ -141,21 +142,58 @@ fn known_issue_silent_member_delays_the_exclusion_after_a_ban() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: accusations of different terms do not add up")]
-fn known_issue_leader_change_discards_accusations() {
+fn accusations_of_different_terms_add_up_from_command_version_3() {
+    for (command_version, expected_count) in [(2, 0), (3, 1)] {
+        let mut harness = Harness::with_store(Store::create_in_memory_at_version(command_version));
+        let round = create_round(&harness, b"m", 0);
+        let proof = round.create_invalid_proof(0);
+        submit_transcript(&mut harness, &round, &proof);
+        for accusers in [1..3, 2..5, 5..7] {
+            harness.change_leader();
+            send_accusations(&mut harness, &round, &proof, accusers);
+            harness.advance_clock(1000);
+        }
+        // Fewer than f + 1 members have answered this leader, so the others may still be reconnecting.
+        harness.advance_clock(22_000);
+        assert_eq!(get_exclusion_count(&harness), 0);
+        harness.advance_clock(1000);
+        let evidence_ids = (harness.reader)
+            .read_exclusions(|records| Vec::from_iter(records.iter().map(|item| item.evidence_id)));
+        assert_eq!(evidence_ids.len(), expected_count);
+        for evidence_id in evidence_ids {
+            let evidence = harness.reader.get_evidence(&evidence_id).unwrap();
+            let Some(Evidence::Exclusion(bundle)) = evidence else {
+                panic!("the exclusion's evidence is {evidence:?}");
+            };
+            verify_exclusion(&harness.manifest, &bundle).unwrap();
+        }
+    }
+}
+
+#[test]
+fn holder_that_reconnects_late_stops_an_exclusion_on_stored_accusations() {
     let mut harness = Harness::new();
-    let round = create_round(&harness, b"m", 0);
-    let proof = round.create_invalid_proof(0);
-    submit_transcript(&mut harness, &round, &proof);
-    send_accusations(&mut harness, &round, &proof, 1..4);
-    harness.advance_clock(OBJECTION_TIMEOUT_MS);
+    open_case(&mut harness);
+    harness.advance_clock(1000);
     harness.change_leader();
-    send_accusations(&mut harness, &round, &proof, 4..7);
-    harness.advance_clock(2 * OBJECTION_TIMEOUT_MS);
-    assert!(
-        get_exclusion_count(&harness) == 1,
-        "known issue: accusations of different terms do not add up"
-    );
+    harness.advance_clock(20_000);
+    report_equivocation(&mut harness, 0);
+    harness.advance_clock(20_000);
+    assert_eq!(get_exclusion_count(&harness), 0);
+    assert_eq!(harness.reader.get_open_case_count(), 0);
+}
+
+#[test]
+fn banned_coordinators_case_needs_each_answer_in_only_one_term() {
+    let mut harness = Harness::new();
+    let (round, proof) = open_case(&mut harness);
+    report_equivocation(&mut harness, 1);
+    harness.advance_clock(1000);
+    harness.change_leader();
+    harness.advance_clock(30_000);
+    assert_eq!(get_exclusion_count(&harness), 0);
+    send_accusations(&mut harness, &round, &proof, 14..15);
+    assert_eq!(get_exclusion_count(&harness), 1);
 }
 
 #[test]

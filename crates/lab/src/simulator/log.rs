@@ -92,6 +92,7 @@ fn get_command_name(command: &Command) -> &'static str {
         Command::Authorized { command, .. } => get_command_name(command),
         Command::Finish { .. } => "finish",
         Command::OpenCase(_) => "open case",
+        Command::SaveAnswers { .. } => "save answers",
         Command::Exclude { .. } => "exclude",
         Command::ImportExclusion { .. } => "import exclusion",
         Command::Ban { .. } => "ban",

@@ -29,6 +29,7 @@ fn quick_seeds_pass_and_reach_rare_branches() {
         "commit: exclude, Applied",
         "commit: exclude, Unchanged",
         "commit: finish, Unchanged",
+        "commit: save answers, Applied",
         "commit: submit, Unchanged",
         "decline: BannedCoordinator",
         "decline: ExcludedMember",
