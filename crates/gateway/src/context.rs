@@ -1,7 +1,7 @@
 //! What every part of the leader's state machine reads and writes.
 
 use std::{
-    collections::{BTreeSet, HashMap, HashSet, VecDeque},
+    collections::{BTreeSet, HashMap, HashSet, VecDeque, hash_map::Entry},
     sync::Arc,
     time::Duration,
 };
@@ -14,6 +14,9 @@ use frostproof_protocol::{
 use frostproof_store::{Command, Outcome, RequestResult, StoreReader};
 
 use crate::{Document, Metrics};
+
+/// Exceeds the longest supported round trip, 3 s.
+const PING_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// Timers use `monotonic`. Only request deadlines and stored timestamps use `unix_ms`.
 #[derive(Clone, Copy, Debug)]
@@ -44,6 +47,8 @@ pub(crate) struct Context {
     pub(crate) outputs: VecDeque<Output>,
     pub(crate) connected_coordinators: BTreeSet<PublicKey>,
     pub(crate) connected_signers: BTreeSet<PublicKey>,
+    /// For each connected signer that has sent nothing since the leader pinged it, the time of that ping.
+    pub(crate) ping_times: HashMap<PublicKey, Duration>,
     pub(crate) excluded_masks: HashMap<Hash, u64>,
     /// Includes bans that are proven but not committed yet.
     pub(crate) banned_coordinators: HashSet<PublicKey>,
@@ -78,6 +83,20 @@ impl Context {
             .iter()
             .map(|key| Output::SendToCoordinator(*key, message.clone()));
         self.outputs.extend(outputs);
+    }
+
+    pub(crate) fn ping_signer(&mut self, key: PublicKey) {
+        if let Entry::Vacant(entry) = self.ping_times.entry(key) {
+            entry.insert(self.now.monotonic);
+            (self.outputs).push_back(Output::SendToSigner(key, GatewayToSigner::Ping));
+        }
+    }
+
+    /// A dead link stays open for up to 80 s, so a link alone proves little.
+    pub(crate) fn is_signer_reachable(&self, key: &PublicKey) -> bool {
+        self.connected_signers.contains(key)
+            && (self.ping_times.get(key))
+                .is_none_or(|time| self.now.monotonic < *time + PING_TIMEOUT)
     }
 
     pub(crate) fn send_document(&mut self, keys: Vec<PublicKey>, document: Document) {

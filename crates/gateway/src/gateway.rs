@@ -64,6 +64,7 @@ impl Gateway {
             outputs: VecDeque::new(),
             connected_coordinators: BTreeSet::new(),
             connected_signers: BTreeSet::new(),
+            ping_times: HashMap::new(),
             excluded_masks: HashMap::new(),
             banned_coordinators: HashSet::new(),
         };
@@ -188,6 +189,7 @@ impl Gateway {
     pub fn handle_disconnect(&mut self, now: Now, peer: PublicKey) {
         self.context.now = now;
         self.context.connected_signers.remove(&peer);
+        self.context.ping_times.remove(&peer);
         self.context.connected_coordinators.remove(&peer);
         self.reports.remove_coordinator(&peer);
         self.dispatcher.remove_coordinator(&self.context, &peer);
@@ -276,6 +278,7 @@ impl Gateway {
     pub fn handle_signer_message(&mut self, now: Now, sender: PublicKey, message: SignerToGateway) {
         let context = &mut self.context;
         context.now = now;
+        context.ping_times.remove(&sender);
         match message {
             SignerToGateway::Pong => self.handover.record_pong(now.monotonic, &sender),
             _ if self.term.is_none() || !context.connected_signers.contains(&sender) => {}
@@ -449,6 +452,11 @@ impl Gateway {
     /// Returns whether a handover would interrupt any signing, as of the last `select_successor`.
     pub fn is_signing(&self) -> bool {
         !self.is_isolated && (self.dispatcher).has_recent_progress(self.context.now.monotonic)
+    }
+
+    /// Returns false for the signers that the cluster view lists as offline.
+    pub fn is_signer_reachable(&self, key: &PublicKey) -> bool {
+        self.context.is_signer_reachable(key)
     }
 
     pub fn get_link_count(&self) -> usize {

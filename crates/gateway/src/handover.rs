@@ -95,7 +95,7 @@ impl Reachability {
         self.manifest_serial == context.manifest.get_document().serial
             && (group.descriptor.iter_members())
                 .filter_map(|(index, member)| (skipped_mask >> index & 1 == 0).then_some(member))
-                .filter(|member| !context.connected_signers.contains(&member.operator_key))
+                .filter(|member| !context.is_signer_reachable(&member.operator_key))
                 .filter_map(|member| context.manifest.get_peer(&member.operator_key))
                 .any(|peer| self.has_signer(peer.index))
     }

@@ -104,7 +104,7 @@ impl Reports {
                 .is_some_and(|silence| silence < HEARTBEAT_TIMEOUT)
         };
         let offline_signers = (manifest.get_document().signers.iter())
-            .filter(|entry| !entry.retired && !context.connected_signers.contains(&entry.key))
+            .filter(|entry| !entry.retired && !context.is_signer_reachable(&entry.key))
             .map(|entry| {
                 (
                     entry.name.clone(),
@@ -121,7 +121,9 @@ impl Reports {
                 Some((stalled.group.clone(), self.list_outages(context, &stalled)?))
             });
         let mut view = ClusterView {
-            connected_signer_count: context.connected_signers.len() as u32,
+            connected_signer_count: (context.connected_signers.iter())
+                .filter(|key| context.is_signer_reachable(key))
+                .count() as u32,
             offline_signers: offline_signers.collect(),
             stalled_groups: stalled_groups.take(MAX_STALLED_GROUP_COUNT).collect(),
             ..ClusterView::default()
@@ -143,7 +145,7 @@ impl Reports {
                 latency_ms: latency.as_millis() as u32,
             });
             let slow_signers = (report.iter().flat_map(|report| &report.slow_signers))
-                .filter(|slow| context.connected_signers.contains(&slow.operator_key));
+                .filter(|slow| context.is_signer_reachable(&slow.operator_key));
             view.slow_signers.extend(slow_signers.filter_map(|slow| {
                 Some(SlowSignerView {
                     name: manifest.get_signer(&slow.operator_key)?.name.clone(),
@@ -170,7 +172,7 @@ impl Reports {
         let since_unix_ms = (context.now.unix_ms).saturating_sub(stall_time.as_millis() as u64);
         let group = context.manifest.get_group(&stalled.group)?;
         let outages = (group.descriptor.iter_members())
-            .filter(|(_, member)| context.connected_signers.contains(&member.operator_key))
+            .filter(|(_, member)| context.is_signer_reachable(&member.operator_key))
             .filter_map(|(index, _)| {
                 let &(state, _) = report
                     .masks

@@ -2,16 +2,24 @@
 
 use std::time::Duration;
 
-use frostproof_gateway::REACHABILITY_INTERVAL;
-use frostproof_protocol::wire::SignerToGateway;
+use frostproof_gateway::{Output, REACHABILITY_INTERVAL};
+use frostproof_protocol::wire::{GatewayToSigner, SignerToGateway};
 
 use crate::{
     blame::{create_round, submit_transcript},
     harness::Harness,
 };
 
-/// Member 0 is accused, and only the follower reaches `member`.
-fn measure_handover_seconds(member: usize, is_inherited: bool) -> Option<u64> {
+/// The state of the leader's link to a member.
+#[derive(Clone, Copy, PartialEq)]
+enum Link {
+    Closed,
+    Dead,
+    AnswersOnlyPings,
+}
+
+/// Member 0 is accused, and the follower reaches `member`.
+fn measure_handover_seconds(member: usize, link: Link, is_inherited: bool) -> Option<u64> {
     let (mut leader, mut follower) = (Harness::new(), Harness::new());
     follower.start_standby();
     let round = create_round(&leader, b"m", 0);
@@ -20,13 +28,23 @@ fn measure_handover_seconds(member: usize, is_inherited: bool) -> Option<u64> {
         leader.change_leader();
     }
     let offline_key = round.group.descriptor.members[member].operator_key;
-    leader
-        .gateway
-        .handle_disconnect(leader.get_now(), offline_key);
+    if link == Link::Closed {
+        (leader.gateway).handle_disconnect(leader.get_now(), offline_key);
+    }
     while leader.elapsed < Duration::from_secs(20) {
         leader.advance_clock(REACHABILITY_INTERVAL.as_millis() as u64);
+        for output in std::mem::take(&mut leader.outputs) {
+            if let Output::SendToSigner(key, GatewayToSigner::Ping) = output
+                && (key != offline_key || link == Link::AnswersOnlyPings)
+            {
+                leader.send_as_signer(key, SignerToGateway::Pong);
+            }
+        }
+        let view = leader.gateway.create_cluster_view(leader.get_now());
         let (now, standby) = (leader.get_now(), &mut follower.gateway);
-        for key in standby.select_ping_targets(now, |signer| signer.key == offline_key) {
+        for key in standby.select_ping_targets(now, |signer| {
+            view.offline_signers.contains_key(&signer.name)
+        }) {
             standby.handle_signer_message(now, key, SignerToGateway::Pong);
         }
         let reports = vec![(1, standby.update_reachability(now).clone())];
@@ -39,11 +57,20 @@ fn measure_handover_seconds(member: usize, is_inherited: bool) -> Option<u64> {
 
 #[test]
 fn accused_that_only_a_follower_reaches_causes_no_handover() {
-    assert_eq!(measure_handover_seconds(0, false), None);
+    assert_eq!(measure_handover_seconds(0, Link::Closed, false), None);
 }
 
 #[test]
 fn case_that_an_earlier_leader_left_undecided_causes_a_handover_only_after_ten_seconds() {
-    assert_eq!(measure_handover_seconds(1, false), Some(1));
-    assert_eq!(measure_handover_seconds(1, true), Some(11));
+    assert_eq!(measure_handover_seconds(1, Link::Closed, false), Some(1));
+    assert_eq!(measure_handover_seconds(1, Link::Closed, true), Some(11));
+}
+
+#[test]
+fn dead_link_that_is_still_open_causes_a_handover_after_five_seconds() {
+    assert_eq!(measure_handover_seconds(1, Link::Dead, false), Some(5));
+    assert_eq!(
+        measure_handover_seconds(1, Link::AnswersOnlyPings, false),
+        None
+    );
 }

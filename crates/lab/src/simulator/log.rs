@@ -132,7 +132,10 @@ impl Simulation {
             return;
         };
         let (mut reports, mut successor) = (Vec::new(), None);
-        let leader_links = self.nodes[leader].links.clone();
+        let mut reachable_keys = Vec::from_iter(self.nodes[leader].links.keys().copied());
+        (self.nodes[leader].process).update_replica(|replica| {
+            reachable_keys.retain(|key| replica.gateway.is_signer_reachable(key))
+        });
         for index in self
             .list_running_majority()
             .into_iter()
@@ -142,7 +145,7 @@ impl Simulation {
             let mut ping_targets = Vec::new();
             (self.nodes[index].process).update_replica(|replica| {
                 ping_targets = (replica.gateway)
-                    .select_ping_targets(now, |signer| !leader_links.contains_key(&signer.key));
+                    .select_ping_targets(now, |signer| !reachable_keys.contains(&signer.key));
                 reports.push((index, replica.gateway.update_reachability(now).clone()))
             });
             for key in ping_targets {

@@ -37,7 +37,7 @@ pub enum GatewayToSigner {
     Evidence(Evidence),
     /// Resent until the signer answers or the case is closed.
     Case(Box<Case>),
-    /// From a follower, while the leader has no link to the signer.
+    /// From the leader if a case is overdue, and from a follower while the leader does not reach the signer.
     Ping,
     /// Precedes a refusal by policy. Since link version 3.
     QueryDecline(DeclineQuery),

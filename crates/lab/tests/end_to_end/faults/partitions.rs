@@ -139,6 +139,31 @@ async fn signers_restart_while_the_leader_is_cut_off_from_them() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn cheater_is_excluded_while_the_leader_is_cut_off_from_the_signers() {
+    let cluster = FaultCluster::start_with(FaultOptions {
+        behaviors: vec![json!({"node": "signer-1", "behavior": "invalid_share"})],
+        ..FaultOptions::default()
+    })
+    .await;
+    let partition_leader = async {
+        let leader = cluster.wait_for_leader().await?;
+        cluster.network.block_traffic(move |sender, receiver| {
+            [(sender, receiver), (receiver, sender)]
+                .iter()
+                .any(|(name, peer)| *name == leader && peer.starts_with("signer-"))
+        });
+        cluster.arm()?;
+        wait_until("the cheater is excluded", async || {
+            Ok(cluster.client.list_exclusions().await?.pop())
+        })
+        .await?;
+        cluster.network.heal_partition();
+        Ok(())
+    };
+    cluster.run_and_check(partition_leader).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn coordinator_is_cut_off_from_gateways_or_signers() {
     let cluster = FaultCluster::start().await;
     let partition_coordinator = async {
