@@ -31,6 +31,12 @@ pub struct RoundId {
     pub counter: u64,
 }
 
+impl RoundId {
+    /// JSON tools that use floats would change a larger counter in a bundle. An honest coordinator
+    /// counts from 0.
+    pub const MAX_COUNTER: u64 = (1 << 53) - 1;
+}
+
 /// One entry of an RFC 9591 commitment list.
 #[derive(
     Clone,

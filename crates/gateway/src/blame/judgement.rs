@@ -3,13 +3,10 @@
 use std::{io, sync::Arc};
 
 use frostproof_evidence::{PackageJudge, ProvenInvalid, Verdict, verify_header};
-use frostproof_protocol::{Group, Manifest, PayloadLimit, PublicKey, Transcript};
+use frostproof_protocol::{Group, Manifest, PayloadLimit, PublicKey, RoundId, Transcript};
 use frostproof_store::{CaseAnswers, CaseKey, StoreReader};
 
 use super::transcripts::PendingAcknowledgement;
-
-/// JSON tools that use floats would change a larger number in the bundle. An honest coordinator counts from 0.
-const MAX_ROUND_COUNTER: u64 = (1 << 53) - 1;
 
 pub(crate) struct Judgement {
     pub(super) manifest: Arc<Manifest>,
@@ -101,7 +98,7 @@ impl Judgement {
         {
             Ok(Admission::Deferred)
         } else if matches!(self.source, Source::StoredCase(_))
-            || self.transcript.package.round_id.counter <= MAX_ROUND_COUNTER
+            || self.transcript.package.round_id.counter <= RoundId::MAX_COUNTER
                 && self.is_receivable()?
         {
             Ok(Admission::Admitted)

@@ -218,6 +218,7 @@ fn known_issue_header_that_is_8192_rounds_late_bans_no_coordinator() {
     );
 }
 
+/// Only a signer of 0.2.0 or earlier, or the coordinator or its accomplice, reports such headers.
 #[test]
 #[should_panic(expected = "known issue: a ban's bundle does not survive a conversion to floats")]
 fn known_issue_ban_bundle_has_a_round_counter_that_a_json_number_may_not_hold() {

@@ -7,7 +7,7 @@ use frostproof_formats::{build_message, get_subject_names, validate_statement};
 use frostproof_frost::{KeyShare, Round};
 use frostproof_protocol::{
     Authorization, Canonical, CommitmentPackage, Group, Hash, Name, PackageBuilder, PublicKey,
-    RoundHeader, Signed,
+    RoundHeader, RoundId, Signed,
     wire::{DeclineReason, SignRequest, WireCommitment},
 };
 
@@ -165,6 +165,7 @@ fn verify_package(
     let group = &membership.group;
     let coordinator = (keyring.coordinators.get(&peer))
         .filter(|_| request.round_id.coordinator_key == peer)
+        .filter(|_| request.round_id.counter <= RoundId::MAX_COUNTER)
         .ok_or(DeclineReason::InvalidHeader)?;
 
     let commitments = &request.commitments;

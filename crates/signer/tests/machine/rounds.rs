@@ -168,6 +168,13 @@ fn declines_round_of_another_coordinator() {
 }
 
 #[test]
+fn declines_round_counter_that_a_json_number_may_not_hold() {
+    assert_list_declined(InvalidHeader, |_, request| {
+        request.round_id.counter = 1 << 53
+    });
+}
+
+#[test]
 fn declines_unauthorized_statement() {
     assert_list_declined(Unauthorized, |_, request| {
         request.statement = create_statement("other");
