@@ -29,4 +29,5 @@ So every rule breaks one promise in one of the runs. The choice here:
 Neither can exclude an honest member. The second gives the adversary nothing, since the coordinator could have signed a second header for that round.
 
 Tests: `case_outlasts_a_ban_for_another_round_and_is_decided_by_the_last_member` replaces the test of the old rule. The checker's P4a exempted all rounds of a banned coordinator. It now exempts equivocated
-rounds, and groups with a member that is stopped or ignores cases.
+rounds, and groups with a member that is stopped or ignores cases; one that only withholds shares is no excuse. The simulator also reads the [stored answers](accusations-lost-with-a-leader.md), and
+lets a case stay open only if each missing one is such a member's. Without that exemption no product could pass both P4a and P6, by the two runs above.

@@ -1,7 +1,7 @@
 //! The inputs and outputs of the state machine. Peers are identified by their public keys.
 
 use frostproof_protocol::{
-    Hash, MemberIndex, PublicKey, RequestId, RoundId,
+    BootId, Hash, MemberIndex, PublicKey, RequestId, RoundId,
     wire::{CoordinatorToGateway, CoordinatorToSigner, GatewayToCoordinator, SignerToCoordinator},
 };
 
@@ -47,6 +47,8 @@ pub enum Event {
         package_hash: Hash,
         member: MemberIndex,
     },
+    /// The leader announced a case to the process with `boot_id`.
+    CaseAnnounced { boot_id: BootId, case_id: Hash },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

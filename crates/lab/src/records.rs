@@ -65,6 +65,15 @@ pub struct InvalidShareRecord {
     pub member: Name,
 }
 
+/// A coordinator's state machine learned of a case from the leader.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AnnouncementRecord {
+    pub unix_ms: u64,
+    /// `COORDINATOR_KEY:BOOT_ID`.
+    pub process_id: String,
+    pub case_id: Hash,
+}
+
 /// A signer's state machine answered a case. A resent case is recorded again.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CaseRecord {
@@ -128,6 +137,7 @@ define_records! {
     Audit(AuditRecord) in "audit",
     Attempt(AttemptRecord) in "attempts",
     InvalidShare(InvalidShareRecord) in "invalid_shares",
+    Announcement(AnnouncementRecord) in "announcements",
     Case(CaseRecord) in "cases",
     Injection(InjectionRecord) in "injections",
 }

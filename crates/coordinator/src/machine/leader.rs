@@ -8,6 +8,7 @@ use frostproof_protocol::{
 };
 
 use super::Coordinator;
+use crate::{Event, Output};
 
 impl Coordinator {
     pub(super) fn handle_gateway_message(
@@ -46,6 +47,8 @@ impl Coordinator {
                     self.open_cases.add_case(now, case_id, group_index, accused);
                 }
                 self.holds.add_hold(now, case_id, request_id, false);
+                let boot_id = self.identity.boot_id;
+                (self.outputs).push_back(Output::Event(Event::CaseAnnounced { boot_id, case_id }));
             }
             GatewayToCoordinator::CaseClosed { case_id } => {
                 self.open_cases.remove_case(case_id);

@@ -276,7 +276,7 @@ impl Network {
                     kind,
                     ..
                 } => Some((time, selected_mask, kind)),
-                Event::InvalidShareObserved { .. } => None,
+                Event::InvalidShareObserved { .. } | Event::CaseAnnounced { .. } => None,
             })
             .collect()
     }

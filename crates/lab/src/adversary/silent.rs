@@ -22,6 +22,12 @@ enum Phase {
     All,
 }
 
+impl Silent {
+    pub(crate) fn is_answering_cases(&self) -> bool {
+        self.phase == Phase::Share
+    }
+}
+
 impl Interceptor<SignerRole> for Silent {
     fn intercept_outgoing(
         &mut self,

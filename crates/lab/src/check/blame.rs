@@ -206,8 +206,15 @@ impl BlameCheck<'_> {
     fn is_undecidable(&self, accusation: &RecordedAccusation) -> bool {
         let (group, accused) = &accusation.accused;
         self.has_banned_coordinator(accusation)
-            && (self.manifest.get_group(group))
-                .is_some_and(|group| !self.conditions.can_collect_all_answers(group, accused))
+            && (self.manifest.get_group(group)).is_some_and(|entry| {
+                entry.member_names.iter().any(|name| {
+                    name != accused
+                        && !self.conditions.is_answering_cases(name)
+                        && !self
+                            .exclusion_times
+                            .contains_key(&(group.clone(), name.clone()))
+                })
+            })
     }
 
     /// P4, second sense: S2 requires a cheater only if fewer than t other members are usable.
@@ -275,9 +282,9 @@ impl BlameCheck<'_> {
                 continue;
             }
             report.add_checked(Promise::P4Attempts, 1);
-            let case_times = accusations
-                .filter(|item| item.round == *round)
-                .map(|item| item.unix_ms);
+            let accusations = accusations.filter(|item| item.round == *round);
+            let case_id = accusations.clone().next().map(|item| item.case_id);
+            let case_times = accusations.map(|item| item.unix_ms);
             let delivered_ms = (case_times.min().zip(self.conditions.case_delivery_ms))
                 .map_or(u64::MAX, |(case_ms, delivery_ms)| case_ms + delivery_ms);
             let decided_ms = self
@@ -292,7 +299,11 @@ impl BlameCheck<'_> {
             let observer_id = get_process_id(round_id);
             let informed_count = (starts.clone())
                 .filter(|(process_id, start_ms)| {
-                    *process_id == observer_id || *start_ms > delivered_ms
+                    let announced_ms = case_id
+                        .and_then(|id| self.digest.announcements.get(&(id, (*process_id).clone())));
+                    *process_id == observer_id
+                        || *start_ms > delivered_ms
+                        || announced_ms.is_some_and(|announced_ms| start_ms > announced_ms)
                 })
                 .count();
             if informed_count > MAX_FURTHER_ATTEMPT_COUNT {

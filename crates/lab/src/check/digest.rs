@@ -43,6 +43,8 @@ pub struct Digest {
     pub(super) cheater_selections: Vec<CheaterSelection>,
     /// The request and the start time of each attempt, by process id of an honest coordinator.
     pub(super) attempts: Vec<(String, Vec<(RequestFingerprint, u64)>)>,
+    /// When each honest coordinator process first learned of a case, by case id and process id.
+    pub(super) announcements: BTreeMap<(Hash, String), u64>,
     pub(super) cheater_attempts: CheaterAttempts,
     pub(super) exclusions: Vec<Exclusion>,
     /// The time of each coordinator's ban.
@@ -61,6 +63,7 @@ pub(super) struct SignedPackage {
 pub(super) struct RecordedAccusation {
     pub accused: Membership,
     pub accuser: String,
+    pub case_id: Hash,
     pub round: RoundFingerprint,
     /// The first bytes of the key of the round's coordinator.
     pub coordinator_prefix: [u8; 4],
@@ -124,6 +127,7 @@ impl Digest {
         self.observations.extend(other.observations);
         self.cheater_selections.extend(other.cheater_selections);
         self.attempts.extend(other.attempts);
+        self.announcements.extend(other.announcements);
         self.cheater_attempts.merge(other.cheater_attempts);
         self.exclusions.extend(other.exclusions);
         self.bans.extend(other.bans);

@@ -141,6 +141,7 @@ fn read_node_records(directory: &Path, node: &str, data_dir: &Path) -> Result<Op
             .collect(),
         attempts: read_kind(directory, node, &mut has_file)?,
         invalid_shares: read_kind(directory, node, &mut has_file)?,
+        announcements: read_kind(directory, node, &mut has_file)?,
         cases: read_kind(directory, node, &mut has_file)?,
         injections: read_kind(directory, node, &mut has_file)?,
     };

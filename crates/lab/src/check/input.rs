@@ -9,12 +9,12 @@ use frostproof_protocol::{Group, Manifest, Name, RequestId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    adversary::BehaviorEntry,
+    adversary::{Behavior, BehaviorEntry},
     faults::Fault,
     history::{HistoryEvent, RequestState},
     records::{
-        AttemptRecord, AuditRecord, CaseRecord, EnvelopeRecord, InjectionRecord,
-        InvalidShareRecord, Record,
+        AnnouncementRecord, AttemptRecord, AuditRecord, CaseRecord, EnvelopeRecord,
+        InjectionRecord, InvalidShareRecord, Record,
     },
 };
 
@@ -49,7 +49,7 @@ pub struct Conditions {
     /// Nodes that were down, cut off or unable to sign at the end.
     pub stopped_nodes: BTreeSet<String>,
     /// The time within which a case reaches every coordinator, if links are reliable. Without it,
-    /// P4 limits only the further attempts of the coordinator process that observed the share.
+    /// P4 limits another coordinator's further attempts only once it has received the case.
     pub case_delivery_ms: Option<u64>,
 }
 
@@ -58,7 +58,11 @@ impl Conditions {
         let mut conditions = Self::default();
         for entry in entries {
             let names = conditions.behaviors.entry(entry.node.to_string());
-            (names.or_default()).insert(entry.behavior.get_name().to_owned());
+            let name = match &entry.behavior {
+                Behavior::Silent(silent) if silent.is_answering_cases() => "withhold_share",
+                behavior => behavior.get_name(),
+            };
+            (names.or_default()).insert(name.to_owned());
         }
         conditions
     }
@@ -99,13 +103,11 @@ impl Conditions {
         self.is_available(node) && !self.stale_disk_nodes.contains(node)
     }
 
-    /// Returns whether each member other than `accused` answers a case by the end.
-    pub(crate) fn can_collect_all_answers(&self, group: &Group, accused: &Name) -> bool {
-        (group.member_names.iter().filter(|name| *name != accused)).all(|name| {
-            let mut behaviors = self.behaviors.get(&**name).into_iter().flatten();
-            !self.stopped_nodes.contains(&**name)
-                && !behaviors.any(|behavior| UNRESPONSIVE_BEHAVIORS.contains(&behavior.as_str()))
-        })
+    /// Returns whether a signer answers each case by the end.
+    pub(crate) fn is_answering_cases(&self, node: &str) -> bool {
+        let mut behaviors = self.behaviors.get(node).into_iter().flatten();
+        !self.stopped_nodes.contains(node)
+            && !behaviors.any(|behavior| UNRESPONSIVE_BEHAVIORS.contains(&behavior.as_str()))
     }
 
     pub(super) fn count_available_members(&self, group: &Group) -> usize {
@@ -122,6 +124,7 @@ pub struct NodeRecords {
     pub audit_records: HashMap<AuditRecord, usize>,
     pub attempts: Vec<AttemptRecord>,
     pub invalid_shares: Vec<InvalidShareRecord>,
+    pub announcements: Vec<AnnouncementRecord>,
     pub cases: Vec<CaseRecord>,
     pub injections: Vec<InjectionRecord>,
 }
@@ -137,6 +140,7 @@ impl NodeRecords {
             }
             Record::Attempt(record) => self.attempts.push(record),
             Record::InvalidShare(record) => self.invalid_shares.push(record),
+            Record::Announcement(record) => self.announcements.push(record),
             Record::Case(record) => self.cases.push(record),
             Record::Injection(record) => self.injections.push(record),
         }

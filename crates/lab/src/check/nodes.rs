@@ -112,6 +112,7 @@ fn digest_cases(digest: &mut Digest, node: &str, records: &NodeRecords) {
             digest.accusations.push(RecordedAccusation {
                 accused: (case.group.clone(), case.accused.clone()),
                 accuser: node.to_owned(),
+                case_id: case.case_id,
                 round: compute_round_fingerprint(&case.round_id),
                 coordinator_prefix: get_coordinator_prefix(&case.round_id),
                 unix_ms: case.unix_ms,
@@ -132,6 +133,10 @@ pub(super) fn get_process_id(round_id: &str) -> &str {
 }
 
 fn digest_attempts(digest: &mut Digest, node: &str, records: &NodeRecords) {
+    for item in &records.announcements {
+        let key = (item.case_id, item.process_id.clone());
+        digest.announcements.entry(key).or_insert(item.unix_ms);
+    }
     let mut first_times = HashMap::new();
     let mut observed = BTreeSet::new();
     for share in &records.invalid_shares {

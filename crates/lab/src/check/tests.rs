@@ -447,6 +447,26 @@ fn third_further_attempt_breaks_p4_until_the_case_is_decided() {
 }
 
 #[test]
+fn third_further_attempt_breaks_p4_once_its_coordinator_knows_the_case_whatever_the_faults() {
+    for (announced_ms, expected) in [
+        (OBSERVED_MS + 10, &[P4Attempts][..]),
+        (OBSERVED_MS + 30, &[]),
+    ] {
+        assert_broken(expected, |test| {
+            let attempt = test.add_attempt("coordinator-1", OBSERVED_MS + 20, 1);
+            let announcement = AnnouncementRecord {
+                unix_ms: announced_ms,
+                process_id: nodes::get_process_id(&attempt.round_id).to_owned(),
+                case_id: Hash([2; 32]),
+            };
+            test.get_records("coordinator-1")
+                .announcements
+                .push(announcement);
+        });
+    }
+}
+
+#[test]
 fn reused_nonce_breaks_p5() {
     assert_broken(&[P5], |test| {
         test.add_envelope("signer-1", 2).hiding_commitment = Point([1; 32])

@@ -1,12 +1,14 @@
 //! Turns what the hooks see into records.
 
 use frostproof_coordinator::Event;
-use frostproof_protocol::{Canonical, Case, Hash, Manifest, PublicKey, wire::CaseAnswer};
+use frostproof_protocol::{
+    Canonical, Case, Hash, Manifest, PublicKey, get_public_key, wire::CaseAnswer,
+};
 
 use super::{HookContext, Interceptor, SignerPacket, SignerRole, Step, Time};
 use crate::records::{
-    AttemptRecord, CaseRecord, EnvelopeRecord, InvalidShareRecord, Record, RecordedAnswer,
-    format_round_id,
+    AnnouncementRecord, AttemptRecord, CaseRecord, EnvelopeRecord, InvalidShareRecord, Record,
+    RecordedAnswer, format_round_id,
 };
 
 /// The last stage of a signer's chain, so that it sees exactly the envelopes that are sent.
@@ -62,50 +64,51 @@ pub(super) fn record_case(context: &HookContext, now: Time, case: &Case, answer:
 }
 
 pub(super) fn record_event(context: &HookContext, manifest: &Manifest, now: Time, event: &Event) {
-    let (Event::AttemptStarted {
-        descriptor_hash,
-        request_id,
-        round_id,
-        ..
-    }
-    | Event::InvalidShareObserved {
-        descriptor_hash,
-        request_id,
-        round_id,
-        ..
-    }) = *event;
-    let Some(group) = manifest.get_group_by_hash(&descriptor_hash) else {
-        return;
-    };
-    (context.sink)(match *event {
+    let record = match *event {
         Event::AttemptStarted {
+            descriptor_hash,
+            request_id,
+            round_id,
             selected_mask,
             usable_mask,
             kind,
-            ..
-        } => Record::Attempt(AttemptRecord {
-            unix_ms: now.unix_ms,
-            group: group.get_id().clone(),
-            request_id,
-            round_id: format_round_id(&round_id),
-            members: (group.member_names.iter().enumerate())
-                .filter(|(index, _)| selected_mask >> index & 1 == 1)
-                .map(|(_, name)| name.clone())
-                .collect(),
-            usable_mask,
-            kind: kind.get_name().to_owned(),
+        } => manifest.get_group_by_hash(&descriptor_hash).map(|group| {
+            Record::Attempt(AttemptRecord {
+                unix_ms: now.unix_ms,
+                group: group.get_id().clone(),
+                request_id,
+                round_id: format_round_id(&round_id),
+                members: (group.member_names.iter().enumerate())
+                    .filter(|(index, _)| selected_mask >> index & 1 == 1)
+                    .map(|(_, name)| name.clone())
+                    .collect(),
+                usable_mask,
+                kind: kind.get_name().to_owned(),
+            })
         }),
         Event::InvalidShareObserved {
+            descriptor_hash,
+            request_id,
+            round_id,
             package_hash,
             member,
-            ..
-        } => Record::InvalidShare(InvalidShareRecord {
-            unix_ms: now.unix_ms,
-            group: group.get_id().clone(),
-            request_id,
-            round_id: format_round_id(&round_id),
-            package_hash,
-            member: group.member_names[usize::from(member)].clone(),
+        } => manifest.get_group_by_hash(&descriptor_hash).map(|group| {
+            Record::InvalidShare(InvalidShareRecord {
+                unix_ms: now.unix_ms,
+                group: group.get_id().clone(),
+                request_id,
+                round_id: format_round_id(&round_id),
+                package_hash,
+                member: group.member_names[usize::from(member)].clone(),
+            })
         }),
-    });
+        Event::CaseAnnounced { boot_id, case_id } => {
+            Some(Record::Announcement(AnnouncementRecord {
+                unix_ms: now.unix_ms,
+                process_id: format!("{}:{boot_id}", get_public_key(&context.key)),
+                case_id,
+            }))
+        }
+    };
+    record.into_iter().for_each(&*context.sink);
 }

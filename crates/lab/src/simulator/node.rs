@@ -183,7 +183,10 @@ impl Node {
                 Record::Injection(record) => format!("behavior: {}", record.behavior),
                 Record::Attempt(record) => format!("attempt: {}", record.kind),
                 Record::Case(record) => format!("case answer: {:?}", record.answer),
-                Record::Envelope(_) | Record::Audit(_) | Record::InvalidShare(_) => continue,
+                Record::Envelope(_)
+                | Record::Audit(_)
+                | Record::InvalidShare(_)
+                | Record::Announcement(_) => continue,
             };
             counters.add(&name, 1);
         }

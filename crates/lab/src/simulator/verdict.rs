@@ -72,7 +72,8 @@ impl Simulation {
         }
     }
 
-    /// A banned coordinator's case stays open until every member has answered it (P6).
+    /// A banned coordinator's case may stay open only for members that have never answered it, and whose
+    /// behaviors let them ignore it (P6).
     fn has_decidable_case(&self) -> bool {
         let reader = self.log.get_reader();
         let is_banned = |key| {
@@ -93,9 +94,17 @@ impl Simulation {
             let accused = record.key.accused;
             let group = (self.manifest.get_group_by_hash(&accused.descriptor_hash))
                 .expect("a case belongs to a group");
-            let accused_name = &group.member_names[usize::from(accused.member)];
+            let answers = (reader.get_case_answers(&record.key)).expect("memory does not fail");
+            let settled_mask = answers.answered_mask
+                | reader.get_excluded_mask(&accused.descriptor_hash)
+                | 1 << accused.member;
+            let missing_names = Vec::from_iter(
+                (group.member_names.iter().enumerate())
+                    .filter_map(|(index, name)| (settled_mask >> index & 1 == 0).then_some(name)),
+            );
             !is_banned(record.case.header.body.round_id.coordinator_key)
-                || self.conditions.can_collect_all_answers(group, accused_name)
+                || missing_names.is_empty()
+                || (missing_names.iter()).any(|name| self.conditions.is_answering_cases(name))
         })
     }
 
