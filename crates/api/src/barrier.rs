@@ -63,6 +63,9 @@ impl ReadBarrier {
         let mut cause = match timeout(duration, barrier).await {
             Ok(Some(Ok(()))) => return Ok(()),
             Ok(Some(Err(error))) => error.to_string(),
+            Ok(None) if is_disk_blocked => {
+                format!("{ISOLATED_CAUSE}, and its disk is full or blocked")
+            }
             Ok(None) => ISOLATED_CAUSE.to_owned(),
             Err(_) if is_disk_blocked => "its disk is full or blocked".to_owned(),
             Err(_) => format!("no leader answered within {LOG_TIMEOUT:?}"),
