@@ -7,7 +7,7 @@ use frostproof_store::{Command, PublicSharesRecord, Response, Store};
 /// A gateway of release 0.2.0 proposes the Unix time as the revision, so the record that it extends is unknown.
 #[test]
 #[should_panic(expected = "known issue: an acknowledged upload was overwritten")]
-fn known_issue_upload_through_release_0_2_overwrites_a_concurrent_one() {
+fn known_issue_gateways_of_release_0_2_overwrite_each_others_uploads() {
     let directory = tempfile::tempdir().unwrap();
     let mut store = Store::open(&directory.path().join("state")).unwrap();
     let operator_key = PublicKey([1; 32]);
@@ -20,8 +20,8 @@ fn known_issue_upload_through_release_0_2_overwrites_a_concurrent_one() {
     };
     let commands = vec![
         Command::RaiseCommandVersion(2),
-        create_upload(1, "first"),
-        create_upload(1_800_000_000_000, "second"),
+        create_upload(1_800_000_000_000, "first"),
+        create_upload(1_800_000_000_001, "second"),
     ];
     let position = AppliedPosition {
         index: 2,

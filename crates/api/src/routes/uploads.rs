@@ -112,6 +112,11 @@ pub(crate) async fn commit_upload(
         return Ok(());
     };
     if let Command::SavePublicShares(record) = &command {
+        // A gateway of release 0.2.0 overwrites a record that was stored during its own upload.
+        if api.context.reader.get_command_version() < 3 {
+            let detail = "this gateway stores public shares only once all gateways are upgraded; until then, upload through one of release 0.2.0";
+            return Err(Problem::new(ErrorCode::Unavailable, detail));
+        }
         let now = Instant::now();
         let next_upload_at = next_upload_times.entry(record.operator_key).or_insert(now);
         if now < *next_upload_at {
