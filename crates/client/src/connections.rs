@@ -1,6 +1,9 @@
 //! The connection pools of a client, and their settings.
 
-use std::time::Duration;
+use std::{
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
 
 use reqwest::{
     Url,
@@ -22,9 +25,10 @@ const UPLOAD_PING_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Clone)]
 pub(crate) struct Connections {
-    small_bodies: reqwest::Client,
+    small_bodies: Arc<reqwest::Client>,
     /// Probes and pings wait behind a large body on an HTTP/2 connection, as if it were lost.
-    large_bodies: reqwest::Client,
+    large_bodies: Arc<Mutex<Arc<reqwest::Client>>>,
+    create_upload_client: Arc<dyn Fn() -> Result<reqwest::Client, Error> + Send + Sync>,
 }
 
 impl Connections {
@@ -58,20 +62,38 @@ impl Connections {
         is_plaintext: bool,
         tls_config: Option<rustls::ClientConfig>,
     ) -> Result<Self, Error> {
-        let create_client = |ping_timeout| {
-            create_http_client(options, is_plaintext, tls_config.clone(), ping_timeout)
+        let small_ping_timeout = options.response_timeout.min(MAX_TIMEOUT);
+        let options = options.clone();
+        let create_client = move |ping_timeout| {
+            create_http_client(&options, is_plaintext, tls_config.clone(), ping_timeout)
         };
         Ok(Self {
-            small_bodies: create_client(options.response_timeout.min(MAX_TIMEOUT))?,
-            large_bodies: create_client(UPLOAD_PING_TIMEOUT)?,
+            small_bodies: create_client(small_ping_timeout)?.into(),
+            large_bodies: Arc::new(Mutex::new(create_client(UPLOAD_PING_TIMEOUT)?.into())),
+            create_upload_client: Arc::new(move || create_client(UPLOAD_PING_TIMEOUT)),
         })
     }
 
-    pub fn select_client(&self, body_bytes: usize) -> &reqwest::Client {
+    pub fn select_client(&self, body_bytes: usize) -> Arc<reqwest::Client> {
         match body_bytes {
-            ..=MAX_SMALL_BODY_BYTES => &self.small_bodies,
-            _ => &self.large_bodies,
+            ..=MAX_SMALL_BODY_BYTES => self.small_bodies.clone(),
+            _ => self.lock_large_bodies().clone(),
         }
+    }
+
+    /// After an upload through `client` has timed out, gives later ones new connections, since a
+    /// ping finds a lost one too late. Uploads in progress keep theirs.
+    pub fn report_timeout(&self, client: &Arc<reqwest::Client>) {
+        let mut current = self.lock_large_bodies();
+        if Arc::ptr_eq(&current, client)
+            && let Ok(replacement) = (self.create_upload_client)()
+        {
+            *current = replacement.into();
+        }
+    }
+
+    fn lock_large_bodies(&self) -> MutexGuard<'_, Arc<reqwest::Client>> {
+        (self.large_bodies.lock()).expect("no holder of the lock panics")
     }
 }
 

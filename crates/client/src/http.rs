@@ -357,7 +357,8 @@ impl Gateways {
         if !call.query.is_empty() {
             url.query_pairs_mut().extend_pairs(&call.query);
         }
-        let http = self.connections[gateway_index].select_client(call.body.len());
+        let connections = &self.connections[gateway_index];
+        let http = connections.select_client(call.body.len());
         let request = (http.request(call.method.clone(), url))
             .headers(call.headers.clone())
             .body(call.body.clone());
@@ -367,7 +368,12 @@ impl Gateways {
             upload_timeout + call.wait + response_timeout,
             request.send(),
         )
-        .await?;
+        .await
+        .inspect_err(|error| {
+            if matches!(error, SendError::Stalled(_)) {
+                connections.report_timeout(&http);
+            }
+        })?;
         let response = Response {
             gateway_index,
             status: response.status().as_u16(),

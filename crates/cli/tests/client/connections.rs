@@ -2,7 +2,7 @@
 
 use std::{fs, time::Duration};
 
-use frostproof_client::{Client, Error, SignRequest, Statement};
+use frostproof_client::{Client, SignRequest, Statement};
 use frostproof_provision::files::{Access, replace_file};
 use tokio::{
     io::copy_bidirectional,
@@ -71,8 +71,7 @@ async fn silently_lost_connection_is_replaced_before_the_default_keep_alive_time
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: retries of a large body reuse the lost connection")]
-async fn known_issue_large_body_waits_for_the_ping_timeout_of_a_lost_connection() {
+async fn large_body_leaves_a_lost_connection_before_its_ping_timeout() {
     let (_harness, client, silence_sender) = start_with_relay(Duration::ZERO, TIMEOUT).await;
     let statement = Statement::Dsse {
         payload_type: "text/plain".to_owned(),
@@ -81,12 +80,7 @@ async fn known_issue_large_body_waits_for_the_ping_timeout_of_a_lost_connection(
     let request = SignRequest::new("group-0".parse().unwrap(), statement);
     client.submit(&request, TIMEOUT).await.unwrap();
     silence_sender.send_replace(());
-    let result = client.submit(&request, 8 * RESPONSE_TIMEOUT).await;
-    assert!(
-        !matches!(result, Err(Error::Timeout { .. })),
-        "known issue: retries of a large body reuse the lost connection"
-    );
-    result.unwrap();
+    (client.submit(&request, Duration::from_secs(20)).await).unwrap();
 }
 
 #[test]
