@@ -324,15 +324,19 @@ def test_rejection_is_final_only_if_the_other_gateway_got_no_call(start_server, 
             sign_request(first_server, server, response_timeout_seconds=1 if is_listening else 60)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="key look-ups precede all submissions"
-)
-def test_known_issue_failing_key_lookup_blocks_the_other_groups_of_a_batch(start_server):
+def test_failing_key_lookup_delays_no_other_group_of_a_batch(start_server):
+    group = dict.fromkeys(["id", "key_id", "descriptor_hash"], "")
+    group |= {name: [] for name in ["formats", "members", "exclusions"]}
+    group |= {"threshold": 2, "public_key": "0" * 64, "spare_member_count": 1, "retired": False}
     server = start_server(
-        (503, {"Retry-After": "3600"}, create_problem(503)), (404, {}, create_problem(404))
+        (503, {"Retry-After": "3600"}, create_problem(503)),
+        (200, {}, group),
+        (200, {}, {"results": [create_problem(422)]}),
     )
     with Client(f"http://127.0.0.1:{server.server_port}", response_timeout_seconds=60) as client:
-        _, error = client.sign_batch(
-            [REQUEST, SignRequest("group-1", REQUEST.statement)], timeout_seconds=2
+        errors = client.sign_batch(
+            [REQUEST, SignRequest("group-1", REQUEST.statement)], timeout_seconds=10
         )
-    assert isinstance(error, RejectedError)
+    # Either group's look-up can arrive first.
+    assert {type(error) for error in errors} == {ClientTimeoutError, RejectedError}
+    assert len(server.calls[2][1]["requests"]) == 1

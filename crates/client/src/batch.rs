@@ -1,7 +1,7 @@
 //! Signing many statements through the batch call.
 
 use std::{
-    collections::{BTreeSet, HashMap, VecDeque},
+    collections::{BTreeSet, VecDeque},
     pin::pin,
     time::Duration,
 };
@@ -24,6 +24,7 @@ use crate::{
         AUTHORIZATION_REQUIRED, Call, DEFAULT_RETRY_AFTER, Gateways, LONG_POLL_SECONDS,
         MIN_POLL_INTERVAL, compute_deadline, is_result_status, is_retryable_status,
     },
+    key_lookups::KeyLookups,
     signing::verify_result,
 };
 
@@ -84,20 +85,8 @@ impl Client {
         mut on_result: impl FnMut(usize, Result<SignedRequest, Error>),
     ) {
         let deadline = compute_deadline(timeout);
-        let mut group_keys = HashMap::new();
-        let mut queue = VecDeque::with_capacity(requests.len());
-        for (index, request) in requests.iter().enumerate() {
-            if !group_keys.contains_key(&request.group) {
-                let group_key = self.fetch_group_key(&request.group, deadline).await;
-                group_keys.insert(&request.group, group_key);
-            }
-            match Item::new(index, request, group_keys[&request.group].clone()) {
-                Ok(item) => queue.push_back(item),
-                Err(error) => on_result(index, Err(error)),
-            }
-        }
         let handle_result = |index, _: &SignRequest, result| on_result(index, result);
-        self.sign_items(queue, stream::empty(), deadline, handle_result)
+        self.sign_items(requests, stream::empty(), deadline, handle_result)
             .await;
     }
 
@@ -110,13 +99,12 @@ impl Client {
         on_result: impl FnMut(usize, &SignRequest, Result<SignedRequest, Error>),
     ) {
         let deadline = compute_deadline(timeout);
-        self.sign_items(VecDeque::new(), requests, deadline, on_result)
-            .await;
+        self.sign_items(&[], requests, deadline, on_result).await;
     }
 
     async fn sign_items<'a>(
         &self,
-        mut queue: VecDeque<Item<'a>>,
+        first_requests: &'a [SignRequest],
         later_requests: impl Stream<Item = (usize, &'a SignRequest)>,
         deadline: Instant,
         mut on_result: impl FnMut(usize, &SignRequest, ItemResult),
@@ -126,7 +114,18 @@ impl Client {
         let mut calls = FuturesUnordered::new();
         let mut delayed_chunks = FuturesUnordered::new();
         let mut upload_bytes = 0;
+        let mut queue = VecDeque::with_capacity(first_requests.len());
+        let mut key_lookups = KeyLookups::new(self, deadline);
+        for (index, request) in first_requests.iter().enumerate() {
+            key_lookups.add_request(index, request);
+        }
         loop {
+            for (index, request, group_key) in key_lookups.take_results() {
+                match Item::new(index, request, group_key) {
+                    Ok(item) => queue.push_back(item),
+                    Err(error) => on_result(index, request, Err(error)),
+                }
+            }
             if Instant::now() >= deadline {
                 for item in queue.drain(..) {
                     on_result(item.index, item.request, Err(item.create_timeout()));
@@ -161,13 +160,10 @@ impl Client {
                 Some(items) = delayed_chunks.next() => queue.extend(items),
                 Some(requests) = later_requests.next() => {
                     for (index, request) in requests {
-                        let group_key = self.fetch_group_key(&request.group, deadline).await;
-                        match Item::new(index, request, group_key) {
-                            Ok(item) => queue.push_back(item),
-                            Err(error) => on_result(index, request, Err(error)),
-                        }
+                        key_lookups.add_request(index, request);
                     }
                 }
+                Some(()) = key_lookups.wait_for_lookup() => {}
                 else => return,
             }
         }

@@ -25,6 +25,7 @@ mod connections;
 mod error;
 pub mod failover;
 mod http;
+mod key_lookups;
 mod lookups;
 mod manifest;
 mod options;

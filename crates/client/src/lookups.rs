@@ -1,6 +1,6 @@
 //! The calls that read state or manage tokens.
 
-use std::time::Duration;
+use std::{collections::HashMap, sync::MutexGuard, time::Duration};
 
 use bytes::Bytes;
 use frostproof_formats::parse_public_key;
@@ -76,17 +76,16 @@ impl Client {
             .await
     }
 
+    pub(crate) fn lock_group_keys(&self) -> MutexGuard<'_, HashMap<Name, PublicKey>> {
+        (self.group_keys.lock()).expect("no holder of the lock panics")
+    }
+
     pub(crate) async fn fetch_group_key(
         &self,
         group: &Name,
         deadline: Instant,
     ) -> Result<PublicKey, Error> {
-        let lock_keys = || {
-            self.group_keys
-                .lock()
-                .expect("no holder of the lock panics")
-        };
-        if let Some(key) = lock_keys().get(group) {
+        if let Some(key) = self.lock_group_keys().get(group) {
             return Ok(*key);
         }
         let call = Call::new(Method::GET, &["groups", group, "public-key"])
@@ -94,7 +93,7 @@ impl Client {
         let response = self.gateways.execute(&call, deadline).await?;
         let key = parse_public_key(&String::from_utf8_lossy(&response.body))
             .map_err(|error| Error::InvalidResponse(error.to_string()))?;
-        Ok(*lock_keys().entry(group.clone()).or_insert(key))
+        Ok(*self.lock_group_keys().entry(group.clone()).or_insert(key))
     }
 
     /// Returns the request as stored. Its signature is unverified, since that needs the statement.

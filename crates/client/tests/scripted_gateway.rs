@@ -616,25 +616,24 @@ async fn rejected_hedge_leaves_the_outcome_at_a_silent_gateway_unknown() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: one group's key look-up used up the batch's timeout")]
-async fn known_issue_failing_key_lookup_blocks_the_other_groups_of_a_batch() {
-    let (url, log) = start_gateway(|call, _| match call.uri.path() {
+async fn failing_key_lookup_delays_no_other_group_of_a_batch() {
+    let (url, _) = start_gateway(|call, _| match call.uri.path() {
         "/v1/batches" => create_item_response(call, create_signed_body(b"a")),
         _ => create_response(create_problem_body(503)),
     })
     .await;
     let mut requests = [create_request("a"), create_request("a")];
-    requests[1].group = "unpinned".parse().unwrap();
-    create_client(&[&url])
-        .sign_batch(&requests, Duration::from_secs(3), |_, _| {})
-        .await;
-    assert!(
-        log.lock()
-            .unwrap()
-            .iter()
-            .any(|call| call.uri.path() == "/v1/batches"),
-        "known issue: one group's key look-up used up the batch's timeout"
-    );
+    requests[0].group = "unpinned".parse().unwrap();
+    let client = create_client(&[&url]);
+    let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
+    let send_result = |index, result| sender.send((index, result)).unwrap();
+    let (index, result) = tokio::select! {
+        biased;
+        () = client.sign_batch(&requests, TIMEOUT, send_result) => panic!("the batch timed out"),
+        first_result = receiver.recv() => first_result.unwrap(),
+    };
+    assert_eq!(index, 1);
+    result.unwrap();
 }
 
 #[tokio::test]

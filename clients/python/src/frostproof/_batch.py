@@ -14,6 +14,7 @@ from ._errors import (
     mark_possibly_stored,
 )
 from ._gateways import Call, Gateways, Response, is_retryable_status, sleep_until
+from ._key_lookups import KeyLookups
 from ._requests import SignRequest
 from ._responses import BatchResults, Problem, RequestStatus, parse_body
 
@@ -48,18 +49,37 @@ class _Item:
 
 
 def submit_requests(
-    gateways: Gateways, requests: Sequence[SignRequest], deadline: float, *, wait_for_result: bool
+    gateways: Gateways,
+    requests: Sequence[SignRequest],
+    deadline: float,
+    *,
+    wait_for_result: bool,
+    key_lookups: KeyLookups | None = None,
 ) -> list[RequestStatus | FrostproofError]:
-    """Return one result for each of `requests`. None is pending if `wait_for_result` is set."""
+    """Return one result for each of `requests`. None is pending if `wait_for_result` is set.
+
+    A request of a group in `key_lookups` is submitted only once its look-up has succeeded.
+    """
     results: dict[int, RequestStatus | FrostproofError] = {}
-    unfinished = [
-        _Item(index, request, len(request.statement.build_message()))
-        for index, request in enumerate(requests)
-    ]
+    unfinished: list[_Item] = []
+    keyless_items: dict[str, list[_Item]] = {
+        group: [] for group in (key_lookups.groups if key_lookups else ())
+    }
+    for index, request in enumerate(requests):
+        item = _Item(index, request, len(request.statement.build_message()))
+        keyless_items.get(request.group, unfinished).append(item)
     chunks: deque[list[_Item]] = deque()
     next_call_at = 0.0
-    while chunks or unfinished:
+    while chunks or unfinished or keyless_items:
         sleep_until(min(next_call_at, deadline))
+        if key_lookups and keyless_items and not chunks:
+            for group, key_error in key_lookups.take_results(is_blocking=not unfinished).items():
+                if key_error is None:
+                    unfinished += keyless_items.pop(group)
+                else:
+                    results.update((item.index, key_error) for item in keyless_items.pop(group))
+            if not unfinished:
+                continue
         next_poll_at = time.monotonic() + _MIN_POLL_INTERVAL_SECONDS
         if not chunks:
             polled, chunks = _split_items(unfinished)

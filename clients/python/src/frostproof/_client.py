@@ -14,6 +14,7 @@ from ._errors import (
     RejectedError,
 )
 from ._gateways import Call, Gateways, compute_deadline
+from ._key_lookups import KeyLookups
 from ._keys import parse_public_key
 from ._requests import SignedRequest, SignRequest
 from ._responses import (
@@ -92,13 +93,11 @@ class Client:
         """Return a verified signature or an error for each of `requests`, in the same order."""
         deadline = compute_deadline(timeout_seconds)
         requests = list(requests)
-        key_errors = self._load_group_keys({request.group for request in requests}, deadline)
-        submitted = [request for request in requests if request.group not in key_errors]
-        statuses = iter(submit_requests(self._gateways, submitted, deadline, wait_for_result=True))
-        return [
-            key_errors.get(request.group) or self._verify_result(request, next(statuses))
-            for request in requests
-        ]
+        key_lookups = self._start_key_lookups({request.group for request in requests}, deadline)
+        statuses = submit_requests(
+            self._gateways, requests, deadline, wait_for_result=True, key_lookups=key_lookups
+        )
+        return list(map(self._verify_result, requests, statuses))
 
     def submit_request(
         self, request: SignRequest, timeout_seconds: float = DEFAULT_SIGN_TIMEOUT_SECONDS
@@ -110,19 +109,13 @@ class Client:
             raise result
         return result.id
 
-    def _load_group_keys(self, groups: set[str], deadline: float) -> dict[str, FrostproofError]:
-        """Return the error of each of `groups` whose key cannot be fetched."""
-        errors = {}
-        for group in sorted(groups - self._group_keys.keys()):
-            if self._has_pinned_keys:
-                raise ValueError(f"pinned_keys has no key for group {group!r}")
-            try:
-                response = self._gateways.execute_call(Call("GET", ["groups", group]), deadline)
-                public_key = parse_body(Group, response.content).public_key
-                self._group_keys.setdefault(group, bytes.fromhex(public_key))
-            except FrostproofError as error:
-                errors[group] = error
-        return errors
+    def _start_key_lookups(self, groups: set[str], deadline: float) -> KeyLookups:
+        groups = {group for group in groups if group not in self._group_keys}
+        if groups and self._has_pinned_keys:
+            raise ValueError(f"pinned_keys has no key for group {min(groups)!r}")
+        return KeyLookups(
+            self._gateways, self._group_keys, groups, deadline, self._lookup_timeout_seconds
+        )
 
     def _verify_result(
         self, request: SignRequest, status: RequestStatus | FrostproofError
