@@ -140,10 +140,10 @@ fn rejected_skip_blocks_no_later_enrollment() {
     shell.run("cd alpha");
     let enroll = "frostproof manifest enroll --organization alpha.example --yes";
     // Release 0.2.0 kept no copy of an uploaded enrollment.
-    for (script, arguments, expected) in [
-        ("true", "--online", "cannot be retracted"),
-        ("true", "", "cannot be retracted"),
-        ("rm node.enrollment.json", "--online", "omits a group"),
+    for (script, arguments) in [
+        ("true", "--online"),
+        ("true", ""),
+        ("rm node.enrollment.json", "--online"),
     ] {
         shell.run(script);
         let error = shell.run(&format!(
@@ -151,7 +151,7 @@ fn rejected_skip_blocks_no_later_enrollment() {
         ));
         let output = shell.run(&format!("{enroll} --online"));
         assert!(output.contains("Enrolled in 1 group(s)"), "{output}");
-        assert!(error.contains(expected), "{error}");
+        assert!(error.contains("cannot be retracted"), "{error}");
     }
 }
 

@@ -368,6 +368,21 @@ fn skipped_group_stays_declined_until_it_is_joined() {
 }
 
 #[test]
+fn accepted_group_is_not_declined_while_its_approval_exists() {
+    let mut shell = import_group();
+    shell.run(&format!("{BUILD} --draft; {ENTER_SIGNER_SCRIPT}"));
+    let enroll =
+        "frostproof manifest enroll ../edition/signers/s0.json --organization s0.example --yes";
+    let skip = format!("{enroll} --skip-group g");
+    shell.run(enroll);
+    for file_name in ["enrollment.json", "node.approvals.json"] {
+        shell.assert_failure(&skip, "cannot be retracted");
+        shell.run(&format!("test ! -e node.decisions.json; rm {file_name}"));
+    }
+    assert!(shell.run(&skip).contains("Enrolled in 0 group(s)"));
+}
+
+#[test]
 fn invalid_decisions_file_blocks_additions_and_no_withdrawal() {
     let mut shell = import_group();
     shell.run(&format!(

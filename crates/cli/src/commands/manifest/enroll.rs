@@ -75,13 +75,10 @@ impl Arguments {
         let operator_key = get_public_key(&key);
         let approvals = Approvals::load(&self.get_approvals_path())?;
         let mut accepted_hashes = self.list_enrolled_hashes(&manifest, &operator_key)?;
-        let named_groups = self.find_skipped_groups(&manifest, &accepted_hashes)?;
+        // The registry may hold an enrollment in any accepted group, and an extract does not show that.
         accepted_hashes.extend(self.list_accepted_hashes(&approvals, &operator_key)?);
-        // The gateways may hold an enrollment in an accepted group, and then reject its omission.
-        let (accepted_groups, new_groups): (Vec<_>, Vec<_>) = (named_groups.into_iter())
-            .partition(|group| accepted_hashes.contains(&group.descriptor_hash));
-        self.record_skipped_groups(&new_groups)?;
-        let skipped_groups = self.apply_decisions(&manifest, &accepted_groups, &joined_groups)?;
+        self.record_skipped_groups(&self.find_skipped_groups(&manifest, &accepted_hashes)?)?;
+        let skipped_groups = self.apply_decisions(&manifest, &joined_groups)?;
         let file = create_enrollment(
             &manifest,
             &self.organization,
@@ -115,7 +112,7 @@ impl Arguments {
                 self.output.display()
             );
         }
-        self.record_skipped_groups(&accepted_groups)
+        Ok(())
     }
 
     fn pin_registry_key(&self, key: &PublicKey) -> Result<()> {
@@ -189,7 +186,7 @@ impl Arguments {
     fn find_skipped_groups<'a>(
         &self,
         manifest: &'a Manifest,
-        enrolled_hashes: &HashSet<Hash>,
+        accepted_hashes: &HashSet<Hash>,
     ) -> Result<Vec<&'a Group>> {
         let groups = find_groups(manifest, "--skip-group", &self.skipped_groups)?;
         for group in &groups {
@@ -199,8 +196,10 @@ impl Arguments {
                 "--skip-group and --join-group both name {id}"
             );
             ensure!(
-                !enrolled_hashes.contains(&group.descriptor_hash),
-                "--skip-group is {id}, but you have enrolled in that group, and an enrollment cannot be retracted"
+                !accepted_hashes.contains(&group.descriptor_hash),
+                "--skip-group is {id}, but you have accepted that group, and an enrollment cannot be retracted. To stop signing for it, set `formats = []` in its policy. If you have sent no enrollment in it, delete its entry from {} and the file {}",
+                self.get_approvals_path().display(),
+                self.output.display()
             );
         }
         Ok(groups)
@@ -216,16 +215,10 @@ impl Arguments {
     }
 
     /// Refuses an edition that precedes a withdrawal, and returns all declined groups.
-    fn apply_decisions(
-        &self,
-        manifest: &Manifest,
-        skipped_groups: &[&Group],
-        joined_groups: &[&Group],
-    ) -> Result<Vec<Name>> {
+    fn apply_decisions(&self, manifest: &Manifest, joined_groups: &[&Group]) -> Result<Vec<Name>> {
         let path = self.get_decisions_path();
         let mut decisions = Decisions::load(&path)?;
         check_withdrawal_serial(manifest, &decisions, &path)?;
-        decisions.skip_groups(skipped_groups);
         decisions.join_groups(joined_groups);
         let mut ids = Vec::new();
         for (id, group) in manifest.get_groups() {
