@@ -9,7 +9,6 @@ use axum::{
     http::{StatusCode, header},
     response::IntoResponse,
 };
-use frostproof_node::get_unix_ms;
 use frostproof_store::{Command, TokenLimits, TokenRecord, TokenScope};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -130,7 +129,8 @@ pub(super) async fn create_token(
         .transpose()?;
     let limits = TokenLimits {
         is_read_only: request.read_only,
-        expires_at_unix_ms: lifetime_seconds.map(|seconds| get_unix_ms() + 1000 * seconds),
+        expires_at_unix_ms: lifetime_seconds
+            .map(|seconds| api.context.clock.get_unix_ms() + 1000 * seconds),
     };
     if limits != TokenLimits::default() && api.context.reader.get_command_version() < 2 {
         let detail =

@@ -286,6 +286,7 @@ pub struct Gateway {
     pub server: ApiServer,
     pub client: Client,
     pub replica: Arc<ModelReplica>,
+    pub clock: Arc<frostproof_node::ClusterClock>,
 }
 
 impl Cluster {
@@ -399,10 +400,12 @@ impl Cluster {
                 reload.finish(Ok(manifest));
             }
         });
+        let clock = context.clock.clone();
         let server = serve(config, context).await?;
         let http = create_client_builder().build().unwrap();
         let url = format!("http://{}", server.get_local_address());
         Ok(Gateway {
+            clock,
             server,
             client: Client {
                 http,

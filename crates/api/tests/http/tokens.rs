@@ -303,3 +303,16 @@ async fn known_issue_publication_needs_a_leader() {
         panic!("known issue: no edition is published without a leader");
     }
 }
+
+#[tokio::test]
+async fn lifetime_starts_at_the_time_of_the_majority() {
+    const DAY_MS: u64 = 86_400_000;
+    let (_cluster, leader, _) = Cluster::start(Default::default()).await;
+    let peer_keys = [1, 2].map(|byte| frostproof_protocol::PublicKey([byte; 32]));
+    leader.clock.set_peers(peer_keys.into_iter());
+    for key in &peer_keys {
+        leader.clock.record_peer_time(key, get_unix_ms() - DAY_MS);
+    }
+    let (_, issued) = issue_token(&leader.client, json!({"expires_in_seconds": 5})).await;
+    assert!(issued["expires_at_unix_ms"].as_u64().unwrap() < get_unix_ms() - DAY_MS / 2);
+}
