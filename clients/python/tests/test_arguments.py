@@ -1,5 +1,7 @@
 """Invalid arguments are refused before any connection, with a message that names them."""
 
+import os
+
 import pytest
 
 from frostproof import (
@@ -43,4 +45,16 @@ def test_key_file_that_others_can_read_is_refused(tmp_path):
     key_file.touch()
     key_file.chmod(0o644)
     with pytest.raises(ValueError, match="mode 644"):
+        read_requester_key(key_file)
+
+
+@pytest.mark.parametrize(
+    ("mode", "expected_message"), [(0o440, "JSONDecodeError"), (0o640, "640"), (0o444, "444")]
+)
+def test_only_a_mounted_key_file_may_be_readable_by_its_group(tmp_path, mode, expected_message):
+    key_file = tmp_path / "key"
+    key_file.touch()
+    os.chown(key_file, -1, os.getegid())
+    key_file.chmod(mode)
+    with pytest.raises(ValueError, match=f"(: |mode ){expected_message}"):
         read_requester_key(key_file)

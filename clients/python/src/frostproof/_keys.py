@@ -1,6 +1,7 @@
 """Reads the keys and hashes that a caller pins or signs with."""
 
 import json
+import os
 from dataclasses import dataclass
 from os import PathLike
 from pathlib import Path
@@ -34,12 +35,21 @@ def parse_public_key(key: str | bytes) -> bytes:
     return parsed_key.public_bytes_raw()
 
 
+def _is_private(status: os.stat_result) -> bool:
+    """A container platform mounts a secret as root's file, readable by a group of the process."""
+    if status.st_mode & 0o077 != 0o040:
+        return not status.st_mode & 0o077
+    # A user's own file of mode 0640 comes from a umask, not from such a decision.
+    is_mounted = status.st_mode & 0o777 == 0o440 or status.st_uid != os.geteuid()
+    return is_mounted and status.st_gid in [os.getegid(), *os.getgroups()]
+
+
 def read_requester_key(path: str | PathLike[str]) -> Ed25519PrivateKey:
     """Read a frostproof key file. Like the nodes, refuse one that other users can access."""
     path = Path(path)
-    mode = path.stat().st_mode & 0o777
-    if mode & 0o077:
-        raise ValueError(f"key file {path} has mode {mode:o}, expected 600")
+    status = path.stat()
+    if not _is_private(status):
+        raise ValueError(f"key file {path} has mode {status.st_mode & 0o777:o}, expected 600")
     try:
         document = json.loads(path.read_bytes())
         if document["version"] != 1:
