@@ -15,3 +15,12 @@ and a look-up's or cancellation's with its id.
 
 **Tests.** `test_forked_process_does_not_use_the_connections_of_its_parent`, `test_acknowledgement_of_another_request_is_an_error`,
 `test_cancellation_of_another_request_is_an_error` and `response_about_another_request_is_an_error` failed before the fix.
+
+## A child inherited a lock of OpenSSL
+
+An independent model's check of that fix found that about one child in a hundred hung in its first HTTPS call, if the fork directly followed a call with several URLs. Probes outlive
+their call, and one of them was inside OpenSSL. A fork now waits until such probes and abandoned attempts have exited, including their system threads, which run OpenSSL's destructors.
+
+**Cost.** A fork waits for one probe, and once for 3 s if a gateway is silent. A thread that is still waiting then, or a call of another thread of the program, can enter OpenSSL at the instant of the fork.
+
+**Test.** `test_fork_waits_for_the_probes_of_a_finished_call`.

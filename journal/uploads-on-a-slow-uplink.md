@@ -32,3 +32,15 @@ that hangs, the attempt ends after up to 125 s in place of 5 s. A hedge still le
 
 **Tests.** These failed before the fix: `upload_may_outlast_the_response_timeout` in both languages, `download_may_outlast_the_response_timeout`,
 `large_uploads_do_not_share_the_uplink`, `batch_polls_a_large_request_by_id` and `test_batch_polls_large_requests_by_id`.
+
+## Hedges shared the slow link
+
+An independent model's check of the clients, over a link that drops packets, found that three URLs signed no file of 8 MiB at 1.5 Mbit/s where one URL needed 64 s. The upload filled the
+link's queue, one probe was dropped while another gateway's passed, and the hedge halved the rate. No copy ended within the gateway's 120 s.
+
+Once a gateway has answered a probe during an upload, both clients now need a silence that grows with the body, up to 6 s. Cancelling the hedge when the gateway answers again was
+rejected: each false alarm would still take part of the link, and Python cannot stop an attempt's thread.
+
+**Cost.** An upload of over 256 KiB leaves a gateway that hangs in its course up to 6 s later.
+
+**Tests.** `upload_is_hedged_after_a_hang_but_not_after_a_lost_probe` and `test_lost_probe_causes_no_hedge_of_an_upload`.

@@ -3,7 +3,9 @@
 import multiprocessing
 import socket
 import ssl
+import sys
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -136,3 +138,29 @@ def test_no_proxy_takes_address_ranges_and_urls(monkeypatch, no_proxy, is_proxie
             executor.submit(client.get_status)
             with listener.accept()[0] as connection:
                 assert connection.recv(2**16).startswith(b"CONNECT") == is_proxied
+
+
+def test_fork_waits_for_the_probes_of_a_finished_call(monkeypatch):
+    monkeypatch.setattr("frostproof._threads._MAX_FORK_DELAY_SECONDS", TIMEOUT_SECONDS)
+    has_returned, finished_probes = threading.Event(), []
+
+    def probe_slowly(gateways, index):
+        has_returned.wait()
+        time.sleep(1)
+        finished_probes.append(index)
+        return True
+
+    monkeypatch.setattr("frostproof._gateways.Gateways._probe_gateway", probe_slowly)
+    with ExitStack() as exit_stack:
+        server = exit_stack.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), ClientPortHandler))
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        exit_stack.callback(server.shutdown)
+        urls = [f"http://127.0.0.1:{server.server_port}"] * 2
+        client = exit_stack.enter_context(Client(urls, lookup_timeout_seconds=TIMEOUT_SECONDS))
+        client.get_public_key("group-0")
+        has_returned.set()
+        context = multiprocessing.get_context("fork")
+        child = context.Process(target=lambda: sys.exit(len(finished_probes)))
+        child.start()
+        child.join()
+        assert child.exitcode == len(urls)

@@ -340,3 +340,22 @@ def test_failing_key_lookup_delays_no_other_group_of_a_batch(start_server):
     # Either group's look-up can arrive first.
     assert {type(error) for error in errors} == {ClientTimeoutError, RejectedError}
     assert len(server.calls[2][1]["requests"]) == 1
+
+
+def test_lost_probe_causes_no_hedge_of_an_upload(start_server):
+    request = SignRequest("group-0", RawStatement(bytes(2**23)), REQUEST.idempotency_key)
+    response = create_signed_response(GROUP_KEY.sign(request.statement.payload))
+    server, other_server = [
+        start_server(response, server_class=ThreadingHTTPServer) for _ in range(2)
+    ]
+    server.readiness_status, server.read_delay_seconds = 200, 4
+
+    def fail_probes_briefly():
+        yield from [200] * 3
+        other_server.readiness_status, ends_at = 200, time.monotonic() + 2.5
+        while time.monotonic() < ends_at:
+            yield 503
+
+    server.first_probe_statuses = fail_probes_briefly()
+    sign_request(server, other_server, request=request)
+    assert not other_server.calls

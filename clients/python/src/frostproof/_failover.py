@@ -14,6 +14,7 @@ from dataclasses import dataclass
 from typing import Generic, TypeVar
 
 from ._health import Health
+from ._threads import detach_thread, start_thread
 
 # A call has its gateway probed at this fraction of its age, so a long wait costs few probes.
 _PROBES_PER_AGE = 8
@@ -26,6 +27,11 @@ _UPLOAD_BYTES_PER_SECOND = 12.5e6
 # After this much silence a call without a body has timed out. One with a body still has its upload
 # allowance, which is for gateways that answer probes, so it moves on without hedge credit.
 _RESPONSE_TIMEOUTS_UNTIL_LOST = 2
+# An upload that fills the uplink makes it drop probes, and a hedge would halve the upload's rate.
+# So each byte beyond this size prolongs the silence that a hedge needs, up to a lost gateway's.
+# That does not apply to a gateway that has been silent since the upload's start.
+_MAX_QUICKLY_HEDGED_BYTES = 256 * 2**10
+_SILENCE_SECONDS_PER_BYTE = 2e-6
 _MIN_BACKOFF_SECONDS = 0.05
 _MAX_BACKOFF_SECONDS = 2.0
 
@@ -48,6 +54,7 @@ class _Slot:
     """One call's history at one gateway."""
 
     response_timeout_seconds: float
+    sent_at: float = -math.inf
     retry_at: float = -math.inf
     backoff_seconds: float = _MIN_BACKOFF_SECONDS
 
@@ -67,7 +74,15 @@ class Execution(Generic[ResultT]):
         # The end of each upload, by gateway index, for the attempts in flight in order of start.
         self._uploaded_at: dict[int, float] = {}
         self._results: queue.SimpleQueue[tuple[int, ResultT | Exception]] = queue.SimpleQueue()
+        self._threads: list[threading.Thread] = []
         health.earn_hedge_credit()
+
+    def __enter__(self) -> "Execution[ResultT]":
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        for thread in self._threads:
+            detach_thread(thread)
 
     def wait_for_attempt(self, deadline: float) -> tuple[int, ResultT | Exception] | None:
         """Return the gateway and the result of the next attempt to end, or `None` at `deadline`."""
@@ -145,12 +160,16 @@ class Execution(Generic[ResultT]):
         interval = max(age / _PROBES_PER_AGE, _MIN_PROBE_INTERVAL_SECONDS)
         interval = min(interval, _MAX_PROBE_INTERVAL_SECONDS)
         self._health.probe_gateways([index], interval / 2)
-        hedge_at = max(self._health.get_silence_deadline(index), uploaded_at)
+        silent_at = max(self._health.get_silence_deadline(index), uploaded_at)
+        lost_at = (
+            silent_at + _RESPONSE_TIMEOUTS_UNTIL_LOST * self._slots[index].response_timeout_seconds
+        )
+        excess_bytes = max(0, self._profile.body_bytes - _MAX_QUICKLY_HEDGED_BYTES)
+        if not self._health.is_heard_since(index, self._slots[index].sent_at):
+            excess_bytes = 0
+        hedge_at = min(silent_at + excess_bytes * _SILENCE_SECONDS_PER_BYTE, lost_at)
         if now < hedge_at:
             return min(now + interval, hedge_at)
-        lost_at = (
-            hedge_at + _RESPONSE_TIMEOUTS_UNTIL_LOST * self._slots[index].response_timeout_seconds
-        )
         target = self._health.request_hedge(
             index, self._list_candidates(now), interval / 2, is_lost=now >= lost_at
         )
@@ -169,5 +188,6 @@ class Execution(Generic[ResultT]):
             else:
                 self._results.put((index, result))
 
+        self._slots[index].sent_at = now
         self._uploaded_at[index] = now + self._profile.body_bytes / _UPLOAD_BYTES_PER_SECOND
-        threading.Thread(target=run_attempt, daemon=True).start()
+        self._threads.append(start_thread(run_attempt))

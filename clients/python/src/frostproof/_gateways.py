@@ -28,6 +28,7 @@ from ._failover import CallProfile, Execution
 from ._health import Health
 from ._proxies import find_proxy
 from ._responses import Problem, parse_body
+from ._threads import start_thread
 
 # Short, because probes do not detect the loss of a single connection.
 _LONG_POLL_SECONDS = 2
@@ -163,8 +164,7 @@ class Gateways:
         permits = self._get_state().background_permits
         if not call.is_long_poll and permits.acquire(blocking=False):
             future.add_done_callback(lambda _: permits.release())
-            # An executor's threads would delay the interpreter's exit until `deadline`.
-            threading.Thread(target=run_call, daemon=True).start()
+            start_thread(run_call)
         else:
             run_call()
         return future
@@ -181,7 +181,13 @@ class Gateways:
             is_retry=call.is_retry,
             rejection_counts=call.rejection_counts,
         )
-        execution = Execution(self.health, profile, partial(self._send_call, call, body, deadline))
+        send = partial(self._send_call, call, body, deadline)
+        with Execution(self.health, profile, send) as execution:
+            return self._run_attempts(call, execution, deadline)
+
+    def _run_attempts(
+        self, call: Call, execution: Execution[Response], deadline: float
+    ) -> Response:
         last_failure = "no gateway answered"
         certificate_failures: dict[int, str] = {}
         token_rejection, may_be_stored = None, False

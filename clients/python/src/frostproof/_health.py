@@ -6,6 +6,9 @@ import time
 from collections import deque
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field
+from functools import partial
+
+from ._threads import detach_thread, start_thread
 
 # How long a probe may stay unanswered beyond the gateway's round trip.
 _SILENCE_TIMEOUT_SECONDS = 0.06
@@ -55,6 +58,9 @@ class Health:
             timeouts = [round_trip + _SILENCE_TIMEOUT_SECONDS, self._get_slow_round_trip()]
             timeout_seconds = next(filter(math.isfinite, timeouts), _SILENCE_TIMEOUT_SECONDS)
             return gateway.silent_since + timeout_seconds
+
+    def is_heard_since(self, index: int, monotonic_time: float) -> bool:
+        return self._gateways[index].heard_at > monotonic_time
 
     def _is_down(self, index: int) -> bool:
         is_silent = self.get_silence_deadline(index) <= time.monotonic()
@@ -157,7 +163,7 @@ class Health:
                 is_due = now >= gateway.probed_at + min_interval_seconds
                 if is_due and not gateway.is_probe_in_flight:
                     gateway.probed_at, gateway.is_probe_in_flight = now, True
-                    threading.Thread(target=self._run_probe, args=[index], daemon=True).start()
+                    detach_thread(start_thread(partial(self._run_probe, index)))
                 if gateway.is_probe_in_flight:
                     gateway.silent_since = min(gateway.silent_since, now)
 

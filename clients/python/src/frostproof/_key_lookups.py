@@ -1,13 +1,13 @@
 """The look-ups of a batch's group keys. One that keeps failing delays only its own group."""
 
 import queue
-import threading
 import time
 from collections.abc import Collection
 
 from ._errors import ClientTimeoutError, FrostproofError
 from ._gateways import Call, Gateways
 from ._responses import Group, parse_body
+from ._threads import start_thread
 
 _MAX_THREAD_COUNT = 32
 _MIN_TURN_SECONDS = 1
@@ -32,8 +32,7 @@ class KeyLookups:
         for group in sorted(groups):
             self._waiting_groups.put(group)
         for _ in range(min(len(groups), _MAX_THREAD_COUNT)):
-            # An executor's threads would delay the interpreter's exit until `deadline`.
-            threading.Thread(target=self._run_lookups, daemon=True).start()
+            start_thread(self._run_lookups)
 
     def take_results(self, *, is_blocking: bool) -> dict[str, FrostproofError | None]:
         """Return the groups whose look-up has ended since the last call, each with its error."""

@@ -37,6 +37,11 @@ const UPLOAD_TIME_PER_BYTE: Duration = Duration::from_nanos(80);
 /// After this much silence a call without a body has timed out. One with a body still has its upload
 /// allowance, which is for gateways that answer probes, so it moves on without hedge credit.
 const RESPONSE_TIMEOUTS_UNTIL_LOST: u32 = 2;
+/// An upload that fills the uplink makes it drop probes, and a hedge would halve the upload's rate.
+/// So each byte beyond this size prolongs the silence that a hedge needs, up to a lost gateway's.
+/// That does not apply to a gateway that has been silent since the upload's start.
+const MAX_QUICKLY_HEDGED_BYTES: usize = 256 << 10;
+const SILENCE_PER_BYTE: Duration = Duration::from_micros(2);
 const MIN_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
 
@@ -263,6 +268,23 @@ impl Execution<'_> {
             .then_some((index, sent_at + upload_time))
     }
 
+    /// Returns from when the attempt at `index` is hedged with credit, and from when without.
+    fn get_hedge_times(
+        &self,
+        health: &Health,
+        index: usize,
+        uploaded_at: Instant,
+    ) -> Option<(Instant, Instant)> {
+        let silent_at = health.get_silence_deadline(index)?.max(uploaded_at);
+        let lost_at = silent_at + RESPONSE_TIMEOUTS_UNTIL_LOST * self.slots[index].response_timeout;
+        if !health.is_heard_since(index, self.slots[index].sent_at?) {
+            return Some((silent_at, lost_at));
+        }
+        let excess_bytes = (self.profile.body_bytes).saturating_sub(MAX_QUICKLY_HEDGED_BYTES);
+        let hedge_at = silent_at + SILENCE_PER_BYTE.mul_f64(excess_bytes as f64);
+        Some((hedge_at.min(lost_at), lost_at))
+    }
+
     fn get_probe_interval(&self, now: Instant) -> Duration {
         match self.profile.is_repeated_poll {
             true => MAX_PROBE_INTERVAL,
@@ -279,9 +301,8 @@ impl Execution<'_> {
             failover.probe_gateways([index], interval / 2);
         }
         let mut health = lock_health(&failover.health);
-        let hedge_at = health.get_silence_deadline(index)?.max(uploaded_at);
-        let is_lost =
-            now >= hedge_at + RESPONSE_TIMEOUTS_UNTIL_LOST * self.slots[index].response_timeout;
+        let (hedge_at, lost_at) = self.get_hedge_times(&health, index, uploaded_at)?;
+        let is_lost = now >= lost_at;
         if now < hedge_at || health.is_throttled(now) || !(is_lost || health.has_hedge_credit()) {
             return None;
         }
@@ -306,8 +327,8 @@ impl Execution<'_> {
             return now + MAX_TIMEOUT;
         };
         let next_probe_at = now + self.get_probe_interval(now);
-        let deadline = lock_health(&self.failover.health).get_silence_deadline(index);
-        match deadline.map(|deadline| deadline.max(uploaded_at)) {
+        let times = self.get_hedge_times(&lock_health(&self.failover.health), index, uploaded_at);
+        match times.map(|(hedge_at, _)| hedge_at) {
             None => next_probe_at,
             Some(deadline) if now < deadline => next_probe_at.min(deadline),
             // The hedge waits for a target's answer, at intervals that double.

@@ -137,6 +137,26 @@ async fn large_body_is_hedged_later_and_a_call_that_is_not_idempotent_never() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn upload_is_hedged_after_a_hang_but_not_after_a_lost_probe() {
+    let upload = CallProfile {
+        body_bytes: 8 << 20,
+        ..SUBMISSION
+    };
+    for (silence_seconds, expected_hedge_count) in [(2, 0), (12, 1)] {
+        let cluster = Cluster::create_warm().await;
+        let interrupt_gateway = async {
+            sleep(Duration::from_secs(10)).await;
+            cluster.set_states(0..1, State::Silent);
+            sleep(Duration::from_secs(silence_seconds)).await;
+            cluster.set_states(0..1, State::Working);
+        };
+        let call = cluster.execute_call(upload, Duration::from_secs(60));
+        tokio::join!(call, interrupt_gateway);
+        assert_eq!(cluster.failover.get_hedge_count(), expected_hedge_count);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn no_hedge_while_every_gateway_is_silent() {
     let cluster = Cluster::create_warm().await;
     cluster.set_states(0..5, State::Silent);
