@@ -12,7 +12,9 @@ in one round trip writes nothing. The next leader verifies each stored accusatio
 A first draft started the 4 s for objections as soon as a new leader had read f + 1 accusations. After a restart, that could have excluded a member before the holder of another header had dialed again. So the wait starts when
 f + 1 members have answered this leader, as before, or after 20 s. Until then the case can also cause a handover.
 
+Simulator seed 8005047 then left a case open whose last answer was stored: a deposed leader's command had committed after its successor's only read. The leader now merges the answers at each such commit.
+
 **Cost.** One or two small commands for a case that waits for a member. Answers of the last 100 ms before a leader fails are still lost, and their senders are asked again.
 
-**Tests.** `accusations_of_different_terms_add_up_from_command_version_3`, `holder_that_reconnects_late_stops_an_exclusion_on_stored_accusations`, `banned_coordinators_case_needs_each_answer_in_only_one_term`
+**Tests.** `accusations_of_different_terms_add_up_from_command_version_3`, `answers_that_commit_in_the_next_term_count_in_it`, `holder_that_reconnects_late_stops_an_exclusion_on_stored_accusations`, `banned_coordinators_case_needs_each_answer_in_only_one_term`
 and `answers_add_up_across_a_restart_and_end_with_their_case`.

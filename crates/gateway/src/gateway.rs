@@ -121,6 +121,7 @@ impl Gateway {
                     .hold_request(context, record.case.proof.package.request_id);
                 self.blame.handle_case_opened(context, record);
             }
+            StoreEvent::AnswersSaved(key, _) => self.blame.load_answers(context, key),
             StoreEvent::CaseClosed(key) => {
                 if let Some(request_id) = self.blame.handle_case_closed(context, key) {
                     self.dispatcher.release_hold(context, request_id);

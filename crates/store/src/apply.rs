@@ -296,6 +296,7 @@ impl Applier<'_> {
         let is_changed = merged != stored;
         if is_changed {
             self.transaction.put(answers_key, &merged);
+            (self.events).push(StoreEvent::AnswersSaved(key, Arc::new(merged)));
         }
         Ok(is_changed)
     }

@@ -123,9 +123,12 @@ impl StoreReader {
         self.lock().cases.get(key).cloned()
     }
 
-    pub fn get_case_answers(&self, key: &CaseKey) -> io::Result<CaseAnswers> {
-        let answers = self.backend.read(&Table::CaseAnswers.build_key(key))?;
-        Ok(answers.unwrap_or_default())
+    pub fn get_case_answers(&self, key: &CaseKey) -> Arc<CaseAnswers> {
+        self.lock()
+            .case_answers
+            .get(key)
+            .cloned()
+            .unwrap_or_default()
     }
 
     pub fn get_open_case_count(&self) -> usize {

@@ -8,8 +8,8 @@ use frostproof_protocol::{Hash, Name, RequestId};
 use tokio::sync::{mpsc, watch};
 
 use crate::{
-    BanRecord, CaseKey, CaseRecord, ExclusionRecord, GroupBinding, LoadTable, Outcome, Request,
-    RequestOrigin, TokenRecord, Totals,
+    BanRecord, CaseAnswers, CaseKey, CaseRecord, ExclusionRecord, GroupBinding, LoadTable, Outcome,
+    Request, RequestOrigin, TokenRecord, Totals,
     activity::Activity,
     backend::{Backend, Order},
     group_binding::load_group_bindings,
@@ -31,6 +31,8 @@ pub enum StoreEvent {
         outcome: Arc<Outcome>,
     },
     CaseOpened(Arc<CaseRecord>),
+    /// With all stored answers of the case.
+    AnswersSaved(CaseKey, Arc<CaseAnswers>),
     CaseClosed(CaseKey),
     Excluded(ExclusionRecord),
     Banned(BanRecord),
@@ -66,6 +68,7 @@ pub(crate) struct WorkingSet {
     pub(crate) enrolled_serials: HashMap<Hash, u64>,
     pub(crate) group_bindings: HashMap<Name, GroupBinding>,
     pub(crate) cases: BTreeMap<CaseKey, Arc<CaseRecord>>,
+    pub(crate) case_answers: HashMap<CaseKey, Arc<CaseAnswers>>,
     pub(crate) exclusions: Vec<ExclusionRecord>,
     pub(crate) excluded_masks: HashMap<Hash, u64>,
     pub(crate) bans: Vec<BanRecord>,
@@ -113,6 +116,11 @@ impl WorkingSet {
         let mut bans: Vec<(u64, BanRecord)> = reader.read_prefix(Table::Ban.get_prefix())?;
         bans.sort_by_key(|(ordinal, _)| *ordinal);
         let cases: Vec<Arc<CaseRecord>> = reader.read_prefix(Table::Case.get_prefix())?;
+        for key in cases.iter().map(|record| record.key) {
+            if let Some(answers) = reader.read(&Table::CaseAnswers.build_key(&key))? {
+                working_set.case_answers.insert(key, answers);
+            }
+        }
         let tokens: Vec<Option<Arc<TokenRecord>>> =
             reader.read_prefix(Table::Token.get_prefix())?;
         exclusions
@@ -202,7 +210,11 @@ impl WorkingSet {
             StoreEvent::CaseOpened(record) => {
                 self.cases.insert(record.key, record);
             }
+            StoreEvent::AnswersSaved(key, answers) => {
+                self.case_answers.insert(key, answers);
+            }
             StoreEvent::CaseClosed(key) => {
+                self.case_answers.remove(&key);
                 self.cases.remove(&key);
             }
             StoreEvent::Excluded(record) => {

@@ -641,9 +641,10 @@ fn answers_add_up_across_a_restart_and_end_with_their_case() {
     ];
     apply(&mut store, &commands);
     let mut store = reopen_store(store, directory.path());
-    apply(&mut store, &[create_save(record.case_id, &[2, 3])]);
     let reader = store.get_reader();
-    let read_answers = || reader.get_case_answers(&record.key).unwrap();
+    let read_answers = || Arc::unwrap_or_clone(reader.get_case_answers(&record.key));
+    assert_eq!(read_answers(), create_answers(&[1, 2]));
+    apply(&mut store, &[create_save(record.case_id, &[2, 3])]);
     assert_eq!(read_answers(), create_answers(&[1, 2, 3]));
 
     let commands = [create_exclude(&record), create_save(record.case_id, &[6])];

@@ -223,9 +223,7 @@ impl Blame {
         &mut self,
         context: &mut Context,
         key: CaseKey,
-        group: &Group,
         conviction: Option<ProvenInvalid>,
-        answers: CaseAnswers,
     ) {
         let Some(case) = self
             .cases
@@ -239,13 +237,27 @@ impl Blame {
         if case.conviction.is_none() {
             tracing::error!(case = %case.record.case_id, "a stored case does not satisfy B1");
         }
+        self.load_answers(context, key);
+        self.send_case(context, key);
+    }
+
+    /// An earlier leader's answers may commit at any time in this term.
+    pub(crate) fn load_answers(&mut self, context: &mut Context, key: CaseKey) {
+        let (Some(case), Some(group)) = (
+            (self.cases.get_mut(&key))
+                .filter(|case| case.is_committed && case.conviction.is_some()),
+            find_group(context, &key),
+        ) else {
+            return;
+        };
+        let answers = context.reader.get_case_answers(&key);
         case.answered_mask |= answers.answered_mask;
-        for accusation in answers.accusations {
-            if !case.has_accusations(group) {
-                case.try_add_accusation(group, accusation, u64::MAX);
+        for accusation in &answers.accusations {
+            if !case.has_accusations(&group) && !case.accusations.contains(accusation) {
+                case.try_add_accusation(&group, *accusation, u64::MAX);
             }
         }
-        self.send_case(context, key);
+        self.advance_case(context, key);
     }
 
     /// Sends the case to the members whose answer it lacks. The accused gets it only at first.

@@ -4,7 +4,7 @@ use std::{io, sync::Arc};
 
 use frostproof_evidence::{PackageJudge, ProvenInvalid, Verdict, verify_header};
 use frostproof_protocol::{Group, Manifest, PayloadLimit, PublicKey, RoundId, Transcript};
-use frostproof_store::{CaseAnswers, CaseKey, StoreReader};
+use frostproof_store::{CaseKey, StoreReader};
 
 use super::transcripts::PendingAcknowledgement;
 
@@ -35,8 +35,6 @@ pub(crate) struct JudgementVerdict {
     /// charged failure take n judgements from the real cases.
     pub(super) convictions: Vec<ProvenInvalid>,
     pub(super) judged_count: u32,
-    /// For a stored case. Not verified yet.
-    pub(super) stored_answers: CaseAnswers,
 }
 
 #[derive(PartialEq)]
@@ -55,10 +53,9 @@ impl Judgement {
         } = &self.transcript;
         let is_header_valid = verify_header(&self.manifest, header, package).is_ok();
         let (mut convictions, mut judged_count) = (Vec::new(), 0);
-        let read_store = || Ok((self.check_admission()?, self.read_stored_answers()?));
-        let (admission, stored_answers) = read_store().unwrap_or_else(|error: io::Error| {
+        let admission = self.check_admission().unwrap_or_else(|error| {
             tracing::warn!(%error, "cannot read the store to judge a share");
-            (Admission::Deferred, CaseAnswers::default())
+            Admission::Deferred
         });
         if is_header_valid
             && admission == Admission::Admitted
@@ -78,14 +75,6 @@ impl Judgement {
             is_header_valid,
             convictions,
             judged_count,
-            stored_answers,
-        }
-    }
-
-    fn read_stored_answers(&self) -> io::Result<CaseAnswers> {
-        match &self.source {
-            Source::StoredCase(key) => self.reader.get_case_answers(key),
-            Source::Submission { .. } => Ok(CaseAnswers::default()),
         }
     }
 

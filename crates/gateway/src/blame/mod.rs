@@ -252,8 +252,7 @@ impl Blame {
             // The sender repeats an unacknowledged transcript, and the send timer a stored case.
             _ if verdict.is_deferred => {}
             Source::StoredCase(key) => {
-                let conviction = verdict.convictions.pop();
-                self.convict_stored_case(context, key, &group, conviction, verdict.stored_answers)
+                self.convict_stored_case(context, key, verdict.convictions.pop())
             }
             Source::Submission {
                 sender,

@@ -171,6 +171,20 @@ fn accusations_of_different_terms_add_up_from_command_version_3() {
 }
 
 #[test]
+fn answers_that_commit_in_the_next_term_count_in_it() {
+    let mut harness = Harness::new();
+    let (round, proof) = open_case(&mut harness);
+    harness.commit_delay = Duration::from_secs(1);
+    harness.advance_clock(200);
+    harness.commit_delay = Duration::ZERO;
+    harness.change_leader();
+    send_accusations(&mut harness, &round, &proof, 14..15);
+    assert_eq!(get_exclusion_count(&harness), 0);
+    harness.advance_clock(1000);
+    assert_eq!(get_exclusion_count(&harness), 1);
+}
+
+#[test]
 fn holder_that_reconnects_late_stops_an_exclusion_on_stored_accusations() {
     let mut harness = Harness::new();
     open_case(&mut harness);

@@ -94,7 +94,7 @@ impl Simulation {
             let accused = record.key.accused;
             let group = (self.manifest.get_group_by_hash(&accused.descriptor_hash))
                 .expect("a case belongs to a group");
-            let answers = (reader.get_case_answers(&record.key)).expect("memory does not fail");
+            let answers = reader.get_case_answers(&record.key);
             let settled_mask = answers.answered_mask
                 | reader.get_excluded_mask(&accused.descriptor_hash)
                 | 1 << accused.member;
