@@ -31,3 +31,12 @@ Neither can exclude an honest member. The second gives the adversary nothing, si
 Tests: `case_outlasts_a_ban_for_another_round_and_is_decided_by_the_last_member` replaces the test of the old rule. The checker's P4a exempted all rounds of a banned coordinator. It now exempts equivocated
 rounds, and groups with a member that is stopped or ignores cases; one that only withholds shares is no excuse. The simulator also reads the [stored answers](accusations-lost-with-a-leader.md), and
 lets a case stay open only if each missing one is such a member's. Without that exemption no product could pass both P4a and P6, by the two runs above.
+
+A second reading looked for a way around the two runs, and found none:
+
+| idea | verdict |
+| --- | --- |
+| Wait only for the members of the case's package | The coordinator can list any member in a second package, beside invented commitments. |
+| Do not wait for a member that is itself accused | An accomplice that never cheats keeps the case open just as well, and the accused one may hold the other header. |
+| Exclude after a longer timeout | It breaks P6 for a holder that is paused for longer. |
+| Count answers from all terms | [Done](accusations-lost-with-a-leader.md). |

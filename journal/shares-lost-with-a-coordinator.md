@@ -9,4 +9,6 @@ No member has observed those shares, so the brief's promise does not cover them.
 | It syncs every package before it sends it | A sync per round, and the cheater's share is still lost with the link. A cheater does not send it twice. |
 | Members send their shares to each other | A cheater sends its share only to the coordinator. |
 
+Syncing only finished proofs would pass the expected-to-fail test, and save nothing that still waits for its check. It would put files of up to 8 MiB on a node that stores no protocol state, so it was not built either.
+
 The request is dispatched again. If the cheater is selected and cheats, it is excluded then; if it is not selected, it delays nothing. `coordinator_crashes_at_each_step` covers the first case.

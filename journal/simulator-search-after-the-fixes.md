@@ -33,3 +33,9 @@ so P2 allows that. A coordinator that restarts forgets its attempts.
 
 It dated an attempt by the cheater's share. The cheater chooses that time, so no product could pass: it holds back its shares until it is accused. The checker now dates an attempt by its start, and by the share only if the start has no record.
 It also lost three exemptions: accusers that crash later, groups that end with fewer than f + 1 members running, and a banned coordinator's correct rounds beside a silent member.
+
+## The zone-loss wave
+
+One of three full-size waves failed the old count with six shares, on a starved host. Its records were not kept. Four starved runs of the unfixed product, with 120 signers on four CPUs and 6 to 12% cheaters, did not repeat it, but showed the likely cause.
+In them 1,027 requests got an invalid share after f + 1 accusations, up to three each. Every one of those attempts had started before the accusations, in one case by 12 s: a paused cheater answers its whole backlog at once.
+The other candidate is an exclusion that took longer than the suspension, as that wave's p99 of 6 s did. The limit above covers it.
