@@ -25,7 +25,7 @@ No node can tell that run from one in which the third member is down, and has ob
 An attempt that the accused declines, or answers with a valid share, is not counted. One that it leaves unanswered is, since it may answer later.
 
 **Cost.** While a case stays open for over 5 s and a group has no set without the accused, a request waits if it has used both attempts, or if both of its coordinators are down or banned. The group then has fewer than t honest members,
-so P2 allows that. A coordinator that restarts forgets its attempts.
+so P2 allows that. A coordinator that restarts forgets its attempts. One that holds 1,024 counted attempts of a group omits its accused members until their cases close.
 
 **Tests.** `crates/coordinator/src/tests/open_cases.rs`.
 
