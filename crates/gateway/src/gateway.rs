@@ -422,6 +422,7 @@ impl Gateway {
     ) -> Option<usize> {
         let min_timeout = self.dispatcher.take_leader_timeout();
         self.update_reachability_with_timeout(now, min_timeout);
+        (self.dispatcher).refuse_withdrawn_requests(&mut self.context, &reports);
         self.is_isolated = self.dispatcher.is_isolated(now.monotonic, min_timeout);
         let (dispatcher, manifest) = (&self.dispatcher, &self.context.manifest);
         let isolation = self.is_isolated.then_some(Stall {

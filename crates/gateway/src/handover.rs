@@ -83,6 +83,11 @@ impl Reachability {
         !self.coordinators.is_empty() && self.manifest_serial >= manifest_serial
     }
 
+    /// The assumed report of a follower of version 0.1 has no serial.
+    pub(crate) fn excludes_later_edition(&self, manifest_serial: u64) -> bool {
+        (1..=manifest_serial).contains(&self.manifest_serial)
+    }
+
     fn has_signer(&self, index: usize) -> bool {
         (self.signer_bits.get(index / 8)).is_some_and(|byte| byte >> (index % 8) & 1 == 1)
     }

@@ -16,6 +16,7 @@ mod retries;
 mod selection;
 mod terms;
 mod trials;
+mod withdrawals;
 
 use std::{
     collections::{BTreeSet, HashMap, VecDeque},
@@ -89,6 +90,8 @@ pub(crate) struct Dispatcher {
     refusals: Refusals,
     /// Requests of a replaced key for which the group or its members do not accept this gateway's.
     unauthorized_ids: BTreeSet<RequestId>,
+    /// Requests whose group does not list their requester or format, by `received_at`.
+    withdrawn_requests: BTreeSet<(Duration, RequestId)>,
     checks: VecDeque<SignatureCheck>,
 }
 
@@ -109,6 +112,7 @@ impl Dispatcher {
             timers: Timers::default(),
             refusals: Refusals::default(),
             unauthorized_ids: BTreeSet::new(),
+            withdrawn_requests: BTreeSet::new(),
             checks: VecDeque::new(),
         }
     }
@@ -142,6 +146,7 @@ impl Dispatcher {
         self.set_stage(context, id, Stage::Queued { is_probe: false });
         self.refuse_if_unsignable(context, id);
         self.check_authorization(context, id);
+        self.check_withdrawal(context, id);
     }
 
     /// Called when an outcome of the request is committed, whoever proposed it.
@@ -375,6 +380,7 @@ impl Dispatcher {
         self.hedges.remove(pending.group_index, &request_id);
         self.timers.cancel(Timer::Request(request_id));
         self.unauthorized_ids.remove(&request_id);
+        (self.withdrawn_requests).remove(&(pending.received_at, request_id));
         self.refusals.remove_deadline(&pending.request.header);
         while let Some(record) =
             (pending.dispatches.iter()).find(|record| record.get_state() != DispatchState::Closed)

@@ -72,6 +72,7 @@ impl Dispatcher {
         for index in self.groups.list_indexes() {
             self.refuse_if_group_unsignable(context, index);
         }
+        self.find_withdrawn_requests(context);
     }
 
     pub(crate) fn handle_exclusion(&mut self, context: &mut Context, group: &Name) {

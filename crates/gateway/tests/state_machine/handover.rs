@@ -21,6 +21,9 @@ const SUBMISSION_TIME_MS: u64 = 5000;
 fn measure_handover_time(answer_period_ms: Range<u64>, accepted_at_unix_ms: u64) -> Duration {
     let (mut leader, mut follower) = (Harness::new(), Harness::new());
     leader.accepted_at_unix_ms = accepted_at_unix_ms;
+    for harness in [&mut leader, &mut follower] {
+        harness.list_requester();
+    }
     follower.start_standby();
     let members = &leader
         .manifest

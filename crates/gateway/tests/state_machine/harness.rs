@@ -109,6 +109,22 @@ impl Harness {
         harness
     }
 
+    /// Makes `group-1` list the requester and the format of the requests that are submitted next.
+    pub fn list_requester(&mut self) {
+        let mut document = self.manifest.get_document().clone();
+        let name: Name = "client".parse().unwrap();
+        (self.requester_key, self.is_dsse) = (get_node_key(&name), true);
+        document.groups[1].requesters.push(name.clone());
+        document.requesters.push(RequesterEntry {
+            name,
+            key: self.requester_key,
+            retired: false,
+            former_gateway: None,
+        });
+        self.manifest = Arc::new(Manifest::new(document).unwrap());
+        self.gateway.handle_manifest(self.manifest.clone());
+    }
+
     pub fn get_now(&self) -> Now {
         Now {
             monotonic: self.elapsed,

@@ -17,3 +17,4 @@ mod large_cases;
 mod large_requests;
 mod objections;
 mod returned_exclusions;
+mod withdrawals;
