@@ -329,3 +329,18 @@ fn known_issue_restore_accepts_the_manifest_of_its_backup_while_all_nodes_are_do
         "known issue: an earlier manifest is restored"
     );
 }
+
+#[test]
+fn edition_that_swaps_the_addresses_of_all_gateways_is_corrected_by_the_next() {
+    start_deployment().run(
+        r#"swap_addresses() {
+  sed -i -E 's/ address = ("[^"]*"), replication_address = ("[^"]*")/ address = \2, replication_address = \1/' registry/registry.toml
+}
+swap_addresses; publish 3
+until [ "$(grep -l 'serial=3' alpha/log beta/log gamma/log coordinator-0/log gateway-?/log | wc -l)" = 7 ]; do sleep 0.1; done
+# Longer than a dialer takes to try a new address.
+sleep 3
+echo text > file; frostproof sign --group left-pad file
+swap_addresses; publish 4; wait_for_serial 4"#,
+    );
+}

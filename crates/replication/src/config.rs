@@ -96,6 +96,7 @@ impl ReplicaSettings {
             max_frame_bytes: 16 << 20,
             idle_timeout: LINK_TIMEOUT,
             handshake_timeout: LINK_TIMEOUT,
+            is_replication: true,
             min_reconnect_backoff: Duration::from_millis(20),
             max_reconnect_backoff: Duration::from_millis(200),
             ..LinkOptions::default()

@@ -12,6 +12,10 @@ pub(crate) enum LinkError {
     HandshakeTimeout(Duration),
     #[error("max_pending_handshakes is reached, and a new connection replaced this handshake")]
     HandshakeEvicted,
+    #[error(
+        "this is the gateway's other listener: check address and replication_address in the manifest"
+    )]
+    OtherListener,
     #[error("the hello frame does not start with the frostproof tag")]
     InvalidHello,
     #[error("the peer uses hello version {actual}, expected {expected}")]

@@ -37,6 +37,11 @@ pub(crate) async fn connect_session(
             stream,
         )
         .await?;
+    if stream.get_ref().1.alpn_protocol()
+        == Some(tls::get_version_3_protocol(!options.is_replication))
+    {
+        return Err(LinkError::OtherListener);
+    }
     exchange_hellos(stream.into(), options).await
 }
 
@@ -112,7 +117,7 @@ async fn exchange_hellos(
         stream,
         peer_key: tls::parse_peer_key(spki.ok_or(rustls::Error::NoCertificatesPresented)?)?,
         version: match tls.alpn_protocol() {
-            Some(tls::VERSION_3_PROTOCOL) => LinkVersion::V3,
+            Some(tls::VERSION_3_PROTOCOL | tls::REPLICATION_PROTOCOL) => LinkVersion::V3,
             Some(tls::VERSION_2_PROTOCOL) => LinkVersion::V2,
             _ => LinkVersion::V1,
         },

@@ -114,7 +114,7 @@ pub fn spawn_listener_with_acceptor(
         ..options
     };
     let listener = Arc::new(Listener {
-        config: identity.build_server_config(is_authorized.clone()),
+        config: identity.build_server_config(is_authorized.clone(), options.is_replication),
         is_authorized,
         options,
         events: Box::new(events),

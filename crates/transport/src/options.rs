@@ -20,6 +20,9 @@ pub struct LinkOptions {
     pub idle_timeout: Duration,
     /// The timeout for connecting, the TLS handshake and the hello frames together.
     pub handshake_timeout: Duration,
+    /// A gateway has two listeners with one key. A dialer refuses the one whose value differs from
+    /// its own, unless that is of link version 1 or 2.
+    pub is_replication: bool,
     /// Listener only: a further connection replaces an unfinished handshake. A low open-file limit
     /// lowers it.
     pub max_pending_handshakes: usize,
@@ -40,6 +43,7 @@ impl Default for LinkOptions {
             idle_timeout: Duration::from_secs(80),
             // Three round trips are needed, and a member may be a round trip of 3 s away.
             handshake_timeout: Duration::from_secs(15),
+            is_replication: false,
             max_pending_handshakes: 2048,
             max_links_per_peer: 16,
             min_reconnect_backoff: Duration::from_millis(50),

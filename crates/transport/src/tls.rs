@@ -33,6 +33,15 @@ const SPKI_PREFIX: [u8; 12] = [
 /// Offered by a dialer and selected by a listener that knows link version 2 (RFC 7301).
 pub(crate) const VERSION_2_PROTOCOL: &[u8] = b"frostproof/2";
 pub(crate) const VERSION_3_PROTOCOL: &[u8] = b"frostproof/3";
+/// Version 3 at a listener with [`crate::LinkOptions::is_replication`].
+pub(crate) const REPLICATION_PROTOCOL: &[u8] = b"frostproof-replication/3";
+
+pub(crate) fn get_version_3_protocol(is_replication: bool) -> &'static [u8] {
+    match is_replication {
+        true => REPLICATION_PROTOCOL,
+        false => VERSION_3_PROTOCOL,
+    }
+}
 
 /// The key with which a node authenticates its links.
 ///
@@ -73,11 +82,17 @@ impl Identity {
             .with_client_cert_resolver(Arc::new(resolver));
         config.resumption = Resumption::disabled();
         config.enable_sni = false;
-        config.alpn_protocols = vec![VERSION_3_PROTOCOL.to_vec(), VERSION_2_PROTOCOL.to_vec()];
+        config.alpn_protocols = [REPLICATION_PROTOCOL, VERSION_3_PROTOCOL, VERSION_2_PROTOCOL]
+            .map(Vec::from)
+            .into();
         Arc::new(config)
     }
 
-    pub(crate) fn build_server_config(&self, is_authorized: Authorizer) -> Arc<ServerConfig> {
+    pub(crate) fn build_server_config(
+        &self,
+        is_authorized: Authorizer,
+        is_replication: bool,
+    ) -> Arc<ServerConfig> {
         let resolver = AlwaysResolvesServerRawPublicKeys::new(self.certified_key.clone());
         let mut config = ServerConfig::builder_with_provider(build_provider())
             .with_protocol_versions(&[&TLS13])
@@ -87,7 +102,8 @@ impl Identity {
         // A resumed session would skip the authorization of the key.
         config.session_storage = Arc::new(NoServerSessionStorage {});
         config.send_tls13_tickets = 0;
-        config.alpn_protocols = vec![VERSION_3_PROTOCOL.to_vec(), VERSION_2_PROTOCOL.to_vec()];
+        let protocol = get_version_3_protocol(is_replication);
+        config.alpn_protocols = vec![protocol.to_vec(), VERSION_2_PROTOCOL.to_vec()];
         Arc::new(config)
     }
 }

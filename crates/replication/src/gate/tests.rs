@@ -4,9 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use ed25519_dalek::SigningKey;
-use frostproof_transport::{
-    Identity, LinkEvent, LinkOptions, TcpConnector, spawn_dialer, spawn_listener,
-};
+use frostproof_transport::{Identity, LinkEvent, TcpConnector, spawn_dialer, spawn_listener};
 use tempfile::TempDir;
 use tokio::net::TcpSocket;
 use tokio::sync::mpsc;
@@ -43,7 +41,7 @@ async fn spawn_scripted_peer(node_index: u32, script: &'static [(u128, u64)]) ->
         identity,
         listen,
         Arc::new(|_| true),
-        LinkOptions::default(),
+        ReplicaSettings::default().build_link_options(),
         event_sender,
     )
     .await
@@ -212,7 +210,7 @@ async fn overloaded_replica_records_the_identity_of_a_link() {
         Identity::new(&config.signing_key),
         config.listen.to_string(),
         config.peers[0].public_key,
-        LinkOptions::default(),
+        ReplicaSettings::default().build_link_options(),
         Arc::new(TcpConnector),
         event_sender,
     );

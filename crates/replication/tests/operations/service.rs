@@ -213,7 +213,10 @@ async fn malformed_frame_closes_only_its_link() {
         identity,
         peer.address,
         peer.public_key,
-        LinkOptions::default(),
+        LinkOptions {
+            is_replication: true,
+            ..LinkOptions::default()
+        },
         Arc::new(TcpConnector),
         event_sender,
     );
