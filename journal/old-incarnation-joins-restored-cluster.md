@@ -15,11 +15,13 @@ incarnation. The dialer also names its own fences, so a lost machine stays refus
 That alone left a stall. The old leader no longer learned of a successor, and coordinators followed its higher term until the restored cluster's had
 passed it. So a former leader that knows no leader for 3 s now ends its term, and closes the links of signers and coordinators.
 
-**Rejected.** An exit on a fence of another incarnation: the old cluster could then stop a restored gateway with the same key. So the old
-gateway keeps running, without a leader. An incarnation in each frame: it closes the links of earlier releases.
+The check's script still failed in some runs: the resumed gateway answered `/readyz` from the status before its pause, and it never exited. A status that the
+replica has not confirmed for 500 ms is now not ready. A replica exits once the incarnation that declared it lost has replaced its majority for 5 s.
+
+**Rejected.** An exit on any fence of another incarnation: the old cluster could then stop a restored gateway with the same key. An incarnation in each frame: it closes the links of earlier releases.
 
 **Cost.** All nodes reconnect once to a former leader that is cut off for 3 s. A new link is usable one round trip later. The protocol has one more announcement and one more request, which earlier releases
 never receive. Two machines that share a key and both run 0.2.0 or earlier cannot be told apart.
 
-**Tests.** `running_replica_of_another_incarnation_*` in `crates/replication/tests/operations/foreign_peers.rs`, and
+**Tests.** `status_from_before_a_pause_is_not_ready`, `running_replica_*` in `crates/replication/tests/operations/foreign_peers.rs`, and
 `restored_cluster_signs_beside_the_running_leader_of_the_old_one` in the end-to-end suite.

@@ -34,6 +34,6 @@ impl CommandLog for Replica {
     }
 
     fn get_status(&self) -> Status {
-        self.watch_status().borrow().clone()
+        Replica::get_status(self)
     }
 }

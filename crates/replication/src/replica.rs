@@ -16,6 +16,7 @@ use crate::peer_table::PeerList;
 use crate::proposal_queue::{MAX_QUEUED_PROPOSALS, Proposal, submit_proposal};
 use crate::read_barrier::{BarrierSender, MAX_QUEUED_BARRIERS};
 use crate::rpc::LINK_EVENT_CAPACITY;
+use crate::status::StatusReader;
 use crate::storage::Storage;
 use crate::tasks::{NodeInputs, StopMode, run_tasks};
 use crate::{
@@ -29,7 +30,7 @@ pub struct Replica {
     proposals: mpsc::Sender<Proposal>,
     barriers: mpsc::Sender<BarrierSender>,
     stop: mpsc::Sender<StopMode>,
-    status: watch::Receiver<Status>,
+    status: StatusReader,
     leader_report: watch::Sender<Bytes>,
     failure: watch::Receiver<Option<Error>>,
     /// Closed when the replica has stopped.
@@ -142,7 +143,7 @@ impl Replica {
             proposals: proposal_sender,
             barriers: barrier_sender,
             stop: stop_sender,
-            status: node.status.subscribe(),
+            status: node.status.create_reader(),
             leader_report: node.leader_report.clone(),
             failure,
             running,
@@ -259,13 +260,18 @@ impl Replica {
 
     /// Returns the last report received, which may be an earlier leader's, or `None` without a leader.
     pub fn get_leader_report(&self) -> Option<Bytes> {
-        let has_leader = self.status.borrow().leader_index.is_some();
+        let has_leader = self.status.receiver.borrow().leader_index.is_some();
         Some(self.leader_report.borrow().clone()).filter(|report| has_leader && !report.is_empty())
+    }
+
+    /// Unlike [`Replica::watch_status`], it reports a replica that has just been paused as slow.
+    pub fn get_status(&self) -> Status {
+        self.status.get_status()
     }
 
     /// The channel closes when the replica stops.
     pub fn watch_status(&self) -> watch::Receiver<Status> {
-        self.status.clone()
+        self.status.receiver.clone()
     }
 
     /// Returns the storage or state machine error that stopped the replica. The process should

@@ -3,8 +3,14 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::sync::watch;
+use tokio::time::Instant;
+
+/// After a longer pause, the others may have elected another leader, or declared this replica lost.
+const MAX_STATUS_AGE: Duration = Duration::from_millis(500);
 
 /// The progress of the boot gate. `peer` is a peer's name.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -106,11 +112,41 @@ impl Status {
 #[derive(Default)]
 pub(crate) struct StatusPublisher {
     sender: watch::Sender<Status>,
+    /// The last tick of the failover driver.
+    confirmed_at: Arc<Mutex<Option<Instant>>>,
+}
+
+/// Reads the status from other threads, which may resume from a pause before the replica's does.
+#[derive(Clone, Debug)]
+pub(crate) struct StatusReader {
+    pub receiver: watch::Receiver<Status>,
+    confirmed_at: Arc<Mutex<Option<Instant>>>,
+}
+
+impl StatusReader {
+    pub fn get_status(&self) -> Status {
+        let is_stale = (self.confirmed_at.lock()).is_some_and(|at| at.elapsed() > MAX_STATUS_AGE);
+        let mut status = self.receiver.borrow().clone();
+        status.is_slow |= is_stale;
+        status
+    }
 }
 
 impl StatusPublisher {
     pub fn subscribe(&self) -> watch::Receiver<Status> {
         self.sender.subscribe()
+    }
+
+    pub fn create_reader(&self) -> StatusReader {
+        StatusReader {
+            receiver: self.subscribe(),
+            confirmed_at: self.confirmed_at.clone(),
+        }
+    }
+
+    /// Records that the published status reflects the links at `instant`.
+    pub fn confirm_status(&self, instant: Instant) {
+        *self.confirmed_at.lock() = Some(instant);
     }
 
     pub fn borrow(&self) -> watch::Ref<'_, Status> {
@@ -131,5 +167,21 @@ impl StatusPublisher {
             }
             *status != previous
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn status_from_before_a_pause_is_not_ready() {
+        let publisher = StatusPublisher::default();
+        let reader = publisher.create_reader();
+        publisher.update(|status| (status.gate, status.leader_index) = (GateState::Open, Some(0)));
+        publisher.confirm_status(Instant::now());
+        assert!(reader.get_status().is_ready());
+        tokio::time::advance(2 * MAX_STATUS_AGE).await;
+        assert!(!reader.get_status().is_ready());
     }
 }

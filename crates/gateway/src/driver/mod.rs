@@ -159,8 +159,8 @@ async fn serve(
     let registry = Arc::new(registry);
     let _metrics_server = match config.metrics_listen {
         Some(listen) => {
-            let status = replica.watch_status();
-            let is_ready = move || status.borrow().is_ready();
+            let replica = replica.clone();
+            let is_ready = move || replica.get_status().is_ready();
             Some(
                 serve_metrics(listen, registry.clone(), is_ready)
                     .await

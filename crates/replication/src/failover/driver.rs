@@ -54,6 +54,7 @@ impl FailoverDriver<'_> {
                 Ok(()) = status.changed(), if !is_settled => false,
                 () = self.handle.poll_request.notified() => false,
             };
+            let polled_at = Instant::now();
             let action = {
                 let metrics = metrics.borrow_and_update();
                 if metrics.running_state.is_err() {
@@ -88,6 +89,9 @@ impl FailoverDriver<'_> {
                     }
                     is_settled = has_leader && local.is_leader == status.leading_term.is_some();
                 });
+                if is_tick {
+                    self.status.confirm_status(polled_at);
+                }
                 action
             };
             if let Some(action) = action {

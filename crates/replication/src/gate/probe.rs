@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::Error;
 use crate::blocking::run_blocking;
@@ -16,6 +16,8 @@ use crate::rpc::{DetailedProbe, PeerClient, ProbeResponse, Request, Response};
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// Covers a handshake, two round trips and an fsync.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long another incarnation must replace this replica's majority before the replica stops.
+const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) fn answer_probe(node: &Node) -> ProbeResponse {
     let index = node.storage.log.lock_index();
@@ -133,13 +135,40 @@ async fn send_probe(node: &Node, client: &PeerClient) -> Option<DetailedProbe> {
     }
 }
 
+/// Whether another incarnation has declared this replica lost, and runs on so many voters that the
+/// rest is no majority. The fence alone could come from the old cluster, and stop a restored replica.
+fn is_replaced(node: &Node) -> bool {
+    let own_incarnation = node.peers.dialer.get_incarnation();
+    let voter_names = node.status.borrow().voter_names.clone();
+    (node.storage.gate.get_record().fences.iter())
+        .filter(|fence| {
+            fence.key == node.peers.own_key && Some(fence.incarnation) != own_incarnation
+        })
+        .any(|fence| {
+            let replaced_count = (voter_names.keys())
+                .filter_map(|node_id| node.peers.get_member(*node_id))
+                .filter(|client| {
+                    client.data.is_connected()
+                        && client.data.get_peer_identity().incarnation == Some(fence.incarnation)
+                })
+                .count();
+            replaced_count > 0 && 2 * replaced_count >= voter_names.len()
+        })
+}
+
 /// Finds fenced peers that have returned and, without a leader, members that this log lacks and peers
 /// that need its entries. Returns only on failure.
 pub(crate) async fn probe_periodically(node: &Node) -> Error {
+    let mut replaced_since = None;
     loop {
         tokio::time::sleep(PROBE_INTERVAL).await;
         node.update_peers();
         let lacks_leader = node.raft.get().is_some() && node.status.borrow().leader_index.is_none();
+        replaced_since = (lacks_leader && is_replaced(node))
+            .then(|| replaced_since.unwrap_or_else(Instant::now));
+        if replaced_since.is_some_and(|since| since.elapsed() >= REPLACEMENT_TIMEOUT) {
+            return Error::DeclaredLost;
+        }
         let clients = node.peers.list_clients();
         let probes = (clients.iter())
             .filter(|client| lacks_leader || node.is_fenced(&client.public_key))

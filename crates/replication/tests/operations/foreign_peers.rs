@@ -57,6 +57,16 @@ async fn running_replica_of_another_incarnation_does_not_lift_its_fence() {
 }
 
 #[tokio::test]
+async fn running_replica_stops_once_the_incarnation_that_replaced_it_has_declared_it_lost() {
+    let mut cluster = launch_with_spare_machine().await;
+    start_second_incarnation(&mut cluster).await;
+    expect_declaration(&cluster, 0, &[2], true, Ok(())).await;
+    let error = limit_duration("the failure", cluster.get_replica(2).wait_for_failure()).await;
+    assert_eq!(error, Error::DeclaredLost);
+    cluster.commit_commands(0, 10, 100).await;
+}
+
+#[tokio::test]
 async fn running_replica_of_another_incarnation_is_refused_beside_a_machine_with_its_key() {
     let mut cluster = launch_with_spare_machine().await;
     // Its log is then the highest.
