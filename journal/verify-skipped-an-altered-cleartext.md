@@ -8,6 +8,8 @@
 
 **Fix.** A skipped cleartext signature must hold the file's text and nothing else. Its signature is not checked, since it may be another signer's.
 
-**Cost.** An outdated cleartext signature among the arguments fails `verify`. The text is not compared with a pipe.
+A later check found unsigned text in the `Hash:` and armor headers. A `Hash:` header must now list only algorithms, and the signature's armor has no other lines than its data and checksum, whether the file is skipped or verified.
+
+**Cost.** A cleartext signature with a `Version:` or `Comment:` header fails `verify`. An outdated cleartext signature among the arguments fails `verify`. The text is not compared with a pipe.
 
 **Tests.** `altered_cleartext_signature_fails_beside_a_valid_envelope`.

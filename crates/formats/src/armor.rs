@@ -39,6 +39,26 @@ pub(crate) fn decode_armor(label: &str, text: &str) -> Option<Vec<u8>> {
         .ok()
 }
 
+/// As [`decode_armor`], for the signature that ends a cleartext file. Its reader could take the
+/// unsigned armor headers, or lines that the decoder skips, for a part of the text.
+pub(crate) fn decode_cleartext_signature(armor: &str) -> Option<Vec<u8>> {
+    let lines = Vec::from_iter(armor.trim().lines().map(trim_line));
+    let [first_line, "", body @ .., last_line] = &lines[..] else {
+        return None;
+    };
+    let is_checksum = |line: &str| {
+        (line.strip_prefix('='))
+            .is_some_and(|digits| STANDARD.decode(digits).is_ok_and(|crc| crc.len() == 3))
+    };
+    let data = match body {
+        [data @ .., line] if is_checksum(line) => data,
+        _ => body,
+    };
+    let is_bare = *first_line == format!("-----BEGIN {SIGNATURE_LABEL}-----")
+        && *last_line == format!("-----END {SIGNATURE_LABEL}-----");
+    is_bare.then(|| STANDARD.decode(data.concat()).ok())?
+}
+
 pub(crate) fn validate_cleartext(payload: &[u8]) -> Result<(), StatementError> {
     let cause = match str::from_utf8(payload) {
         Err(error) => error.to_string(),

@@ -191,7 +191,10 @@ impl ParsedSignature {
         } else {
             0
         });
-        let packet = decode_armor(SIGNATURE_LABEL, armor)?;
+        let packet = match is_cleartext {
+            true => decode_cleartext_signature(armor)?,
+            false => decode_armor(SIGNATURE_LABEL, armor)?,
+        };
         // After the packet header, the version, the type and the two algorithms.
         let mut rest = packet.get(6..)?;
         let created_unix_seconds = u32::from_be_bytes(*read_field(&mut rest, 1)?.last_chunk()?);

@@ -153,11 +153,27 @@ fn altered_cleartext_signature_fails_beside_a_valid_envelope() {
         (original.replace("Hash: SHA512", "Hash: SHA256"), 0),
         (original.replace("version 1", "version 2"), 1),
         (original.clone() + "version 2\n", 1),
+        (original.replace("SHA512", "SHA512\nHash: version 2"), 1),
+        (
+            original.replace("MESSAGE-----", "MESSAGE----- version 2"),
+            1,
+        ),
     ] {
         fs::write(harness.get_path("Release.asc"), content).unwrap();
         harness.run_command(
             "verify --group group-0 Release Release.asc Release.dsse.json",
             expected_status,
         );
+    }
+    let begin_line = "-----BEGIN PGP SIGNATURE-----";
+    for content in [
+        original.replace(begin_line, &format!("{begin_line}\nVersion: 2")),
+        original.replace(begin_line, &format!("{begin_line} version 2")),
+        original.replace("\n-----END", "\n= version 2\n-----END"),
+    ] {
+        fs::write(harness.get_path("Release.asc"), content).unwrap();
+        for arguments in ["Release.asc Release.dsse.json", "--format openpgp"] {
+            harness.run_command(&format!("verify --group group-0 Release {arguments}"), 1);
+        }
     }
 }
