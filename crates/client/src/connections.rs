@@ -1,12 +1,13 @@
 //! The connection pools of a client, and their settings.
 
 use std::{
+    env,
     sync::{Arc, Mutex, MutexGuard},
     time::Duration,
 };
 
 use reqwest::{
-    Url,
+    NoProxy, Proxy, Url,
     header::{AUTHORIZATION, HeaderMap},
     redirect,
 };
@@ -121,8 +122,25 @@ fn create_http_client(
     if is_plaintext {
         // A proxy would read the token, and no trust root is needed.
         builder = builder.no_proxy().tls_certs_only([]);
-    } else if let Some(config) = tls_config {
+    } else if let Some(proxy) = find_https_proxy()? {
+        builder = builder.proxy(proxy);
+    }
+    if let Some(config) = tls_config {
         builder = builder.tls_backend_preconfigured(config);
     }
     (builder.build()).map_err(|error| Error::Configuration(describe_error(&error)))
+}
+
+/// The HTTP library's own look-up ignores a value with white space around it, and connects directly.
+fn find_https_proxy() -> Result<Option<Proxy>, Error> {
+    for name in ["HTTPS_PROXY", "https_proxy"] {
+        let value = env::var(name).unwrap_or_default();
+        if !value.trim().is_empty() {
+            // The library's error would quote a password.
+            let proxy = Proxy::https(value.trim())
+                .map_err(|_| Error::Configuration(format!("{name} is not a URL")))?;
+            return Ok(Some(proxy.no_proxy(NoProxy::from_env())));
+        }
+    }
+    Ok(None)
 }

@@ -103,3 +103,27 @@ fn http_url_beside_an_https_url_uses_no_proxy() {
     process.kill().unwrap();
     assert!(process.wait().unwrap().success());
 }
+
+#[test]
+fn proxy_variable_applies_despite_white_space() {
+    let [proxy, gateway] = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let [proxy_address, gateway_address] = [&proxy, &gateway].map(|listener| {
+        listener.set_nonblocking(true).unwrap();
+        listener.local_addr().unwrap()
+    });
+    let mut process = std::process::Command::new(env!("CARGO_BIN_EXE_frostproof"))
+        .args(["status", "--token", "token", "--timeout-seconds", "600"])
+        .env_clear()
+        .env("FROSTPROOF_URL", format!("https://{gateway_address}"))
+        .env("HTTPS_PROXY", format!("http://{proxy_address} \r"))
+        .spawn()
+        .unwrap();
+    let mut is_direct = false;
+    wait_until(|| {
+        is_direct = gateway.accept().is_ok();
+        is_direct || proxy.accept().is_ok()
+    });
+    process.kill().unwrap();
+    process.wait().unwrap();
+    assert!(!is_direct);
+}
