@@ -12,3 +12,6 @@ Several batches would not do: serial ones wait behind a pending request, and con
 **Cost.** Up to 128 connections for look-ups over HTTP/1.1.
 
 **Tests.** `unanswered_lookup_does_not_delay_the_other_files`.
+
+A later check found that those connections used up an open-file limit of 256. `sign` now raises its soft limit, and lowers the number of look-ups to a quarter of the limit,
+divided by the number of gateways (`lookups_stay_within_the_open_file_limit`).

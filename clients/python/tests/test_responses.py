@@ -359,3 +359,16 @@ def test_lost_probe_causes_no_hedge_of_an_upload(start_server):
     server.first_probe_statuses = fail_probes_briefly()
     sign_request(server, other_server, request=request)
     assert not other_server.calls
+
+
+def test_acknowledged_request_is_polled_before_the_remaining_uploads(start_server):
+    request = SignRequest("group-0", RawStatement(bytes(2**22)), REQUEST.idempotency_key)
+    signed_response = create_signed_response(GROUP_KEY.sign(request.statement.payload))
+    [signed] = signed_response[2]["results"]
+    acknowledgement = 200, {}, {"results": [signed | {"state": "pending"}]}
+    server = start_server(acknowledgement, (200, {}, signed), signed_response)
+    url = f"http://127.0.0.1:{server.server_port}"
+    pinned_keys = {"group-0": GROUP_KEY.public_key().public_bytes_raw()}
+    with Client(url, pinned_keys=pinned_keys, response_timeout_seconds=60) as client:
+        client.sign_batch([request] * 2, timeout_seconds=60)
+    assert [body is None for _, body in server.calls] == [False, True, False]

@@ -135,12 +135,20 @@ impl Client {
             while !queue.is_empty()
                 && calls.len() + delayed_chunks.len() < MAX_CONCURRENT_CHUNK_COUNT
             {
-                let (item_count, chunk_bytes) = measure_chunk(&queue);
-                if upload_bytes > 0 && upload_bytes + chunk_bytes > MAX_CONCURRENT_UPLOAD_BYTES {
+                let (item_count, mut chunk_bytes) = measure_chunk(&queue);
+                let items;
+                if upload_bytes == 0 || upload_bytes + chunk_bytes <= MAX_CONCURRENT_UPLOAD_BYTES {
+                    items = queue.drain(..item_count).collect();
+                } else if queue.iter().any(Item::is_polled_by_id) {
+                    // A poll uploads nothing, so it need not wait for the uplink.
+                    let (polled, others): (Vec<_>, _) =
+                        queue.drain(..).partition(Item::is_polled_by_id);
+                    (items, queue, chunk_bytes) = (polled, others.into(), 0);
+                } else {
                     break;
                 }
                 upload_bytes += chunk_bytes;
-                let call = self.exchange_chunk(queue.drain(..item_count).collect(), deadline);
+                let call = self.exchange_chunk(items, deadline);
                 calls.push(call.map(move |outcome| (outcome, chunk_bytes)));
             }
             tokio::select! {

@@ -5,7 +5,10 @@ use std::time::Duration;
 use frostproof_formats::{build_message, validate_statement};
 use frostproof_protocol::{PublicKey, RequestId, Signature, verify_signature};
 use reqwest::Method;
-use tokio::time::{Instant, sleep_until};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep_until},
+};
 
 use crate::{
     Client, Error, RequestState, RequestStatus, SignRequest,
@@ -85,10 +88,28 @@ impl Client {
         id: &RequestId,
         timeout: Duration,
     ) -> Result<RequestStatus, Error> {
+        let permits = Semaphore::new(Semaphore::MAX_PERMITS);
+        self.wait_for_request_in_turns(id, timeout, &permits).await
+    }
+
+    /// As [`Client::wait_for_request`], for many requests. Each poll holds one of `permits`, and
+    /// does not wait if it has the last, so that pending requests do not block the others.
+    pub async fn wait_for_request_in_turns(
+        &self,
+        id: &RequestId,
+        timeout: Duration,
+        permits: &Semaphore,
+    ) -> Result<RequestStatus, Error> {
         let deadline = compute_deadline(timeout);
-        while Instant::now() < deadline {
+        while let Ok(_permit) = permits.acquire().await
+            && Instant::now() < deadline
+        {
             let next_poll_at = Instant::now() + MIN_POLL_INTERVAL;
-            let status = self.poll_request(id, deadline, deadline).await?;
+            let wait_deadline = match permits.available_permits() {
+                0 => Instant::now(),
+                _ => deadline,
+            };
+            let status = self.poll_request(id, wait_deadline, deadline).await?;
             if status.state != RequestState::Pending {
                 return Ok(status);
             }

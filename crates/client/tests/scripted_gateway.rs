@@ -643,3 +643,49 @@ async fn batch_runs_on_a_spawned_task() {
     let task = tokio::spawn(async move { sign_request(&create_client(&[&url]), true).await });
     task.await.unwrap().unwrap();
 }
+
+#[tokio::test]
+async fn acknowledged_request_is_polled_before_the_remaining_uploads() {
+    let payload = "a".repeat(5 << 20);
+    let requests = [(); 3].map(|()| create_request(&payload));
+    let signed_body = create_signed_body(payload.as_bytes());
+    let upload_count = Arc::new(std::sync::atomic::AtomicUsize::new(0));
+    let router = Router::new().fallback(async move |uri: Uri, body: Body| {
+        axum::body::to_bytes(body, usize::MAX).await.unwrap();
+        if uri.path() != "/v1/batches" {
+            return create_response(signed_body);
+        }
+        if upload_count.fetch_add(1, std::sync::atomic::Ordering::Relaxed) > 0 {
+            std::future::pending().await
+        }
+        create_response(json!({"status": 200, "results": [create_pending_body()]}))
+    });
+    let client = create_client(&[&serve_router(router).await]);
+    let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
+    let send_result = |_, result| sender.send(result).unwrap();
+    tokio::select! {
+        biased;
+        () = client.sign_batch(&requests, TIMEOUT, send_result) => panic!("the batch timed out"),
+        first_result = receiver.recv() => first_result.unwrap().unwrap(),
+    };
+}
+
+#[tokio::test]
+async fn pending_request_does_not_keep_the_only_permit() {
+    const SIGNED_ID: RequestId = RequestId([8; 16]);
+    let (url, _) = start_gateway(|call, _| {
+        let mut body = create_pending_body();
+        if call.uri.path().ends_with(&SIGNED_ID.to_string()) {
+            body = create_signed_body(b"a");
+            body["id"] = json!(SIGNED_ID);
+        }
+        create_response(body)
+    })
+    .await;
+    let (client, permits) = (create_client(&[&url]), tokio::sync::Semaphore::new(1));
+    tokio::select! {
+        biased;
+        _ = client.wait_for_request_in_turns(&REQUEST_ID, TIMEOUT, &permits) => panic!("timeout"),
+        result = client.wait_for_request_in_turns(&SIGNED_ID, TIMEOUT, &permits) => result.unwrap(),
+    };
+}

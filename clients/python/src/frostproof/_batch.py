@@ -22,6 +22,7 @@ _MAX_CHUNK_ITEM_COUNT = 1000
 _MAX_CHUNK_BYTES = 4 * 2**20
 # An acknowledged request with a larger message is polled by its id.
 _MAX_RESUBMITTED_MESSAGE_BYTES = 2 * 2**10
+_MAX_POLLS_BETWEEN_CHUNKS = 32
 # The least time between two calls for one request, should a gateway answer early.
 _MIN_POLL_INTERVAL_SECONDS = 0.1
 _AUTHORIZATION_REQUIRED = "authorization_required"
@@ -83,11 +84,16 @@ def submit_requests(
         next_poll_at = time.monotonic() + _MIN_POLL_INTERVAL_SECONDS
         if not chunks:
             polled, chunks = _split_items(unfinished)
-            results.update(_poll_items(gateways, polled, deadline))
+            results.update(_poll_items(gateways, polled, deadline, is_waiting=True))
             unfinished = [item for item in polled if item.index not in results]
             if not chunks:
                 next_call_at = next_poll_at
                 continue
+        elif polled := [item for item in unfinished if item.is_polled_by_id()]:
+            # The remaining uploads may outlast the deadline.
+            polled = polled[-_MAX_POLLS_BETWEEN_CHUNKS:]
+            results.update(_poll_items(gateways, polled, deadline, is_waiting=False))
+            unfinished = [item for item in unfinished if item.index not in results]
         chunk = chunks.popleft()
         try:
             response, bodies = _submit_chunk(gateways, chunk, deadline, wait_for_result)
@@ -142,14 +148,14 @@ def _take_chunk(queue: deque[_Item]) -> list[_Item]:
 
 
 def _poll_items(
-    gateways: Gateways, items: list[_Item], deadline: float
+    gateways: Gateways, items: list[_Item], deadline: float, *, is_waiting: bool
 ) -> dict[int, RequestStatus | FrostproofError]:
     """Return the results of the acknowledged `items` that have one, by index."""
     futures = []
     for item in items:
         assert item.acknowledged_id is not None
         # Only the first poll waits, so that pending requests do not block the others.
-        path, is_long_poll = ["requests", item.acknowledged_id], item is items[0]
+        path, is_long_poll = ["requests", item.acknowledged_id], is_waiting and item is items[0]
         call = Call("GET", path, is_long_poll=is_long_poll, is_repeated_poll=True)
         futures.append(gateways.start_call(call, deadline))
     results = {}

@@ -36,6 +36,14 @@ impl Connection {
         Duration::from_secs(self.timeout_seconds.unwrap_or(120))
     }
 
+    /// Lowers `call_count` to what the open-file limit allows. Each call can leave a connection to
+    /// every gateway, and three quarters of the limit remain for other calls and for files.
+    pub fn limit_concurrency(&self, call_count: usize) -> usize {
+        let file_count =
+            frostproof_node::raise_open_file_limit().map_or(usize::MAX, |limit| limit as usize);
+        (file_count / 4 / self.urls.len().max(1)).clamp(1, call_count)
+    }
+
     pub fn build_options(&self) -> Result<ClientOptions> {
         let options = self.build_public_options()?;
         ensure!(

@@ -6,7 +6,7 @@ use frostproof_client::{Client, Error, RequestState, RequestStatus, SignRequest,
 use frostproof_formats::ExistingSignature;
 use frostproof_protocol::{Canonical, Hash, OpenpgpStatement, Statement};
 use frostproof_store::{RefusalCode, derive_request_id};
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, Semaphore};
 
 /// How often `--retry-refused` can replace the request of one statement, over all runs.
 const MAX_RETRY_COUNT: u32 = 100;
@@ -66,6 +66,7 @@ pub struct Run<'a> {
     pub client: &'a Client,
     pub retry_refused: bool,
     pub started_at: StartTime,
+    pub max_concurrent_lookups: usize,
     pub signing_started_at: Instant,
     pub signing_timeout: Duration,
 }
@@ -115,11 +116,12 @@ impl Run<'_> {
     pub async fn reattach_request(
         &self,
         request: &mut SignRequest,
+        poll_permits: &Semaphore,
     ) -> Result<SignedRequest, Error> {
         let id = derive_request_id(&request.group, &request.idempotency_key);
         let status = self
             .client
-            .wait_for_request(&id, self.get_remaining_timeout())
+            .wait_for_request_in_turns(&id, self.get_remaining_timeout(), poll_permits)
             .await?;
         self.adopt_result(request, status).await
     }

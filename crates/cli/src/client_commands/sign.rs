@@ -1,7 +1,7 @@
 //! `frostproof sign`.
 
 use std::{
-    cell::RefCell,
+    cell::{Cell, RefCell},
     path::{Path, PathBuf},
     process::ExitCode,
     time::Instant,
@@ -22,6 +22,7 @@ use tokio::{
     sync::Semaphore,
     task::{JoinSet, spawn_blocking},
 };
+use typed_arena::Arena;
 
 use super::{
     connection::Connection,
@@ -35,7 +36,7 @@ use super::{
 };
 
 const MAX_CONCURRENT_LOOKUPS: usize = 128;
-const MAX_CONCURRENT_REATTACHMENTS: usize = 32;
+const MAX_CONCURRENT_POLLS: usize = 32;
 /// The threads that write signature files contend for one directory lock.
 static WRITE_PERMITS: Semaphore = Semaphore::const_new(2);
 
@@ -222,65 +223,61 @@ impl Arguments {
             client,
             retry_refused: self.retry_refused,
             started_at,
+            max_concurrent_lookups: self.connection.limit_concurrency(MAX_CONCURRENT_LOOKUPS),
             signing_started_at: Instant::now(),
             signing_timeout: self.connection.get_signing_timeout(),
         };
         let mut writes = JoinSet::new();
-        while !jobs.is_empty() {
-            let mut next_jobs = Vec::new();
-            let handle_result =
-                |file_index: usize, request: &SignRequest, result: Result<SignedRequest, Error>| {
-                    let (report, file_name) =
-                        (&mut reports[file_index], files[file_index].get_name());
-                    if let Ok(signed) = &result
-                        && let Some(statement) =
-                            create_next_statement(&request.statement, &signed.signature, &file_name)
-                    {
-                        let request = self.create_request(statement, group);
-                        return next_jobs.push(Job {
-                            file_index,
-                            request,
-                            step: None,
+        let handle_result =
+            |file_index: usize, request: &SignRequest, result: Result<SignedRequest, Error>| {
+                let (report, file_name) = (&mut reports[file_index], files[file_index].get_name());
+                if let Ok(signed) = &result
+                    && let Some(statement) =
+                        create_next_statement(&request.statement, &signed.signature, &file_name)
+                {
+                    let request = self.create_request(statement, group);
+                    return Some(Job {
+                        file_index,
+                        request,
+                        step: None,
+                    });
+                }
+                match result {
+                    Ok(signed) => {
+                        report.request_id = Some(signed.id);
+                        let path = build_signature_path(files[file_index].path, self.format);
+                        let bytes = encode_signature_file(
+                            &request.statement,
+                            &signed.group_key,
+                            &signed.signature,
+                        );
+                        // Creating a file costs as much as verifying its signature, so the two overlap.
+                        writes.spawn(async move {
+                            let _permit = WRITE_PERMITS.acquire().await;
+                            let write = spawn_blocking(move || write_signature_file(&path, &bytes));
+                            (
+                                file_index,
+                                write.await.expect("writing a file does not panic"),
+                            )
                         });
                     }
-                    match result {
-                        Ok(signed) => {
-                            report.request_id = Some(signed.id);
-                            let path = build_signature_path(files[file_index].path, self.format);
-                            let bytes = encode_signature_file(
-                                &request.statement,
-                                &signed.group_key,
-                                &signed.signature,
-                            );
-                            // Creating a file costs as much as verifying its signature, so the two overlap.
-                            writes.spawn(async move {
-                                let _permit = WRITE_PERMITS.acquire().await;
-                                let write =
-                                    spawn_blocking(move || write_signature_file(&path, &bytes));
-                                (
-                                    file_index,
-                                    write.await.expect("writing a file does not panic"),
-                                )
-                            });
-                        }
-                        // A concurrent submission of this file had another creation time.
-                        Err(Error::Rejected(problem))
-                            if self.format == Format::Openpgp
-                                && problem.code == "idempotency_key_reused" =>
-                        {
-                            return next_jobs.push(Job {
-                                file_index,
-                                request: request.clone(),
-                                step: Some(Step::Reattach),
-                            });
-                        }
-                        Err(error) => report.record_error(&error),
+                    // A concurrent submission of this file had another creation time.
+                    Err(Error::Rejected(problem))
+                        if self.format == Format::Openpgp
+                            && problem.code == "idempotency_key_reused" =>
+                    {
+                        return Some(Job {
+                            file_index,
+                            request: request.clone(),
+                            step: Some(Step::Reattach),
+                        });
                     }
-                    progress.inc(1);
-                };
-            execute_jobs(&run, files, jobs, handle_result).await;
-            jobs = next_jobs;
-        }
+                    Err(error) => report.record_error(&error),
+                }
+                progress.inc(1);
+                None
+            };
+        execute_jobs(&run, files, jobs, handle_result).await;
         for (file_index, result) in writes.join_all().await {
             match result {
                 Ok(()) => reports[file_index].state = FileState::Signed,
@@ -349,20 +346,37 @@ impl Arguments {
     }
 }
 
-/// Calls `on_result` once for each of `jobs`, with its file index and its final request.
+/// Calls `on_result` with the file index and the final request of each of `jobs`, and of each job
+/// that `on_result` returns.
 async fn execute_jobs(
     run: &Run<'_>,
     files: &[SelectedFile<'_>],
-    mut jobs: Vec<Job>,
-    on_result: impl FnMut(usize, &SignRequest, Result<SignedRequest, Error>),
+    jobs: Vec<Job>,
+    on_result: impl FnMut(usize, &SignRequest, Result<SignedRequest, Error>) -> Option<Job>,
 ) {
+    if jobs.is_empty() {
+        return;
+    }
+    let unfinished_count = Cell::new(jobs.len());
     let on_result = RefCell::new(on_result);
+    let (next_sender, next_jobs) = mpsc::unbounded();
     let handle_result = |file_index, request: &SignRequest, result| {
-        on_result.borrow_mut()(file_index, request, result)
+        match on_result.borrow_mut()(file_index, request, result) {
+            Some(job) => {
+                (next_sender.unbounded_send(job)).expect("an unfinished job keeps it open")
+            }
+            None => unfinished_count.update(|count| count - 1),
+        }
+        if unfinished_count.get() == 0 {
+            next_sender.close_channel();
+        }
     };
+    let submitted_requests = Arena::new();
+    let submitted_requests = &submitted_requests;
     let (stored_sender, stored_jobs) = mpsc::unbounded();
-    let submissions = stream::iter(&mut jobs)
-        .map(|job| async move {
+    let submissions = stream::iter(jobs)
+        .chain(next_jobs)
+        .map(|mut job| async move {
             let file_name = files[job.file_index].get_name();
             let step = match job.step {
                 Some(step) => Ok(step),
@@ -370,10 +384,13 @@ async fn execute_jobs(
             };
             (job, step)
         })
-        .buffer_unordered(MAX_CONCURRENT_LOOKUPS)
+        .buffer_unordered(run.max_concurrent_lookups)
         .filter_map(move |(job, step)| {
             match step {
-                Ok(Step::Submit) => return future::ready(Some((job.file_index, &job.request))),
+                Ok(Step::Submit) => {
+                    let request = &*submitted_requests.alloc(job.request);
+                    return future::ready(Some((job.file_index, request)));
+                }
                 Ok(Step::Reattach) => {
                     (stored_sender.unbounded_send(job)).expect("the receiver outlives the sender")
                 }
@@ -383,11 +400,11 @@ async fn execute_jobs(
             future::ready(None)
         });
     let batch = (run.client).sign_stream(submissions, run.get_remaining_timeout(), handle_result);
-    let reattachments =
-        stored_jobs.for_each_concurrent(MAX_CONCURRENT_REATTACHMENTS, async |job: &mut Job| {
-            let result = run.reattach_request(&mut job.request).await;
-            handle_result(job.file_index, &job.request, result);
-        });
+    let poll_permits = Semaphore::new(MAX_CONCURRENT_POLLS.min(run.max_concurrent_lookups));
+    let reattachments = stored_jobs.for_each_concurrent(None, async |mut job: Job| {
+        let result = run.reattach_request(&mut job.request, &poll_permits).await;
+        handle_result(job.file_index, &job.request, result);
+    });
     tokio::join!(batch, reattachments);
 }
 

@@ -166,13 +166,14 @@ async fn openpgp_rerun_reattaches_to_a_request_of_release_0_2_0() {
     assert_eq!(harness.list_request_ids("").len(), 1);
 }
 
-#[test]
-fn unanswered_lookup_does_not_delay_the_other_files() {
-    let harness = Harness::start_with_formats(&[Format::Openpgp]);
+/// Signs two files, and lets the first one's look-up pass only once the other has its signature file.
+fn sign_with_one_unanswered_lookup(format: Format, extension: &str, options: &str) {
+    let harness = Harness::start_with_formats(&[format]);
     let files = harness.write_files("package", 2);
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap();
-    let signature_paths = ["package-0.asc", "package-1.asc"].map(|name| harness.get_path(name));
+    let signature_paths =
+        [0, 1].map(|index| harness.get_path(&format!("package-{index}.{extension}")));
     let first_id = Arc::new(OnceLock::new());
     start_filtering_proxy(&harness, listener, move |bytes| {
         let id = bytes
@@ -182,9 +183,19 @@ fn unanswered_lookup_does_not_delay_the_other_files() {
             || signature_paths.iter().any(|path| path.exists())
     });
     harness.run_command(
-        &format!("sign --group group-0 --format openpgp --url http://{address} {files}"),
+        &format!("sign --group group-0 --format {format} --url http://{address}{options} {files}"),
         0,
     );
+}
+
+#[test]
+fn unanswered_lookup_does_not_delay_the_other_files() {
+    sign_with_one_unanswered_lookup(Format::Openpgp, "asc", "");
+}
+
+#[test]
+fn unfinished_file_does_not_delay_the_minisign_comments_of_others() {
+    sign_with_one_unanswered_lookup(Format::Minisign, "minisig", " --retry-refused");
 }
 
 #[test]
@@ -216,4 +227,20 @@ fn retry_directly_after_a_cancellation_replaces_the_request() {
         .unwrap();
     harness.restart_signers();
     assert_eq!(retry.wait().unwrap().code(), Some(0));
+}
+
+#[test]
+fn lookups_stay_within_the_open_file_limit() {
+    let harness = Harness::start_default();
+    let files = harness.write_files("package", 200);
+    let command = harness.create_command(&format!("sign --group group-0 --retry-refused {files}"));
+    let mut limited = std::process::Command::new("sh");
+    limited
+        .args(["-c", r#"ulimit -n 96 && exec "$0" "$@""#])
+        .arg(command.get_program())
+        .args(command.get_args())
+        .envs((command.get_envs()).filter_map(|(name, value)| Some((name, value?))))
+        .current_dir(command.get_current_dir().unwrap());
+    let output = limited.output().unwrap();
+    assert_eq!(String::from_utf8_lossy(&output.stderr), "200 signed\n");
 }
