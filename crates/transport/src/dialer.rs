@@ -232,4 +232,19 @@ mod tests {
         links.pop();
         assert!(timeout(Duration::ZERO, wait).await.is_ok());
     }
+
+    /// The links of hung peers stay up, and the dialer cannot tell them from working ones.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "known issue: idle links delay a reconnection")]
+    async fn known_issue_links_to_hung_peers_delay_a_reconnection() {
+        let (group, started_at) = (DialerGroup::default(), Instant::now());
+        let _links = Vec::from_iter((0..SUFFICIENT_LINK_COUNT).map(|_| group.count_link()));
+        for _ in 0..10 {
+            group.extend_backoff(Duration::from_secs(2)).await;
+        }
+        assert!(
+            started_at.elapsed().is_zero(),
+            "known issue: idle links delay a reconnection"
+        );
+    }
 }

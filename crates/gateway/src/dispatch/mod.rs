@@ -144,6 +144,7 @@ impl Dispatcher {
             "the store accepts a pending request once"
         );
         self.set_stage(context, id, Stage::Queued { is_probe: false });
+        self.probe_on_arrival(context, id);
         self.refuse_if_unsignable(context, id);
         self.check_authorization(context, id);
         self.check_withdrawal(context, id);

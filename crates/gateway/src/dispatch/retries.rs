@@ -150,6 +150,21 @@ impl Dispatcher {
         }
     }
 
+    /// A few requests may fail for causes of their own. A group that cannot sign soon has more, which
+    /// bounds these probes.
+    pub(super) fn probe_on_arrival(&mut self, context: &Context, id: RequestId) {
+        let pending = &self.requests[&id];
+        let group = &self.groups[pending.group_index];
+        if group.breaker.is_open()
+            && group.tried_terms.has_failed(pending)
+            && group.request_count <= TURN_SIZE
+        {
+            // Like any probe, it then rates no coordinator and gets a single dispatch.
+            self.set_stage(context, id, Stage::Suspended);
+            self.set_stage(context, id, Stage::Queued { is_probe: true });
+        }
+    }
+
     pub(super) fn start_probe(&mut self, context: &Context, group_index: GroupIndex) {
         let breaker = &mut self.groups[group_index].breaker;
         if !breaker.has_suspended_items() {

@@ -43,6 +43,13 @@ impl TriedTerms {
         }
     }
 
+    pub(super) fn has_failed(&self, pending: &PendingRequest) -> bool {
+        matches!(
+            self.states.get(&get_terms(pending)),
+            Some(TermsState::Failed)
+        )
+    }
+
     pub(super) fn record_failure(&mut self, pending: &PendingRequest) {
         self.states.insert(get_terms(pending), TermsState::Failed);
     }

@@ -148,26 +148,50 @@ fn requests_that_always_fail_hold_up_no_later_request_of_their_group() {
     }
 }
 
+/// Submits `preceding_count` more failing requests just before the signable one.
+fn measure_wait_ms_behind_transient_declines(failing_count: usize, preceding_count: usize) -> u64 {
+    let (mut harness, mut model) = (Harness::new(), CoordinatorModel::default());
+    submit_backlog(&mut harness, "group-1", failing_count, NO_DEADLINE);
+    model.run(&mut harness, 4300, |_, _| Reply::SixMembersDecline);
+    submit_labeled_requests(&mut harness, "failing", preceding_count);
+    let id = harness.submit_request("group-1", "signable", NO_DEADLINE);
+    let wait_ms = (1..60_000).find(|_| {
+        model.run(&mut harness, 1, |_, dispatch| {
+            match dispatch.request_id == id {
+                true => SIGN,
+                false => Reply::SixMembersDecline,
+            }
+        });
+        matches!(harness.get_result(id), Some(RequestResult::Signed { .. }))
+    });
+    wait_ms.expect("the request is signed within 60 s")
+}
+
+#[test]
+fn few_transient_declines_delay_no_request_of_the_same_requester_and_format() {
+    for (failing_count, preceding_count) in [(0, 0), (3, 0), (3, 12)] {
+        let wait_ms = measure_wait_ms_behind_transient_declines(failing_count, preceding_count);
+        assert_eq!(wait_ms, ROUND_TRIP_MS, "{failing_count} failing requests");
+    }
+}
+
+#[test]
+fn new_requests_of_a_group_that_cannot_sign_add_few_probes() {
+    let (mut harness, mut model) = (Harness::new(), CoordinatorModel::default());
+    submit_backlog(&mut harness, "group-1", 3, NO_DEADLINE);
+    model.run(&mut harness, 4300, |_, _| Reply::SixMembersDecline);
+    model.dispatch_count = 0;
+    for index in 0..1000 {
+        harness.submit_request("group-1", &format!("new-{index}"), NO_DEADLINE);
+        model.run(&mut harness, 10, |_, _| Reply::SixMembersDecline);
+    }
+    assert_eq!(model.dispatch_count, 10 + 13);
+}
+
 #[test]
 #[should_panic(expected = "known issue: declined requests delay a signable one")]
-fn known_issue_transient_declines_delay_a_request_of_the_same_requester_and_format() {
-    let [control_wait_ms, wait_ms] = [0, 3].map(|failing_count| {
-        let (mut harness, mut model) = (Harness::new(), CoordinatorModel::default());
-        let failing_ids = submit_backlog(&mut harness, "group-1", failing_count, NO_DEADLINE);
-        let choose_reply = |_, dispatch: &Dispatch| match failing_ids.contains(&dispatch.request_id)
-        {
-            true => Reply::SixMembersDecline,
-            false => SIGN,
-        };
-        model.run(&mut harness, 4300, choose_reply);
-        let id = harness.submit_request("group-1", "signable", NO_DEADLINE);
-        let wait_ms = (1..60_000).find(|_| {
-            model.run(&mut harness, 1, choose_reply);
-            matches!(harness.get_result(id), Some(RequestResult::Signed { .. }))
-        });
-        wait_ms.expect("the request is signed within 60 s")
-    });
-    assert_eq!(control_wait_ms, ROUND_TRIP_MS);
+fn known_issue_transient_declines_of_16_requests_delay_another() {
+    let wait_ms = measure_wait_ms_behind_transient_declines(16, 0);
     assert!(
         wait_ms <= 2 * ROUND_TRIP_MS,
         "known issue: declined requests delay a signable one: wait_ms is {wait_ms}"

@@ -248,6 +248,33 @@ fn loaded_leader_hands_over_at_five_percent_loss() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a leader with late ticks notices no loss")]
+fn known_issue_leader_with_late_ticks_notices_no_loss() {
+    let mut leader = Leader::start();
+    let action = (0..500).find_map(|tick| {
+        leader.now += HEARTBEAT_INTERVAL;
+        leader.run_tick([0, 2].get(tick % 20).copied().unwrap_or(1))
+    });
+    assert!(
+        action.is_some(),
+        "known issue: a leader with late ticks notices no loss"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a stalled group waits for the backoff")]
+fn known_issue_stalled_group_waits_for_the_backoff_of_earlier_handovers() {
+    let mut leader = Leader::start();
+    (0..6).for_each(|_| leader.monitor.handle_succession(leader.now));
+    assert_eq!(leader.run_for(SECOND * 10), None);
+    (leader.monitor).request_handover(HandoverCause::Requested(1, Normal));
+    assert!(
+        leader.run_tick(1).is_some(),
+        "known issue: a stalled group waits for the backoff"
+    );
+}
+
+#[test]
 fn slow_leader_hands_over_to_the_fastest_follower() {
     let mut leader = Leader::start();
     leader.follower_delays_us = [8000, 2000];
