@@ -7,7 +7,7 @@
 **Cause.** The leaving voter had the longest log, so it refused its vote, and it may not campaign.
 
 **Fix.** Without a leader, it sends the entries of the last leader to each peer that lacks them, under that leader's vote. To the peer that is a delayed
-append, which the gate's model already allows at any time, and its acknowledgement reaches no leader. No rule of the gate changed.
+append, which the gate's model checks, and its acknowledgement reaches no leader. No rule of the gate changed. The first version [also relayed to that leader](relay-to-a-restarted-leader.md).
 
 **Rejected.** Letting it campaign, for which the model shows a lost commit.
 

@@ -1,8 +1,8 @@
 //! Moves the membership towards the leader's configured peers, one entry at a time.
 //!
-//! A new key becomes a learner under a new node id, and a voter once it has caught up. Voters change
-//! only by joint consensus, and a leader never removes itself. `tests/gate_model` checks these rules
-//! together with the boot gate.
+//! A new key becomes a learner under a new node id once it has answered, and a voter once it has caught
+//! up. Voters change only by joint consensus, and a leader never removes itself. `tests/gate_model`
+//! checks these rules together with the boot gate.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -57,14 +57,22 @@ pub(crate) async fn change_membership(
         };
         // An entry that a majority of full disks refuses would block the next term's read barriers.
         let has_writable_majority = current.voter_sets.iter().all(|voters| {
-            let is_writable = |node_id: &&u64| !failover.is_unable_to_lead(**node_id as usize);
+            let is_writable = |node_id: &&u64| match **node_id == metrics.id {
+                true => !status.borrow().is_disk_blocked,
+                false => failover.can_peer_lead(**node_id as usize),
+            };
             voters.iter().filter(is_writable).count() * 2 > voters.len()
         });
+        // A leader of release 0.2.0 adds keys only together with a serial.
+        let has_earlier_release = (peers.list_members().iter())
+            .any(|(_, client)| client.data.is_connected() && client.get_feature_version() < 3);
+        // Each sweep needs a learner, so one that has never run would block a restart.
+        let can_add = |key: &PublicKey| has_earlier_release || peers.is_connected(key);
         let step = match (is_leading, current.has_keys()) {
             (false, _) => None,
             (true, false) => (feature_version >= 2)
                 .then(|| Step::SetMembers(Membership::clone(&peers.initial_membership))),
-            (true, true) => plan_step(current, &target, metrics.id, has_caught_up)
+            (true, true) => plan_step(current, &target, metrics.id, can_add, has_caught_up)
                 .filter(|step| has_writable_majority || !matches!(step, Step::SetMembers(_))),
         };
         let precondition = Precondition::LastMembershipLogId {
@@ -153,6 +161,7 @@ fn plan_step(
     mut membership: Membership,
     target: &PeerList,
     leader_id: u64,
+    can_add: impl Fn(&PublicKey) -> bool,
     has_caught_up: impl Fn(u64) -> bool,
 ) -> Option<Step> {
     if membership.voter_sets.len() > 1 {
@@ -165,13 +174,15 @@ fn plan_step(
     if target.serial < membership.serial {
         return None;
     }
-    let has_new_address = target.peers.iter().any(|peer| {
-        (membership.find_node_id(&peer.public_key))
-            .is_some_and(|node_id| membership.members[&node_id].address != peer.address)
-    });
-    if target.serial > membership.serial || has_new_address {
+    let changed_peers = Vec::from_iter(target.peers.iter().filter(|peer| {
+        match membership.find_node_id(&peer.public_key) {
+            Some(node_id) => membership.members[&node_id] != **peer,
+            None => can_add(&peer.public_key),
+        }
+    }));
+    if target.serial > membership.serial || !changed_peers.is_empty() {
         membership.serial = target.serial;
-        for peer in &target.peers {
+        for peer in changed_peers {
             let node_id = membership
                 .find_node_id(&peer.public_key)
                 .unwrap_or(membership.next_node_id);
@@ -233,9 +244,13 @@ mod tests {
     ) -> Vec<String> {
         let mut steps = Vec::new();
         loop {
-            match plan_step(membership.clone(), target, 0, |node_id| {
-                current_ids.contains(&node_id)
-            }) {
+            match plan_step(
+                membership.clone(),
+                target,
+                0,
+                |_| true,
+                |node_id| current_ids.contains(&node_id),
+            ) {
                 Some(Step::SetMembers(next) | Step::Append(next)) => *membership = next,
                 step => {
                     steps.extend(step.map(|step| format!("{step:?}")));

@@ -1,4 +1,4 @@
-//! The replicas that this one dials and accepts: the members in its log, and those of a newer list.
+//! The replicas that this one dials and accepts: the members in its log, and those of a list that is at least as new.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock, Weak};
@@ -19,8 +19,8 @@ pub(crate) struct PeerList {
 #[derive(Default)]
 struct State {
     membership: Arc<Membership>,
-    /// The newest members that a peer has reported. The leader may be among them only.
-    reported: PeerList,
+    /// The newest membership that a peer has reported. The leader may be among its members only.
+    reported: Arc<Membership>,
     clients: BTreeMap<PublicKey, Arc<PeerClient>>,
     /// Also the clients that only Raft or a sweep holds.
     live_clients: BTreeMap<PublicKey, Weak<PeerClient>>,
@@ -60,13 +60,15 @@ impl PeerTable {
         let membership = (stored.filter(|stored| stored.has_keys()))
             .unwrap_or_else(|| self.initial_membership.clone());
         self.state.lock().membership = membership.clone();
-        let lists = [
-            self.configured.borrow().clone(),
-            self.state.lock().reported.clone(),
-        ];
-        let newer_peers = (lists.iter())
-            .filter(|list| list.serial > membership.serial)
-            .flat_map(|list| &list.peers);
+        let configured = self.configured.borrow().clone();
+        let reported = self.state.lock().reported.clone();
+        // Under one serial, members are added as they answer, and those with lower ids were removed.
+        let reported_peers = reported.members.iter().filter(|(node_id, _)| {
+            (reported.serial, **node_id) >= (membership.serial, membership.next_node_id)
+        });
+        let newer_peers = (configured.peers.iter())
+            .filter(|_| configured.serial >= membership.serial)
+            .chain(reported_peers.map(|(_, peer)| peer));
         let peers: BTreeMap<_, _> = (membership.members.values().chain(newer_peers))
             .map(|peer| (peer.public_key, peer))
             .collect();
@@ -77,13 +79,10 @@ impl PeerTable {
         self.state.lock().clients = clients;
     }
 
-    pub fn record_reported_members(&self, membership: &Membership) {
+    pub fn record_reported_members(&self, membership: &Arc<Membership>) {
         let reported = &mut self.state.lock().reported;
-        if membership.serial > reported.serial {
-            *reported = PeerList {
-                serial: membership.serial,
-                peers: membership.members.values().cloned().collect(),
-            };
+        if (membership.serial, membership.next_node_id) > (reported.serial, reported.next_node_id) {
+            *reported = membership.clone();
         }
     }
 
@@ -128,6 +127,11 @@ impl PeerTable {
 
     pub fn find_client(&self, key: &PublicKey) -> Option<Arc<PeerClient>> {
         self.state.lock().clients.get(key).cloned()
+    }
+
+    pub fn is_connected(&self, key: &PublicKey) -> bool {
+        self.find_client(key)
+            .is_some_and(|client| client.data.is_connected())
     }
 
     /// This replica's own key is that of its operator's commands.

@@ -1,25 +1,38 @@
 //! Passes the last entries of a failed leader from a leaving voter to the voters that stay.
 //!
 //! A leaving voter may not campaign, and refuses its vote to a shorter log. To the receiver this is
-//! a delayed append of that leader, which `tests/gate_model` allows at any time.
+//! a delayed append of that leader, which `tests/gate_model` checks.
 
 use crate::Error;
 use crate::log::{ENTRY_BATCH_BYTES, LogStore};
+use crate::membership::PublicKey;
 use crate::node::Node;
 use crate::rpc::{Append, PeerClient, ProbeResponse, Request};
 use crate::types::get_next_index;
 
-/// Does nothing unless this replica is leaving, and `peer` would accept entries that it lacks.
 pub(crate) async fn relay_entries(
     node: &Node,
     peer: &PeerClient,
     probe: &ProbeResponse,
 ) -> Result<(), Error> {
+    if let Some(append) = build_relayed_append(node, &peer.public_key, probe).await? {
+        // The next probe shows whether it has arrived.
+        peer.data.try_send_notification(&Request::Append(append));
+    }
+    Ok(())
+}
+
+/// Returns `None` unless this replica is leaving, and the peer would accept entries that it lacks.
+pub(crate) async fn build_relayed_append(
+    node: &Node,
+    peer_key: &PublicKey,
+    probe: &ProbeResponse,
+) -> Result<Option<Append>, Error> {
     let membership = node.peers.get_membership();
     if (membership.find_node_id(&node.peers.own_key))
         .is_some_and(|node_id| membership.can_campaign(node_id))
     {
-        return Ok(());
+        return Ok(None);
     }
     let (vote, entries) = {
         let index = node.storage.log.lock_index();
@@ -28,13 +41,17 @@ pub(crate) async fn relay_entries(
             index.get_last_log_id(),
             probe.last_log_id,
         ) else {
-            return Ok(());
+            return Ok(None);
         };
         // Only then is the whole log a prefix of that leader's.
         let is_leader_log = vote.is_committed && last.ballot == vote.ballot;
         let is_behind = previous < last && index.get_log_id(previous.index) == Some(previous);
         if !is_leader_log || !is_behind || probe.vote > Some(vote) {
-            return Ok(());
+            return Ok(None);
+        }
+        // Its own committed vote would make a restarted leader lead again, and reuse the ids of lost entries.
+        if membership.find_node_id(peer_key) == Some(vote.ballot.node_id) {
+            return Ok(None);
         }
         let range = get_next_index(probe.last_log_id)..u64::MAX;
         (
@@ -42,12 +59,10 @@ pub(crate) async fn relay_entries(
             LogStore::read_entries(&index, range, ENTRY_BATCH_BYTES),
         )
     };
-    // The next probe shows whether it has arrived.
-    peer.data.try_send_notification(&Request::Append(Append {
+    Ok(Some(Append {
         vote,
         previous: probe.last_log_id,
         committed: None,
         entries: entries.await?,
-    }));
-    Ok(())
+    }))
 }

@@ -9,13 +9,18 @@ use tempfile::TempDir;
 use tokio::net::TcpSocket;
 use tokio::sync::mpsc;
 
+use super::answer_probe;
 use crate::log::{LogStore, Record};
+use crate::membership::Membership;
+use crate::node::Node;
+use crate::relay::build_relayed_append;
 use crate::rpc::messages::{LINK_PROBE_ID, NOTIFICATION_ID, decode_frame, encode_frame};
 use crate::rpc::{LinkIdentity, OperatorRequest, ProbeResponse, Request, Response};
 use crate::server::MAX_REQUESTS_IN_FLIGHT;
+use crate::storage::Storage;
 use crate::storage_contract_tests::PositionMachine;
 use crate::types::{Ballot, ClusterIdentity, Entry, LogId, Payload, Vote};
-use crate::{GateState, Peer, Replica, ReplicaConfig, ReplicaSettings, Status};
+use crate::{GateState, Peer, Replica, ReplicaConfig, ReplicaSettings, Status, initialize};
 
 fn build_key(node_index: u32) -> SigningKey {
     SigningKey::from_bytes(&[node_index as u8; 32])
@@ -252,4 +257,50 @@ async fn overloaded_replica_records_the_identity_of_a_link() {
         cause.contains("restored or initialized separately"),
         "{cause}"
     );
+}
+
+#[tokio::test]
+async fn leaving_voter_relays_to_every_lagging_peer_but_the_restarted_leader() {
+    let directory = TempDir::new().unwrap();
+    let other_peers = [1, 2].map(|index| build_peer(index, "127.0.0.1:0".to_owned()));
+    let config = build_config(&directory, &other_peers);
+    initialize(&config, Vec::new()).unwrap();
+    let storage = Storage::open(&config, PositionMachine::default())
+        .await
+        .unwrap();
+    let node = Node::new(
+        config,
+        storage,
+        Arc::new(TcpConnector),
+        mpsc::channel(1).0.downgrade(),
+    );
+    let lagging_probe = answer_probe(&node);
+
+    let ballot = Ballot {
+        term: 1,
+        node_id: 1,
+    };
+    let mut joint = Membership::new(&node.config.peers, 1);
+    joint.voter_sets.push([1, 2].into());
+    let records = vec![
+        Record::Vote(Vote {
+            ballot,
+            is_committed: true,
+        }),
+        Record::Entry(Entry {
+            log_id: LogId { ballot, index: 1 },
+            payload: Payload::Membership(joint.into()),
+        }),
+    ];
+    node.storage.log.write_records(records).await.unwrap();
+    node.update_peers();
+    for (peer, is_expected) in other_peers.iter().zip([false, true]) {
+        let append = build_relayed_append(&node, &peer.public_key, &lagging_probe);
+        assert_eq!(
+            append.await.unwrap().is_some(),
+            is_expected,
+            "{}",
+            peer.name
+        );
+    }
 }

@@ -26,16 +26,20 @@ fn assert_safe<const N: usize>(model: GateModel<N>) {
 }
 
 fn assert_entry_lost<const N: usize>(model: GateModel<N>) {
-    let finish_condition = HasDiscoveries::AnyOf([NOTHING_LOST].into());
+    assert_violated(model, NOTHING_LOST);
+}
+
+fn assert_violated<const N: usize>(model: GateModel<N>, property: &'static str) {
+    let finish_condition = HasDiscoveries::AnyOf([property].into());
     let checker = model
         .checker()
         .threads(get_thread_count())
         .finish_when(finish_condition)
         .spawn_bfs()
         .join();
-    let actions = checker.assert_any_discovery(NOTHING_LOST).into_actions();
+    let actions = checker.assert_any_discovery(property).into_actions();
     println!(
-        "{N} replicas, {model:?}: lost in {} steps, after {} states: {actions:?}",
+        "{N} replicas, {model:?}: violated in {} steps, after {} states: {actions:?}",
         actions.len(),
         checker.unique_state_count()
     );

@@ -1,14 +1,15 @@
 //! A membership change, while replicas restart with old disks.
 
-use crate::model::GateModel;
+use crate::model::{GateModel, ONE_LEADER, OmitRule, RelayRule, SkipRule};
 use crate::state::{BOTH, Halves, NEW, OLD};
-use crate::{assert_entry_lost, assert_safe, dead_peer};
+use crate::{assert_entry_lost, assert_safe, assert_violated, dead_peer};
 
 /// A ballot has room for its blank entry, the joint membership and the new one.
 fn build_model<const N: usize>(halves: [Halves; N], restart_count: u8) -> GateModel<N> {
     GateModel {
         halves,
         max_stale_count: 1,
+        relay_rule: RelayRule::ToOtherReplicas,
         ..dead_peer::build_model(3, restart_count)
     }
 }
@@ -42,4 +43,110 @@ fn campaign_of_a_leaving_voter_loses_an_entry() {
         candidate_halves: 0,
         ..build_model([BOTH, BOTH, OLD, NEW], 1)
     });
+}
+
+/// G8. A ballot also has room for the entry that adds the learners.
+fn build_omitting_model<const N: usize>(halves: [Halves; N], restart_count: u8) -> GateModel<N> {
+    GateModel {
+        omit_rule: OmitRule::Unadded {
+            checks_quorum: true,
+        },
+        entries_per_ballot: 4,
+        ..build_model(halves, restart_count)
+    }
+}
+
+#[test]
+fn omitting_an_unadded_replica_loses_nothing() {
+    assert_safe(build_omitting_model([BOTH, BOTH, NEW], 1));
+}
+
+fn build_sole_voter_model(checks_quorum: bool) -> GateModel<3> {
+    GateModel {
+        omit_rule: OmitRule::Unadded { checks_quorum },
+        is_stale_only_after_change: true,
+        ..build_omitting_model([BOTH, NEW, NEW], 1)
+    }
+}
+
+#[test]
+#[ignore = "needs several minutes and gigabytes"]
+fn omitting_an_unadded_replica_loses_nothing_in_longer_histories() {
+    assert_safe(build_omitting_model([BOTH, BOTH, NEW], 2));
+    assert_safe(GateModel {
+        ballot_count: 3,
+        entries_per_ballot: 3,
+        ..build_omitting_model([BOTH, BOTH, NEW], 1)
+    });
+    for halves in [[BOTH, BOTH, BOTH, NEW], [BOTH, BOTH, OLD, NEW]] {
+        assert_safe(GateModel {
+            entries_per_ballot: 3,
+            ..build_omitting_model(halves, 1)
+        });
+    }
+}
+
+/// It is also the run of a first replica whose list is rolled back, and that receives no notice.
+#[test]
+fn sole_voter_that_omits_unadded_replicas_loses_an_entry() {
+    assert_safe(build_sole_voter_model(true));
+    assert_entry_lost(build_sole_voter_model(false));
+}
+
+#[test]
+#[ignore = "needs several minutes and gigabytes"]
+fn omitting_a_learner_loses_an_entry() {
+    assert_entry_lost(GateModel {
+        omit_rule: OmitRule::Learners,
+        ballot_count: 3,
+        entries_per_ballot: 2,
+        ..build_model([BOTH, BOTH, BOTH, NEW], 1)
+    });
+}
+
+#[test]
+#[ignore = "needs a minute"]
+fn relay_to_the_restarted_leader_reuses_its_ballot() {
+    let model = GateModel {
+        relay_rule: RelayRule::ToAllReplicas,
+        ..build_model([BOTH, BOTH, BOTH, OLD], 1)
+    };
+    assert_violated(model, ONE_LEADER);
+}
+
+#[test]
+#[ignore = "needs several minutes and gigabytes"]
+fn removal_beside_a_declaration_loses_nothing() {
+    assert_safe(GateModel {
+        skip_rule: SkipRule::LostPeer { is_fenced: true },
+        ..build_model([BOTH, BOTH, OLD], 1)
+    });
+}
+
+const FIVE_REPLICA_CHANGES: [[Halves; 5]; 5] = [
+    [BOTH, BOTH, BOTH, NEW, NEW],
+    [BOTH, BOTH, BOTH, OLD, OLD],
+    [BOTH, BOTH, BOTH, BOTH, NEW],
+    [BOTH, BOTH, BOTH, BOTH, OLD],
+    [BOTH, BOTH, BOTH, OLD, NEW],
+];
+
+#[test]
+#[ignore = "needs several minutes and gigabytes"]
+fn changes_among_five_replicas_lose_nothing_without_a_restart() {
+    for halves in FIVE_REPLICA_CHANGES {
+        assert_safe(build_model(halves, 0));
+    }
+}
+
+/// The first ballot appends the joint membership, and the second one the new membership.
+#[test]
+#[ignore = "needs several minutes and gigabytes"]
+fn changes_among_five_replicas_lose_nothing_with_a_stale_disk() {
+    for halves in FIVE_REPLICA_CHANGES {
+        assert_safe(GateModel {
+            entries_per_ballot: 2,
+            ..build_model(halves, 1)
+        });
+    }
 }

@@ -11,15 +11,17 @@
 //!   restarts before it is probed.
 //! - A copy may read from any peer, and may be abandoned at any time.
 //! - G5 accepts any committed entry that was created after the start, whoever asked for it.
-//! - A sweep needs only the voters and learners of the highest log, and not the configured peers too.
-//! - A replica that is not yet a voter is a learner, and may be promoted with an empty log.
+//! - The configured peers are the new voters. A learner may be added although it has never answered,
+//!   and may be promoted with an empty log.
+//! - A stolen key, a full disk, a refused link and G7 only prevent steps, so they have no action.
 //!
 //! Replicas do not refer to each other by index, so sorting them removes all symmetric states.
 
 use stateright::{Model, Property};
 
 use crate::state::{
-    BOTH, Ballot, EntryId, Halves, MAX_ENTRY_COUNT, NEW, OLD, Phase, Replica, State,
+    BOTH, Ballot, EntryId, Halves, MAX_ENTRY_COUNT, NEW, OLD, OLD_WITHOUT_LEARNERS, Phase, Replica,
+    State,
 };
 
 pub const NOTHING_LOST: &str = "no committed entry is lost";
@@ -36,6 +38,11 @@ pub enum Action {
         index: usize,
         ballot: Ballot,
         last: EntryId,
+    },
+    /// A leaving voter passes its log to `peer`.
+    Relay {
+        index: usize,
+        peer: usize,
     },
     Compact(usize),
     Restart(usize),
@@ -87,6 +94,26 @@ pub enum SkipRule {
     },
 }
 
+/// The joining replicas that a sweep may leave out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OmitRule {
+    /// They are learners from the first entry on.
+    Nobody,
+    /// Those that the highest log has not added as learners yet. G8, if `checks_quorum`.
+    Unadded { checks_quorum: bool },
+    /// Those that are learners in the highest log.
+    Learners,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RelayRule {
+    Never,
+    /// The replica whose ballot the entries carry refuses them.
+    ToOtherReplicas,
+    /// That replica accepts them, and leads again.
+    ToAllReplicas,
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct GateModel<const N: usize> {
     /// G1: how many peers a sweep asks.
@@ -99,6 +126,8 @@ pub struct GateModel<const N: usize> {
     pub copies_log: bool,
     pub join_rule: JoinRule,
     pub skip_rule: SkipRule,
+    pub omit_rule: OmitRule,
+    pub relay_rule: RelayRule,
     /// A peer with a closed gate does not answer probes.
     pub probes_only_open_peers: bool,
     /// The voter sets of each replica. If they differ, leaders change the membership.
@@ -107,6 +136,8 @@ pub struct GateModel<const N: usize> {
     /// Under a joint membership, a candidate must be in all of these voter sets.
     pub candidate_halves: Halves,
     pub max_stale_count: usize,
+    /// No disk is stale before the new membership has committed. A sole voter needs that.
+    pub is_stale_only_after_change: bool,
     pub ballot_count: u8,
     pub entries_per_ballot: u8,
     pub restart_count: u8,
@@ -127,11 +158,14 @@ impl<const N: usize> GateModel<N> {
             copies_log: true,
             join_rule: JoinRule::Never,
             skip_rule: SkipRule::Never,
+            omit_rule: OmitRule::Nobody,
+            relay_rule: RelayRule::Never,
             probes_only_open_peers: false,
             halves: [BOTH; N],
             uses_joint_consensus: true,
             candidate_halves: NEW,
             max_stale_count: N / 2,
+            is_stale_only_after_change: false,
             ballot_count,
             entries_per_ballot: 1,
             restart_count,
@@ -201,6 +235,23 @@ impl<const N: usize> GateModel<N> {
                 }));
             }
         }
+        // Mirrors `relay::relay_entries`, for which a removed or joining replica is leaving too.
+        if !may_campaign && replica.vote > 0 && self.get_ballot(replica.last) == replica.vote {
+            let is_receiver = |other: &Replica| {
+                let is_allowed = match self.relay_rule {
+                    RelayRule::Never => false,
+                    RelayRule::ToOtherReplicas => other.owned & (1 << replica.vote) == 0,
+                    RelayRule::ToAllReplicas => true,
+                };
+                is_allowed
+                    && other.is_open()
+                    && other.can_reach(replica)
+                    && other.vote <= replica.vote
+                    && other.last < replica.last
+            };
+            let peers = (0..N).filter(|peer| is_receiver(&state.replicas[*peer]));
+            actions.extend(peers.map(|peer| Action::Relay { index, peer }));
+        }
         if state.compaction_count < self.compaction_count
             && state.committed != replica.purged
             && state.contains_entry(replica.last, state.committed)
@@ -257,6 +308,25 @@ impl<const N: usize> GateModel<N> {
         state.start_sweep(index, state.find_free_sweep_bit());
     }
 
+    /// Returns the voter sets whose replicas a sweep needs, if the highest log has `membership`.
+    fn get_swept_halves(&self, membership: Halves) -> Halves {
+        let count_voters = |half| self.halves.iter().filter(|own| *own & half != 0).count();
+        let omits_joining_replicas = match self.omit_rule {
+            OmitRule::Nobody => false,
+            // Mirrors `Membership::can_omit_unadded_peers`.
+            OmitRule::Unadded { checks_quorum } => {
+                let max_stale_count = ((count_voters(NEW) - 1) / 2).max(1);
+                membership == OLD_WITHOUT_LEARNERS
+                    && (!checks_quorum || count_voters(OLD) / 2 >= max_stale_count)
+            }
+            OmitRule::Learners => membership == OLD,
+        };
+        match omits_joining_replicas {
+            true => OLD,
+            false => membership | NEW,
+        }
+    }
+
     fn probe_peer(&self, state: &mut State<N>, index: usize, peer: usize) {
         let Phase::Probing {
             sweep_bit,
@@ -278,10 +348,11 @@ impl<const N: usize> GateModel<N> {
         };
         let highest_vote = highest_vote.max(peer_vote).max(state.replicas[index].vote);
         let target = target.max(peer_last).max(state.replicas[index].last);
+        let swept_halves = self.get_swept_halves(state.memberships[target as usize]);
         let is_missing = |(other_index, other): &(usize, &Replica)| {
             *other_index != index
                 && other.probed_by & sweep_bit == 0
-                && other.halves & (state.memberships[target as usize] | NEW) != 0
+                && other.halves & swept_halves != 0
                 && !(other.is_lost && state.replicas[index].skips_lost_peer)
         };
         let is_complete =
@@ -318,8 +389,10 @@ impl<const N: usize> GateModel<N> {
             }
             Action::Propose(index) => {
                 let last = state.replicas[index].last;
+                state.has_reused_ballot |= state.parents[last as usize + 1].is_some();
                 state.parents[last as usize + 1] = Some(last);
                 state.memberships[last as usize + 1] = match state.memberships[last as usize] {
+                    OLD_WITHOUT_LEARNERS => OLD,
                     OLD if self.uses_joint_consensus => BOTH,
                     _ => NEW,
                 };
@@ -339,6 +412,16 @@ impl<const N: usize> GateModel<N> {
                     (Phase::Follower, ballot);
                 state.store_entry(index, last);
                 self.acknowledge_entries(state, index, last);
+            }
+            Action::Relay { index, peer } => {
+                let Replica { vote, last, .. } = state.replicas[index];
+                state.store_entry(peer, last);
+                let receiver = &mut state.replicas[peer];
+                receiver.vote = vote;
+                receiver.phase = match receiver.owned & (1 << vote) {
+                    0 => Phase::Follower,
+                    _ => Phase::Leader { flushed: last },
+                };
             }
             Action::Compact(index) => {
                 state.compaction_count += 1;
@@ -521,7 +604,11 @@ impl<const N: usize> Model for GateModel<N> {
             has_fence: false,
             skips_lost_peer: false,
         };
-        let membership = if self.halves == [BOTH; N] { NEW } else { OLD };
+        let membership = match self.omit_rule {
+            _ if self.halves == [BOTH; N] => NEW,
+            OmitRule::Unadded { .. } => OLD_WITHOUT_LEARNERS,
+            _ => OLD,
+        };
         vec![State {
             replicas: self.halves.map(|halves| Replica { halves, ..replica }),
             memberships: [membership; MAX_ENTRY_COUNT],
@@ -598,7 +685,8 @@ impl<const N: usize> Model for GateModel<N> {
                 && (!self.has_serial_elections || is_between_elections())
             {
                 actions.push(Action::Restart(index));
-                if may_become_stale {
+                let has_changed = state.memberships[state.committed as usize] == NEW;
+                if may_become_stale && (has_changed || !self.is_stale_only_after_change) {
                     let logs = state
                         .list_created_entries()
                         .filter(|last| self.get_ballot(*last) <= replica.vote);
@@ -634,6 +722,13 @@ impl<const N: usize> Model for GateModel<N> {
                         })
                 },
             ),
+            // So the comparison of histories before G3 never stops a replica of a safe run.
+            Property::<Self>::always("a copy's target follows the applied state", |_, state| {
+                state.replicas.iter().all(|replica| match replica.phase {
+                    Phase::Copying { target } => state.contains_entry(target, replica.purged),
+                    _ => true,
+                })
+            }),
             Property::<Self>::sometimes(
                 "the last ballot commits after every restart",
                 |model, state| {

@@ -6,13 +6,15 @@ pub type Ballot = u8;
 /// Ordered like log ids. Entry 0 is the initial entry, which an empty log is taken to contain.
 pub type EntryId = u8;
 
-pub const MAX_ENTRY_COUNT: usize = 8;
+pub const MAX_ENTRY_COUNT: usize = 10;
 
 /// A bit set of the two voter sets of a membership change.
 pub type Halves = u8;
 pub const OLD: Halves = 1;
 pub const NEW: Halves = 2;
 pub const BOTH: Halves = OLD | NEW;
+/// The old voters, before the entry that adds the other replicas as learners.
+pub const OLD_WITHOUT_LEARNERS: Halves = OLD | 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Phase {
@@ -45,10 +47,10 @@ pub struct Replica {
     pub owned: u8,
     pub granted: u8,
     /// Bit set of the entries whose leader holds this replica's acknowledgement.
-    pub acknowledged: u8,
+    pub acknowledged: u16,
     pub probed_by: u8,
     /// Bit set of the entries that existed when it started, until its gate opens.
-    pub earlier_entries: u8,
+    pub earlier_entries: u16,
     /// The voter sets that contain it.
     pub halves: Halves,
     /// Declared lost, although it may still run.

@@ -270,26 +270,31 @@ async fn replica_that_is_added_again_asks_for_a_restart_and_then_votes() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a restart waits for a listed replica that never ran")]
-async fn known_issue_restart_during_a_rekey_waits_for_the_new_key() {
+async fn restart_during_a_rekey_does_not_wait_for_the_new_key() {
     let mut deployment = Deployment::launch(4, &[0, 1, 2]).await;
-    deployment.publish_peers(&[0, 1, 3], &[0, 1, 2]);
+    deployment.publish_peers(&[3, 0, 1], &[0, 1, 2, 3]);
     deployment.start_voters(&[0, 1]).await;
     let cluster = &mut deployment.cluster;
+    cluster.commit_commands(0, 5, 100).await;
+    cluster.crash_node(2).await;
     cluster.crash_node(1).await;
-    cluster.start_node(1).await;
-    let blocked = GateState::WaitingForPeer {
-        peer: get_node_name(3),
-    };
-    wait_until("the gate opens", || {
-        let gate = cluster.get_status(1).gate;
-        assert!(
-            gate != blocked,
-            "known issue: a restart waits for a listed replica that never ran"
-        );
-        gate.is_open()
-    })
-    .await;
+    cluster.erase_disk(1);
+    deployment.start_voters(&[0, 1]).await;
+    deployment.cluster.assert_nothing_lost().await;
+    deployment.start_voters(&[3, 0, 1]).await;
+    deployment.cluster.assert_nothing_lost().await;
+}
+
+#[tokio::test]
+async fn disk_of_a_sole_voter_waits_for_the_replicas_that_it_has_not_added() {
+    let mut deployment = Deployment::launch(3, &[0]).await;
+    deployment.publish_peers(&[0, 1, 2], &[0, 1, 2]);
+    // Time for the entry with the new serial.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    deployment.cluster.crash_all().await;
+    deployment.cluster.start_node(0).await;
+    let is_waiting = |gate: &GateState| matches!(gate, GateState::WaitingForPeer { .. });
+    deployment.cluster.wait_for_gate(0, is_waiting).await;
 }
 
 /// Grows a cluster from replica 0 to three, and then stops that replica and restores the disk and
