@@ -20,7 +20,7 @@ use crate::byte_window::ByteWindow;
 use crate::error::CallError;
 use crate::membership::RaftNode;
 use crate::peer_table::PeerTable;
-use crate::rpc::{Append, PeerClient, PeerConnection, Request, Response};
+use crate::rpc::{Append, CONNECT_TIMEOUT, PeerClient, PeerConnection, Request, Response};
 use crate::storage::Storage;
 use crate::types::{Entry, TypeConfig};
 
@@ -106,6 +106,10 @@ impl RaftPeer {
 
     /// Returns when the window has room for the entries that are not staged at the peer.
     async fn prepare_append(&self, append: Append) -> (Request, SemaphorePermit<'_>) {
+        // One append waits at a time: concurrent waits for the link would end in any order.
+        (self.get_append_connection())
+            .wait_for_link(CONNECT_TIMEOUT)
+            .await;
         let request = self.client.staged.build_request(append).await;
         let size_bytes: u64 = match &request {
             Request::Append(append) | Request::AppendStaged(append, _) => {
@@ -126,7 +130,8 @@ impl RaftPeer {
             let cause = format!("peer {} lags by more than max_log_bytes", self.client.name);
             return Err(CallError::Rejected(cause).into());
         }
-        match self.check_fence(self.get_append_connection().call(request).await?)? {
+        let response = self.get_append_connection().call_on_current_link(request);
+        match self.check_fence(response.await?)? {
             Response::Appended(log_id) => Ok(Ok(log_id.map(Into::into))),
             Response::Conflict { log_id, hint } => Ok(Err(AppendError::Conflict {
                 log_id: log_id.into(),
@@ -184,7 +189,8 @@ impl RaftNetworkV2<TypeConfig> for RaftPeer {
         request: AppendEntriesRequest<TypeConfig>,
         _option: RPCOption,
     ) -> RpcResult<AppendResult<TypeConfig>> {
-        self.send_append(Request::Append(request.into())).await
+        let (request, _reservation) = self.prepare_append(request.into()).await;
+        self.send_append(request).await
     }
 
     fn stream_append<'s, S>(

@@ -1,10 +1,15 @@
-//! Rules G1 to G3 against scripted peers, whose timing real replicas cannot be made to reproduce.
+//! Rules G1 to G3, the relay and appends, against scripted peers, whose timing real replicas cannot be made to reproduce.
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use ed25519_dalek::SigningKey;
 use frostproof_transport::{Identity, LinkEvent, TcpConnector, spawn_dialer, spawn_listener};
+use futures::StreamExt;
+use openraft::network::RPCOption;
+use openraft::raft::AppendEntriesRequest;
+use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use tempfile::TempDir;
 use tokio::net::TcpSocket;
 use tokio::sync::mpsc;
@@ -13,6 +18,7 @@ use super::answer_probe;
 use crate::log::{LogStore, Record};
 use crate::membership::Membership;
 use crate::node::Node;
+use crate::raft_network::RaftNetwork;
 use crate::relay::build_relayed_append;
 use crate::rpc::messages::{LINK_PROBE_ID, NOTIFICATION_ID, decode_frame, encode_frame};
 use crate::rpc::{LinkIdentity, OperatorRequest, ProbeResponse, Request, Response};
@@ -35,7 +41,7 @@ fn build_peer(node_index: u32, address: String) -> Peer {
 }
 
 /// Answers probes with the `(boot_id, term)` pairs of `script`, repeating the last one. Each vote
-/// is a committed one for replica 0.
+/// is a committed one for replica 0. It refuses an append that leaves a gap.
 async fn spawn_scripted_peer(node_index: u32, script: &'static [(u128, u64)]) -> Peer {
     let (event_sender, mut events) = mpsc::channel(16);
     let (identity, listen) = (
@@ -55,13 +61,27 @@ async fn spawn_scripted_peer(node_index: u32, script: &'static [(u128, u64)]) ->
     tokio::spawn(async move {
         let _listener = listener;
         let mut steps = script.iter().chain(script.last().into_iter().cycle());
-        let mut links = HashMap::new();
+        let (mut links, mut last_log_id) = (HashMap::new(), None);
         while let Some(event) = events.recv().await {
             match event {
                 LinkEvent::Connected(link) => drop(links.insert(link.get_id(), link)),
                 LinkEvent::Frame(link_id, frame) => {
-                    let Ok((request_id, Request::Probe)) = decode_frame(&frame) else {
-                        continue;
+                    let request_id = match decode_frame(&frame) {
+                        Ok((request_id, Request::Probe)) => request_id,
+                        Ok((request_id, Request::Append(append))) => {
+                            let response = match append.previous {
+                                Some(log_id) if Some(log_id) > last_log_id => {
+                                    Response::Conflict { log_id, hint: None }
+                                }
+                                _ => {
+                                    last_log_id = append.entries.last().map(|entry| entry.log_id);
+                                    Response::Appended(last_log_id)
+                                }
+                            };
+                            let _ = links[&link_id].send(encode_frame(request_id, &response));
+                            continue;
+                        }
+                        _ => continue,
                     };
                     let (boot_id, term) = match request_id {
                         LINK_PROBE_ID => script[0],
@@ -259,21 +279,26 @@ async fn overloaded_replica_records_the_identity_of_a_link() {
     );
 }
 
+/// Dials the peers, and starts no other task.
+async fn open_node(config: ReplicaConfig) -> Node {
+    let storage = Storage::open(&config, PositionMachine::default())
+        .await
+        .unwrap();
+    Node::new(
+        config,
+        storage,
+        Arc::new(TcpConnector),
+        mpsc::channel(1).0.downgrade(),
+    )
+}
+
 #[tokio::test]
 async fn leaving_voter_relays_to_every_lagging_peer_but_the_restarted_leader() {
     let directory = TempDir::new().unwrap();
     let other_peers = [1, 2].map(|index| build_peer(index, "127.0.0.1:0".to_owned()));
     let config = build_config(&directory, &other_peers);
     initialize(&config, Vec::new()).unwrap();
-    let storage = Storage::open(&config, PositionMachine::default())
-        .await
-        .unwrap();
-    let node = Node::new(
-        config,
-        storage,
-        Arc::new(TcpConnector),
-        mpsc::channel(1).0.downgrade(),
-    );
+    let node = open_node(config).await;
     let lagging_probe = answer_probe(&node);
 
     let ballot = Ballot {
@@ -302,5 +327,52 @@ async fn leaving_voter_relays_to_every_lagging_peer_but_the_restarted_leader() {
             "{}",
             peer.name
         );
+    }
+}
+
+#[tokio::test]
+async fn appends_that_wait_for_a_link_arrive_in_order() {
+    let directory = create_directory_without_member_keys();
+    let other_peers = [
+        spawn_scripted_peer(1, &[(1, 1)]).await,
+        build_peer(2, "127.0.0.1:0".to_owned()),
+    ];
+    let node = open_node(build_config(&directory, &other_peers)).await;
+    let mut network = RaftNetwork {
+        peers: node.peers.clone(),
+        storage: node.storage.clone(),
+    };
+    let mut peer = network.new_client(1, &None).await;
+
+    let ballot = Ballot {
+        term: 1,
+        node_id: 0,
+    };
+    let requests = (0..20u64).map(move |index| AppendEntriesRequest {
+        vote: Vote {
+            ballot,
+            is_committed: true,
+        }
+        .into(),
+        prev_log_id: index
+            .checked_sub(1)
+            .map(|index| LogId { ballot, index }.into()),
+        leader_commit: None,
+        entries: vec![
+            Entry {
+                log_id: LogId { ballot, index },
+                payload: Payload::Blank,
+            }
+            .into(),
+        ],
+    });
+    let responses = peer.stream_append(
+        futures::stream::iter(requests),
+        RPCOption::new(Duration::ZERO),
+    );
+    let mut responses = responses.await.unwrap();
+    // On a busy machine, the first append may fail for want of a link, which ends the stream.
+    while let Some(Ok(result)) = responses.next().await {
+        assert!(result.is_ok(), "{result:?}");
     }
 }

@@ -22,7 +22,7 @@ use crate::membership::PublicKey;
 /// The link's idle timeout detects a dead peer sooner. This one covers a peer with a blocked disk.
 pub(crate) const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
 
-const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
+pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Clones share the frame, and may each be sent on another connection.
 #[derive(Clone)]
@@ -147,6 +147,14 @@ impl PeerConnection {
     /// Waits up to `CONNECT_TIMEOUT` for a link, and up to `RESPONSE_TIMEOUT` for the response.
     pub async fn call(&self, request: impl Into<EncodedRequest>) -> Result<Response, CallError> {
         self.wait_for_link(CONNECT_TIMEOUT).await;
+        self.call_on_current_link(request).await
+    }
+
+    /// Like `call`, but fails at once without a link. Concurrent calls are sent in order.
+    pub async fn call_on_current_link(
+        &self,
+        request: impl Into<EncodedRequest>,
+    ) -> Result<Response, CallError> {
         timeout(RESPONSE_TIMEOUT, self.send_request(request))
             .await
             .map_err(|_| {

@@ -8,7 +8,7 @@ pub(crate) mod messages;
 mod staging;
 
 pub(crate) use client::PeerClient;
-pub(crate) use connection::{PeerConnection, RESPONSE_TIMEOUT};
+pub(crate) use connection::{CONNECT_TIMEOUT, PeerConnection, RESPONSE_TIMEOUT};
 pub(crate) use dialer::PeerDialer;
 pub(crate) use messages::{
     Append, AppliedBatch, DetailedProbe, FetchResponse, LinkIdentity, OperatorRequest,
