@@ -331,12 +331,17 @@ async fn handle_append(node: &Node, raft: &Raft, append: Append) -> Result<Respo
         vote,
         previous,
         committed,
-        entries,
+        mut entries,
     } = append;
+    let mut backlog_check = Ok(());
     // A new leader's blank entry is accepted, so that reads keep working.
     if (entries.iter()).any(|entry| entry.payload != Payload::Blank) {
         node.storage.check_free_space()?;
-        check_apply_backlog(node, committed)?;
+        backlog_check = check_apply_backlog(node, committed.min(previous));
+    }
+    // The backlog shrinks only if Raft learns that it is committed.
+    if backlog_check.is_err() {
+        entries.clear();
     }
     let request = AppendEntriesRequest::<TypeConfig> {
         vote: vote.into(),
@@ -346,7 +351,7 @@ async fn handle_append(node: &Node, raft: &Raft, append: Append) -> Result<Respo
     };
     Ok(
         match raft.append_entries(request).await.map_err(build_failure)? {
-            Ok(log_id) => Response::Appended(log_id.map(Into::into)),
+            Ok(log_id) => backlog_check.map(|()| Response::Appended(log_id.map(Into::into)))?,
             Err(AppendError::HigherVote(vote)) => Response::CurrentVote(vote.into()),
             Err(AppendError::Conflict { log_id, hint }) => Response::Conflict {
                 log_id: log_id.into(),

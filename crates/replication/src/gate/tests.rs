@@ -12,7 +12,7 @@ use openraft::raft::AppendEntriesRequest;
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use tempfile::TempDir;
 use tokio::net::TcpSocket;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 
 use super::answer_probe;
 use crate::log::{LogStore, Record};
@@ -21,11 +21,13 @@ use crate::node::Node;
 use crate::raft_network::RaftNetwork;
 use crate::relay::build_relayed_append;
 use crate::rpc::messages::{LINK_PROBE_ID, NOTIFICATION_ID, decode_frame, encode_frame};
-use crate::rpc::{LinkIdentity, OperatorRequest, ProbeResponse, Request, Response};
+use crate::rpc::{
+    Append, LinkIdentity, OperatorRequest, PeerDialer, ProbeResponse, Request, Response,
+};
 use crate::server::MAX_REQUESTS_IN_FLIGHT;
 use crate::storage::Storage;
 use crate::storage_contract_tests::PositionMachine;
-use crate::types::{Ballot, ClusterIdentity, Entry, LogId, Payload, Vote};
+use crate::types::{Ballot, ClusterIdentity, CommandBatch, Entry, LogId, Payload, Vote};
 use crate::{GateState, Peer, Replica, ReplicaConfig, ReplicaSettings, Status, initialize};
 
 fn build_key(node_index: u32) -> SigningKey {
@@ -209,8 +211,8 @@ async fn gate_persists_the_highest_ballot_of_a_sweep_without_restarts() {
     assert_eq!(log.lock_index().metadata.vote, Some(expected_vote));
 }
 
-#[tokio::test]
-async fn overloaded_replica_records_the_identity_of_a_link() {
+/// Returns a listening replica that has passed the gate, and whose log ends at index 0.
+async fn start_leaderless_replica() -> (TempDir, ReplicaConfig, Replica) {
     let directory = create_directory_without_member_keys();
     let peers = [
         spawn_scripted_peer(1, &[(1, 1)]).await,
@@ -221,6 +223,10 @@ async fn overloaded_replica_records_the_identity_of_a_link() {
     port_reservation.bind(([127, 0, 0, 1], 0).into()).unwrap();
     let mut config = build_config(&directory, &peers);
     config.listen = port_reservation.local_addr().unwrap();
+    (
+        config.settings.retained_log_bytes,
+        config.settings.max_log_bytes,
+    ) = (1 << 10, 1 << 10);
     let replica = Replica::start(config.clone(), PositionMachine::default())
         .await
         .unwrap();
@@ -230,6 +236,12 @@ async fn overloaded_replica_records_the_identity_of_a_link() {
         .wait_for(is_leaderless)
         .await
         .unwrap();
+    (directory, config, replica)
+}
+
+#[tokio::test]
+async fn overloaded_replica_records_the_identity_of_a_link() {
+    let (_directory, config, _replica) = start_leaderless_replica().await;
     let (event_sender, mut events) = mpsc::channel(16);
     let _dialer = spawn_dialer(
         Identity::new(&config.signing_key),
@@ -375,4 +387,62 @@ async fn appends_that_wait_for_a_link_arrive_in_order() {
     while let Some(Ok(result)) = responses.next().await {
         assert!(result.is_ok(), "{result:?}");
     }
+}
+
+#[tokio::test]
+async fn follower_applies_a_backlog_whose_commit_arrives_with_further_entries() {
+    let (_directory, config, _replica) = start_leaderless_replica().await;
+    let dialer = PeerDialer::new(
+        &config.signing_key,
+        &config.settings,
+        Arc::new(TcpConnector),
+    );
+    let addresses = watch::channel(vec![config.listen.to_string()]).1;
+    let connection = dialer.connect("0", config.peers[0].public_key, addresses);
+    connection.wait_for_link(Duration::from_secs(120)).await;
+
+    let get_log_id = |index| {
+        let (term, node_id) = if index == 0 { (0, 0) } else { (1000, 1) };
+        LogId {
+            ballot: Ballot { term, node_id },
+            index,
+        }
+    };
+    let append_entry = async |index, committed_index| {
+        let batch = CommandBatch(Arc::new(vec![vec![0; 2 << 10].into()]));
+        let append = Append {
+            vote: Vote {
+                ballot: get_log_id(index).ballot,
+                is_committed: true,
+            },
+            previous: Some(get_log_id(index - 1)),
+            committed: Some(get_log_id(committed_index)),
+            entries: vec![Entry {
+                log_id: get_log_id(index),
+                payload: Payload::Commands(batch),
+            }],
+        };
+        connection.call(Request::Append(append)).await
+    };
+    for index in 1..=3 {
+        assert!(matches!(
+            append_entry(index, 0).await,
+            Ok(Response::Appended(_))
+        ));
+    }
+    // A new leader probes beyond the end of the log, and then below the end.
+    assert!(matches!(
+        append_entry(9, 8).await,
+        Ok(Response::Conflict { .. })
+    ));
+    let resend_entries = async {
+        for index in 2..=4 {
+            while append_entry(index, 8).await.is_err() {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(120), resend_entries)
+        .await
+        .unwrap();
 }

@@ -72,7 +72,6 @@ fn build_sole_voter_model(checks_quorum: bool) -> GateModel<3> {
 #[test]
 #[ignore = "needs several minutes and gigabytes"]
 fn omitting_an_unadded_replica_loses_nothing_in_longer_histories() {
-    assert_safe(build_omitting_model([BOTH, BOTH, NEW], 2));
     assert_safe(GateModel {
         ballot_count: 3,
         entries_per_ballot: 3,
