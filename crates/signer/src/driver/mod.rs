@@ -191,8 +191,8 @@ async fn serve(
             }
         }
     }
-    event_loop.cancel_hook_queries().await;
     event_loop.update_signer(Signer::handle_shutdown);
+    event_loop.cancel_hook_queries().await;
     tokio::task::yield_now().await;
     storage.stop();
     Ok(())

@@ -144,6 +144,7 @@ pub struct Signer {
     actions: Actions<Self>,
     now: Time,
     flush_deadline: Option<Duration>,
+    is_shut_down: bool,
 
     nonce_source: NonceSource,
     links: BTreeMap<PublicKey, CoordinatorLink>,
@@ -194,6 +195,7 @@ impl Signer {
             actions: Actions::default(),
             now: Time::default(),
             flush_deadline: None,
+            is_shut_down: false,
             links: BTreeMap::new(),
             request_queue: RequestQueue::default(),
             hook_queue: HookQueue::new(),
@@ -292,11 +294,12 @@ impl Signer {
         self.update_gauges();
     }
 
-    /// Emits all buffered reports and records.
+    /// Emits all buffered reports and records. No later message is sent, since its record would be lost.
     pub fn handle_shutdown(&mut self, now: Time) {
         self.advance_time(now);
         self.audit_buffer.record_repeats(now);
         self.flush_buffers();
+        self.is_shut_down = true;
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
@@ -402,6 +405,9 @@ impl Signer {
     }
 
     fn send_message(&mut self, peer: PublicKey, message: Outgoing, cause: Option<Cause<'_>>) {
+        if self.is_shut_down {
+            return;
+        }
         let output = Output::Send { peer, message };
         (self.hooks).intercept_output(self.now, output, cause, &mut self.actions);
     }

@@ -124,7 +124,8 @@ impl Signer {
     }
 
     fn start_hook_queries(&mut self) {
-        while let Some(hook) = &self.policy.hook
+        while !self.is_shut_down
+            && let Some(hook) = &self.policy.hook
             && let Some(event) = self.hook_queue.poll_event(self.now.monotonic, hook)
         {
             match event {

@@ -272,6 +272,19 @@ fn declines_while_the_audit_log_is_unavailable() {
 }
 
 #[test]
+fn sends_nothing_and_starts_no_hook_after_the_last_flush() {
+    for policy in ["", "default.formats = []", HOOK_POLICY] {
+        let mut harness = start_with_policy(policy);
+        let [queued, late] = ["a", "b"].map(|name| harness.create_request(0, name));
+        harness.queue_request(0, &queued);
+        harness.signer.handle_shutdown(harness.now);
+        harness.queue_request(0, &late);
+        harness.run_until_idle();
+        assert_eq!((harness.replies.len(), harness.hook_queries.len()), (0, 0));
+    }
+}
+
+#[test]
 fn logs_a_repeated_statement_once_with_a_count() {
     let mut harness = start_signer();
     for _ in 0..50 {
