@@ -14,13 +14,28 @@ Found by an independent model's check of the API. Each test is in `operations/pr
 A first limit of 256 KiB for both buffers passed at 64 kB/s, and still cut a reader at 48 kB/s.
 
 Another model's check of these fixes found two more faults. HAProxy 2.6 ignores `Connection: close` over HTTP/2, so 4,000 such callers still kept every slot; the file
-now offers only HTTP/1.1 (`offers_only_http1`). And a second fetch that picked a gateway just as it hung waited 30 s; it now waits 5 s, where the earlier file repeated it after about 100 ms.
+now offers only HTTP/1.1 (`offers_only_http1`). And a second fetch that picked a gateway just as it hung waited 30 s, and then 5 s, where the earlier file repeated it after about 100 ms.
+A second fetch whose response has not begun after 150 ms is now repeated, once (`repeats_a_hung_second_fetch_before_the_download_timeout`, `completes_a_download_that_always_begins_late`).
 
 Rejected without a trial: a higher `maxconn` alone only moves the limit, and a limit for each group fails with several stalled groups and
 with `GET /v1/requests/ID`, which names none.
 
-Costs: a gateway builds a large response twice. A download moves at most about 256 KiB for each round trip to the caller, and 64 KiB for each to the gateway. The proxy needs 18,000
+Costs: a gateway builds a large response twice, or three times if that takes over 150 ms. A download moves at most about 256 KiB for each round trip to the caller, and 64 KiB for each to the gateway. The proxy needs 18,000
 file descriptors. A busy proxy returns 202 before `wait` has passed.
 
-Still open: readers at 32 kB/s got the whole response, one at 24 kB/s did in one of two runs, and one at 16 kB/s never. HAProxy's own buffers move 256 KiB at a time, and must hold a repeatable
-body of 200 kB. `known_issue_stock_tool_haproxy_hides_a_very_slow_reader_from_its_gateway` shows it.
+## Very slow readers
+
+With the smaller buffers, a reader at 16 kB/s still lost a response of over 2 MB, which the earlier file's socket buffers had absorbed up to about 7 MB. HAProxy's own buffers move 256 KiB at a time,
+and must hold a repeatable body of 200 kB, so no setting shows a gateway finer progress. The proxy now adds a `Via` header. For such a call with a valid token, a gateway waits 310 s for progress, as the proxy does.
+The header gives a token holder nothing: reading slowly holds the same memory for longer. A reader at 2 kB/s for 200 s then got all 11.2 MB, and 2.0 MB without the header.
+
+A longer wait alone would let 20 stopped downloads take a token's memory for five minutes. So it applies only while under half of the memory for responses and for calls is in use.
+
+Tests: `stock_tool_haproxy_completes_a_download_for_a_very_slow_reader` and `stalled_response_behind_a_proxy_is_discarded_while_its_memory_is_needed`.
+
+## What remains
+
+- A gateway that is short of memory cannot tell a very slow reader behind the proxy from a stopped one, and cuts both.
+- If a gateway hangs in the middle of a large response, the caller waits 5 s for the truncation. A response that has begun cannot be repeated, and a hang begins like a pause, which must not end it
+  (`known_issue_stock_tool_haproxy_truncates_a_download_whose_gateway_hangs`).
+- While no gateway passes the fast checks, as in an election, a call that goes to the hung one is repeated after about 4 s. The earlier file did the same.

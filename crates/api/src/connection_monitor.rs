@@ -1,8 +1,11 @@
 //! Ends connections whose clients make no progress, or whose token is no longer valid.
 
-use std::sync::{
-    Arc, Mutex, MutexGuard,
-    atomic::{AtomicUsize, Ordering},
+use std::{
+    sync::{
+        Arc, Mutex, MutexGuard,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
 };
 
 use axum::{
@@ -35,6 +38,8 @@ pub(crate) struct ConnectionMonitor {
 #[derive(Default)]
 struct ConnectionState {
     has_request: bool,
+    /// Whether the last call had a `Via` header.
+    is_proxied: bool,
     /// Whether anything was written in this period.
     has_progress: bool,
     /// Calls that have no response yet.
@@ -67,9 +72,10 @@ impl ConnectionMonitor {
         })
     }
 
-    pub fn start_call(self: &Arc<Self>) -> RunningCall {
+    pub fn start_call(self: &Arc<Self>, headers: &HeaderMap) -> RunningCall {
         let mut state = self.lock_state();
         state.has_request = true;
+        state.is_proxied = headers.contains_key(header::VIA);
         state.running_count += 1;
         RunningCall(self.clone())
     }
@@ -91,6 +97,7 @@ impl ConnectionMonitor {
     /// because its token is no longer valid and it has shown no other for a whole period.
     pub async fn watch_connection(&self, api: &Api) -> Result<(), &'static str> {
         let (mut had_unread_response, mut has_lost_token) = (false, false);
+        let mut stall_duration = Duration::ZERO;
         loop {
             sleep(STALL_TIMEOUT).await;
             let mut state = self.lock_state();
@@ -99,7 +106,13 @@ impl ConnectionMonitor {
             }
             let has_progress = std::mem::take(&mut state.has_progress);
             if had_unread_response && !has_progress && state.running_count == 0 {
-                return Err("the client reads no response");
+                stall_duration += STALL_TIMEOUT;
+                let is_proxied = state.is_proxied && state.token_hash.is_some();
+                if !(is_proxied && api.can_extend_stall(stall_duration)) {
+                    return Err("the client reads no response");
+                }
+            } else {
+                stall_duration = Duration::ZERO;
             }
             had_unread_response = state.unread_count > 0;
             if has_lost_token && state.token_hash.is_none() {
@@ -189,7 +202,10 @@ mod tests {
         let [flooding, other] = [(); 2]
             .map(|()| ConnectionMonitor::new(CancellationToken::new(), uncharged_count.clone()));
         let create_response = |monitor: &Arc<ConnectionMonitor>| {
-            monitor.start_call().track_response(Response::default()).0
+            monitor
+                .start_call(&HeaderMap::new())
+                .track_response(Response::default())
+                .0
         };
         let responses =
             Vec::from_iter((0..=MAX_UNCHARGED_COUNT).map(|_| create_response(&flooding)));

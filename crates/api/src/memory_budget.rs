@@ -49,6 +49,10 @@ impl MemoryBudget {
         subtract_reserve(self.capacity_bytes.saturating_sub(other_bytes))
     }
 
+    pub fn is_half_full(&self) -> bool {
+        self.lock_usage().total_bytes >= self.capacity_bytes / 2
+    }
+
     fn lock_usage(&self) -> MutexGuard<'_, Usage> {
         self.usage.lock().expect("memory budget lock is poisoned")
     }

@@ -12,7 +12,10 @@ use axum::{
 };
 use frostproof_protocol::Hash;
 use futures::{StreamExt, stream};
-use tokio::{sync::mpsc, time::timeout};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, timeout},
+};
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use crate::{
@@ -30,6 +33,9 @@ const INCLUDED_BYTES: usize = 2 << 10;
 /// A connection takes a large response in slices of this size, and buffers about one of them.
 pub(crate) const SLICE_BYTES: usize = 32 << 10;
 const SLICE_TIMEOUT: Duration = Duration::from_secs(15);
+/// A proxy's buffers take a response in steps of hundreds of kilobytes, so a slow reader behind one
+/// seems to stall for minutes. This equals `timeout client` in `deploy/haproxy/haproxy.cfg`.
+const PROXY_STALL_TIMEOUT: Duration = Duration::from_secs(310);
 /// The owner of all calls whose token this gateway does not know.
 const UNKNOWN_TOKEN_HASH: Hash = Hash([0; 32]);
 
@@ -53,6 +59,14 @@ impl Api {
             true => Ok(permit),
             false => Err(create_call_memory_problem()),
         }
+    }
+
+    /// Returns whether a response to a call with a `Via` header and a valid token is kept after
+    /// `stall_duration` without progress. It is not while its memory may be needed.
+    pub fn can_extend_stall(&self, stall_duration: Duration) -> bool {
+        stall_duration < PROXY_STALL_TIMEOUT
+            && !self.response_budget.is_half_full()
+            && !self.call_budget.is_half_full()
     }
 
     /// Does nothing for a response that is small or already charged.
@@ -120,6 +134,7 @@ pub(crate) async fn meter_response(
     let mut permit = api.charge_call(valid_hash.unwrap_or(UNKNOWN_TOKEN_HASH), call_bytes)?;
     // Such a response may hold an acknowledgement, or a token that is shown only once.
     let has_effect = !request.method().is_safe();
+    let is_proxied = valid_hash.is_some() && request.headers().contains_key(header::VIA);
     let response = next.run(request).await;
     let size_bytes = get_body_bytes(&response);
     if size_bytes > INCLUDED_BYTES {
@@ -147,7 +162,13 @@ pub(crate) async fn meter_response(
     (response.headers_mut()).insert(header::CONTENT_LENGTH, size_bytes.into());
     Ok(response.map(|body| {
         let (sender, receiver) = mpsc::channel(1);
-        tokio::spawn(send_slices(body.into_data_stream(), sender, charge));
+        let can_extend_stall = move |duration| is_proxied && api.can_extend_stall(duration);
+        tokio::spawn(send_slices(
+            body.into_data_stream(),
+            sender,
+            can_extend_stall,
+            charge,
+        ));
         receive_slices(receiver, size_bytes)
     }))
 }
@@ -156,12 +177,18 @@ pub(crate) async fn meter_response(
 async fn send_slices(
     mut frames: BodyDataStream,
     sender: mpsc::Sender<Bytes>,
+    can_extend_stall: impl Fn(Duration) -> bool,
     _charge: ResponseCharge,
 ) {
     while let Some(Ok(frame)) = frames.next().await {
         for slice in frame.chunks(SLICE_BYTES) {
-            let Ok(Ok(permit)) = timeout(SLICE_TIMEOUT, sender.reserve()).await else {
-                return;
+            let started_at = Instant::now();
+            let permit = loop {
+                match timeout(SLICE_TIMEOUT, sender.reserve()).await {
+                    Ok(Ok(permit)) => break permit,
+                    Err(_) if can_extend_stall(started_at.elapsed()) => {}
+                    _ => return,
+                }
             };
             permit.send(Bytes::copy_from_slice(slice));
         }

@@ -233,7 +233,7 @@ impl Server {
             self.uncharged_response_count.clone(),
         );
         let service = service_fn(|request: Request<Incoming>| {
-            let call = monitor.start_call();
+            let call = monitor.start_call(request.headers());
             if monitor.record_token(&self.api, request.headers()) {
                 permit.mark_authenticated();
             }

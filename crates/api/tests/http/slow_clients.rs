@@ -30,11 +30,30 @@ async fn sign_payload(cluster: &Cluster, client: &Client, payload_bytes: usize) 
 
 /// Returns a response of which the gateway can send only the first bytes until it is read.
 async fn get_without_reading(client: &Client, path: &str) -> reqwest::Response {
+    send_without_reading(client.build_call(Method::GET, path)).await
+}
+
+async fn send_without_reading(call: reqwest::RequestBuilder) -> reqwest::Response {
     let builder = create_client_builder()
         .http2_prior_knowledge()
         .http2_initial_stream_window_size(16 << 10);
-    let call = client.build_call(Method::GET, path).build().unwrap();
+    let call = call.build().unwrap();
     builder.build().unwrap().execute(call).await.unwrap()
+}
+
+#[tokio::test]
+async fn stalled_response_behind_a_proxy_is_discarded_while_its_memory_is_needed() {
+    let options = HttpOptions {
+        max_buffered_body_bytes: 1_000_000,
+        ..Default::default()
+    };
+    let (cluster, leader, _) = Cluster::start(options).await;
+    let client = &leader.client;
+    let path = sign_payload(&cluster, client, 500_000).await;
+    let call = (client.build_call(Method::GET, &path)).header("Via", "1.1 proxy");
+    let stalled_response = send_without_reading(call).await;
+    wait_for_status(client, &path, 200).await;
+    assert!(stalled_response.bytes().await.is_err());
 }
 
 #[tokio::test]

@@ -133,8 +133,7 @@ async fn stock_tool_haproxy_repeats_the_calls_that_a_paused_gateway_holds() -> R
 
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs haproxy and openssl"]
-#[should_panic(expected = "known issue: the download was cut")]
-async fn known_issue_stock_tool_haproxy_hides_a_very_slow_reader_from_its_gateway() {
+async fn stock_tool_haproxy_completes_a_download_for_a_very_slow_reader() {
     const BYTES_PER_SECOND: f64 = 2000.0;
     const SLOW_DURATION: Duration = Duration::from_secs(50);
     let cluster = TestCluster::start(json!([])).await;
@@ -156,7 +155,5 @@ async fn known_issue_stock_tool_haproxy_hides_a_very_slow_reader_from_its_gatewa
         let delay = Duration::from_secs_f64(chunk.len() as f64 / BYTES_PER_SECOND);
         tokio::time::sleep(delay.min(SLOW_DURATION.saturating_sub(started_at.elapsed()))).await;
     }
-    // A panic would keep the cluster's directory.
-    drop((proxy, cluster));
-    assert_eq!(missing_bytes, 0, "known issue: the download was cut");
+    assert_eq!(missing_bytes, 0, "the download was truncated");
 }

@@ -4,8 +4,11 @@ use std::{
     collections::HashMap,
     convert::Infallible,
     future::pending,
-    sync::atomic::{AtomicUsize, Ordering::SeqCst},
-    time::Duration,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
+    },
+    time::{Duration, Instant},
 };
 
 use anyhow::Result;
@@ -200,6 +203,70 @@ async fn stock_tool_haproxy_completes_a_download_across_a_pause() -> Result<()> 
     drop(pause);
     assert_eq!(response.bytes().await?.len(), DOWNLOAD_BYTES);
     Ok(())
+}
+
+/// Sends a download whose response, if it is fetch number `index` from 0, begins after `get_delay(index)`.
+/// Returns how long the call took.
+async fn download_with_delays(get_delay: fn(usize) -> Duration) -> Result<Duration> {
+    const BODY_BYTES: usize = 300_000;
+    let fetch_count = Arc::new(AtomicUsize::new(0));
+    let send_bundle = async move || {
+        sleep(get_delay(fetch_count.fetch_add(1, SeqCst))).await;
+        vec![0; BODY_BYTES]
+    };
+    let gateway = create_gateway().route("/v1/evidence/0", get(send_bundle));
+    let deployment = Deployment::start([&gateway; 3])?;
+    deployment.get_response("/v1/status").await?;
+    let started_at = Instant::now();
+    let response = deployment.get_response("/v1/evidence/0").await?;
+    assert_eq!(response.bytes().await?.len(), BODY_BYTES);
+    Ok(started_at.elapsed())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs haproxy and openssl"]
+async fn stock_tool_haproxy_repeats_a_hung_second_fetch_before_the_download_timeout() -> Result<()>
+{
+    const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(5);
+    let duration = download_with_delays(|index| WAIT_TIMEOUT * u32::from(index == 1)).await?;
+    assert!(duration < DOWNLOAD_TIMEOUT, "the call took {duration:?}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs haproxy and openssl"]
+async fn stock_tool_haproxy_completes_a_download_that_always_begins_late() -> Result<()> {
+    download_with_delays(|_| Duration::from_millis(500)).await?;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs haproxy and openssl"]
+#[should_panic(expected = "known issue: the download was truncated")]
+async fn known_issue_stock_tool_haproxy_truncates_a_download_whose_gateway_hangs() {
+    /// Fetches hang after half of their chunks, until the caller has a response.
+    static HAS_RESPONSE: AtomicBool = AtomicBool::new(false);
+    let send_bundle = async || {
+        let is_hanging = !HAS_RESPONSE.load(SeqCst);
+        let chunks = stream::iter(0..CHUNK_COUNT).then(move |index| async move {
+            if is_hanging && index == CHUNK_COUNT / 2 {
+                pending::<()>().await;
+            }
+            create_chunk()
+        });
+        (
+            [(CONTENT_LENGTH, DOWNLOAD_BYTES)],
+            Body::from_stream(chunks),
+        )
+    };
+    let gateway = create_gateway().route("/v1/evidence/0", get(send_bundle));
+    let deployment = Deployment::start([&gateway; 3]).unwrap();
+    let response = deployment.get_response("/v1/evidence/0").await.unwrap();
+    HAS_RESPONSE.store(true, SeqCst);
+    let body = response.bytes().await;
+    // A panic would keep the test's directory.
+    drop(deployment);
+    assert!(body.is_ok(), "known issue: the download was truncated");
 }
 
 /// A gateway sees a reader's progress only when the proxy's buffers accept data, which large socket
