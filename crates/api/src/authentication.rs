@@ -28,6 +28,7 @@ pub fn create_admin_token_command(token: &str) -> Command {
         "admin",
         TokenScope::Admin,
         TokenLimits::default(),
+        get_unix_ms(),
     ))
 }
 
@@ -36,6 +37,7 @@ pub(crate) fn create_token_record(
     name: &str,
     scope: TokenScope,
     limits: TokenLimits,
+    created_at_unix_ms: u64,
 ) -> TokenRecord {
     let token_hash = Hash::digest(token.as_bytes());
     TokenRecord {
@@ -43,7 +45,7 @@ pub(crate) fn create_token_record(
         id: hex::encode(&Hash::digest(&token_hash.0).0[..8]),
         name: name.to_owned(),
         scope,
-        created_at_unix_ms: get_unix_ms(),
+        created_at_unix_ms,
         limits,
     }
 }
@@ -112,7 +114,7 @@ pub(crate) async fn authenticate_token(
 ) -> Result<Arc<TokenRecord>, Problem> {
     api.barrier.acquire_lease().await?;
     let get_token = || api.context.reader.get_token(token_hash);
-    check_expiry(match get_token() {
+    api.check_expiry(match get_token() {
         Some(token) => token,
         None => {
             // Another gateway may have issued the token a moment ago.
@@ -125,17 +127,29 @@ pub(crate) async fn authenticate_token(
 impl Api {
     /// Judges by the local token table, which may lag.
     pub fn is_token_valid(&self, token_hash: &Hash) -> bool {
-        (self.context.reader.get_token(token_hash)).is_some_and(|token| check_expiry(token).is_ok())
+        let token = self.context.reader.get_token(token_hash);
+        token.is_some_and(|token| self.check_expiry(token).is_ok())
     }
-}
 
-fn check_expiry(token: Arc<TokenRecord>) -> Result<Arc<TokenRecord>, Problem> {
-    let expiry = token.limits.expires_at_unix_ms;
-    let Some(age_ms) = expiry.and_then(|unix_ms| get_unix_ms().checked_sub(unix_ms)) else {
-        return Ok(token);
-    };
-    let detail = format!("token {} expired {} s ago", token.id, age_ms / 1000);
-    Err(Problem::new(ErrorCode::Unauthenticated, detail))
+    fn check_expiry(&self, token: Arc<TokenRecord>) -> Result<Arc<TokenRecord>, Problem> {
+        let Some(expiry_unix_ms) = token.limits.expires_at_unix_ms else {
+            return Ok(token);
+        };
+        let (clock, id) = (&self.context.clock, &token.id);
+        match clock.has_passed(expiry_unix_ms) {
+            Some(false) => Ok(token),
+            Some(true) => {
+                let age_ms = clock.get_unix_ms().saturating_sub(expiry_unix_ms);
+                let detail = format!("token {id} expired {} s ago", age_ms / 1000);
+                Err(Problem::new(ErrorCode::Unauthenticated, detail))
+            }
+            None => {
+                let detail =
+                    format!("the gateways' clocks disagree on whether token {id} has expired");
+                Err(Problem::new(ErrorCode::Unavailable, detail))
+            }
+        }
+    }
 }
 
 pub(crate) fn create_revoked_problem() -> Problem {

@@ -82,6 +82,17 @@ impl ClusterClock {
         self.update_readings().get_confirmed_unix_ms()
     }
 
+    /// Returns the time on which a majority of the clocks agrees, or a single gateway's own.
+    pub fn get_agreed_unix_ms(&self) -> Option<u64> {
+        self.update_readings().get_agreed_unix_ms()
+    }
+
+    /// Returns false only if `unix_ms` has passed neither on the own clock nor on a possible
+    /// majority, and `None` if the answer depends on which clock is wrong.
+    pub fn has_passed(&self, unix_ms: u64) -> Option<bool> {
+        self.update_readings().has_passed(unix_ms)
+    }
+
     fn update_readings(&self) -> MutexGuard<'_, Readings> {
         let mut readings = self.readings.lock().expect("lock is not poisoned");
         readings.record_own_reading(Reading {
@@ -179,6 +190,35 @@ impl Readings {
         let unix_ms = times[times.len().checked_sub(self.get_majority_count())?];
         // The time of an event can be early by this much.
         Some(unix_ms.saturating_sub(TOLERANCE_MS))
+    }
+
+    /// Returns the earliest and the latest time that the median clock can show. Beyond a majority,
+    /// each known clock narrows the range.
+    fn get_median_range(&self) -> (u64, u64) {
+        if self.peers.is_empty() {
+            return (self.own.unix_ms, self.own.unix_ms);
+        }
+        let times = self.list_times(i64::MAX);
+        let earliest_index = times.len().saturating_sub(self.get_majority_count());
+        (times[earliest_index], self.get_majority_unix_ms())
+    }
+
+    fn get_agreed_unix_ms(&self) -> Option<u64> {
+        let (earliest_unix_ms, latest_unix_ms) = self.get_median_range();
+        let has_majority = self.list_times(i64::MAX).len() >= self.get_majority_count();
+        (has_majority && latest_unix_ms - earliest_unix_ms < TOLERANCE_MS)
+            .then_some(earliest_unix_ms)
+    }
+
+    fn has_passed(&self, unix_ms: u64) -> Option<bool> {
+        let (earliest_unix_ms, latest_unix_ms) = self.get_median_range();
+        // Readings that waited in a socket during a pause are behind, so the own clock counts too.
+        let latest_unix_ms = latest_unix_ms.max(self.own.unix_ms);
+        if latest_unix_ms < unix_ms {
+            return Some(false);
+        }
+        (earliest_unix_ms >= unix_ms || latest_unix_ms - earliest_unix_ms < TOLERANCE_MS)
+            .then_some(true)
     }
 
     fn get_majority_count(&self) -> usize {
@@ -284,6 +324,38 @@ mod tests {
         let mut readings = create_readings(wrong, &[]);
         let corrected_unix_ms = advance_clock(&mut readings, 1000, right);
         assert_eq!(readings.get_unix_ms(), corrected_unix_ms);
+    }
+
+    #[test]
+    fn one_wrong_clock_extends_no_lifetime() {
+        let right = START_UNIX_MS;
+        for wrong in [
+            WRONG_TIMES[0],
+            right - 30_000,
+            right + 30_000,
+            WRONG_TIMES[1],
+        ] {
+            for (own, peer_times) in [
+                (wrong, &[Some(right), Some(right)][..]),
+                (right, &[Some(wrong), Some(right)]),
+                (wrong, &[Some(right), None]),
+                (right, &[Some(wrong), None]),
+                (wrong, &[Some(right)]),
+                (wrong, &[Some(right), Some(right), None, None]),
+            ] {
+                let readings = create_readings(own, peer_times);
+                assert!(readings.get_agreed_unix_ms() <= Some(right));
+                assert_ne!(readings.has_passed(right), Some(false));
+                assert_ne!(readings.has_passed(right + TOLERANCE_MS), Some(true));
+            }
+            let readings = create_readings(right, &[Some(wrong), Some(right)]);
+            assert_eq!(readings.get_agreed_unix_ms(), Some(right));
+            assert_eq!(readings.has_passed(right + 1), Some(false));
+            assert_eq!(
+                create_readings(wrong, &[None; 2]).get_agreed_unix_ms(),
+                None
+            );
+        }
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! Issuing, listing and revoking tokens.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use axum::{
     Json,
@@ -11,6 +11,7 @@ use axum::{
 };
 use frostproof_store::{Command, TokenLimits, TokenRecord, TokenScope};
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
 use utoipa::ToSchema;
 
 use super::Page;
@@ -18,7 +19,7 @@ use crate::{
     authentication::{Admin, Caller, create_token_record},
     barrier::LEASE_DURATION,
     body::parse_body,
-    context::Api,
+    context::{Api, LOG_TIMEOUT},
     extract::{PageQuery, Path, Query},
     generate_token,
     problem::{ErrorCode, Problem},
@@ -26,6 +27,7 @@ use crate::{
 };
 
 const MAX_TOKEN_BODY_BYTES: usize = 1 << 20;
+const CLOCK_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields, expecting = "a JSON object")]
@@ -111,6 +113,22 @@ async fn resolve_scope(
     }
 }
 
+/// An expiry is stored, so it must not depend on one clock. A gateway that has just started may
+/// not have read the others' yet.
+async fn wait_for_agreed_time(api: &Api) -> Result<u64, Problem> {
+    let (clock, started_at) = (&api.context.clock, Instant::now());
+    while started_at.elapsed() < LOG_TIMEOUT {
+        match clock.get_agreed_unix_ms() {
+            Some(unix_ms) => return Ok(unix_ms),
+            // Gateways of 0.2.0 send no time.
+            None if api.context.reader.get_command_version() < 3 => return Ok(clock.get_unix_ms()),
+            None => sleep(CLOCK_POLL_INTERVAL).await,
+        }
+    }
+    let detail = "expires_in_seconds needs a majority of the gateways' clocks to be known and to agree within a minute";
+    Err(Problem::new(ErrorCode::Unavailable, detail))
+}
+
 /// Issue a token
 #[utoipa::path(
     post, path = "/v1/tokens", tag = "tokens", request_body = NewToken,
@@ -127,10 +145,13 @@ pub(super) async fn create_token(
     let lifetime_seconds = (request.expires_in_seconds)
         .map(|seconds| validate_integer("expires_in_seconds", seconds, u32::MAX.into()))
         .transpose()?;
+    let created_at_unix_ms = match lifetime_seconds {
+        Some(_) => wait_for_agreed_time(&api).await?,
+        None => api.context.clock.get_unix_ms(),
+    };
     let limits = TokenLimits {
         is_read_only: request.read_only,
-        expires_at_unix_ms: lifetime_seconds
-            .map(|seconds| api.context.clock.get_unix_ms() + 1000 * seconds),
+        expires_at_unix_ms: lifetime_seconds.map(|seconds| created_at_unix_ms + 1000 * seconds),
     };
     if limits != TokenLimits::default() && api.context.reader.get_command_version() < 2 {
         let detail =
@@ -143,6 +164,7 @@ pub(super) async fn create_token(
         &request.name,
         resolve_scope(&api, &caller, &request).await?,
         limits,
+        created_at_unix_ms,
     );
     let view = TokenView::from(&record);
     api.propose_command(&caller, Command::AddToken(record))
@@ -216,6 +238,6 @@ pub(super) async fn revoke_token(
         "revoked a token"
     );
     // Every lease that predates the revocation expires; the margin covers clock rates.
-    tokio::time::sleep(LEASE_DURATION.mul_f64(1.05)).await;
+    sleep(LEASE_DURATION.mul_f64(1.05)).await;
     Ok(StatusCode::NO_CONTENT)
 }

@@ -8,7 +8,6 @@ use axum::{
     http::{StatusCode, header, request::Parts},
     response::IntoResponse,
 };
-use frostproof_node::get_unix_ms;
 use frostproof_protocol::{Enrollment, Hash, Manifest, PublicKey, Signed, SignerEntry};
 use frostproof_provision::{PublicShares, validate_signer, verify_signer_token};
 use frostproof_store::{Command, PublicSharesRecord, Response};
@@ -53,7 +52,7 @@ impl FromRequestParts<Arc<Api>> for Operator {
             let detail = "this call needs a token that a signer's operator key made";
             return Err(Problem::new(ErrorCode::Forbidden, detail));
         }
-        let key = verify_signer_token(token, get_unix_ms())
+        let key = verify_signer_token(token, api.context.clock.get_unix_ms())
             .map_err(|error| Problem::new(ErrorCode::Unauthenticated, error))?;
         match api
             .get_manifest()

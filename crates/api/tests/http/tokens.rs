@@ -3,7 +3,10 @@ use std::{sync::atomic::Ordering, time::Duration};
 use frostproof_evidence::fixture::derive_node_key;
 use frostproof_node::get_unix_ms;
 use frostproof_protocol::{Hash, Manifest};
-use frostproof_provision::publication::{Signatures, SignedManifest};
+use frostproof_provision::{
+    create_signer_token,
+    publication::{Signatures, SignedManifest},
+};
 use frostproof_store::Command;
 use reqwest::Method;
 use serde_json::{Value, json};
@@ -304,15 +307,57 @@ async fn known_issue_publication_needs_a_leader() {
     }
 }
 
+const DAY_MS: i64 = 86_400_000;
+
+/// Gives `gateway` two peers, whose clocks are ahead of its own by `offsets_ms`, or unknown.
+fn set_peer_clocks(gateway: &Gateway, offsets_ms: [Option<i64>; 2]) {
+    let peer_keys = [1, 2].map(|byte| frostproof_protocol::PublicKey([byte; 32]));
+    gateway.clock.set_peers(peer_keys.into_iter());
+    for (key, offset_ms) in peer_keys.iter().zip(offsets_ms) {
+        if let Some(offset_ms) = offset_ms {
+            (gateway.clock).record_peer_time(key, get_unix_ms().saturating_add_signed(offset_ms));
+        }
+    }
+}
+
 #[tokio::test]
 async fn lifetime_starts_at_the_time_of_the_majority() {
-    const DAY_MS: u64 = 86_400_000;
     let (_cluster, leader, _) = Cluster::start(Default::default()).await;
-    let peer_keys = [1, 2].map(|byte| frostproof_protocol::PublicKey([byte; 32]));
-    leader.clock.set_peers(peer_keys.into_iter());
-    for key in &peer_keys {
-        leader.clock.record_peer_time(key, get_unix_ms() - DAY_MS);
+    for offset_ms in [-DAY_MS, -50_000] {
+        set_peer_clocks(&leader, [Some(offset_ms); 2]);
+        let (_, issued) = issue_token(&leader.client, json!({"expires_in_seconds": 5})).await;
+        let created_at_unix_ms = issued["created_at_unix_ms"].as_u64().unwrap();
+        assert_eq!(issued["expires_at_unix_ms"], created_at_unix_ms + 5000);
+        assert!(created_at_unix_ms < get_unix_ms().saturating_add_signed(offset_ms / 2));
     }
-    let (_, issued) = issue_token(&leader.client, json!({"expires_in_seconds": 5})).await;
-    assert!(issued["expires_at_unix_ms"].as_u64().unwrap() < get_unix_ms() - DAY_MS / 2);
+}
+
+#[tokio::test]
+async fn no_lifetime_starts_without_an_agreeing_majority_of_clocks() {
+    let (_cluster, leader, follower) = Cluster::start(Default::default()).await;
+    let check_refusal = async |gateway: &Gateway, offset_ms| {
+        set_peer_clocks(gateway, [offset_ms, None]);
+        let body = json!({"name": "test", "groups": null, "expires_in_seconds": 5});
+        let reply = gateway.client.post("/v1/tokens", body).await;
+        assert!(reply.expect_problem(503, "unavailable").contains("clocks"));
+        issue_token(&gateway.client, json!({})).await;
+    };
+    tokio::join!(
+        check_refusal(&leader, None),
+        check_refusal(&follower, Some(-DAY_MS))
+    );
+}
+
+#[tokio::test]
+async fn gateway_whose_clock_is_behind_accepts_no_expired_token() {
+    let (_cluster, leader, _) = Cluster::start(Default::default()).await;
+    let (client, _) = issue_token(&leader.client, json!({"expires_in_seconds": 3600})).await;
+    let signer_token = create_signer_token(&derive_node_key("signer-0"), get_unix_ms());
+    set_peer_clocks(&leader, [Some(DAY_MS), None]);
+    (client.get("/v1/groups").await).expect_problem(503, "unavailable");
+    set_peer_clocks(&leader, [Some(DAY_MS); 2]);
+    (client.get("/v1/groups").await).expect_problem(401, "unauthenticated");
+    let signer = client.with_token(&signer_token);
+    let detail = (signer.get("/v1/signer/manifest").await).expect_problem(401, "unauthenticated");
+    assert!(detail.contains("check the clock"), "{detail}");
 }
