@@ -9,7 +9,11 @@ use std::{
 };
 
 use rustls::ServerConfig;
-use tokio::{runtime::Handle, sync::mpsc, time::Instant};
+use tokio::{
+    runtime::Handle,
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc},
+    time::Instant,
+};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -26,6 +30,9 @@ use crate::{
 pub const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// Anyone can cause a handshake failure, so their log lines are rate-limited.
 const HANDSHAKE_WARNING_INTERVAL: Duration = Duration::from_secs(5);
+/// This fraction of the pending handshakes is never replaced. Otherwise members that outnumber
+/// the limit would replace each other's handshakes before any has finished.
+const PROTECTED_HANDSHAKE_DIVISOR: usize = 4;
 
 /// Decides whether a key may connect. It is called during each handshake and must not block.
 pub type Authorizer = Arc<dyn Fn(&PeerKey) -> bool + Send + Sync>;
@@ -143,13 +150,23 @@ struct Listener {
     next_warning_at: Mutex<Instant>,
 }
 
+enum HandshakePermit {
+    /// Only `handshake_timeout` ends its handshake.
+    Protected {
+        _permit: OwnedSemaphorePermit,
+    },
+    Replaceable(ConnectionPermit),
+}
+
 impl Listener {
     async fn accept_streams(
         self: Arc<Self>,
         mut acceptor: impl Acceptor,
         cancellation: &CancellationToken,
     ) {
-        let max_handshakes = self.options.max_pending_handshakes;
+        let protected_count = self.options.max_pending_handshakes / PROTECTED_HANDSHAKE_DIVISOR;
+        let protected_permits = Arc::new(Semaphore::new(protected_count));
+        let max_handshakes = self.options.max_pending_handshakes - protected_count;
         // A full backlog of idle connections drains in a third of a queued dialer's timeout.
         let backlog_fraction = max_handshakes as f64 / f64::from(LISTEN_BACKLOG);
         let grace_period = (self.options.handshake_timeout / 3).mul_f64(backlog_fraction);
@@ -157,7 +174,12 @@ impl Listener {
         loop {
             match acceptor.accept().await {
                 Ok((stream, address)) => {
-                    let permit = handshakes.admit_connection(Some(address.ip())).await;
+                    let permit = match protected_permits.clone().try_acquire_owned() {
+                        Ok(permit) => HandshakePermit::Protected { _permit: permit },
+                        Err(_) => HandshakePermit::Replaceable(
+                            handshakes.admit_connection(Some(address.ip())).await,
+                        ),
+                    };
                     let cancellation = cancellation.child_token();
                     tokio::spawn(
                         self.clone()
@@ -176,14 +198,18 @@ impl Listener {
         self: Arc<Self>,
         stream: BoxedStream,
         address: SocketAddr,
-        handshake_permit: ConnectionPermit,
+        handshake_permit: HandshakePermit,
         cancellation: CancellationToken,
     ) {
         let handshake = handshake::limit_duration(
             &self.options,
             handshake::accept_session(stream, self.config.clone(), &self.options),
         );
-        let handshake = handshake_permit.closing.run_until_cancelled(handshake);
+        let closing = match &handshake_permit {
+            HandshakePermit::Protected { .. } => CancellationToken::new(),
+            HandshakePermit::Replaceable(permit) => permit.closing.clone(),
+        };
+        let handshake = closing.run_until_cancelled(handshake);
         let mut session = match cancellation.run_until_cancelled(handshake).await {
             Some(Some(Ok(session))) => session,
             Some(Some(Err(error))) => return self.log_handshake_failure(address, &error),

@@ -434,11 +434,57 @@ async fn first_dial_succeeds_behind_a_backlog_of_idle_connections() {
 #[tokio::test(start_paused = true)]
 async fn idle_connections_do_not_replace_a_slow_handshake_of_another_host() {
     let mut server = Server::start(LinkOptions::default());
+    // These take the permits that are never replaced.
+    server.hold_idle_connections([127, 0, 0, 2], 1000);
+    sleep(Duration::from_millis(1)).await;
     let mut stream = server.write_plaintext(&[]).await;
     server.hold_idle_connections([127, 0, 0, 2], 8000);
     sleep(Duration::from_secs(9)).await;
     stream.write_all(HELLO).await.unwrap();
     server.events.expect_connected().await;
+}
+
+/// Delays the first bytes of each stream, so that a handshake lasts as long as a distant member's.
+struct DistantNetwork(Arc<MemoryNetwork>);
+
+impl Connector for DistantNetwork {
+    fn connect<'a>(&'a self, address: &'a str) -> StreamFuture<'a> {
+        Box::pin(async move {
+            let stream = self.0.connect(address).await;
+            sleep(Duration::from_millis(600)).await;
+            stream
+        })
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn distant_members_that_outnumber_the_handshake_limit_all_connect() {
+    const MEMBER_COUNT: usize = 400;
+    let options = LinkOptions {
+        max_pending_handshakes: 32,
+        max_links_per_peer: MEMBER_COUNT,
+        ..Default::default()
+    };
+    let mut server = Server::start(options.clone());
+    let network = Arc::new(DistantNetwork(server.network.clone()));
+    let (sender, _client_events) = mpsc::channel(MEMBER_COUNT);
+    let (identity, key) = (create_identity(CLIENT_SEED), get_key(SERVER_SEED));
+    let _guards = Vec::from_iter((0..MEMBER_COUNT).map(|_| {
+        spawn_dialer(
+            identity.clone(),
+            "memory".into(),
+            key,
+            options.clone(),
+            network.clone(),
+            sender.clone(),
+        )
+    }));
+    let connect_members = async {
+        for _ in 0..MEMBER_COUNT {
+            server.events.expect_connected().await;
+        }
+    };
+    (timeout(Duration::from_secs(60), connect_members).await).expect("all members connect");
 }
 
 #[tokio::test(start_paused = true)]
