@@ -20,6 +20,8 @@ use crate::keys::Key;
 
 const CURRENT_FILE_NAME: &str = "CURRENT";
 const JOURNAL_TAIL_FILE_NAME: &str = "journal.tail";
+/// In a generation that has never been current. A wrong `CURRENT` must not replace the state with it.
+const INCOMPLETE_FILE_NAME: &str = "incomplete";
 const FORMAT_TAG: &str = "frostproof-store-v2";
 const VERSION_1_FORMAT_TAG: &str = "frostproof-store-v1";
 const GENERATION_PREFIX: &str = "generation-";
@@ -105,6 +107,10 @@ impl Generation {
 
     pub(super) fn open(directory: &Path, number: u64, damage: &DamageReporter) -> io::Result<Self> {
         let path = directory.join(get_generation_name(number));
+        if !fs::exists(&path)? {
+            fs::create_dir(&path)?;
+            File::create(path.join(INCOMPLETE_FILE_NAME))?;
+        }
         let engine = Arc::new(Engine::open(&path)?);
         // A directory that failed to open is left for the operator to inspect.
         let is_current = read_current(directory)?.is_some_and(|current| current.number == number);
@@ -126,6 +132,11 @@ impl Generation {
 
     pub(super) fn make_current(&self, directory: &Path) -> io::Result<()> {
         self.engine.persist()?;
+        let marker_path = self.directory.path.join(INCOMPLETE_FILE_NAME);
+        if fs::exists(&marker_path)? {
+            fs::remove_file(marker_path)?;
+            File::open(&self.directory.path)?.sync_all()?;
+        }
         // The generation's directory entry must be durable before `CURRENT` can name it.
         File::open(directory)?.sync_all()?;
         let mut file = tempfile::NamedTempFile::new_in(directory)?;
@@ -185,6 +196,11 @@ fn find_current_generation(
         Some(current) => {
             let name = get_generation_name(current.number);
             let path = directory.join(&name);
+            if fs::exists(path.join(INCOMPLETE_FILE_NAME))? {
+                return Err(create_corruption_error(format_args!(
+                    "{CURRENT_FILE_NAME} names the incomplete {name}"
+                )));
+            }
             if fs::exists(&path)? {
                 return Ok(Some((current, path)));
             }

@@ -345,6 +345,17 @@ fn store_with_a_missing_or_wrong_current_file_is_refused_and_kept() {
     fs::write(&current_path, "frostproof-store-v2 1\n").unwrap();
     assert!(read_error().contains("CURRENT names the missing generation-1"));
 
+    // What a crash during the download of a snapshot leaves.
+    fs::write(&current_path, "frostproof-store-v2 0\n").unwrap();
+    let partial = Generation::open(directory.path(), 1, &Default::default()).unwrap();
+    partial.engine.persist().unwrap();
+    let [path, moved_path] = ["generation-1", "moved"].map(|name| directory.path().join(name));
+    fs::rename(&path, &moved_path).unwrap();
+    drop(partial);
+    fs::rename(moved_path, path).unwrap();
+    fs::write(&current_path, "frostproof-store-v2 1\n").unwrap();
+    assert!(read_error().contains("CURRENT names the incomplete generation-1"));
+
     fs::write(&current_path, "frostproof-store-v2 0\n").unwrap();
     assert_eq!(
         read_all(&DiskBackend::open(directory.path()).unwrap()),
