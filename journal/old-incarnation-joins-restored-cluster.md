@@ -15,7 +15,9 @@ incarnation. The dialer also names its own fences, so a lost machine stays refus
 That alone left a stall. The old leader no longer learned of a successor, and coordinators followed its higher term until the restored cluster's had
 passed it. So a former leader that knows no leader for 3 s now ends its term, and closes the links of signers and coordinators.
 
-The check's script still failed in some runs: the resumed gateway answered `/readyz` from the status before its pause, and it never exited. A status that the
+A former leader of 0.2.0 never does that, as a later model's check showed, so a restore also raises the term by 2^24.
+
+The first check's script still failed in some runs: the resumed gateway answered `/readyz` from the status before its pause, and it never exited. A status that the
 replica has not confirmed for 500 ms is now not ready. A replica exits once the incarnation that declared it lost has replaced its majority for 5 s.
 
 **Rejected.** An exit on any fence of another incarnation: the old cluster could then stop a restored gateway with the same key. An incarnation in each frame: it closes the links of earlier releases.

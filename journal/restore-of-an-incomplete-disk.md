@@ -10,6 +10,6 @@
 
 **A regression.** A second model's check found that a restored gateway has its new incarnation only in the index's journal. Once a damaged journal was
 cut instead of refused, such a directory opened with the backup's state, and a restore from it skipped the intact log and lost 200 of 200 later
-requests. A log of another incarnation is now an error. The option also works without any `log/` now.
+requests. A log of another incarnation is now an error. The option also works without any `log/` now, and with a damaged log, which it used to refuse: the restore then takes only the state.
 
 **Test.** `restore_refuses_a_directory_that_has_lost_its_log`.

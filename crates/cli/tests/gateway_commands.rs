@@ -200,6 +200,12 @@ fn restore_refuses_a_directory_that_has_lost_its_log() {
     // Without its journal, the state is that of the backup, and the log is of the restored cluster.
     shell.run("cp -r old earlier; rm earlier/state/generation-*/index/*.jnl");
     shell.assert_failure(&format!("{restore} earlier"), "different incarnations");
+    shell.run(&format!("rm -r {data_dir}; cp -r old damaged; for segment in damaged/log/log/*; do truncate -s 10 $segment; done"));
+    shell.assert_failure(
+        &format!("{restore} damaged"),
+        "may lack acknowledged requests",
+    );
+    shell.run(&format!("{restore} damaged --accept-data-loss"));
     for removed_path in ["old/log/log", "old/log"] {
         shell.run(&format!("rm -r {data_dir} {removed_path}"));
         shell.assert_failure(&format!("{restore} old"), "may lack acknowledged requests");

@@ -14,10 +14,21 @@ use crate::types::{
 };
 use crate::{Error, ReplicaConfig, StateMachine};
 
+/// More elections than the old cluster has held since the copy. Signers and coordinators follow the
+/// highest term, and a leader of release 0.2.0 that survives the restore never withdraws its own.
+const RESTORE_TERM_INCREMENT: u64 = 1 << 24;
+
 /// Returns false if the log in `config.data_dir` is missing, or was found empty or damaged and has
-/// not been copied from the peers since.
+/// not been copied from the peers since. A log that cannot be replayed is removed, so pass a copy.
 pub fn has_complete_log(config: &ReplicaConfig) -> Result<bool, Error> {
-    let has_identity = open_log(config)?.lock_index().metadata.identity.is_some();
+    let log = match open_log(config) {
+        Err(error) if error.kind() == std::io::ErrorKind::InvalidData => {
+            std::fs::remove_dir_all(config.data_dir.join(LOG_DIRECTORY_NAME))?;
+            return Ok(false);
+        }
+        result => result?,
+    };
+    let has_identity = log.lock_index().metadata.identity.is_some();
     Ok(has_identity
         && !GateRecord::open(&config.data_dir)?
             .get_record()
@@ -78,7 +89,7 @@ pub async fn restore(
         incarnation: rand::random(),
     };
     let ballot = Ballot {
-        term: log_id.ballot.term + 1,
+        term: log_id.ballot.term + RESTORE_TERM_INCREMENT,
         node_id: config.node_index as u64,
     };
     let payloads = [

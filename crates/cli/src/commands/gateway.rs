@@ -41,7 +41,7 @@ pub enum GatewayCommand {
         /// A file from `gateway backup`, or a stopped gateway's data directory
         #[arg(long, value_name = "PATH")]
         from: PathBuf,
-        /// Continue although the directory's log is missing or was being recovered
+        /// Continue although the directory's log is missing, damaged or was being recovered
         #[arg(long)]
         accept_data_loss: bool,
     },

@@ -151,9 +151,9 @@ pub async fn restore_source(
             fs::remove_file(running_time_path)?;
         }
         ensure!(
-            accepts_data_loss || frostproof_replication::has_complete_log(&replica_config)?,
-            "its log is missing or was being recovered, so it may lack acknowledged requests: use \
-             another gateway's directory or a backup, or pass --accept-data-loss"
+            frostproof_replication::has_complete_log(&replica_config)? || accepts_data_loss,
+            "its log is missing, damaged or was being recovered, so it may lack acknowledged requests: \
+             use another gateway's directory or a backup, or pass --accept-data-loss"
         );
         let mut store = Store::open(&state_directory)?;
         // Verifies the checksum of each record, and the totals.
