@@ -11,6 +11,10 @@ build fail and ask for the setting or the files.
 
 **Cost.** That failure is new. A gateway deletes a signer's shares of published groups at its next upload, so online builds can meet it too.
 
+**A regression.** A later model's check found that one member's upload could then lower a published group's limit, or fail every online build. An upload
+now counts for a published group only if it states 8 MiB (`upload_of_one_member_changes_no_published_payload_limit`).
+
 **Open.** Without the public shares, a previous setting of exactly 1 MiB or 8 MiB cannot be distinguished from the default, and is kept.
+A manifest would need a further field, which 0.2.0 rejects. `known_issue_build_without_public_shares_keeps_a_removed_payload_limit` shows it.
 
 **Test.** `removing_the_payload_limit_from_the_plan_restores_the_default`.

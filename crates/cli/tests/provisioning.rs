@@ -131,6 +131,23 @@ fn removing_the_payload_limit_from_the_plan_restores_the_default() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the removed limit is kept")]
+fn known_issue_build_without_public_shares_keeps_a_removed_payload_limit() {
+    let mut shell = import_group();
+    shell.run("sed 's/serial = 1/serial = 2/' plan.toml > next.toml");
+    shell.run("sed -i 's/id = \"g\",/& max_payload_bytes = 1048576,/' plan.toml");
+    shell.run(&format!(
+        "{BUILD} --draft; for n in s? s??; do enroll $n; done; {BUILD}"
+    ));
+    shell.run("frostproof manifest build next.toml --previous edition/manifest.json --output-directory next");
+    let limit = shell.run("grep -o 'max_payload_bytes[^,]*' next/manifest.json || true");
+    assert!(
+        limit.contains("8388608"),
+        "known issue: the removed limit is kept"
+    );
+}
+
+#[test]
 fn signer_enrolls_only_under_its_own_name_and_shares() {
     let mut shell = import_group();
     shell.run(&format!("{BUILD} --draft; cd s0"));
