@@ -10,9 +10,9 @@
 pinned. The order keeps a lagging gateway from restoring the old signatures. `manifest publish` waits until each connected gateway has
 reported a reload; a first attempt without that wait returned before the transfers. No message changes.
 
-**Cost.** One transfer for each gateway. Repeating the publication through another gateway can wait until its deadline.
+At first it still succeeded at its deadline if no other gateway had taken the signatures. Now a gateway without such a report does not count toward the majority, and one
+that already holds the offered signatures reports again.
 
-**Open.** Gateways report only serials, so at its deadline `manifest publish` succeeds even if the others have not stored the new signatures
-of a loaded serial. Gateways of release 0.2.0 never store them.
+**Cost.** One transfer for each gateway. Gateways of release 0.2.0 never store the new signatures, so a majority of them needs a higher serial.
 
-**Test.** `gateway_replaces_its_signatures_only_with_those_of_a_later_registry_key`.
+**Tests.** `gateway_replaces_its_signatures_only_with_those_of_a_later_registry_key`, `edition_that_is_signed_again_needs_a_majority_that_pins_the_key`.

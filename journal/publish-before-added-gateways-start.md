@@ -8,4 +8,8 @@
 
 **Fix.** A majority of the current voters suffices too. There is no cost.
 
-**Test.** `publication_waits_for_voters_but_not_for_added_gateways` in `crates/api/src/routes/manifest.rs`.
+**Two more cases**, from later models' checks. An edition that replaced half of the gateways failed in the same way, since leaving voters never receive it.
+Now a majority of the voters that stay suffices. A gateway that an edition removed waited 10 s and answered 503, because the others dropped their links to it before they
+reported the serial. They now keep those links for 10 s, even to a stolen key: such a link carries only serials, and editions with the registry's signature.
+
+**Tests.** `publication_waits_for_voters_but_not_for_added_gateways` in `crates/api/src/routes/manifest.rs`, and `edition_is_published_through_*` in `crates/cli/tests/members.rs`.

@@ -344,3 +344,90 @@ echo text > file; frostproof sign --group left-pad file
 swap_addresses; publish 4; wait_for_serial 4"#,
     );
 }
+
+const BUILD_AND_SIGN_SCRIPT: &str = "sed -i 's/^serial = .*/serial = 3/' registry/registry.toml
+frostproof manifest build registry/registry.toml --previous registry/edition-2/manifest.json --output-directory next
+frostproof manifest sign next --key-file offline/registry.key";
+/// Calls only `gateway-0`, and leaves time for one attempt that waits for its deadline.
+const PUBLISH_COMMAND: &str =
+    "frostproof manifest publish --url ${FROSTPROOF_URL%%,*} --timeout-seconds 25";
+
+/// Publishes an edition that gives the gateways at `indexes` other names and keys.
+fn replace_gateways(indexes: &str) {
+    let mut shell = start_deployment();
+    shell.run(&format!(
+        r#"for index in {indexes}; do
+  old_key=$(sed -n "s/.*\"gateway-$index\", key = \"\([0-9a-f]*\)\".*/\1/p" registry/registry.toml)
+  sed -i -e "s/$old_key/$(generate successor-$index)/" -e "s/gateway-$index/successor-$index/" registry/registry.toml
+  printf '[[requesters]]\nname = "%s"\nkey = "%s"\nretired = true\nformer_gateway = "replaced"\n' gateway-$index $old_key >> registry/registry.toml
+done
+{BUILD_AND_SIGN_SCRIPT}
+{PUBLISH_COMMAND} next"#
+    ));
+}
+
+#[test]
+fn edition_is_published_through_the_gateway_that_it_replaces() {
+    replace_gateways("0");
+}
+
+#[test]
+fn edition_is_published_through_the_only_gateway_that_stays() {
+    replace_gateways("1 2");
+}
+
+#[test]
+fn edition_that_is_signed_again_needs_a_majority_that_pins_the_key() {
+    let mut shell = start_deployment();
+    shell.run(
+        "generate new-registry >> gateway-0/registry.pub
+frostproof manifest sign registry/edition-2 --key-file new-registry/node.key",
+    );
+    let publish = format!("{PUBLISH_COMMAND} registry/edition-2");
+    shell.assert_failure(&publish, "no majority of gateways has");
+    shell.run(&format!(
+        "for node in gateway-1 gateway-2; do cp gateway-0/registry.pub $node; done; {publish}
+frostproof manifest publish --url ${{FROSTPROOF_URL##*,}} registry/edition-2"
+    ));
+}
+
+/// A leader of release 0.2.0 that survives the restore would otherwise keep all coordinators.
+#[test]
+fn restored_cluster_has_a_higher_term_than_the_old_one_reached_after_the_backup() {
+    start_deployment().run(&format!(
+        r#"get_term() {{ sed -n 's/.*replication status changed.* term=\([0-9]*\).*/\1/p' gateway-0/log | tail -n 1; }}
+stop_gateways() {{ for node in gateway-?; do kill -KILL "$(cat $node/pid)"; wait "$(cat $node/pid)" || true; done; }}
+start_gateways() {{ for node in gateway-?; do start gateway $node; done; frostproof tokens list --url ${{FROSTPROOF_URL%%,*}}; }}
+frostproof gateway backup --config gateway-0/config.toml --output backup
+for _ in 1 2 3 4 5 6; do stop_gateways; start_gateways; done
+old_term=$(get_term); stop_gateways; rm -r gateway-?/data
+for node in gateway-?; do cp registry/edition-2/manifest.json $node; done
+FROSTPROOF_TOKEN=$({RESTORE_COMMAND} backup); start_gateways
+test "$(get_term)" -gt "$old_term"
+"#
+    ));
+}
+
+#[test]
+fn upload_of_one_member_changes_no_published_payload_limit() {
+    let mut shell = start_deployment();
+    shell.run(
+        r#"simulate_dkg is-odd 2 alpha/second beta/second gamma/second
+for signer in alpha beta gamma; do (cd $signer && frostproof keys import second --online); done
+printf '[[groups]]\nid = "is-odd"\nmembers = ["alpha", "beta", "gamma"]\n' >> registry/registry.toml
+sed -i 's/^serial = .*/serial = 3/' registry/registry.toml
+frostproof manifest build registry/registry.toml --online --previous registry/edition-2/manifest.json --output-directory third
+sed -i 's/^serial = .*/serial = 4/' registry/registry.toml
+sed -i s/8388608/1048576/ alpha/public-shares.json"#,
+    );
+    let url = shell.run("printf %s ${FROSTPROOF_URL%%,*}");
+    let key = load_signing_key(shell.get_directory().join("alpha/node.key")).unwrap();
+    let body = serde_json::from_str(&shell.run("cat alpha/public-shares.json")).unwrap();
+    let token = create_signer_token(&key, get_unix_ms());
+    wait_until(|| call_gateway(&url, &token, "/v1/signer/public-shares", Some(&body)).0 == 204);
+    let limit_count = shell.run(
+        "frostproof manifest build registry/registry.toml --online --previous third/manifest.json --output-directory fourth > /dev/null
+grep -c 8388608 fourth/manifest.json",
+    );
+    assert_eq!(limit_count, "2\n");
+}

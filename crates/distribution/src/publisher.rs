@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::Result;
 use bytes::Bytes;
-use frostproof_protocol::{Enrollment, PublicKey, Role, Signed, json::parse_json};
+use frostproof_protocol::{Enrollment, Name, PublicKey, Role, Signed, json::parse_json};
 use frostproof_provision::publication::{PartSignature, RegistryKeys, Signatures, SignedManifest};
 use frostproof_transport::{Link, LinkEvent, LinkId};
 use tokio::{
@@ -167,14 +167,15 @@ impl Publisher {
             .map(Publication::get_signature)
     }
 
-    /// Counts the connected gateways that have reported no reload since the edition was signed again.
-    pub fn count_stale_gateways(&self) -> usize {
+    /// Lists the connected gateways that have reported no reload since the edition was signed again.
+    pub fn list_stale_gateways(&self) -> Vec<Name> {
         let manifest = self.installer.get_manifest();
         (self.lock_state().peers.values())
             .filter(|peer| peer.is_report_stale)
             .filter_map(|peer| manifest.get_peer(&PublicKey(peer.link.get_peer_key())))
             .filter(|peer| peer.role == Role::Gateway)
-            .count()
+            .map(|peer| peer.name.clone())
+            .collect()
     }
 
     /// Returns the serial that each node with a link to this gateway reported last.

@@ -245,7 +245,12 @@ impl Subscriber {
             Recipient::Signer { operator_key, .. } => (Some(*operator_key), None),
             Recipient::Coordinator => (None, None),
         };
-        if header.serial < loaded_serial || held_signature == Some(offer.signature) {
+        if header.serial < loaded_serial {
+            return Ok(());
+        }
+        if held_signature == Some(offer.signature) {
+            // The publisher may have replaced its signatures, and waits for this confirmation.
+            self.report_serial(link);
             return Ok(());
         }
         let (keys_path, signature) = (self.installer.registry_keys_path.clone(), offer.signature);

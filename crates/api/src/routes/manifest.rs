@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use axum::{Json, body::Body, extract::State, response::Response};
-use frostproof_protocol::{Enrollment, PublicKey, Signed, get_public_key};
+use frostproof_protocol::{Enrollment, Name, PublicKey, Signed, get_public_key};
 use frostproof_provision::PublicShares;
 use serde::Serialize;
 use tokio::time::Instant;
@@ -72,12 +72,18 @@ impl ManifestStatus {
         }
     }
 
-    /// A majority of the voters suffices, since added gateways start after the publication.
-    fn has_majority(&self, serial: u64, voter_names: &[&String]) -> bool {
-        let voters = (self.nodes.iter())
-            .filter(|node| node.role == "gateway" && voter_names.contains(&&node.name));
-        2 * self.count_gateways(|loaded| loaded >= Some(serial)) > self.count_gateways(|_| true)
-            || 2 * voters.filter(|node| node.serial >= Some(serial)).count() > voter_names.len()
+    /// A majority of the voters that stay suffices: added gateways start after the publication, and
+    /// removed ones may never receive the edition. Those in `stale_names` lack its signatures.
+    fn has_majority(&self, serial: u64, voter_names: &[&String], stale_names: &[Name]) -> bool {
+        let has_stored = |node: &&NodeSerial| {
+            node.serial >= Some(serial) && stale_names.iter().all(|name| **name != *node.name)
+        };
+        let gateways = Vec::from_iter(self.nodes.iter().filter(|node| node.role == "gateway"));
+        let mut voters = gateways.clone();
+        voters.retain(|node| voter_names.contains(&&node.name));
+        [gateways, voters]
+            .iter()
+            .any(|nodes| 2 * nodes.iter().copied().filter(has_stored).count() > nodes.len())
     }
 
     /// Counts the gateways whose serial `is_selected` accepts.
@@ -131,11 +137,13 @@ pub(super) async fn publish_manifest(
     loop {
         let status = api.run_blocking(|api| ManifestStatus::new(api)).await;
         let voter_names = api.context.replica.get_status().voter_names;
-        let has_majority = status.has_majority(serial, &Vec::from_iter(voter_names.values()));
+        let stale_names = api.context.publisher.list_stale_gateways();
+        let has_majority =
+            status.has_majority(serial, &Vec::from_iter(voter_names.values()), &stale_names);
         // The caller's next call may reach any gateway, so it waits for all that are connected.
         let lagging_count = status
             .count_gateways(|loaded| loaded.is_some_and(|loaded| loaded < serial))
-            + api.context.publisher.count_stale_gateways();
+            + stale_names.len();
         let is_expired = Instant::now() >= deadline;
         if has_majority && (lagging_count == 0 || is_expired) {
             return Ok(Json(status));
@@ -232,7 +240,7 @@ mod tests {
             published_serial: Some(2),
             nodes: nodes.collect(),
         };
-        assert!(status.has_majority(2, &[&names[0]]));
-        assert!(!status.has_majority(2, &names.each_ref()));
+        assert!(status.has_majority(2, &[&names[0]], &[]));
+        assert!(!status.has_majority(2, &names.each_ref(), &[]));
     }
 }

@@ -11,12 +11,17 @@ use frostproof_protocol::{
 };
 use frostproof_replication::MembershipNotice;
 use frostproof_transport::{Connector, Identity, LinkOptions};
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::{
+    sync::{mpsc, oneshot, watch},
+    time::{Instant, sleep_until},
+};
 
 use super::clock_exchange::ClockReceiver;
 
 /// Short, so that the clocks are compared before a restarted cluster signs.
 const MAX_RECONNECT_BACKOFF: Duration = Duration::from_millis(200);
+/// A removed gateway may be the one that published the edition, and waits for this one's serial.
+const REMOVED_GATEWAY_LINK_DURATION: Duration = Duration::from_secs(10);
 const EVENT_CHANNEL_CAPACITY: usize = 16;
 /// Bounds the dialers that a forged notice can start.
 const MAX_NOTICE_GATEWAY_COUNT: usize = 16;
@@ -67,6 +72,8 @@ pub(super) async fn subscribe_to_gateways(
     );
     let own_key = get_public_key(&node_key);
     let mut notices = watch::channel(MembershipNotice::default()).1;
+    let (mut listed_gateways, mut removed_gateways) = (Vec::new(), Vec::new());
+    let mut removal_deadline = Instant::now();
     manifests.mark_changed();
     loop {
         tokio::select! {
@@ -78,18 +85,20 @@ pub(super) async fn subscribe_to_gateways(
             }
             Ok(receiver) = &mut replica_notices, if !replica_notices.is_terminated() => notices = receiver,
             Ok(()) = notices.changed() => {}
-            Ok(()) = manifests.changed() => {}
+            Ok(()) = manifests.changed() => {
+                removed_gateways.append(&mut listed_gateways);
+                removal_deadline = Instant::now() + REMOVED_GATEWAY_LINK_DURATION;
+            }
+            () = sleep_until(removal_deadline), if !removed_gateways.is_empty() => removed_gateways.clear(),
         }
         let manifest = manifests.borrow().clone();
         let peers = (manifest.get_document().gateways.iter()).filter(|entry| entry.key != own_key);
         let unknown_gateways = list_unknown_gateways(&notices.borrow(), &manifest);
         clock.set_peers(peers.clone().map(|entry| entry.key));
-        dialers.set_targets(
-            (peers.map(|entry| (entry.key, &entry.address))).chain(
-                unknown_gateways
-                    .iter()
-                    .map(|(key, address)| (*key, address)),
-            ),
-        );
+        listed_gateways = Vec::from_iter(peers.map(|entry| (entry.key, entry.address.clone())));
+        let listed_targets = [&listed_gateways[..], &unknown_gateways].concat();
+        removed_gateways.retain(|(key, _)| listed_targets.iter().all(|(other, _)| other != key));
+        let targets = listed_targets.iter().chain(&removed_gateways);
+        dialers.set_targets(targets.map(|(key, address)| (*key, address)));
     }
 }
