@@ -1,4 +1,4 @@
-"""The schedule on loopback addresses, with SIGKILL for power loss and without network faults."""
+"""The schedule on one machine, in network namespaces and with SIGKILL for power loss."""
 
 import subprocess
 import sys
@@ -7,9 +7,9 @@ from pathlib import Path
 
 import layout
 from decision import decide_promises
+from faults import Faults
 from machine import BEGIN_DELAY_S
-
-HOSTS = [f"127.0.7.{index + 1}" for index in range(len(layout.MACHINES))]
+from network import HOSTS
 
 
 def rehearse_check(directory: Path) -> int:
@@ -18,11 +18,20 @@ def rehearse_check(directory: Path) -> int:
         for name in layout.TARGETS.get(target, [target]):
             options = ["--dir", directory / name, "--hosts", ",".join(HOSTS)]
             options += ["--host", HOSTS[layout.MACHINES.index(name)], *arguments]
-            command = [sys.executable, layout.PACKAGE_DIRECTORY, *options]
+            command = [
+                "ip",
+                "netns",
+                "exec",
+                name,
+                sys.executable,
+                layout.PACKAGE_DIRECTORY,
+                *options,
+            ]
             processes.append(subprocess.Popen(list(map(str, command))))
         if any([process.wait() for process in processes]):  # noqa: C419
             raise SystemExit(f"{arguments} failed on {target}")
 
+    faults = Faults(directory)
     try:
         run_on_machines("all", "prepare", directory / "data")
         zero = time.monotonic() + BEGIN_DELAY_S
@@ -32,6 +41,8 @@ def rehearse_check(directory: Path) -> int:
                 run_on_machines(*arguments)
             elif action == "power_loss":
                 run_on_machines(arguments[0], "kill")
+            elif action != "outage":
+                getattr(faults, action)(*arguments)
         for role in ("load", "gateway", "coordinator", "signer"):
             run_on_machines(role, "collect", directory)
         run_on_machines("gateway", "kill")
