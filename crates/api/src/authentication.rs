@@ -1,6 +1,6 @@
 //! Bearer tokens. Only their SHA-256 digests are stored.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use axum::{
     extract::FromRequestParts,
@@ -9,12 +9,15 @@ use axum::{
 use frostproof_node::get_unix_ms;
 use frostproof_protocol::{Group, Hash, Name};
 use frostproof_store::{Command, TokenLimits, TokenRecord, TokenScope};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::{
     context::Api,
     problem::{ErrorCode, Problem},
 };
+
+/// How often a diagnostic call that waits for the lease checks whether a leader is known.
+const LEADER_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Returns 256 random bits, with a prefix that secret scanners can match.
 pub fn generate_token() -> String {
@@ -174,6 +177,34 @@ impl FromRequestParts<Arc<Api>> for Admin {
             ));
         }
         Ok(Self(caller))
+    }
+}
+
+/// Like [`Caller`], but a gateway without a leader relies on its local token table: status and
+/// metrics are needed most during an outage, and contain no client's data.
+pub(crate) struct DiagnosticCaller(pub Arc<TokenRecord>);
+
+impl FromRequestParts<Arc<Api>> for DiagnosticCaller {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Result<Self, Problem> {
+        let token_hash = compute_token_hash(parts)?;
+        let get_token = || api.context.reader.get_token(&token_hash);
+        if get_token().is_some() {
+            let wait_until_leaderless = async {
+                while api.isolation.has_leader() {
+                    sleep(LEADER_CHECK_INTERVAL).await;
+                }
+            };
+            tokio::select! {
+                lease = api.barrier.acquire_lease() => if api.isolation.has_leader() { lease? },
+                () = wait_until_leaderless => {}
+            }
+            if let Some(token) = get_token() {
+                return api.check_expiry(token).map(Self);
+            }
+        }
+        Ok(Self(Caller::from_request_parts(parts, api).await?.token))
     }
 }
 

@@ -41,7 +41,7 @@ impl IsolationMonitor {
         token.clone()
     }
 
-    fn has_leader(&self) -> bool {
+    pub fn has_leader(&self) -> bool {
         self.log.get_status().leader_index.is_some()
     }
 

@@ -9,7 +9,6 @@ use axum::{
 };
 use frostproof_protocol::json::abbreviate_message;
 use serde::Serialize;
-use serde_json::Value;
 use utoipa::ToSchema;
 
 pub(crate) const PROBLEM_CONTENT_TYPE: &str = "application/problem+json";
@@ -99,9 +98,6 @@ pub struct Problem {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     retry_after_seconds: Option<u32>,
-    #[serde(flatten)]
-    #[schema(ignore)]
-    extension_members: Option<Box<Value>>,
 }
 
 impl Problem {
@@ -119,14 +115,7 @@ impl Problem {
             detail: abbreviate_message(detail),
             retryable,
             retry_after_seconds: retryable.then_some(RETRY_AFTER_SECONDS),
-            extension_members: None,
         }
-    }
-
-    /// `members` must be a JSON object.
-    pub(crate) fn set_extension_members(mut self, members: Value) -> Self {
-        self.extension_members = Some(Box::new(members));
-        self
     }
 
     pub fn into_detail(self) -> String {

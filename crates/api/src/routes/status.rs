@@ -1,4 +1,4 @@
-//! Status, health and metrics. They describe the answering gateway.
+//! Status, health and metrics. They describe the answering gateway and need no leader.
 
 use std::{
     collections::{BTreeMap, HashSet},
@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 use utoipa::ToSchema;
 
 use crate::{
-    authentication::Caller,
+    authentication::DiagnosticCaller,
     context::Api,
     problem::{ErrorCode, Problem},
 };
@@ -93,35 +93,12 @@ fn restrict_view(
     })
 }
 
-fn get_gateway_name(api: &Api) -> Option<String> {
-    let key = get_public_key(&api.context.node_key);
-    (api.get_manifest().get_peer(&key)).map(|peer| peer.name.to_string())
-}
-
-/// A gateway that cannot catch up cannot tell whether the token is revoked. It reports only its own
-/// readiness, which `/readyz` shows without a token.
-fn add_readiness(api: &Api, problem: Problem) -> Problem {
-    if problem.get_code() != ErrorCode::Unavailable {
-        return problem;
-    }
-    let log = api.context.replica.get_status();
-    problem.set_extension_members(json!({
-        "gateway": get_gateway_name(api),
-        "leader": log.get_leader_name(),
-        "ready": false,
-        "boot_gate": log.gate.to_string(),
-    }))
-}
-
 /// Get this gateway's view of the cluster
-///
-/// A 503 also has the fields `gateway`, `leader`, `ready` and `boot_gate`.
 #[utoipa::path(get, path = "/v1/status", tag = "operations", responses((status = 200, description = "The status", body = Status)))]
 pub(super) async fn get_status(
     State(api): State<Arc<Api>>,
-    caller: Result<Caller, Problem>,
-) -> Result<Json<Status>, Problem> {
-    let Caller { token, .. } = caller.map_err(|problem| add_readiness(&api, problem))?;
+    DiagnosticCaller(token): DiagnosticCaller,
+) -> Json<Status> {
     let (manifest, reader) = (api.get_manifest(), &api.context.reader);
     let document = manifest.get_document();
     let log = api.context.replica.get_status();
@@ -151,9 +128,11 @@ pub(super) async fn get_status(
         (manifest.get_group_by_hash(descriptor_hash))
             .is_some_and(|group| is_visible(group.get_id()))
     });
-    Ok(Json(Status {
+    Json(Status {
         leader: log.get_leader_name().map(str::to_owned),
-        gateway: get_gateway_name(&api),
+        gateway: manifest
+            .get_peer(&get_public_key(&api.context.node_key))
+            .map(|peer| peer.name.to_string()),
         gateways: (document.gateways.iter())
             .map(|gateway| gateway.name.to_string())
             .collect(),
@@ -193,7 +172,7 @@ pub(super) async fn get_status(
         }),
         banned_coordinator_count: reader.list_bans().len(),
         cluster,
-    }))
+    })
 }
 
 /// Check that the process is running
@@ -229,7 +208,7 @@ fn check_readiness(log: &frostproof_replication::Status) -> Result<(), Problem> 
 )]
 pub(super) async fn get_metrics(
     State(api): State<Arc<Api>>,
-    Caller { token, .. }: Caller,
+    DiagnosticCaller(token): DiagnosticCaller,
 ) -> Result<impl IntoResponse, Problem> {
     if token.scope.get_groups().is_some() {
         let detail = "metrics cover all groups, so this call needs a token for all groups";

@@ -2,10 +2,7 @@ use std::{fs, os::unix::fs::PermissionsExt, sync::atomic::Ordering};
 
 use frostproof_api::{HttpConfig, HttpOptions, ServeError, TlsFiles};
 use reqwest::{Certificate, Version};
-use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    time::{Duration, Instant, sleep},
-};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::{cluster::*, evidence};
 
@@ -159,16 +156,7 @@ async fn status_names_awaited_peer_without_a_leader() {
         .await
         .expect_problem(503, "unavailable");
     assert!(detail.contains("gateway-0"), "{detail}");
-    let deadline = Instant::now() + Duration::from_secs(60);
-    // The gateway trusts its token table until its lease expires.
-    let status = loop {
-        let reply = follower.client.get("/v1/status").await;
-        if reply.status != 200 {
-            break reply.expect_status(503);
-        }
-        assert!(Instant::now() < deadline, "the lease never expired");
-        sleep(Duration::from_millis(100)).await;
-    };
+    let status = follower.client.get("/v1/status").await.expect_status(200);
     assert!(
         status["leader"].is_null() && status["ready"] == false && status["gateway"] == "gateway-1"
     );
