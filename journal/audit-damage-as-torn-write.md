@@ -29,6 +29,8 @@ a gap in the chain for good. The old segment is now sealed before the attempt.
 **Fix.** The writer syncs padding up to 4 KiB beyond each write first, and writes the padding again at a start. A crash then leaves only a prefix of a record before a sector of spaces,
 and the reader calls all else damage. A segment of an earlier release follows that rule if it ends in more than 4 KiB of padding.
 
+An independent model's check of the fix found that one leading space still passed. The spaces must now reach a sector boundary (`leading_spaces_are_a_torn_write_only_up_to_a_sector_boundary`).
+
 **Rejected.** A separate file with the synced line count: a copy of a running signer's directory could hold a later count than its segment, and would look damaged for good.
 
 **Limits.** A last write that reverts to spaces equals a crash before its sync, byte for byte. Only `--expect-hash` shows it.

@@ -40,6 +40,9 @@ All members are asked, or one that declines first and never confirms would block
 | A challenge in the dispatch and in a new signed decline | A coordinator could claim an earlier link version, and could still keep the answers during a change of the policy. |
 | A second round under a random request id | It would cover earlier releases, but a hook that denies by request id would allow that round, and audit logs would name unknown requests. |
 
+An independent model's check of the fix found two regressions. With one coordinator and round trips of 2.8 s, the lease ended and the next probe discarded each confirmation. A report now
+extends the lease by up to 5 s, and a confirmation outlasts a new dispatch. And dead links from the leader to the members delayed a refusal by 88 s. The leader now pings those that have not answered, which leads to a handover.
+
 **Cost.** One round trip and two small messages per member for each refusal. A decliner that the leader cannot reach does not count, so the request waits for a handover, that member or its deadline.
 
 **Open.** A signer of 0.2.0 or earlier cannot be asked (`known_issue_coordinator_replays_declines_of_an_earlier_release`).

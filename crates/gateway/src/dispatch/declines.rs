@@ -5,13 +5,13 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use frostproof_protocol::{
-    MemberIndex, PolicyDecline, PolicyReason, PublicKey, RequestId, Signed,
+    Group, MemberIndex, PolicyDecline, PolicyReason, PublicKey, RequestId, Signed,
     wire::{CurrentDecline, DeclineQuery, GatewayToSigner},
 };
 
 use super::{
-    CoordinatorIndex, DispatchState, Dispatcher, FULL_TIMEOUT, Stage, refusals::find_refusal,
-    terms::get_terms,
+    CoordinatorIndex, DispatchState, Dispatcher, FULL_TIMEOUT, Stage, Timer,
+    refusals::find_refusal, terms::get_terms,
 };
 use crate::{Output, context::Context};
 
@@ -82,6 +82,10 @@ impl Dispatcher {
             min_verdict_time: received_at.max(started_at.saturating_sub(FULL_TIMEOUT)),
             expires_at: now + FULL_TIMEOUT,
         }));
+        if record.get_state().holds_credit() {
+            record.lease_ends_at = record.lease_ends_at.max(now + FULL_TIMEOUT);
+            (self.timers).set_or_cancel(Timer::Request(id), pending.get_next_timeout());
+        }
         if pending.is_running_at(index) {
             let timeout = self.groups.get_timeout(pending.group_index, 0);
             let stage = Stage::Running {
@@ -169,6 +173,13 @@ impl Dispatcher {
 }
 
 impl Confirmation {
+    /// Their links may be dead. A follower that reaches them can then take over.
+    pub(super) fn ping_awaited_members(&self, context: &mut Context, group: &Group) {
+        for key in context.list_connected_members(group, !self.awaited_mask) {
+            context.ping_signer(key);
+        }
+    }
+
     /// Returns false if the answer is not awaited.
     fn try_add_answer(
         &mut self,

@@ -234,7 +234,10 @@ impl PendingRequest {
     ) {
         let is_previous =
             |record: &mut DispatchRecord| record.coordinator_index == coordinator_index;
-        let (state, timed_from) = match self.dispatches.extract_if(.., is_previous).next() {
+        let mut previous = self.dispatches.extract_if(.., is_previous).next();
+        // The answers to its queries may still be on their way.
+        let confirmation = (previous.as_mut()).and_then(|record| record.confirmation.take());
+        let (state, timed_from) = match previous {
             None => (DispatchState::Closed, is_timed.then_some(now)),
             Some(previous) => {
                 assert!(
@@ -255,7 +258,7 @@ impl PendingRequest {
             is_adopted: !is_timed,
             is_probe,
             has_failed: false,
-            confirmation: None,
+            confirmation,
         });
         self.dispatch_count = self.dispatch_count.saturating_add(1);
     }

@@ -28,6 +28,11 @@ impl Dispatcher {
                 record.expect("the dispatch is recorded").lease_ends_at = lease_ends_at;
                 return (self.timers).set_or_cancel(Timer::Request(id), pending.get_next_timeout());
             }
+            if let Some(confirmation) = &record.confirmation
+                && let Some(group) = &self.groups[pending.group_index].entry
+            {
+                confirmation.ping_awaited_members(context, group);
+            }
             if record.get_state() == DispatchState::Active && !record.is_adopted {
                 self.coordinators[index].last_ignored_at = Some(record.sent_at);
             }

@@ -111,6 +111,30 @@ fn delayed_answer_completes_no_old_confirmation() {
 }
 
 #[test]
+fn confirmation_outlasts_the_lease_and_the_next_probe() {
+    for (delay_ms, expected_probe_count) in [(2800, 0), (5050, 1)] {
+        let mut harness = Harness::new();
+        (harness.gateway).handle_disconnect(harness.get_now(), harness.coordinators[1]);
+        let query = start_confirmation(&mut harness, delay_ms);
+        harness.advance_clock(2800);
+        assert_eq!(harness.dispatches.len(), expected_probe_count);
+        confirm_declines(&mut harness, query, 0..6, PolicyReason::NameNotAllowed, 0);
+        assert_eq!(harness.reader.get_totals().refused_count, 1);
+    }
+}
+
+#[test]
+fn member_that_answers_neither_query_nor_ping_counts_as_offline() {
+    let mut harness = Harness::new();
+    let query = start_confirmation(&mut harness, 0);
+    confirm_declines(&mut harness, query, 0..1, PolicyReason::NameNotAllowed, 0);
+    harness.advance_clock(9000);
+    let keys = list_member_keys(&harness, 0..2);
+    let is_reachable = |index: usize| harness.gateway.is_signer_reachable(&keys[index]);
+    assert_eq!([0, 1].map(is_reachable), [true, false]);
+}
+
+#[test]
 fn member_of_an_earlier_release_counts_by_its_reported_decline() {
     let mut harness = Harness::new();
     let query = start_confirmation(&mut harness, 0);

@@ -96,9 +96,10 @@ fn parse_synced_line_count(line: &[u8]) -> Option<usize> {
 }
 
 /// Returns whether an interrupted write over durable padding can leave `line`: the beginning of a
-/// record, if any, and then an unwritten sector.
-fn is_torn_over_padding(line: &[u8]) -> bool {
-    if line.first().is_none_or(|byte| *byte == PADDING) {
+/// record, if any, and then an unwritten sector. `offset` is the line's.
+fn is_torn_over_padding(line: &[u8], offset: usize) -> bool {
+    let mut first_sector = line.iter().take(SECTOR_BYTES - offset % SECTOR_BYTES);
+    if first_sector.all(u8::is_ascii_whitespace) {
         return true;
     }
     let mut sectors = line.windows(SECTOR_BYTES);
@@ -141,6 +142,8 @@ pub(super) struct SegmentScanner<R> {
     pub last_write_offset: u64,
     /// Of the last verified line.
     synced_line_count: Option<usize>,
+    /// A copy with CRLF line ends has moved the sector boundaries.
+    carriage_return_count: usize,
 }
 
 impl<R: io::BufRead + io::Seek> SegmentScanner<R> {
@@ -157,6 +160,7 @@ impl<R: io::BufRead + io::Seek> SegmentScanner<R> {
             verified_bytes: 0,
             last_write_offset: 0,
             synced_line_count: None,
+            carriage_return_count: 0,
         }
     }
 
@@ -182,6 +186,7 @@ impl<R: io::BufRead + io::Seek> SegmentScanner<R> {
             self.last_write_offset = self.verified_bytes;
         }
         self.line_count += 1;
+        self.carriage_return_count += usize::from(self.line.ends_with(b"\r\n"));
         self.verified_bytes += self.line.len() as u64;
         Ok(Some(json))
     }
@@ -220,7 +225,10 @@ impl<R: io::BufRead + io::Seek> SegmentScanner<R> {
         if !is_torn || self.line_count == 0 {
             return Ok(Tail::Modified);
         }
-        let is_torn_over_padding = is_torn_over_padding(line);
+        let is_torn_over_padding = is_torn_over_padding(
+            line,
+            self.verified_bytes as usize - self.carriage_return_count,
+        );
         // Releases up to 0.2.0 could extend the file with records, and then left at most a block of padding.
         let mut was_padded = self.synced_line_count.is_some();
         let mut byte_count = 0;

@@ -202,6 +202,19 @@ fn overwritten_last_writes_are_damage_also_after_a_restart() {
 }
 
 #[test]
+fn leading_spaces_are_a_torn_write_only_up_to_a_sector_boundary() {
+    let (directory, text) = create_log(5);
+    let start = text.find('\n').unwrap() + 1;
+    for (end, is_torn) in [(start + 1, false), (511, false), (512, true)] {
+        let text = [&text[..start], &" ".repeat(end - start), &text[end..]].concat();
+        for line_end in ["\n", "\r\n"] {
+            overwrite_segment(&directory, text.replace('\n', line_end));
+            assert_eq!(read_counts(directory.path()).is_ok(), is_torn, "end {end}");
+        }
+    }
+}
+
+#[test]
 fn records_overwrite_only_padding_after_a_torn_extension_and_in_a_large_batch() {
     let (directory, text) = create_log(1);
     overwrite_segment(&directory, [text.as_bytes(), &[0; 1 << 16]].concat());
