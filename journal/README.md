@@ -108,6 +108,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | entry | subject |
 | --- | --- |
 | [abandoned-lists-block-gateway](abandoned-lists-block-gateway.md) | Abandoned list calls blocked other tokens for minutes |
+| [accusations-lost-with-a-leader](accusations-lost-with-a-leader.md) | A leader change discarded a case's accusations |
 | [acknowledged-request-reported-as-rejected](acknowledged-request-reported-as-rejected.md) | An acknowledged request was reported as rejected |
 | [added-gateway-refused-its-edition](added-gateway-refused-its-edition.md) | A gateway that was added to a single one refused the edition that listed it |
 | [admission-counts-replays](admission-counts-replays.md) | Replays and just-committed requests counted against admission |
@@ -115,6 +116,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [already-signed-but-not-verifiable](already-signed-but-not-verifiable.md) | `sign` kept signature files that stock verifiers reject |
 | [announcement-of-a-lower-term](announcement-of-a-lower-term.md) | A restored leader's announcement was lost |
 | [api-memory-outside-budgets](api-memory-outside-budgets.md) | The API held gigabytes outside its budgets |
+| [apply-backlog-deadlock](apply-backlog-deadlock.md) | A restarted follower never applied its backlog |
 | [approve-beside-an-unsaved-edition](approve-beside-an-unsaved-edition.md) | `manifest approve` read an earlier edition than the signer ran |
 | [approve-restores-withdrawn-term](approve-restores-withdrawn-term.md) | `approve` restored a withdrawn term |
 | [arguments-skipped-by-name](arguments-skipped-by-name.md) | `sign` and `verify` skipped files by name alone |
@@ -129,6 +131,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [browser-tests-fail-during-elections](browser-tests-fail-during-elections.md) | End-to-end tests that failed now and then |
 | [browser-tests-hid-server-errors](browser-tests-hid-server-errors.md) | The browser tests hid server errors |
 | [cancel-stopped-at-its-first-error](cancel-stopped-at-its-first-error.md) | `cancel` stopped at its first error |
+| [case-behind-dead-links](case-behind-dead-links.md) | A leader that was cut off from the signers held its cases |
 | [case-burst-on-connect](case-burst-on-connect.md) | A connecting signer got all open cases at once |
 | [cases-after-a-ban](cases-after-a-ban.md) | A ban dismissed the cases of correct rounds |
 | [changed-requester-key](changed-requester-key.md) | Nodes loaded an edition that changed or deleted a requester's key |
@@ -140,6 +143,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [concurrent-uploads](concurrent-uploads.md) | Overlapping uploads lost a public share |
 | [console-keeps-old-requests](console-keeps-old-requests.md) | The console showed requests as pending after they had finished |
 | [console-misreports-recovery](console-misreports-recovery.md) | The console misreported groups while gateways recovered |
+| [current-names-a-partial-generation](current-names-a-partial-generation.md) | A wrong `CURRENT` could select a partial generation |
 | [cursor-reveals-other-groups](cursor-reveals-other-groups.md) | A cursor revealed other groups' release labels |
 | [damaged-index-files](damaged-index-files.md) | A damaged index was served as a complete store |
 | [declaration-raced-with-probes](declaration-raced-with-probes.md) | Declaring a former name lost on a peer stopped the re-keyed gateway |
@@ -169,6 +173,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [idle-connections-block-links](idle-connections-block-links.md) | Idle connections kept restarted members offline |
 | [ignored-withdrawal](ignored-withdrawal.md) | A running signer ignored a withdrawn approval |
 | [init-beside-a-store](init-beside-a-store.md) | `gateway init` accepted a directory with a store |
+| [key-lookup-blocked-a-batch](key-lookup-blocked-a-batch.md) | One group's failing key look-up timed out a whole batch |
 | [large-requests-were-resent](large-requests-were-resent.md) | Large requests were resent without end |
 | [large-round-counters](large-round-counters.md) | A round counter that JSON tools change |
 | [leader-with-an-earlier-edition](leader-with-an-earlier-edition.md) | A leader with an earlier edition stopped all signing |
@@ -189,6 +194,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [nonce-grace-cut-short](nonce-grace-cut-short.md) | A short nonce lifetime cut the grace period |
 | [objection-timeout](objection-timeout.md) | A member was excluded for an equivocated round |
 | [old-incarnation-joins-restored-cluster](old-incarnation-joins-restored-cluster.md) | A running gateway of the old cluster joined the restored one |
+| [one-file-delayed-the-others](one-file-delayed-the-others.md) | Some files of a `sign` command delayed the others |
 | [openpgp-rerun-did-not-reattach](openpgp-rerun-did-not-reattach.md) | An `openpgp` rerun signed a cancelled release |
 | [oversized-bundle](oversized-bundle.md) | A bundle that fitted no frame |
 | [path-of-a-later-release](path-of-a-later-release.md) | `manifest publish` stopped at a gateway of 0.1.0 |
@@ -198,6 +204,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [probes-ignored-requester-and-format](probes-ignored-requester-and-format.md) | A signable request waited behind another format's backlog |
 | [probes-stayed-with-one-coordinator](probes-stayed-with-one-coordinator.md) | Probes stayed with one coordinator while their group had other traffic |
 | [proxy-blocks-and-truncates-calls](proxy-blocks-and-truncates-calls.md) | The HAProxy file blocked, truncated and wrongly repeated calls |
+| [proxy-variable-with-white-space](proxy-variable-with-white-space.md) | The command line ignored a proxy variable with white space |
 | [publish-before-added-gateways-start](publish-before-added-gateways-start.md) | Publishing failed when a cluster grew from one gateway |
 | [python-batch-polled-serially](python-batch-polled-serially.md) | A Python batch polled one request at a time |
 | [python-checker-error-read-as-not-proven](python-checker-error-read-as-not-proven.md) | An error of the Python checker read as `not_proven` |
@@ -205,18 +212,24 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [python-close-corrupted-the-next-file](python-close-corrupted-the-next-file.md) | A closed Python client read from and wrote to other files |
 | [python-ignored-no-proxy-entries](python-ignored-no-proxy-entries.md) | The Python client ignored entries of `no_proxy` |
 | [python-proxy-variables](python-proxy-variables.md) | Unrelated proxy variables broke the Python client |
+| [python-refused-a-mounted-key](python-refused-a-mounted-key.md) | The Python client refused a mounted requester key |
 | [redefined-group-replaces-approval](redefined-group-replaces-approval.md) | Approving a draft withdrew a running group's terms |
 | [rejected-skip-blocks-enrollments](rejected-skip-blocks-enrollments.md) | A rejected `--skip-group` blocked later enrollments |
 | [rejection-after-a-lost-response](rejection-after-a-lost-response.md) | A request was signed after its final rejection |
 | [rekey-beside-a-full-disk](rekey-beside-a-full-disk.md) | A re-key beside a full disk stopped all commits |
+| [relay-to-a-restarted-leader](relay-to-a-restarted-leader.md) | A leaving voter could make a restarted leader lead again |
+| [remaining-delays](remaining-delays.md) | Delays that lose nothing |
+| [reordered-appends](reordered-appends.md) | The leader reported a reverted log after a link was reset |
 | [repeated-handover-to-an-old-follower](repeated-handover-to-an-old-follower.md) | Leaders kept handing over to a follower of 0.1.0 that could not lead |
 | [replaced-file-loses-owner](replaced-file-loses-owner.md) | `keys import` took `shares.json` from the signer's user |
 | [replaced-key-and-an-unlisted-leader](replaced-key-and-an-unlisted-leader.md) | A replaced key's request was authorized again only if its group accepted the leader |
 | [rerun-signed-a-damaged-signature-file](rerun-signed-a-damaged-signature-file.md) | A rerun signed a truncated signature file |
 | [restart-after-replaced-program](restart-after-replaced-program.md) | A node whose program was replaced could not execute itself again |
+| [restart-during-a-rekey](restart-during-a-rekey.md) | A restart during a re-key stopped three gateways |
 | [restore-as-root](restore-as-root.md) | A restore by root left files that the gateway could not use |
 | [restore-loses-enrollments](restore-loses-enrollments.md) | A restore lost enrollments |
 | [restore-of-an-incomplete-disk](restore-of-an-incomplete-disk.md) | `restore` accepted a disk that had lost its log |
+| [restore-under-an-earlier-edition](restore-under-an-earlier-edition.md) | A restore undid the editions after its backup |
 | [retention-and-wrong-clocks](retention-and-wrong-clocks.md) | One wrong clock deleted finished requests on all gateways |
 | [retention-drops-group-binding](retention-drops-group-binding.md) | Retention deleted the binding of a group that only 0.1.0 had used |
 | [retired-group-enrolled-unseen](retired-group-enrolled-unseen.md) | `manifest enroll` accepted a retired group unseen |
@@ -225,9 +238,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [revocation-reported-as-failure](revocation-reported-as-failure.md) | `tokens revoke` reported a failure for its own revocation |
 | [revoked-token-calls-in-progress](revoked-token-calls-in-progress.md) | Calls in progress outlived the revocation of their token |
 | [setup-lock-in-the-data-directory](setup-lock-in-the-data-directory.md) | Setup commands waited for a running signer |
+| [shares-after-the-last-flush](shares-after-the-last-flush.md) | A stopping signer sent shares that its audit log did not count |
 | [shares-lost-with-a-coordinator](shares-lost-with-a-coordinator.md) | A killed coordinator takes its unreported shares with it |
 | [silently-lost-http2-connection](silently-lost-http2-connection.md) | The Rust client kept a silently lost connection for 20 s |
 | [simulator-search-after-the-fixes](simulator-search-after-the-fixes.md) | Seven simulator seeds failed the stricter count of spoiled attempts |
+| [skipped-group-kept-its-approval](skipped-group-kept-its-approval.md) | A group that was reported as declined kept its approval |
 | [slow-bundle-fetch](slow-bundle-fetch.md) | A restarted signer on a slow link never became ready |
 | [slow-connection-never-opened](slow-connection-never-opened.md) | The Rust client never opened a connection that takes over 3 s |
 | [slow-followers-grew-logs](slow-followers-grew-logs.md) | One slow follower made a log grow without bound |
@@ -242,9 +257,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [store-suspicions](store-suspicions.md) | Suspicions about the store that did not reproduce |
 | [stuck-groups-block-admission](stuck-groups-block-admission.md) | Stuck groups made healthy groups get 429 |
 | [timeout-hid-an-untrusted-certificate](timeout-hid-an-untrusted-certificate.md) | A timeout hid an untrusted certificate |
+| [token-lifetime-from-a-wrong-clock](token-lifetime-from-a-wrong-clock.md) | One wrong clock prolonged a token |
 | [token-sent-to-a-plaintext-proxy](token-sent-to-a-plaintext-proxy.md) | A token reached `HTTP_PROXY` in clear text |
 | [torn-index-journal](torn-index-journal.md) | A torn write of the index journal prevented every start |
 | [transcript-windows](transcript-windows.md) | Large proofs held back small ones |
+| [undone-removal-stopped-the-gateway](undone-removal-stopped-the-gateway.md) | Undoing a removal stopped the gateway |
 | [unknown-query-ignored](unknown-query-ignored.md) | Calls without parameters ignored their query |
 | [unlisted-gateway-failed-part-of-a-release](unlisted-gateway-failed-part-of-a-release.md) | A gateway that its group does not list failed part of a release |
 | [upgrade-on-a-full-disk](upgrade-on-a-full-disk.md) | An upgraded node did not start on a full disk |
@@ -253,5 +270,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [uri-subject-passes-name-policy](uri-subject-passes-name-policy.md) | A subject name that reads as a URI passed `name_patterns` |
 | [verify-rejected-valid-attestations](verify-rejected-valid-attestations.md) | `verify` rejected valid attestations |
 | [verify-skipped-an-altered-cleartext](verify-skipped-an-altered-cleartext.md) | `verify` skipped an altered cleartext signature |
+| [voter-missed-an-addition](voter-missed-an-addition.md) | A voter that missed an addition refused the added gateways |
 | [whole-manifest-blocks-extract](whole-manifest-blocks-extract.md) | A signer that once had the whole manifest could not start with its extract |
 | [wildcard-in-a-pattern-scheme](wildcard-in-a-pattern-scheme.md) | A wildcard in the scheme made a URI pattern match no URI |
