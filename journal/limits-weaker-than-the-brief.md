@@ -15,6 +15,7 @@ An independent model compared the limits that the manual of 0.2.0 admits with th
 | With one of three or two of five gateways dead, or one dead while all others restart, a restart stops the cluster until an operator acts. | No safe fix while a disk may be stale: in [the model](restart-beside-a-dead-peer.md), skipping the dead peer loses a commit. For one dead of five, skipping is safe if at most one disk is stale; that weaker guarantee was not adopted. |
 | Such a restart also waits for a listed gateway that has never run. | [Fixed](restart-during-a-rekey.md) for a re-key and for one added gateway. No fix when a cluster grows from one gateway, or from three to five: the stale disks that the new size tolerates may be a majority of the old voters. |
 | If the leader dies within a membership change and only a leaving voter has its last entries, no election succeeds. | [Fixed](leaving-voter-blocked-the-election.md): that voter relays them, unless its peers have already voted for a higher ballot. Letting it campaign [loses a commit](membership.md). |
+| One of three gateways that dies during a re-key cannot be declared lost. | Open: [possible, not built](declaration-during-a-change.md). A replacement with its key ends the outage. |
 | A restore loses later requests, outcomes and cancellations, and later exclusions that no signer holds. | No fix: it is for the loss of a majority of the disks, and a backup cannot hold what came after it. Fixed around it: [enrollments return](restore-loses-enrollments.md) once their members connect, and [an incomplete disk is refused](restore-of-an-incomplete-disk.md). |
 | A backup holds no keys and no manifest. | Keys are left out on purpose. Including the manifest is possible, not built. |
 | After retention a request gets 404, and its idempotency key is free. | Intended: an operator sets it, and only finished requests are deleted. Early deletion by one wrong clock is [fixed](retention-and-wrong-clocks.md). |

@@ -34,6 +34,7 @@ mod read_barrier;
 mod relay;
 mod replica;
 mod restore;
+mod revocation;
 mod rpc;
 mod server;
 mod snapshot_space;

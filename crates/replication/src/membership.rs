@@ -65,7 +65,7 @@ impl Membership {
     /// Rule G8. A listed replica votes only after the entry that adds it has committed, so a sweep of
     /// the voters finds that entry, unless the stale disks that `list` tolerates are a quorum.
     pub fn can_omit_unadded_peers(&self, list: &PeerList) -> bool {
-        let max_stale_count = (list.peers.len().saturating_sub(1) / 2).max(1);
+        let max_stale_count = list.get_minority_count().max(1);
         self.has_keys()
             && self.serial == list.serial
             && (self.voter_sets.iter()).all(|voters| voters.len() / 2 >= max_stale_count)

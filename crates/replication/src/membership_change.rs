@@ -4,7 +4,7 @@
 //! up. Voters change only by joint consensus, and a leader never removes itself. `tests/gate_model`
 //! checks these rules together with the boot gate.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
@@ -18,8 +18,10 @@ use crate::peer_table::{PeerList, PeerTable};
 use crate::rpc::PeerConnection;
 use crate::status::StatusPublisher;
 
-/// A replica has caught up if it holds what was committed this long ago, which is several round trips.
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// A replica has caught up if it holds what was committed this many checks ago. That is twice the
+/// longest supported round trip, by which a distant replica always lags.
+const MAX_LAG_CHECK_COUNT: usize = 6;
 
 #[derive(Debug, PartialEq, Eq)]
 enum Step {
@@ -37,12 +39,13 @@ pub(crate) async fn change_membership(
     failover: &FailoverHandle,
     status: &StatusPublisher,
 ) {
-    let mut committed_end_index = u64::MAX;
+    let mut committed_end_indexes = VecDeque::new();
     let mut address_checks = AddressChecks::new();
     loop {
         let metrics = raft.metrics().borrow_watched().clone();
         let current = Membership::from(metrics.membership_config.membership());
         let target = build_target(peers, &current, &mut address_checks);
+        let committed_end_index = *committed_end_indexes.front().unwrap_or(&u64::MAX);
         // A replica whose disk is full, or that has just stopped, lacks the last membership entry.
         let min_end_index =
             committed_end_index.max(metrics.membership_config.log_id().next_index());
@@ -122,7 +125,10 @@ pub(crate) async fn change_membership(
             Some((_, Err(error))) => tracing::warn!(%error, "cannot change the membership"),
             None => {}
         }
-        committed_end_index = metrics.cluster_committed.next_index();
+        if committed_end_indexes.len() == MAX_LAG_CHECK_COUNT {
+            committed_end_indexes.pop_front();
+        }
+        committed_end_indexes.push_back(metrics.cluster_committed.next_index());
         tokio::time::sleep(CHECK_INTERVAL).await;
     }
 }
@@ -204,6 +210,11 @@ fn plan_step(
     }
     let mut voters = &(&membership.voter_sets[0] & &target_ids) | &current_ids;
     voters.insert(leader_id);
+    // A minority of the list may be lost, so it must not become a quorum. Running voters stay first.
+    let mut leaving_ids = Vec::from_iter(&membership.voter_sets[0] - &voters);
+    leaving_ids.sort_by_key(|node_id| !has_caught_up(*node_id));
+    let missing_count = (2 * target.get_minority_count()).saturating_sub(voters.len());
+    voters.extend(leaving_ids.into_iter().take(missing_count));
     if voters != membership.voter_sets[0] {
         membership.voter_sets.push(voters);
         return Some(Step::Append(membership));
@@ -211,10 +222,9 @@ fn plan_step(
     if !target_ids.contains(&leader_id) {
         return current_ids.first().copied().map(Step::HandOver);
     }
-    (membership.members.len() > target_ids.len()).then(|| {
-        membership
-            .members
-            .retain(|node_id, _| target_ids.contains(node_id));
+    let member_ids = &target_ids | &voters;
+    (membership.members.len() > member_ids.len()).then(|| {
+        (membership.members).retain(|node_id, _| member_ids.contains(node_id));
         Step::Append(membership)
     })
 }

@@ -16,6 +16,13 @@ pub(crate) struct PeerList {
     pub peers: Vec<Peer>,
 }
 
+impl PeerList {
+    /// Returns how many of these replicas' disks may be stale or lost at once.
+    pub fn get_minority_count(&self) -> usize {
+        self.peers.len().saturating_sub(1) / 2
+    }
+}
+
 #[derive(Default)]
 struct State {
     membership: Arc<Membership>,
@@ -39,9 +46,7 @@ pub(crate) struct PeerTable {
 
 impl PeerTable {
     pub fn new(config: &ReplicaConfig, dialer: PeerDialer) -> Self {
-        dialer
-            .revoked_keys
-            .send_replace(config.revoked_keys.clone());
+        (dialer.revoked_keys).send_modify(|keys| keys.configured.clone_from(&config.revoked_keys));
         Self {
             dialer,
             own_key: config.peers[config.node_index].public_key,

@@ -15,6 +15,7 @@ use crate::node::Node;
 use crate::peer_table::PeerList;
 use crate::proposal_queue::{MAX_QUEUED_PROPOSALS, Proposal, submit_proposal};
 use crate::read_barrier::{BarrierSender, MAX_QUEUED_BARRIERS};
+use crate::revocation::RevokedKeys;
 use crate::rpc::LINK_EVENT_CAPACITY;
 use crate::status::StatusReader;
 use crate::storage::Storage;
@@ -37,7 +38,7 @@ pub struct Replica {
     running: watch::Receiver<()>,
     request_timeout: Duration,
     failover: Arc<FailoverHandle>,
-    revoked_keys: watch::Sender<Vec<[u8; 32]>>,
+    revoked_keys: watch::Sender<RevokedKeys>,
     configured_peers: watch::Sender<PeerList>,
     notice_payload: watch::Sender<Bytes>,
     received_notice: watch::Receiver<MembershipNotice>,
@@ -214,7 +215,7 @@ impl Replica {
 
     /// Replaces `config.revoked_keys`. A leader with a stolen key thus cannot prevent its removal.
     pub fn set_revoked_keys(&self, keys: Vec<[u8; 32]>) {
-        self.revoked_keys.send_replace(keys);
+        (self.revoked_keys).send_modify(|revoked_keys| revoked_keys.configured = keys);
     }
 
     /// Replaces `config.peers_serial` and `config.peers`. A leader then changes the membership to match.

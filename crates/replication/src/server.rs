@@ -22,7 +22,7 @@ use crate::rpc::messages::{NOTIFICATION_ID, decode_frame, encode_announcements, 
 use crate::rpc::{Append, LinkIdentity, OperatorRequest, Request, Response};
 use crate::snapshot_transfer::{SnapshotExport, install_leader_snapshot};
 use crate::types::{Payload, TypeConfig};
-use crate::{Error, catch_up, gate, proposals, read_barrier};
+use crate::{Error, catch_up, gate, proposals, read_barrier, revocation};
 
 pub(crate) const MAX_REQUESTS_IN_FLIGHT: usize = 4096;
 
@@ -184,6 +184,10 @@ async fn answer_request(
             if node_id.is_some() && node.status.borrow().leader_index == node_id {
                 node.leader_report.send_replace(report);
             }
+            return Ok(());
+        }
+        Request::ReportRevocations(report) => {
+            revocation::receive_report(node, peer_key, report);
             return Ok(());
         }
         Request::Heartbeat(heartbeat) => {

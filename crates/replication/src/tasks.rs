@@ -20,6 +20,7 @@ use crate::proposal_queue::Proposal;
 use crate::proposals::commit_proposals;
 use crate::raft_network::RaftNetwork;
 use crate::read_barrier::{BarrierSender, serve_barriers, wait_for_barrier};
+use crate::revocation::exchange_reports;
 use crate::server::serve_requests;
 use crate::{Error, GateState};
 
@@ -75,6 +76,10 @@ pub(crate) async fn run_tasks(
     });
     spawn_task(&node, &mut tasks, |node| async move {
         send_notices(&node).await;
+        None
+    });
+    spawn_task(&node, &mut tasks, |node| async move {
+        exchange_reports(&node).await;
         None
     });
 

@@ -74,7 +74,7 @@ pub(crate) async fn declare_lost(
         let remaining_count = voters.iter().filter(is_remaining).count();
         if remaining_count * 2 <= voters.len() {
             return reject(format!(
-                "{remaining_count} of {} voters would remain, which is no majority; restore the cluster from a remaining data directory instead",
+                "{remaining_count} of {} voters would remain, which is no majority; start a replacement with the lost key, or else restore the cluster from a remaining data directory",
                 voters.len()
             ));
         }
@@ -84,13 +84,15 @@ pub(crate) async fn declare_lost(
     {
         return reject(format!("{} must be upgraded first", client.name));
     }
-    let incomplete = (sweep
-        .peers
-        .iter()
-        .map(|(client, probe)| (&client.name, probe)))
-    .chain([(own_name, &sweep.own)])
-    .find(|(_, probe)| probe.record.is_incomplete);
-    if let Some((name, _)) = incomplete.filter(|_| !accepts_data_loss) {
+    let is_voter = |key| {
+        (membership.voter_sets.iter().flatten())
+            .any(|node_id| membership.members[node_id].public_key == key)
+    };
+    let incomplete = (sweep.peers.iter())
+        .map(|(client, probe)| (&client.name, client.public_key, probe))
+        .chain([(own_name, node.peers.own_key, &sweep.own)])
+        .find(|(_, key, probe)| probe.record.is_incomplete && is_voter(*key));
+    if let Some((name, ..)) = incomplete.filter(|_| !accepts_data_loss) {
         return reject(format!(
             "the disk of {name} was found empty or damaged, so acknowledged requests may exist only on the lost machine; repeat with --accept-data-loss to continue without them"
         ));

@@ -19,6 +19,7 @@ use super::messages::{
 };
 use crate::config::ReplicaSettings;
 use crate::membership::PublicKey;
+use crate::revocation::RevokedKeys;
 
 /// An empty peer is probed this often, until it has an incarnation.
 const EMPTY_PEER_PROBE_INTERVAL: Duration = Duration::from_millis(20);
@@ -32,7 +33,7 @@ pub(crate) struct PeerDialer {
     /// `None` for an empty replica, and for an operator.
     pub link_identity: watch::Sender<Option<LinkIdentity>>,
     /// Neither dialed nor accepted, even while they are members.
-    pub revoked_keys: watch::Sender<Vec<PublicKey>>,
+    pub revoked_keys: watch::Sender<RevokedKeys>,
 }
 
 impl PeerDialer {

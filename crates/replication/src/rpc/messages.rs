@@ -10,6 +10,7 @@ use crate::applier::AppliedState;
 use crate::gate_record::{Fences, Record};
 use crate::heartbeat::Heartbeat;
 use crate::membership::Membership;
+use crate::revocation::RevocationReport;
 use crate::types::{ClusterIdentity, CommandBatch, Entry, LogId, Vote};
 
 const PROTOCOL_VERSION: u8 = 1;
@@ -80,6 +81,8 @@ pub(crate) enum Request {
     /// A notification, only to a listener that has announced its support. It precedes all other
     /// requests of a replica with an incarnation, except probes.
     Identify(LinkIdentity),
+    /// A notification, from feature version 3.
+    ReportRevocations(RevocationReport),
 }
 
 /// What a listener compares with its own state before each request of the link.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use frostproof_replication::{Error, GateState, HandoverPriority, Peer, ReplicaConfig};
 
 use crate::cluster::{Cluster, limit_duration, wait_until};
+use crate::dead_peer::expect_declaration;
 use crate::support::get_node_name;
 
 /// More machines than the cluster has members.
@@ -412,4 +413,70 @@ async fn voter_that_missed_an_addition_is_told_of_it_and_elects_an_added_voter()
     deployment.publish_peers_again(&[0, 1, 2, 3, 4], &[2]);
     deployment.cluster.commit_commands(2, 1, 100).await;
     deployment.cluster.assert_nothing_lost().await;
+}
+
+#[tokio::test]
+async fn two_replaced_keys_of_five_leave_one_after_the_other() {
+    let mut deployment = Deployment::launch(7, &[0, 1, 2, 3, 4]).await;
+    deployment.publish_peers(&[0, 1, 2, 5, 6], &Vec::from_iter(0..7));
+    let count_voters = |cluster: &Cluster| cluster.get_status(0).voter_names.len();
+    wait_until("a removal", || count_voters(&deployment.cluster) < 5).await;
+    // Time for the step that the leader must not take.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert_eq!(count_voters(&deployment.cluster), 4);
+    deployment.cluster.start_node(5).await;
+    deployment.start_voters(&[0, 1, 2, 5]).await;
+    deployment.start_voters(&[0, 1, 2, 5, 6]).await;
+}
+
+#[tokio::test]
+async fn replaced_voter_learns_of_a_revoked_leader_from_one_that_stays() {
+    let mut deployment = Deployment::launch(5, &[0, 1, 2]).await;
+    let (leader, followers) = deployment.cluster.wait_for_leader().await;
+    let staying = followers[0];
+    let keys = vec![deployment.machines[leader].public_key];
+    deployment
+        .cluster
+        .get_replica(staying)
+        .set_revoked_keys(keys);
+    deployment.publish_peers(&[staying, 3, 4], &[staying, 3, 4]);
+    // A gateway hands over to a follower with a later edition.
+    let cluster = &deployment.cluster;
+    wait_until("a leader with the later list", || {
+        (cluster.get_replica(followers[1]))
+            .request_leadership_transfer(staying, HandoverPriority::Normal);
+        cluster.get_status(staying).leading_term.is_some()
+    })
+    .await;
+    deployment.start_voters(&[staying, 3, 4]).await;
+    deployment.cluster.commit_commands(3, 5, 100).await;
+}
+
+#[tokio::test]
+async fn declaration_ignores_the_empty_disk_of_a_replica_that_does_not_vote() {
+    let mut deployment = Deployment::launch(4, &[0, 1, 2]).await;
+    deployment.cluster.crash_all().await;
+    deployment.publish_peers(&[0, 1, 2, 3], &[0, 1, 2, 3]);
+    let cluster = &mut deployment.cluster;
+    for index in [0, 1, 3] {
+        cluster.start_node(index).await;
+    }
+    let blocked = GateState::WaitingForPeer {
+        peer: get_node_name(2),
+    };
+    cluster.wait_for_gate(0, |gate| *gate == blocked).await;
+    expect_declaration(cluster, 0, &[2], false, Ok(())).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: one of two voters cannot be declared lost")]
+async fn known_issue_death_during_a_rekey_needs_a_replacement_with_the_same_key() {
+    let mut deployment = Deployment::launch(4, &[0, 1, 2]).await;
+    deployment.publish_peers(&[0, 1, 3], &[0, 1, 2, 3]);
+    deployment.start_voters(&[0, 1]).await;
+    let cluster = &mut deployment.cluster;
+    cluster.crash_node(1).await;
+    cluster.start_node(3).await;
+    expect_declaration(cluster, 0, &[1], true, Err("1 of 2 voters")).await;
+    panic!("known issue: one of two voters cannot be declared lost");
 }

@@ -172,7 +172,7 @@ async fn run_host(config: ReplicaConfig, history: Rc<RefCell<History>>) -> turmo
 
 pub struct Cluster {
     sim: Sim<'static>,
-    configs: Vec<ReplicaConfig>,
+    pub configs: Vec<ReplicaConfig>,
     history: Rc<RefCell<History>>,
     directory: TempDir,
 }

@@ -206,3 +206,17 @@ fn replicas_survive_random_faults_with_many_seeds() {
         .into_par_iter()
         .for_each(|seed| run_random_faults(if seed.is_multiple_of(2) { 3 } else { 5 }, seed));
 }
+
+#[test]
+fn removal_counts_on_a_distant_replica_under_load() {
+    let mut cluster = Cluster::launch(3, 7);
+    cluster.set_latency(2, Duration::from_millis(300));
+    cluster.run_for(Duration::from_secs(10));
+    let (leader, _) = cluster.wait_for_leader();
+    assert_ne!(leader, 2);
+    let config = &cluster.configs[leader];
+    let peers = [leader, 2].map(|index| config.peers[index].clone());
+    (cluster.get_replica(leader)).set_peers(config.peers_serial + 1, peers.to_vec());
+    cluster.run_for(Duration::from_secs(15));
+    assert_eq!(cluster.get_status(leader).voter_names.len(), 2);
+}

@@ -1,0 +1,81 @@
+//! The keys that a replica refuses, and how a replica with an older list learns of them.
+//!
+//! A voter that a list removes does not receive that list. With a revoked leader, it could
+//! otherwise keep a quorum that never acts on the revocation.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::membership::PublicKey;
+use crate::node::Node;
+use crate::rpc::Request;
+
+const REPORT_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The members that the sender's list with `serial` revokes.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct RevocationReport {
+    serial: u64,
+    keys: Vec<PublicKey>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct RevokedKeys {
+    pub configured: Vec<PublicKey>,
+    /// By sender, until the own list has the report's serial.
+    reports: BTreeMap<PublicKey, RevocationReport>,
+}
+
+impl RevokedKeys {
+    /// Only the own list silences a sender, so a revoked peer gains nothing by reporting first.
+    pub fn contains(&self, key: &PublicKey) -> bool {
+        self.configured.contains(key)
+            || (self.reports.iter()).any(|(sender, report)| {
+                !self.configured.contains(sender) && report.keys.contains(key)
+            })
+    }
+}
+
+pub(crate) fn receive_report(node: &Node, sender: PublicKey, report: RevocationReport) {
+    if report.serial <= node.peers.configured.borrow().serial {
+        return;
+    }
+    let serial = report.serial;
+    let is_new = (node.peers.dialer.revoked_keys)
+        .send_if_modified(|keys| keys.reports.insert(sender, report.clone()) != Some(report));
+    if let Some(client) = node.peers.find_client(&sender).filter(|_| is_new) {
+        let peer = &client.name;
+        tracing::warn!(
+            peer,
+            serial,
+            "refusing the keys that a peer's later list revokes"
+        );
+    }
+}
+
+/// Reports the revoked members to the others, and drops outdated reports. Never returns.
+pub(crate) async fn exchange_reports(node: &Node) {
+    let revoked_keys = &node.peers.dialer.revoked_keys;
+    loop {
+        tokio::time::sleep(REPORT_INTERVAL).await;
+        let serial = node.peers.configured.borrow().serial;
+        revoked_keys.send_if_modified(|keys| {
+            let previous_count = keys.reports.len();
+            keys.reports.retain(|_, report| report.serial > serial);
+            keys.reports.len() != previous_count
+        });
+        let mut keys = revoked_keys.borrow().configured.clone();
+        keys.retain(|key| node.peers.find_node_id(key).is_some());
+        if keys.is_empty() {
+            continue;
+        }
+        let request = Request::ReportRevocations(RevocationReport { serial, keys });
+        for (_, client) in node.peers.list_members() {
+            if client.control.get_feature_version() >= 3 {
+                client.control.try_send_notification(&request);
+            }
+        }
+    }
+}
