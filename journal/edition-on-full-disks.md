@@ -7,3 +7,6 @@
 **Fix.** The leader postpones that entry until a majority of voters can lead. The cost is that it also waits while they reach no majority themselves.
 
 **Test.** `full_disks_serve_reads_after_a_new_serial_and_a_restart_of_the_leader`.
+
+**Further cases.** The leader counted a silent peer, and its own full disk, as able to store the entry; that test hung once under load. A full disk also refused the empty entry that a restarting
+gateway asks for, which would block the next term's reads in the same way. That was found by reading, and `full_disk_accepts_the_empty_entry_of_a_gate` covers it.

@@ -338,8 +338,12 @@ async fn handle_append(node: &Node, raft: &Raft, append: Append) -> Result<Respo
         mut entries,
     } = append;
     let mut backlog_check = Ok(());
-    // A new leader's blank entry is accepted, so that reads keep working.
-    if (entries.iter()).any(|entry| entry.payload != Payload::Blank) {
+    // The empty entries of a new leader and of rule G5 are accepted, so that reads keep working.
+    let is_empty = |payload: &Payload| match payload {
+        Payload::Commands(batch) => batch.0.is_empty(),
+        other => *other == Payload::Blank,
+    };
+    if !entries.iter().all(|entry| is_empty(&entry.payload)) {
         node.storage.check_free_space()?;
         backlog_check = check_apply_backlog(node, committed.min(previous));
     }

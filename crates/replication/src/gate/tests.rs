@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use ed25519_dalek::SigningKey;
 use frostproof_transport::{Identity, LinkEvent, TcpConnector, spawn_dialer, spawn_listener};
 use futures::StreamExt;
@@ -15,6 +16,7 @@ use tokio::net::TcpSocket;
 use tokio::sync::{mpsc, watch};
 
 use super::answer_probe;
+use crate::error::CallError;
 use crate::log::{LogStore, Record};
 use crate::membership::Membership;
 use crate::node::Node;
@@ -22,7 +24,8 @@ use crate::raft_network::RaftNetwork;
 use crate::relay::build_relayed_append;
 use crate::rpc::messages::{LINK_PROBE_ID, NOTIFICATION_ID, decode_frame, encode_frame};
 use crate::rpc::{
-    Append, LinkIdentity, OperatorRequest, PeerDialer, ProbeResponse, Request, Response,
+    Append, LinkIdentity, OperatorRequest, PeerConnection, PeerDialer, ProbeResponse, Request,
+    Response,
 };
 use crate::server::MAX_REQUESTS_IN_FLIGHT;
 use crate::storage::Storage;
@@ -212,7 +215,7 @@ async fn gate_persists_the_highest_ballot_of_a_sweep_without_restarts() {
 }
 
 /// Returns a listening replica that has passed the gate, and whose log ends at index 0.
-async fn start_leaderless_replica() -> (TempDir, ReplicaConfig, Replica) {
+async fn start_leaderless_replica(reserved_disk_bytes: u64) -> (TempDir, ReplicaConfig, Replica) {
     let directory = create_directory_without_member_keys();
     let peers = [
         spawn_scripted_peer(1, &[(1, 1)]).await,
@@ -227,6 +230,7 @@ async fn start_leaderless_replica() -> (TempDir, ReplicaConfig, Replica) {
         config.settings.retained_log_bytes,
         config.settings.max_log_bytes,
     ) = (1 << 10, 1 << 10);
+    config.settings.reserved_disk_bytes = reserved_disk_bytes;
     let replica = Replica::start(config.clone(), PositionMachine::default())
         .await
         .unwrap();
@@ -241,7 +245,7 @@ async fn start_leaderless_replica() -> (TempDir, ReplicaConfig, Replica) {
 
 #[tokio::test]
 async fn overloaded_replica_records_the_identity_of_a_link() {
-    let (_directory, config, _replica) = start_leaderless_replica().await;
+    let (_directory, config, _replica) = start_leaderless_replica(0).await;
     let (event_sender, mut events) = mpsc::channel(16);
     let _dialer = spawn_dialer(
         Identity::new(&config.signing_key),
@@ -389,9 +393,7 @@ async fn appends_that_wait_for_a_link_arrive_in_order() {
     }
 }
 
-#[tokio::test]
-async fn follower_applies_a_backlog_whose_commit_arrives_with_further_entries() {
-    let (_directory, config, _replica) = start_leaderless_replica().await;
+async fn connect_to_replica(config: &ReplicaConfig) -> PeerConnection {
     let dialer = PeerDialer::new(
         &config.signing_key,
         &config.settings,
@@ -401,6 +403,16 @@ async fn follower_applies_a_backlog_whose_commit_arrives_with_further_entries() 
     let connection = dialer.connect("0", config.peers[0].public_key, addresses);
     connection.wait_for_link(Duration::from_secs(120)).await;
 
+    connection
+}
+
+/// Appends `commands` at `index`, as a leader whose entries start at index 1.
+async fn append_commands(
+    connection: &PeerConnection,
+    index: u64,
+    committed_index: u64,
+    commands: Vec<Bytes>,
+) -> Result<Response, CallError> {
     let get_log_id = |index| {
         let (term, node_id) = if index == 0 { (0, 0) } else { (1000, 1) };
         LogId {
@@ -408,21 +420,42 @@ async fn follower_applies_a_backlog_whose_commit_arrives_with_further_entries() 
             index,
         }
     };
-    let append_entry = async |index, committed_index| {
-        let batch = CommandBatch(Arc::new(vec![vec![0; 2 << 10].into()]));
-        let append = Append {
-            vote: Vote {
-                ballot: get_log_id(index).ballot,
-                is_committed: true,
-            },
-            previous: Some(get_log_id(index - 1)),
-            committed: Some(get_log_id(committed_index)),
-            entries: vec![Entry {
-                log_id: get_log_id(index),
-                payload: Payload::Commands(batch),
-            }],
-        };
-        connection.call(Request::Append(append)).await
+    let append = Append {
+        vote: Vote {
+            ballot: get_log_id(index).ballot,
+            is_committed: true,
+        },
+        previous: Some(get_log_id(index - 1)),
+        committed: Some(get_log_id(committed_index)),
+        entries: vec![Entry {
+            log_id: get_log_id(index),
+            payload: Payload::Commands(CommandBatch(Arc::new(commands))),
+        }],
+    };
+    connection.call(Request::Append(append)).await
+}
+
+#[tokio::test]
+async fn full_disk_accepts_the_empty_entry_of_a_gate() {
+    let (_directory, config, _replica) = start_leaderless_replica(u64::MAX).await;
+    let connection = connect_to_replica(&config).await;
+    let response = append_commands(&connection, 1, 0, vec![Bytes::new()]).await;
+    assert!(matches!(response, Err(CallError::Rejected(_))));
+    let response = append_commands(&connection, 1, 0, Vec::new()).await;
+    assert!(matches!(response, Ok(Response::Appended(_))));
+}
+
+#[tokio::test]
+async fn follower_applies_a_backlog_whose_commit_arrives_with_further_entries() {
+    let (_directory, config, _replica) = start_leaderless_replica(0).await;
+    let connection = connect_to_replica(&config).await;
+    let append_entry = |index, committed_index| {
+        append_commands(
+            &connection,
+            index,
+            committed_index,
+            vec![vec![0; 2 << 10].into()],
+        )
     };
     for index in 1..=3 {
         assert!(matches!(
