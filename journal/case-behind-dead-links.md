@@ -11,8 +11,9 @@
 | other option | verdict |
 | --- | --- |
 | Close the link | It would restart a large transfer on a slow link, possibly each time. |
-| Count a missing answer alone | A member that is still receiving a large case would cause a handover. A ping overtakes the case. |
+| Count a missing answer alone | A member that is still receiving a large case would cause a handover. |
+| Watch TCP's acknowledged bytes | A proxy acknowledges what it has only buffered. |
 
-**Cost.** `/v1/status` lists such a member as offline, also if it is only paused.
+**Cost.** `/v1/status` lists such a member as offline, also if it is only paused. A case of over 16 KiB [still waits for the timeouts](ping-behind-a-large-case.md).
 
 **Tests.** `dead_link_that_is_still_open_causes_a_handover_after_five_seconds` and `cheater_is_excluded_while_the_leader_is_cut_off_from_the_signers`.

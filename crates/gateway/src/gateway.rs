@@ -317,6 +317,12 @@ impl Gateway {
         (self.dispatcher).handle_decline_answer(&mut self.context, &signer, query, &answer)
     }
 
+    /// The driver calls this in place of sending a `Ping` if a missing `Pong` would prove nothing:
+    /// link version 1 has neither, and a bulk transfer on a slow link delays them by any time.
+    pub fn cancel_ping(&mut self, signer: &PublicKey) {
+        self.context.ping_times.remove(signer);
+    }
+
     pub fn handle_timeout(&mut self, now: Now) {
         let Some(term) = self.term else { return };
         self.context.now = now;

@@ -78,6 +78,7 @@ struct LinkState {
     peer_key: PeerKey,
     version: LinkVersion,
     peer_max_frame_bytes: usize,
+    max_frame_bytes: usize,
     max_queued_bytes: usize,
     queue: Mutex<QueueState>,
     queue_drained: Notify,
@@ -103,11 +104,13 @@ impl Link {
         options: &LinkOptions,
     ) -> Self {
         static NEXT_ID: AtomicU64 = AtomicU64::new(1);
+        let max_frame_bytes = options.max_frame_bytes.min(MAX_LENGTH as usize);
         Self(Arc::new(LinkState {
             id: LinkId(NEXT_ID.fetch_add(1, Ordering::Relaxed)),
             peer_key,
             version,
             peer_max_frame_bytes,
+            max_frame_bytes,
             max_queued_bytes: options.max_queued_bytes,
             queue: Mutex::new(QueueState {
                 frames: SendQueue::new(version, peer_max_frame_bytes),
@@ -116,7 +119,7 @@ impl Link {
             }),
             queue_drained: Notify::new(),
             connection_waker: AtomicWaker::new(),
-            peer_credit_bytes: options.max_frame_bytes.min(MAX_LENGTH as usize).into(),
+            peer_credit_bytes: max_frame_bytes.into(),
             returned_bytes: AtomicUsize::new(0),
         }))
     }
@@ -188,6 +191,15 @@ impl Link {
         drop(queue);
         self.0.connection_waker.wake();
         Ok(())
+    }
+
+    /// Returns whether the receiver of a bulk frame, in either direction, has yet to drop it. Its bytes
+    /// may fill the network's buffers, which no frame overtakes. Version 1 confirms no receipt.
+    pub fn has_bulk_transfer(&self) -> bool {
+        let queue = self.lock_queue();
+        !queue.frames.bulk_frames.is_empty()
+            || queue.frames.credit_bytes < self.0.peer_max_frame_bytes
+            || self.0.peer_credit_bytes.load(Ordering::Relaxed) < self.0.max_frame_bytes
     }
 
     /// Returns whether the last queued frame is being written.

@@ -533,6 +533,21 @@ async fn small_frame_overtakes_a_bulk_frame_that_is_being_written() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn bulk_transfer_lasts_until_the_receiver_drops_the_frame() {
+    let (mut server, client) = connect_pair(LinkOptions::default()).await;
+    let get_states = || [&client.link, &client.server_link].map(Link::has_bulk_transfer);
+    assert_eq!(get_states(), [false, false]);
+    let frame = Bytes::from(vec![0; 50_000]);
+    client.link.send_bulk([1; 32], frame).unwrap();
+    assert_eq!(get_states(), [true, false]);
+    let frame = server.events.expect_frame().await;
+    assert_eq!(get_states(), [true, true]);
+    drop(frame);
+    server.events.expect_no_event().await;
+    assert_eq!(get_states(), [false, false]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn bulk_frame_follows_all_earlier_frames_and_is_not_starved_by_later_ones() {
     let (mut server, client) = connect_pair(LinkOptions::default()).await;
     for index in 0..200 {

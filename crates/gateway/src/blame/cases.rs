@@ -269,7 +269,7 @@ impl Blame {
             let accused_mask = u64::from(case.send_count == 1) << key.accused.member;
             let skipped_mask = case.get_settled_mask(&group) & !accused_mask;
             if case.is_overdue(&group) {
-                // A follower may reach those that stay silent. A ping overtakes a large case.
+                // A follower may reach those that stay silent.
                 for member_key in context.list_connected_members(&group, case.answered_mask) {
                     context.ping_signer(member_key);
                 }

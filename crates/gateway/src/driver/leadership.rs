@@ -432,6 +432,13 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
                 {
                     self.gateway.handle_unsupported_query(peer, &query)
                 }
+                Output::SendToSigner(peer, GatewayToSigner::Ping)
+                    if self.links.get_link(&peer).is_some_and(|link| {
+                        link.get_version() == LinkVersion::V1 || link.has_bulk_transfer()
+                    }) =>
+                {
+                    self.gateway.cancel_ping(&peer)
+                }
                 Output::SendToSigner(peer, message) => self
                     .links
                     .send_message(&peer, &EncodedMessage::new(message)),

@@ -1,14 +1,17 @@
 //! Pauses, partitions, half-open connections and long round trips.
 
+use std::time::{Duration, Instant};
+
 use anyhow::{Result, ensure};
 use frostproof::cluster::NodeRole;
-use frostproof_lab::harness::wait_until;
+use frostproof_lab::harness::{WAIT_TIMEOUT, wait_until};
 use serde_json::json;
 
 use super::{
     cluster::{FaultCluster, FaultOptions},
     network::End,
 };
+use crate::support::create_request;
 
 /// Which traffic of the isolated nodes is held: what they send, and what they receive.
 const DIRECTIONS: [(bool, bool); 3] = [(true, true), (true, false), (false, true)];
@@ -161,6 +164,43 @@ async fn cheater_is_excluded_while_the_leader_is_cut_off_from_the_signers() {
         Ok(())
     };
     cluster.run_and_check(partition_leader).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn member_that_is_still_receiving_a_large_case_is_not_offline() -> Result<()> {
+    let cluster = FaultCluster::start_with(FaultOptions {
+        behaviors: vec![json!({"node": "signer-1", "behavior": "invalid_share"})],
+        ..FaultOptions::default()
+    })
+    .await;
+    cluster.expect_progress().await?;
+    let get_status = async || anyhow::Ok(cluster.client.get_status().await?.other_fields);
+    // As on a slow link, the case and every later frame wait in the network's buffers.
+    (cluster.network)
+        .block_traffic(|sender, receiver| is_gateway(sender) && receiver.starts_with("signer-"));
+    cluster.arm()?;
+    // Every set then needs the cheater.
+    (10..15).try_for_each(|index| cluster.pause_node(&format!("signer-{index}")))?;
+    let request = create_request("group-0", &"a".repeat(50_000));
+    cluster.client.submit(&request, WAIT_TIMEOUT).await?;
+    wait_until("a case is open", async || {
+        Ok((get_status().await?["open_case_count"] != 0).then_some(()))
+    })
+    .await?;
+    let opened_at = Instant::now();
+    wait_until("the case is open for 8 s", async || {
+        let offline_signers = &get_status().await?["cluster"]["offline_signers"];
+        ensure!(*offline_signers == json!({}), "offline: {offline_signers}");
+        Ok((opened_at.elapsed() > Duration::from_secs(8)).then_some(()))
+    })
+    .await?;
+    cluster.network.heal_partition();
+    (10..15).try_for_each(|index| cluster.resume_node(&format!("signer-{index}")))?;
+    wait_until("the cheater is excluded", async || {
+        Ok(cluster.client.list_exclusions().await?.pop())
+    })
+    .await?;
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]
