@@ -8,7 +8,10 @@ made that key a voter again, and the gateways accepted requests for the group.
 **Cause.** The restore compared the manifest only with the serial in the restored log, which cannot know of later editions.
 
 **Fix.** Before it moves its result into place, the restore accepts the links of signers and coordinators, which report their serials as on any link. It refuses if a coordinator
-or f + 1 members of one group have a later one, so that no malicious minority can block it. It also reads the edition record of a source directory.
+has a later one, or most of the reporting signers, among them f + 1 members of a group that is not retired. It also reads the edition record of a source directory.
+
+**A regression.** At first f + 1 members of any group sufficed, and another model's check blocked a restore with those of a retired one. The refusal now also names the signers,
+and `--ignore-node-serials` overrides it.
 
 **Rejected.** A check in the running gateways: the stolen key would vote until the first report, and a gateway that merely lags could stop.
 Signed proofs from the nodes: those of 0.2.0, and those that are given files, hold no signature.

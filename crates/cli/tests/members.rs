@@ -293,7 +293,13 @@ fn restore_refuses_a_manifest_that_the_running_nodes_have_replaced() {
     let restore = format!("{RESTORE_COMMAND} backup");
     shell.assert_failure(&restore, "loaded serial 3");
     shell.run("stop coordinator-0");
-    shell.assert_failure(&restore, "members of group left-pad have loaded serial 3");
+    shell.assert_failure(
+        &restore,
+        "the signers alpha, beta, gamma have loaded serial 3",
+    );
+    shell.run(&format!(
+        "{restore} --ignore-node-serials; rm -r gateway-0/data"
+    ));
     // One member of three may lie.
     shell.run(&format!("stop alpha beta; {restore}"));
 }

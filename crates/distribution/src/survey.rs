@@ -3,7 +3,8 @@
 
 use std::{collections::HashMap, io, net::SocketAddr, sync::Arc, time::Duration};
 
-use frostproof_protocol::{Manifest, PublicKey, Role, SigningKey, wire::MAX_FRAME_BYTES};
+use frostproof_protocol::{Group, Manifest, PublicKey, Role, SigningKey, wire::MAX_FRAME_BYTES};
+use frostproof_provision::summarize_names;
 use frostproof_transport::{Identity, LinkEvent, LinkOptions, spawn_listener};
 use tokio::{
     sync::mpsc,
@@ -23,6 +24,7 @@ pub async fn find_later_edition(
     node_key: &SigningKey,
     listen: SocketAddr,
 ) -> io::Result<Option<String>> {
+    frostproof_node::raise_open_file_limit()?;
     let (sender, mut events) = mpsc::channel(EVENT_CHANNEL_CAPACITY);
     let listed = manifest.clone();
     let is_node = move |key: &PublicKey| {
@@ -68,28 +70,62 @@ pub async fn find_later_edition(
     Ok(describe_later_edition(&manifest, &serials))
 }
 
-/// A report is unverified. The registry can stop a coordinator that lies, and of f + 1 members of
-/// a group one is honest.
+/// A report is unverified. The registry can stop a coordinator that lies. An edition reaches most
+/// signers, so they count if they are a majority of those that report, with f + 1 members of a group.
 fn describe_later_edition(
     manifest: &Manifest,
     serials: &HashMap<PublicKey, u64>,
 ) -> Option<String> {
     let document = manifest.get_document();
-    let get_later_serial = |key| serials.get(key).filter(|serial| **serial > document.serial);
+    let get_later_serial =
+        |key: &PublicKey| serials.get(key).filter(|serial| **serial > document.serial);
     let by_coordinator = document.coordinators.iter().find_map(|node| {
         let serial = get_later_serial(&node.key)?;
         Some(format!("{} has loaded serial {serial}", node.name))
     });
+    let signers = (document.signers.iter()).filter(|node| serials.contains_key(&node.key));
+    let (later_signers, other_signers): (Vec<_>, Vec<_>) =
+        signers.partition(|node| get_later_serial(&node.key).is_some());
+    let has_honest_member = |group: &Arc<Group>| {
+        let members = &group.descriptor.members;
+        let later_members =
+            (members.iter()).filter_map(|member| get_later_serial(&member.operator_key));
+        !group.retired
+            && later_members.count() > members.len() - usize::from(group.descriptor.threshold)
+    };
+    let is_believed = later_signers.len() > other_signers.len()
+        && manifest.get_groups().values().any(has_honest_member);
     by_coordinator.or_else(|| {
-        manifest.get_groups().iter().find_map(|(id, group)| {
-            let members = &group.descriptor.members;
-            let later_serials = Vec::from_iter(
-                (members.iter()).filter_map(|member| get_later_serial(&member.operator_key)),
-            );
-            let (member_count, serial) = (later_serials.len(), later_serials.iter().min()?);
-            (member_count > members.len() - usize::from(group.descriptor.threshold)).then(|| {
-                format!("{member_count} members of group {id} have loaded serial {serial} or later")
-            })
-        })
+        let signers = later_signers.iter().filter(|_| is_believed);
+        let serial = (signers.clone())
+            .filter_map(|node| get_later_serial(&node.key))
+            .min()?;
+        let names = summarize_names(signers.map(|node| &node.name))?;
+        Some(format!(
+            "the signers {names} have loaded serial {serial} or later"
+        ))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use frostproof_dealer::{DealerOptions, Deployment};
+
+    use super::*;
+
+    #[test]
+    fn minority_of_the_signers_blocks_no_restore() {
+        let manifest = Deployment::generate(&DealerOptions::default())
+            .unwrap()
+            .to_manifest();
+        let document = manifest.get_document();
+        let describe = |later_count| {
+            let serials = (document.signers.iter().enumerate())
+                .map(|(index, node)| (node.key, document.serial + u64::from(index < later_count)));
+            describe_later_edition(&manifest, &serials.collect())
+        };
+        // Six members of the 10-of-15 group are f + 1.
+        assert_eq!(describe(7), None);
+        assert!(describe(8).is_some());
+    }
 }

@@ -44,6 +44,9 @@ pub enum GatewayCommand {
         /// Continue although the directory's log is missing, damaged or was being recovered
         #[arg(long)]
         accept_data_loss: bool,
+        /// Continue although signers or coordinators claim an edition that the registry never issued
+        #[arg(long)]
+        ignore_node_serials: bool,
     },
     /// Print a new admin token, issued through the running gateway
     RecoverToken(NodeArguments),
@@ -84,10 +87,15 @@ impl GatewayCommand {
                 node,
                 from,
                 accept_data_loss,
+                ignore_node_serials,
             } => {
-                let result =
-                    gateway::restore_source(&Config::load(node.config)?, &from, accept_data_loss)
-                        .await;
+                let result = gateway::restore_source(
+                    &Config::load(node.config)?,
+                    &from,
+                    accept_data_loss,
+                    ignore_node_serials,
+                )
+                .await;
                 let (token, summary) =
                     result.with_context(|| format!("cannot restore {}", from.display()))?;
                 println!("{token}");

@@ -109,14 +109,16 @@ pub async fn restore_backup(
     config: &Config,
     source: &Path,
 ) -> anyhow::Result<(String, BackupSummary)> {
-    restore_source(config, source, false).await
+    restore_source(config, source, false, false).await
 }
 
 /// Like [`restore_backup`]. With `accepts_data_loss`, a directory need not have a complete log.
+/// With `ignores_node_serials`, no signer or coordinator is asked for a later edition.
 pub async fn restore_source(
     config: &Config,
     source: &Path,
     accepts_data_loss: bool,
+    ignores_node_serials: bool,
 ) -> anyhow::Result<(String, BackupSummary)> {
     let data_dir = &config.data_dir;
     let _lock = lock_data_directory(data_dir)?;
@@ -179,7 +181,7 @@ pub async fn restore_source(
         .collect()
     };
     frostproof_replication::restore(&replica_config, store, create_commands).await?;
-    check_latest_edition(config, &node_key, manifest, source).await?;
+    check_latest_edition(config, &node_key, manifest, source, ignores_node_serials).await?;
     let summary = BackupSummary::read(&reader)?;
     // Closes the store.
     drop(reader);
@@ -197,10 +199,12 @@ async fn check_latest_edition(
     node_key: &SigningKey,
     manifest: Arc<Manifest>,
     source: &Path,
+    ignores_node_serials: bool,
 ) -> anyhow::Result<()> {
     let serial = manifest.get_document().serial;
     let cause = match read_loaded_serial(source).filter(|loaded| *loaded > serial) {
         Some(loaded_serial) => Some(format!("its gateway has loaded serial {loaded_serial}")),
+        None if ignores_node_serials => None,
         // A separate cluster may be prepared beside a running gateway, or on another machine.
         None => (find_later_edition(manifest, node_key, config.listen).await)
             .inspect_err(|error| {
@@ -209,7 +213,8 @@ async fn check_latest_edition(
                     config.listen
                 );
             })
-            .unwrap_or_default(),
+            .unwrap_or_default()
+            .map(|cause| format!("{cause} (if no such edition exists, pass --ignore-node-serials)")),
     };
     if let Some(cause) = cause {
         bail!(
