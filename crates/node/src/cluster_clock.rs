@@ -55,6 +55,10 @@ impl ClusterClock {
         *peers = (keys.map(|key| (key, peers.remove(&key).flatten()))).collect();
     }
 
+    pub fn has_peers(&self) -> bool {
+        !self.update_readings().peers.is_empty()
+    }
+
     /// Returns whether the peer's clock agrees with the own one.
     pub fn record_peer_time(&self, key: &PublicKey, unix_ms: u64) -> bool {
         self.update_readings().record_peer_time(key, unix_ms)

@@ -85,10 +85,18 @@ impl Applier<'_> {
             )?,
             Command::PruneAndKeepBindings {
                 finished_before_unix_ms,
-            } => self.prune_requests(
-                |_, outcome| outcome.finished_at_unix_ms < finished_before_unix_ms,
-                save_authorization_binding,
-            )?,
+            } => {
+                let key = Table::UnconfirmedEndSequence.get_prefix();
+                let unconfirmed_end_sequence: u64 = self.transaction.read(&key)?.unwrap_or(0);
+                let is_expired = |sequence, outcome: &Outcome| {
+                    sequence >= unconfirmed_end_sequence
+                        && outcome.finished_at_unix_ms < finished_before_unix_ms
+                };
+                self.prune_requests(is_expired, save_authorization_binding)?
+            }
+            Command::SetClockConfirmation { is_confirmed } => {
+                self.set_clock_confirmation(is_confirmed)?
+            }
             Command::PruneBySequence { end_sequence } => self.prune_requests(
                 |sequence, _| sequence < end_sequence,
                 save_authorization_binding,
@@ -100,6 +108,20 @@ impl Applier<'_> {
         } else {
             Response::Unchanged
         })
+    }
+
+    fn set_clock_confirmation(&mut self, is_confirmed: bool) -> io::Result<bool> {
+        let key = Table::UnconfirmedEndSequence.get_prefix();
+        let was_confirmed = self.transaction.read(&key)? != Some(u64::MAX);
+        if was_confirmed != is_confirmed {
+            let end_sequence = if is_confirmed {
+                self.totals.accepted_count
+            } else {
+                u64::MAX
+            };
+            self.transaction.put(key, &end_sequence);
+        }
+        Ok(was_confirmed != is_confirmed)
     }
 
     fn raise_command_version(&mut self, version: u32) -> io::Result<bool> {

@@ -85,6 +85,11 @@ pub enum Command {
     PruneBySequence {
         end_sequence: u64,
     },
+    /// Records whether several clocks date the outcomes from now on. `PruneAndKeepBindings` stops at
+    /// a request that was accepted before they did.
+    SetClockConfirmation {
+        is_confirmed: bool,
+    },
     /// Adds to the stored answers. Ignored unless that case is open.
     SaveAnswers {
         key: CaseKey,

@@ -56,6 +56,9 @@ pub(crate) enum Table {
     AuthorizationBinding = 18,
     /// `CaseKey` of an open case to `CaseAnswers`. Needs command version 3.
     CaseAnswers = 21,
+    /// One sequence: below it, one clock alone may have dated an outcome. `u64::MAX` while that
+    /// lasts. Needs command version 3.
+    UnconfirmedEndSequence = 23,
     /// Operator key to `PublicSharesRecord`.
     PublicShares = 24,
     /// Operator key to `Signed<Enrollment>`.

@@ -99,6 +99,12 @@ impl StoreReader {
         self.lock().loads.total.all
     }
 
+    /// Returns the value of the last [`crate::Command::SetClockConfirmation`], or true.
+    pub fn is_clock_confirmed(&self) -> io::Result<bool> {
+        let key = Table::UnconfirmedEndSequence.get_prefix();
+        Ok(self.backend.read(&key)? != Some(u64::MAX))
+    }
+
     /// Every request with a lower sequence has finished.
     pub fn get_first_pending_sequence(&self) -> u64 {
         self.lock().get_first_pending_sequence()

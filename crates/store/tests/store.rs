@@ -413,6 +413,33 @@ async fn waiter_receives_the_outcome() {
 }
 
 #[test]
+fn finish_time_from_a_single_clock_expires_no_request() {
+    use Response::*;
+    let (_directory, mut store) = open_store();
+    let [first, second] = ["first", "second"].map(|key| create_request("g", key, b""));
+    let prune = Command::PruneAndKeepBindings {
+        finished_before_unix_ms: 2,
+    };
+    let commands = [
+        Command::Submit(first.clone()),
+        create_finish(&first, 1),
+        Command::SetClockConfirmation {
+            is_confirmed: false,
+        },
+        Command::SetClockConfirmation { is_confirmed: true },
+        Command::Submit(second.clone()),
+        create_finish(&second, 1),
+    ];
+    apply(&mut store, &commands);
+    let commands = [
+        prune.clone(),
+        Command::PruneBySequence { end_sequence: 1 },
+        prune,
+    ];
+    assert_eq!(apply(&mut store, &commands), [Unchanged, Applied, Applied]);
+}
+
+#[test]
 fn batch_may_finish_prune_and_resubmit_a_pending_request() {
     use Response::*;
     let (_directory, mut store) = open_store();

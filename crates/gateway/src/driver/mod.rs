@@ -142,6 +142,7 @@ async fn serve(
         retention,
         replica.clone(),
         reader.clone(),
+        clock.clone(),
     ));
 
     let mut registry = Registry::default();

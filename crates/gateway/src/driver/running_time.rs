@@ -5,14 +5,16 @@
 use std::{
     fs, io,
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use frostproof_node::ClusterClock;
 use frostproof_protocol::Hash;
 use frostproof_provision::files::{Access, replace_file};
 use frostproof_replication::Replica;
-use frostproof_store::StoreReader;
+use frostproof_store::{Command, StoreReader};
 use tokio::{
     task::spawn_blocking,
     time::{Instant, sleep},
@@ -100,12 +102,23 @@ impl RunningTime {
     }
 }
 
+/// Keeps a cluster from trusting the finish times of the single gateway that it has grown from.
+fn create_confirmation_command(reader: &StoreReader, clock: &ClusterClock) -> Option<Command> {
+    let is_confirmed = clock.has_peers();
+    let is_known = !is_confirmed || clock.get_confirmed_unix_ms().is_some();
+    (is_known
+        && reader.get_command_version() >= 3
+        && reader.is_clock_confirmed().ok()? != is_confirmed)
+        .then_some(Command::SetClockConfirmation { is_confirmed })
+}
+
 /// Also counts without `retention`, so that a later setting applies at once. Never returns.
 pub(super) async fn expire_requests(
     path: PathBuf,
     retention: Option<Duration>,
     replica: Replica,
     reader: StoreReader,
+    clock: Arc<ClusterClock>,
 ) {
     let mut running_time = RunningTime::load(&path);
     let mut next_save_ms = 0;
@@ -127,6 +140,9 @@ pub(super) async fn expire_requests(
             }
         }
         let is_leading = replica.watch_status().borrow().leading_term.is_some();
+        if is_leading && let Some(command) = create_confirmation_command(&reader, &clock) {
+            let _ = replica.propose(command.encode()).await;
+        }
         if let Some(retention) = retention.filter(|_| is_leading)
             && let Some(command) =
                 reader.create_expiry_command(running_time.get_expired_end_sequence(retention))

@@ -7,7 +7,10 @@ use frostproof_lab::{
     harness::{WAIT_TIMEOUT, wait_until},
     load::Workload,
 };
-use frostproof_protocol::{Hash, wire::encode_message};
+use frostproof_protocol::{
+    Hash,
+    wire::{decode_message, encode_message},
+};
 
 use super::cluster::{FaultCluster, FaultOptions};
 use crate::{operations::is_request_stored, support::create_request};
@@ -130,6 +133,16 @@ async fn assert_retention_follows_the_running_time(gateway_count: usize, first_o
     };
     let expired = sign_request(first_offset_s).await;
     let retained = sign_request(0).await;
+    for name in &gateways {
+        let node = cluster.cluster.get_node(name).unwrap();
+        let has_saved_mark = async || {
+            let bytes = fs::read(node.data_dir.join("log/running-time")).unwrap_or_default();
+            let content = &bytes[..bytes.len().saturating_sub(32)];
+            let record = decode_message::<(u8, u64, Vec<(u64, u64)>)>(content).ok();
+            Ok(record.filter(|(_, running_ms, marks)| *running_ms > 0 && !marks.is_empty()))
+        };
+        wait_until("a mark is saved", has_saved_mark).await.unwrap();
+    }
     for name in &gateways {
         cluster.kill_node(name).unwrap();
         let node = cluster.cluster.get_node(name).unwrap();
