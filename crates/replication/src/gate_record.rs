@@ -1,7 +1,7 @@
-//! What the boot gate keeps beside the log: the fences, whether the disk is known to lack data, and
-//! the public key under which it was last used.
+//! What the boot gate keeps beside the log: the fences, whether the disk is known to lack data, the
+//! public key under which it was last used, and whether it holds a fork.
 //!
-//! Each of the two files holds a version byte, a [`Record`] or that key, and their CRC-32.
+//! Each file holds a version byte, a [`Record`], that key or a [`ForkRecord`], and their CRC-32.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -15,6 +15,7 @@ use crate::membership::PublicKey;
 
 pub(crate) const GATE_FILE_NAME: &str = "gate";
 pub(crate) const KEY_FILE_NAME: &str = "key";
+const FORK_FILE_NAME: &str = "fork";
 const FORMAT_VERSION: u8 = 1;
 
 /// Declares that the disk of the replica with `key` is lost. That replica stores the fence only on a
@@ -43,6 +44,14 @@ pub(crate) struct Record {
     pub is_incomplete: bool,
 }
 
+/// The replica has led alone beside its cluster. A restore ends that, since it changes the incarnation.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct ForkRecord {
+    pub incarnation: u128,
+    /// The peer that reported the cluster.
+    pub peer_name: String,
+}
+
 pub(crate) struct GateRecord {
     directory: PathBuf,
     /// Held while the file is replaced.
@@ -51,6 +60,7 @@ pub(crate) struct GateRecord {
     /// The fences that their own replicas have reported since this one started.
     lifted_fences: Mutex<Fences>,
     disk_key: Mutex<Option<PublicKey>>,
+    fork_record: Option<ForkRecord>,
 }
 
 impl GateRecord {
@@ -62,6 +72,7 @@ impl GateRecord {
             durable: Mutex::new(record),
             lifted_fences: Mutex::default(),
             disk_key: Mutex::new(read_value(&directory.join(KEY_FILE_NAME))?),
+            fork_record: read_value(&directory.join(FORK_FILE_NAME))?,
         })
     }
 
@@ -94,6 +105,16 @@ impl GateRecord {
             *self.disk_key.lock() = Some(key);
         }
         Ok(())
+    }
+
+    /// Returns the record that was found at the start.
+    pub fn get_fork_record(&self) -> Option<&ForkRecord> {
+        self.fork_record.as_ref()
+    }
+
+    /// Blocks until `record` is durable.
+    pub fn write_fork_record(&self, record: &ForkRecord) -> io::Result<()> {
+        write_value(&self.directory, FORK_FILE_NAME, record)
     }
 
     /// Nothing but probes passes between this replica and a fenced one. A fence applies only within

@@ -14,6 +14,7 @@ mod compaction;
 mod config;
 mod error;
 mod failover;
+mod fork;
 mod gate;
 mod gate_record;
 mod heartbeat;

@@ -71,6 +71,13 @@ impl Membership {
             && (self.voter_sets.iter()).all(|voters| voters.len() / 2 >= max_stale_count)
     }
 
+    /// Returns whether this membership has one voter, and has not assigned a node id that `other` has.
+    /// A sole voter commits every entry, so its log must then be a proper prefix of that of `other`.
+    pub fn is_sole_voter_behind(&self, other: &Self) -> bool {
+        matches!(&self.voter_sets[..], [voters] if voters.len() == 1)
+            && self.next_node_id < other.next_node_id
+    }
+
     /// A leaving voter may not campaign: a later sweep omits it, and would miss a vote that it holds.
     pub fn can_campaign(&self, node_id: u64) -> bool {
         self.voter_sets

@@ -11,12 +11,14 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::{ChangeMembers, EntryPayload, LogIdOptionExt, Precondition};
 use tokio::sync::watch;
 
+use crate::Error;
 use crate::applier::Raft;
-use crate::failover::{FailoverHandle, HandoverCause, HandoverPriority};
+use crate::failover::{HandoverCause, HandoverPriority};
+use crate::fork::check_unadded_peers;
 use crate::membership::{Membership, NODE_ID_LIMIT, PublicKey, RaftMembership};
+use crate::node::Node;
 use crate::peer_table::{PeerList, PeerTable};
 use crate::rpc::PeerConnection;
-use crate::status::StatusPublisher;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// A replica has caught up if it holds what was committed this many checks ago. That is twice the
@@ -32,16 +34,16 @@ enum Step {
     HandOver(u64),
 }
 
-/// Never returns.
-pub(crate) async fn change_membership(
-    raft: &Raft,
-    peers: &PeerTable,
-    failover: &FailoverHandle,
-    status: &StatusPublisher,
-) {
+/// Returns only on failure.
+pub(crate) async fn change_membership(node: &Node, raft: &Raft) -> Result<(), Error> {
+    let (peers, failover, status) = (&node.peers, &node.failover, &node.status);
     let mut committed_end_indexes = VecDeque::new();
     let mut address_checks = AddressChecks::new();
     loop {
+        let checked_keys = match node.is_sole_voter() {
+            true => Some(check_unadded_peers(node).await?),
+            false => None,
+        };
         let metrics = raft.metrics().borrow_watched().clone();
         let current = Membership::from(metrics.membership_config.membership());
         let target = build_target(peers, &current, &mut address_checks);
@@ -70,7 +72,11 @@ pub(crate) async fn change_membership(
         let has_earlier_release = (peers.list_members().iter())
             .any(|(_, client)| client.data.is_connected() && client.get_feature_version() < 3);
         // Each sweep needs a learner, so one that has never run would block a restart.
-        let can_add = |key: &PublicKey| has_earlier_release || peers.is_connected(key);
+        let can_add = |key: &PublicKey| {
+            has_earlier_release
+                || (checked_keys.as_ref())
+                    .map_or_else(|| peers.is_connected(key), |keys| keys.contains(key))
+        };
         let step = match (is_leading, current.has_keys()) {
             (false, _) => None,
             (true, false) => (feature_version >= 2)

@@ -15,6 +15,7 @@ use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Error;
+use crate::fork::record_fork;
 use crate::membership::PublicKey;
 use crate::node::Node;
 use crate::rpc::PeerDialer;
@@ -78,11 +79,7 @@ pub(crate) async fn wait_for_rollback_notice(node: &Node) -> Error {
     let mut notices = node.received_notice.subscribe();
     loop {
         if let Some(notice) = find_later_notice(node).filter(|_| node.is_sole_voter()) {
-            return Error::from_fatal(format!(
-                "refusing peer {}: {}. This replica has led alone since its start, and the cluster lacks what it has acknowledged since then",
-                notice.sender_name,
-                notice.describe_rollback()
-            ));
+            return record_fork(node, notice.sender_name).await;
         }
         let _ = notices.changed().await;
     }

@@ -198,6 +198,10 @@ async fn answer_request(
         }
         request => match (node.raft.get(), request) {
             (None, _) => Err(CallError::Rejected("the boot gate is closed".to_owned())),
+            // A fork would take the entries and votes of its cluster for its own.
+            _ if node.peers.find_node_id(&peer_key).is_none() && node.is_sole_voter() => Err(
+                CallError::Rejected("this sole voter has not added the sender".to_owned()),
+            ),
             (Some(raft), Request::InstallSnapshot { vote, last_log_id }) => {
                 let installation =
                     install_leader_snapshot(node, raft, &peer_key, vote, last_log_id);

@@ -137,8 +137,7 @@ async fn run_raft(node: &Node) -> Result<(), Error> {
             tokio::time::sleep(LEADER_RETRY_DELAY).await;
         }
         node.set_gate_state(GateState::Open);
-        change_membership(raft, &node.peers, &node.failover, &node.status).await;
-        std::future::pending().await
+        change_membership(node, raft).await
     };
     let failover = FailoverDriver {
         handle: &node.failover,
@@ -150,7 +149,7 @@ async fn run_raft(node: &Node) -> Result<(), Error> {
     tokio::select! {
         error = failover.run() => Err(error),
         error = wait_for_rollback_notice(node) => Err(error),
-        never = open_gate => never,
+        result = open_gate => result,
     }
 }
 

@@ -6,7 +6,7 @@ use crate::error::CallError;
 use crate::log::{ENTRY_BATCH_BYTES, LogStore};
 use crate::node::Node;
 use crate::rpc::{FetchResponse, PeerClient, Request, Response};
-use crate::types::LogId;
+use crate::types::{LogId, Payload};
 
 /// `target` is the highest log id of any peer, and `source` holds it. Purged entries count as equal.
 pub(super) async fn has_same_history(
@@ -45,28 +45,32 @@ async fn has_same_entry(
     source: &PeerClient,
     target: LogId,
 ) -> Result<bool, CallError> {
-    let (log_id, own_entries) = {
-        let index = node.storage.log.lock_index();
-        let Some(log_id) =
-            (index.get_last_log_id().map(|last| last.min(target))).filter(|log_id| {
-                log_id.index >= index.get_first_index()
-                    && index.get_log_id(log_id.index) == Some(*log_id)
-            })
-        else {
-            return Ok(true);
+    let log = &node.storage.log;
+    let mut next_log_id = (log.lock_index().get_last_log_id()).map(|last| last.min(target));
+    while let Some(log_id) = next_log_id {
+        let own_entries = {
+            let index = log.lock_index();
+            if log_id.index < index.get_first_index()
+                || index.get_log_id(log_id.index) != Some(log_id)
+            {
+                break;
+            }
+            next_log_id =
+                (log_id.index.checked_sub(1)).and_then(|previous| index.get_log_id(previous));
+            LogStore::read_entries(&index, log_id.index..log_id.index + 1, ENTRY_BATCH_BYTES)
         };
-        let range = log_id.index..log_id.index + 1;
-        (
-            log_id,
-            LogStore::read_entries(&index, range, ENTRY_BATCH_BYTES),
-        )
-    };
-    let own_entries = own_entries.await?;
-    Ok(match fetch_entries(source, log_id.index, log_id).await? {
-        FetchResponse::Entries { entries, .. } => entries == own_entries,
-        FetchResponse::Purged => true,
-        FetchResponse::TargetMissing => false,
-    })
+        let own_entries = own_entries.await?;
+        match fetch_entries(source, log_id.index, log_id).await? {
+            FetchResponse::Entries { entries, .. } if entries == own_entries => {}
+            FetchResponse::Purged => break,
+            _ => return Ok(false),
+        }
+        // Both histories can hold the same blank or membership entry at one log id.
+        if (own_entries.iter()).any(|entry| matches!(entry.payload, Payload::Commands(_))) {
+            break;
+        }
+    }
+    Ok(true)
 }
 
 /// Fetches no entry, so the response only tells whether the log of `peer` contains `log_id`.

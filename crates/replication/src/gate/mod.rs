@@ -29,8 +29,9 @@ use std::time::Duration;
 
 pub(crate) use self::declaration::{accept_declaration, declare_lost};
 pub(crate) use self::new_entry::commit_empty_entry;
-pub(crate) use self::probe::{answer_detailed_probe, answer_probe, probe_periodically};
+pub(crate) use self::probe::{answer_detailed_probe, answer_probe, probe_peer, probe_periodically};
 use crate::catch_up::{CopyError, copy_log};
+use crate::fork::find_recorded_fork;
 use crate::log::{LogStore, Record};
 use crate::node::Node;
 use crate::rpc::PeerClient;
@@ -40,6 +41,8 @@ use crate::{Error, GateState};
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// Only an operator ends a mismatch, and each attempt may add an entry to the leader's log.
 const MISMATCH_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+pub(crate) const DIFFERENT_HISTORIES_CAUSE: &str = "it and this replica have committed different histories; move aside the data directory of the one whose history is to be discarded";
 
 /// The input of G3 and G4.
 struct RecoveryPlan {
@@ -53,6 +56,10 @@ struct RecoveryPlan {
 
 /// Returns the identity and this replica's node id, once it may take part in Raft.
 pub(crate) async fn pass_gate(node: &Node) -> Result<(ClusterIdentity, usize), Error> {
+    if let Some(state) = find_recorded_fork(node) {
+        node.set_gate_state(state);
+        return std::future::pending().await;
+    }
     loop {
         let plan = tokio::select! {
             biased;
@@ -89,7 +96,7 @@ async fn recover(node: &Node, plan: &RecoveryPlan) -> Result<bool, Error> {
         if !is_same || (plan.is_target_new && last_log_id >= Some(*target)) {
             node.set_gate_state(GateState::PeerMismatch {
                 peer: source.name.clone(),
-                cause: "it and this replica have committed different histories; move aside the data directory of the one whose history is to be discarded".to_owned(),
+                cause: DIFFERENT_HISTORIES_CAUSE.to_owned(),
             });
             tokio::time::sleep(MISMATCH_RETRY_DELAY).await;
             return Ok(false);

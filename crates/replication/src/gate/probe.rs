@@ -88,7 +88,7 @@ fn may_have_written_disk(node: &Node, key: &PublicKey) -> bool {
 }
 
 /// Returns `None` if the peer does not answer.
-pub(super) async fn probe_peer(
+pub(crate) async fn probe_peer(
     node: &Node,
     client: &PeerClient,
 ) -> Result<Option<DetailedProbe>, Error> {

@@ -65,8 +65,10 @@ async fn sweep_twice(node: &Node, notice_deadline: Instant) -> Result<RecoveryPl
                 summary.last_log_id.map(|log_id| log_id.ballot),
             ]
         });
+    let identity = sweep.find_identity(node)?;
+    sweep.check_highest_logs(node)?;
     Ok(RecoveryPlan {
-        identity: sweep.find_identity(node)?,
+        identity,
         ballot: ballots.flatten().max(),
         is_target_new: false,
         target: (sweep.peers.iter())
@@ -127,6 +129,32 @@ impl Sweep {
 
     fn iter_probes(&self) -> impl Iterator<Item = &DetailedProbe> {
         self.peers.iter().map(|(_, probe)| probe).chain([&self.own])
+    }
+
+    /// Fails if a highest log is that of a [fork](crate::fork), which G4 would copy or keep.
+    fn check_highest_logs(&self, node: &Node) -> Result<(), SweepError> {
+        let own_name = &node.config.peers[node.config.node_index].name;
+        let probes = (self.peers.iter())
+            .map(|(client, probe)| (&client.name, probe))
+            .chain([(own_name, &self.own)]);
+        let logs = Vec::from_iter(probes.filter_map(|(name, probe)| {
+            Some((name, probe.summary.last_log_id, probe.membership.as_ref()?))
+        }));
+        let highest = (self.iter_probes().map(|probe| probe.summary.last_log_id)).max();
+        for (name, _, membership) in logs.iter().filter(|(_, last, _)| Some(*last) == highest) {
+            let mut others = logs.iter();
+            if let Some((other_name, ..)) =
+                others.find(|(_, _, other)| membership.is_sole_voter_behind(other))
+            {
+                return Err(SweepError::Blocked(GateState::PeerMismatch {
+                    peer: String::clone(if *name == own_name { other_name } else { name }),
+                    cause: format!(
+                        "{name} and {other_name} have committed different histories: {name} has led alone without the replicas that the log of {other_name} adds, as after a rollback; to continue that log, move aside the data directory of {name}"
+                    ),
+                }));
+            }
+        }
+        Ok(())
     }
 
     /// Returns the membership of the highest log, if it has keys.

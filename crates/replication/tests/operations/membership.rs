@@ -7,7 +7,7 @@ use frostproof_replication::{Error, GateState, HandoverPriority, Peer, ReplicaCo
 
 use crate::cluster::{Cluster, limit_duration, wait_until};
 use crate::dead_peer::expect_declaration;
-use crate::support::get_node_name;
+use crate::support::{build_command, get_node_name};
 
 /// More machines than the cluster has members.
 struct Deployment {
@@ -361,11 +361,121 @@ async fn forked_single_replica_stops_at_a_notice_and_does_not_rejoin() {
     cluster.configs[0] = latest_config;
     cluster.start_node(2).await;
     cluster.start_node(0).await;
-    let is_refused = |gate: &GateState| has_mismatch(gate, "different histories");
+    assert_refused(&cluster, 0, "has led alone").await;
+}
+
+async fn assert_refused(cluster: &Cluster, index: usize, expected_cause: &str) {
+    let is_refused = |gate: &GateState| has_mismatch(gate, expected_cause);
+    let has_passed = |gate: &GateState| gate.is_open() || *gate == GateState::WaitingForLeader;
     cluster
-        .wait_for_gate(0, |gate| gate.is_open() || is_refused(gate))
+        .wait_for_gate(index, |gate| has_passed(gate) || is_refused(gate))
         .await;
-    assert!(is_refused(&cluster.get_status(0).gate));
+    let gate = cluster.get_status(index).gate;
+    assert!(is_refused(&gate), "replica {index}: {gate}");
+}
+
+/// Commits `count` commands that the cluster is not expected to keep.
+async fn commit_forked_commands(cluster: &Cluster, count: usize, length: usize) {
+    for id in (1 << 40..).take(count) {
+        let command = build_command(id, length);
+        while cluster
+            .get_replica(0)
+            .propose(command.clone())
+            .await
+            .is_err()
+        {}
+    }
+}
+
+async fn discard_fork(mut cluster: Cluster, latest_config: ReplicaConfig) {
+    cluster.crash_node(0).await;
+    cluster.erase_disk(0);
+    cluster.configs[0] = latest_config;
+    cluster.start_all().await;
+    cluster.assert_nothing_lost().await;
+}
+
+#[tokio::test]
+async fn fork_that_stopped_at_a_notice_does_not_lead_after_a_restart_without_peers() {
+    let (mut cluster, _) = fork_single_replica().await;
+    cluster.start_node(1).await;
+    limit_duration("failure", cluster.get_replica(0).wait_for_failure()).await;
+    cluster.crash_all().await;
+    cluster.start_node(0).await;
+    assert_refused(&cluster, 0, "has led alone").await;
+}
+
+#[tokio::test]
+async fn fork_without_a_notice_is_not_copied_whether_or_not_it_has_purged_its_log() {
+    for is_purged in [false, true] {
+        let (mut cluster, latest_config) = fork_single_replica().await;
+        let first_segment = cluster.list_segments(0).remove(0);
+        commit_forked_commands(&cluster, 40, 100).await;
+        while is_purged && first_segment.exists() {
+            commit_forked_commands(&cluster, 1, 16 << 10).await;
+        }
+        cluster.crash_node(0).await;
+
+        cluster.configs[0] = latest_config.clone();
+        for index in 0..3 {
+            cluster.start_node(index).await;
+        }
+        assert_refused(&cluster, 0, "different histories").await;
+        // They pass only if they had an election that makes their log the higher one.
+        for index in [1, 2] {
+            cluster
+                .wait_for_gate(index, |gate| {
+                    gate.is_open() || has_mismatch(gate, "different histories")
+                })
+                .await;
+        }
+        discard_fork(cluster, latest_config).await;
+    }
+}
+
+#[tokio::test]
+async fn fork_that_receives_the_later_list_stops_instead_of_adding_its_former_peers() {
+    let (mut cluster, latest_config) = fork_single_replica().await;
+    commit_forked_commands(&cluster, 40, 100).await;
+    (cluster.get_replica(0)).set_peers(latest_config.peers_serial, latest_config.peers.clone());
+    for index in [1, 2] {
+        cluster.start_node(index).await;
+    }
+    let error = limit_duration("failure", cluster.get_replica(0).wait_for_failure()).await;
+    assert!(error.to_string().contains("has led alone"), "{error}");
+    discard_fork(cluster, latest_config).await;
+}
+
+#[tokio::test]
+async fn fork_that_meets_its_running_cluster_neither_follows_nor_overwrites_it() {
+    let (mut cluster, latest_config) = roll_back_to_a_single_replica().await;
+    // With the cluster's serial in its list, the fork ignores the notices.
+    cluster.configs[0].peers_serial = latest_config.peers_serial;
+    cluster.commit_commands(1, 5, 100).await;
+    cluster.start_node(0).await;
+    cluster.wait_for_gate(0, GateState::is_open).await;
+    commit_forked_commands(&cluster, 40, 100).await;
+    (cluster.get_replica(0)).set_peers(latest_config.peers_serial, latest_config.peers.clone());
+    let error = limit_duration("failure", cluster.get_replica(0).wait_for_failure()).await;
+    assert!(error.to_string().contains("has led alone"), "{error}");
+    cluster.commit_commands(1, 5, 100).await;
+    discard_fork(cluster, latest_config).await;
+}
+
+#[tokio::test]
+async fn first_replica_restarts_beside_a_learner_and_completes_the_growth() {
+    let mut deployment = Deployment::launch(5, &[0]).await;
+    // Two of five are no majority, so replica 1 stays a learner.
+    deployment.publish_peers(&[0, 1, 2, 3, 4], &[0, 1, 2, 3, 4]);
+    let cluster = &mut deployment.cluster;
+    cluster.start_node(1).await;
+    cluster.wait_for_gate(1, GateState::is_open).await;
+    cluster.commit_commands(1, 5, 100).await;
+    cluster.crash_node(1).await;
+    cluster.commit_commands(0, 5, 100).await;
+    cluster.crash_node(0).await;
+    deployment.start_voters(&[0, 1, 2, 3, 4]).await;
+    deployment.cluster.assert_nothing_lost().await;
 }
 
 #[tokio::test]

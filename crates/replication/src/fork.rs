@@ -1,0 +1,74 @@
+//! Keeps a sole voter that has led after a rollback apart from the cluster that it had grown into.
+//!
+//! Such a fork reuses log ids, so Raft cannot tell the two logs apart. Their memberships can, also
+//! after a purge: the cluster has assigned node ids that the fork has not.
+
+use futures::future::try_join_all;
+
+use crate::blocking::run_blocking;
+use crate::gate::{DIFFERENT_HISTORIES_CAUSE, probe_peer};
+use crate::gate_record::ForkRecord;
+use crate::membership::PublicKey;
+use crate::node::Node;
+use crate::{Error, GateState};
+
+const FORK_CAUSE: &str = "its cluster has added replicas that this replica's data directory lacks. This replica has led alone since a rollback, and the cluster lacks what it has acknowledged since then; move this replica's data directory aside, and start it with the latest manifest";
+
+/// Makes each later start stay in the boot gate, and returns the error that stops this one.
+pub(crate) async fn record_fork(node: &Node, peer_name: String) -> Error {
+    let error = Error::from_fatal(format!("refusing peer {peer_name}: {FORK_CAUSE}"));
+    if let Some(incarnation) = node.peers.dialer.get_incarnation() {
+        let gate = node.storage.gate.clone();
+        let record = ForkRecord {
+            incarnation,
+            peer_name,
+        };
+        if let Err(error) = run_blocking(move || gate.write_fork_record(&record)).await {
+            tracing::error!(%error, "cannot record the fork in the data directory");
+        }
+    }
+    error
+}
+
+/// Returns the state in which the gate stays if an earlier run of this incarnation was a fork.
+pub(crate) fn find_recorded_fork(node: &Node) -> Option<GateState> {
+    let record = node.storage.gate.get_fork_record()?;
+    (Some(record.incarnation) == node.peers.dialer.get_incarnation()).then(|| {
+        GateState::PeerMismatch {
+            peer: record.peer_name.clone(),
+            cause: FORK_CAUSE.to_owned(),
+        }
+    })
+}
+
+/// Returns the keys that a sole voter may add. Fails if one of its peers shows that it is a fork.
+pub(crate) async fn check_unadded_peers(node: &Node) -> Result<Vec<PublicKey>, Error> {
+    let mut clients = node.peers.list_clients();
+    clients.retain(|client| {
+        client.data.is_connected() && node.peers.find_node_id(&client.public_key).is_none()
+    });
+    let probes = try_join_all(clients.iter().map(|client| probe_peer(node, client))).await?;
+    // Read after the probes, so that it includes every entry that this replica had sent by then.
+    let own = node.storage.get_membership().unwrap_or_default();
+    let mut keys = Vec::new();
+    for (client, probe) in clients.iter().zip(probes) {
+        let Some(probe) = probe else { continue };
+        if let Some(other) = &probe.membership
+            && probe.summary.incarnation == node.peers.dialer.get_incarnation()
+            && own.is_sole_voter_behind(other)
+        {
+            // Only a voter proves that its addition was committed. Otherwise the boot gate refuses
+            // the peer for as long as it holds that log.
+            let mut voter_ids = other.voter_sets.iter().flatten();
+            return Err(match voter_ids.any(|id| *id >= own.next_node_id) {
+                true => record_fork(node, client.name.clone()).await,
+                false => Error::from_fatal(GateState::PeerMismatch {
+                    peer: client.name.clone(),
+                    cause: DIFFERENT_HISTORIES_CAUSE.to_owned(),
+                }),
+            });
+        }
+        keys.push(client.public_key);
+    }
+    Ok(keys)
+}
