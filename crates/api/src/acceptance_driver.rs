@@ -4,8 +4,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use frostproof_protocol::RequestId;
-use frostproof_store::Outcome;
+use frostproof_store::{Outcome, RequestHeader};
 use futures::{FutureExt, future::join_all};
 use tokio::{
     sync::oneshot,
@@ -84,28 +83,22 @@ impl Api {
         }
     }
 
-    /// Answers the retries of finished requests, and passes the rest to the acceptor.
+    /// Passes the submissions to the acceptor, after the checks that read the disk.
     fn start_submissions(
         self: &Arc<Self>,
         call_size: CallSize,
-        submissions: Vec<(AnswerSender, Submission)>,
+        mut submissions: Vec<(AnswerSender, Submission)>,
     ) {
-        let (manifest, reader) = (self.get_manifest(), &self.context.reader);
         let disk_check = self.disk_monitor.check_disk_space();
-        let mut unfinished = Vec::with_capacity(submissions.len());
-        for (sender, mut submission) in submissions {
-            if let Some(answer) = submission.find_finished_request(reader, &manifest) {
-                drop(sender.send(answer));
-                continue;
-            }
+        for (_, submission) in &mut submissions {
+            submission.reject_if_finished(&self.context.reader);
             if let Err(problem) = &disk_check {
                 submission.reject_request(problem);
             }
-            unfinished.push((sender, submission));
         }
         self.update_acceptor(|acceptor| {
             acceptor.set_cluster_view(self.context.cluster_view.borrow().clone());
-            for (sender, submission) in unfinished {
+            for (sender, submission) in submissions {
                 acceptor.handle_submission(sender, call_size, submission);
             }
         });
@@ -151,7 +144,7 @@ impl Api {
         };
         let requests = (answers.iter_mut().flatten()).filter(|request| request.outcome.is_none());
         let waits = join_all(requests.map(|request| async {
-            let outcome = self.wait_for_outcome(request.header.id).await;
+            let outcome = self.wait_for_outcome(&request.header).await;
             request.outcome = outcome.filter(|_| is_authorized());
         }));
         let isolation = self.isolation.get_token();
@@ -174,6 +167,7 @@ impl Api {
                 {
                     Ok(stored) => {
                         request.outcome = stored
+                            .filter(|stored| stored.header == request.header)
                             .and_then(|stored| stored.outcome)
                             .filter(|_| is_authorized())
                     }
@@ -183,16 +177,21 @@ impl Api {
         }
     }
 
-    async fn wait_for_outcome(self: &Arc<Self>, id: RequestId) -> Option<Outcome> {
+    /// Under retention, the store can hold an earlier or later request with the id in `header`.
+    async fn wait_for_outcome(self: &Arc<Self>, header: &RequestHeader) -> Option<Outcome> {
+        let (id, reader) = (header.id, &self.context.reader);
         loop {
-            if let Some(outcome) = self.context.reader.wait_for_outcome(&id).await {
+            if (reader.get_pending_request(&id)).is_some_and(|pending| pending.header == *header)
+                && let Some(outcome) = reader.wait_for_outcome(&id).await
+            {
                 return Some(outcome);
             }
             // The request has finished, or this gateway has not applied it yet.
             let stored = self
                 .load_request(id, Instant::now(), |_| true)
                 .await
-                .ok()??;
+                .ok()?
+                .filter(|stored| stored.header == *header)?;
             if stored.outcome.is_some() {
                 return stored.outcome;
             }

@@ -156,11 +156,10 @@ impl Api {
         let read_request = || self.run_blocking(move |api| api.context.reader.get_request(&id));
         let is_visible = |stored: &RequestStatus| is_visible(&stored.header.group);
         let stored = read_request().await?.filter(is_visible);
-        // A finished request is immutable.
-        if stored
-            .as_ref()
-            .is_some_and(|stored| stored.outcome.is_some())
-        {
+        // A finished request is immutable, but retention frees an id that is derived from a key.
+        if (stored.as_ref()).is_some_and(|stored| {
+            stored.outcome.is_some() && stored.header.idempotency_key.is_none()
+        }) {
             return Ok(stored);
         }
         self.barrier.synchronize(instant).await?;

@@ -45,11 +45,7 @@ impl<Call> LookUp<Call> {
     }
 }
 
-pub(super) fn acknowledge_replay(
-    stored: RequestStatus,
-    statement_hash: Hash,
-    manifest: &Manifest,
-) -> Answer {
+fn acknowledge_replay(stored: RequestStatus, statement_hash: Hash, manifest: &Manifest) -> Answer {
     if stored.header.statement_hash != statement_hash {
         let RequestHeader {
             idempotency_key,

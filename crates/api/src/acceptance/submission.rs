@@ -10,7 +10,6 @@ use frostproof_protocol::{
 use frostproof_store::{StoreReader, TokenRecord, derive_request_id};
 use rand::{Rng, RngExt};
 
-use super::{Answer, look_up::acknowledge_replay};
 use crate::{
     authentication::check_scope,
     group_binding::{check_group_ready, create_unknown_group_problem, resolve_group},
@@ -109,19 +108,17 @@ impl Submission {
         self.has_idempotency_key && reader.may_contain_request(&self.id)
     }
 
-    /// Reads the disk. Without this check, the retry of a finished request counts against the
-    /// admission limits and passes through the log.
-    pub(crate) fn find_finished_request(
-        &self,
-        reader: &StoreReader,
-        manifest: &Manifest,
-    ) -> Option<Answer> {
-        if !self.may_be_stored(reader) {
-            return None;
+    /// Leaves the retry of a finished request to a look-up, so that it neither counts against the
+    /// admission limits nor passes through the log. Only the look-up's read barrier shows whether
+    /// retention has deleted that request since. Reads the disk.
+    pub(crate) fn reject_if_finished(&mut self, reader: &StoreReader) {
+        if self.may_be_stored(reader)
+            && let Ok(Some(stored)) = reader.get_request(&self.id)
+            && stored.outcome.is_some()
+        {
+            let detail = "the request with this idempotency key was deleted during the call";
+            self.reject_request(&Problem::new(ErrorCode::Unavailable, detail));
         }
-        let stored = reader.get_request(&self.id).ok()??;
-        (stored.outcome.is_some())
-            .then(|| acknowledge_replay(stored, self.statement_hash, manifest))
     }
 }
 

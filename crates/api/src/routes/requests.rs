@@ -77,6 +77,7 @@ async fn build_response(
 ) -> Result<Response, Problem> {
     if request.outcome.is_none()
         && let Some(pending) = api.context.reader.get_pending_request(&request.header.id)
+        && pending.header == request.header
     {
         let statement = Some(pending.statement.clone());
         return Ok(RequestView::new(api, request, statement, has_envelope).into_response());

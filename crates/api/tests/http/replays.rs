@@ -231,3 +231,29 @@ async fn wait_on_a_gateway_that_cannot_read_its_store_is_not_reported_as_pending
         .await;
     reply.expect_problem(503, "unavailable");
 }
+
+#[tokio::test]
+async fn lagging_gateway_never_answers_from_a_deleted_request_whose_key_was_reused() {
+    for call in ["get", "submit", "cancel"] {
+        let (cluster, leader, follower) = Cluster::start(Default::default()).await;
+        let submit = async |gateway: &Gateway, payload| {
+            let body = create_dsse_body(payload);
+            (gateway.client.submit_request("group-0", "key", &body, 0)).await
+        };
+        let deleted = submit(&leader, "old").await.expect_status(202);
+        cluster.sign_request(get_id(&deleted));
+        // The follower applies the outcome, and renews its lease.
+        follower.client.get("/v1/tokens").await.expect_status(200);
+        cluster.commit_command(Command::PruneBySequence {
+            end_sequence: u64::MAX,
+        });
+        let request = submit(&leader, "new").await.expect_status(202);
+        let cancel_path = format!("/v1/requests/{}/cancel", get_id(&request));
+        let (reply, expected_status) = match call {
+            "get" => (follower.client.get_request(&request).await, 202),
+            "submit" => (submit(&follower, "new").await, 202),
+            _ => (follower.client.post(&cancel_path, "").await, 409),
+        };
+        reply.expect_status(expected_status);
+    }
+}
