@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use frostproof_replication::{Error, GateState, HandoverPriority, Peer, ReplicaConfig};
+use frostproof_replication::{Error, GateState, HandoverPriority, Peer, ReplicaConfig, restore};
 
 use crate::cluster::{Cluster, limit_duration, wait_until};
 use crate::dead_peer::expect_declaration;
-use crate::support::{build_command, get_node_name};
+use crate::support::{TestMachine, build_command, get_node_directory, get_node_name};
 
 /// More machines than the cluster has members.
 struct Deployment {
@@ -396,13 +396,20 @@ async fn discard_fork(mut cluster: Cluster, latest_config: ReplicaConfig) {
 }
 
 #[tokio::test]
-async fn fork_that_stopped_at_a_notice_does_not_lead_after_a_restart_without_peers() {
+async fn fork_that_stopped_at_a_notice_does_not_lead_again_until_a_restore() {
     let (mut cluster, _) = fork_single_replica().await;
     cluster.start_node(1).await;
     limit_duration("failure", cluster.get_replica(0).wait_for_failure()).await;
     cluster.crash_all().await;
     cluster.start_node(0).await;
     assert_refused(&cluster, 0, "has led alone").await;
+
+    cluster.crash_node(0).await;
+    let config = &cluster.configs[0];
+    let machine = TestMachine::open(get_node_directory(config));
+    restore(config, machine, Vec::new).await.unwrap();
+    cluster.start_node(0).await;
+    cluster.wait_for_gate(0, GateState::is_open).await;
 }
 
 #[tokio::test]
