@@ -7,10 +7,10 @@
 **Cause.** Only the leader's memory held accusations. A banned coordinator's case, which needs every member's answer, needed them all in one term.
 
 **Fix.** The command `SaveAnswers` of version 3 adds accusations and the mask of the members that have answered to a record, which is deleted with its case. The leader proposes it 100 ms after a new answer, so a case that is decided
-in one round trip writes nothing. The next leader verifies each stored accusation again. An old answer still rules out a second header, because a member that has seen a case declines any other package of its round.
+in one round trip writes nothing. The next leader verifies each stored accusation again. A member that has seen a case declines any other package of its round, so one answer in any term suffices for a banned coordinator's case.
 
 A first draft started the 4 s for objections as soon as a new leader had read f + 1 accusations. After a restart, that could have excluded a member before the holder of another header had dialed again. So the wait starts when
-f + 1 members have answered this leader, as before, or after 20 s. Until then the case can also cause a handover.
+f + 1 members have answered this leader, as before, or [20 s after the first has](exclusion-on-stored-answers.md). Until then the case can also cause a handover.
 
 Simulator seed 8005047 then left a case open whose last answer was stored: a deposed leader's command had committed after its successor's only read. The leader now merges the answers at each such commit.
 

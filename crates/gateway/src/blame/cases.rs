@@ -16,7 +16,7 @@ use crate::{Document, context::Context, handover::Stall};
 /// `OBJECTION_TIMEOUT` is timed in this many parts, so that a pause of the leader uses up only one.
 const OBJECTION_INTERVAL_COUNT: u32 = 8;
 /// On stored accusations, `OBJECTION_TIMEOUT` starts once f + 1 members have answered this leader, or
-/// after this many such parts: a member takes up to 17 s to reconnect.
+/// this many such parts after the first has: a member takes up to 17 s to reconnect.
 const RECONNECT_INTERVAL_COUNT: u32 = 40;
 /// Most cases are decided sooner, and store no answers.
 const SAVE_DELAY: Duration = Duration::from_millis(100);
@@ -44,6 +44,7 @@ pub(super) struct CaseState {
     /// The members that have answered this leader.
     heard_mask: u64,
     is_awaiting_objections: bool,
+    is_objection_timeout_expired: bool,
     reconnect_interval_count: u32,
     objection_interval_count: u32,
     send_count: u32,
@@ -68,6 +69,7 @@ impl CaseState {
             answered_mask: accused_mask,
             heard_mask: accused_mask,
             is_awaiting_objections: false,
+            is_objection_timeout_expired: false,
             reconnect_interval_count: 0,
             objection_interval_count: 0,
             send_count: 0,
@@ -100,6 +102,19 @@ impl CaseState {
         self.heard_mask.count_ones() as usize > group.descriptor.get_required_accuser_count()
     }
 
+    /// A leader that hears nobody may be cut off, so it cannot call any member silent.
+    fn has_heard_any_member(&self) -> bool {
+        self.heard_mask.count_ones() > 1
+    }
+
+    /// Returns the members for which the case causes no ping and no handover.
+    fn get_unneeded_mask(&self) -> u64 {
+        match self.has_heard_any_member() {
+            true => self.answered_mask,
+            false => self.heard_mask,
+        }
+    }
+
     /// Returns false unless `accusation` verifies, and its accuser is in `accuser_mask`.
     fn try_add_accusation(
         &mut self,
@@ -126,8 +141,13 @@ impl CaseState {
     }
 
     /// Any member that can sign may hold another header of the round, also one that is offline.
+    /// One that has answered an earlier leader may have received it since, so it gets the timeout too.
     fn has_all_answers(&self, context: &Context, group: &Group) -> bool {
-        let skipped_mask = self.answered_mask | context.get_excluded_mask(&group.descriptor_hash);
+        let answered_mask = match self.is_objection_timeout_expired {
+            true => self.answered_mask,
+            false => self.heard_mask,
+        };
+        let skipped_mask = answered_mask | context.get_excluded_mask(&group.descriptor_hash);
         group.descriptor.iter_members().all(|(index, member)| {
             skipped_mask >> index & 1 == 1
                 || (context.manifest.get_peer(&member.operator_key))
@@ -270,7 +290,7 @@ impl Blame {
             let skipped_mask = case.get_settled_mask(&group) & !accused_mask;
             if case.is_overdue(&group) {
                 // A follower may reach those that stay silent.
-                for member_key in context.list_connected_members(&group, case.answered_mask) {
+                for member_key in context.list_connected_members(&group, case.get_unneeded_mask()) {
                     context.ping_signer(member_key);
                 }
             }
@@ -294,7 +314,7 @@ impl Blame {
             .map(|(case, group)| Stall {
                 needs_coordinator: false,
                 group: Some(group),
-                skipped_mask: case.answered_mask,
+                skipped_mask: case.get_unneeded_mask(),
                 // A case has no stored time. Short terms would keep restarting every other timer.
                 age: if case.is_inherited {
                     Duration::MAX
@@ -386,7 +406,9 @@ impl Blame {
         };
         if case.has_all_answers(context, &group) {
             self.exclude_accused(context, key);
-        } else if !std::mem::replace(&mut case.is_awaiting_objections, true) {
+        } else if case.has_heard_any_member()
+            && !std::mem::replace(&mut case.is_awaiting_objections, true)
+        {
             // P4: coordinators omit the accused for as long, however late the case was sent.
             context.send_to_all_coordinators(&case.create_announcement());
             self.await_objections(context, key);
@@ -397,6 +419,7 @@ impl Blame {
     pub(super) fn await_objections(&mut self, context: &mut Context, key: CaseKey) {
         let case = self.cases.get_mut(&key).expect("a timer belongs to a case");
         if case.objection_interval_count == OBJECTION_INTERVAL_COUNT {
+            case.is_objection_timeout_expired = true;
             return self.exclude_accused(context, key);
         }
         if case.reconnect_interval_count == RECONNECT_INTERVAL_COUNT

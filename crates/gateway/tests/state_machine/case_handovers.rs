@@ -6,7 +6,7 @@ use frostproof_gateway::{Output, REACHABILITY_INTERVAL};
 use frostproof_protocol::wire::{GatewayToSigner, SignerToGateway};
 
 use crate::{
-    blame::{create_round, submit_transcript},
+    blame::{create_round, send_accusations, submit_transcript},
     harness::Harness,
 };
 
@@ -18,13 +18,26 @@ enum Link {
     AnswersOnlyPings,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum CaseOrigin {
+    Opened,
+    Inherited,
+    /// With the stored accusations of members 1 to 6.
+    InheritedWithAnswers,
+}
+
 /// Member 0 is accused, and the follower reaches `member`.
-fn measure_handover_seconds(member: usize, link: Link, is_inherited: bool) -> Option<u64> {
+fn measure_handover_seconds(member: usize, link: Link, origin: CaseOrigin) -> Option<u64> {
     let (mut leader, mut follower) = (Harness::new(), Harness::new());
     follower.start_standby();
     let round = create_round(&leader, b"m", 0);
-    submit_transcript(&mut leader, &round, &round.create_invalid_proof(0));
-    if is_inherited {
+    let proof = round.create_invalid_proof(0);
+    submit_transcript(&mut leader, &round, &proof);
+    if origin == CaseOrigin::InheritedWithAnswers {
+        send_accusations(&mut leader, &round, &proof, 1..7);
+        leader.advance_clock(200);
+    }
+    if origin != CaseOrigin::Opened {
         leader.change_leader();
     }
     let offline_key = round.group.descriptor.members[member].operator_key;
@@ -57,20 +70,38 @@ fn measure_handover_seconds(member: usize, link: Link, is_inherited: bool) -> Op
 
 #[test]
 fn accused_that_only_a_follower_reaches_causes_no_handover() {
-    assert_eq!(measure_handover_seconds(0, Link::Closed, false), None);
+    assert_eq!(
+        measure_handover_seconds(0, Link::Closed, CaseOrigin::Opened),
+        None
+    );
 }
 
 #[test]
 fn case_that_an_earlier_leader_left_undecided_causes_a_handover_only_after_ten_seconds() {
-    assert_eq!(measure_handover_seconds(1, Link::Closed, false), Some(1));
-    assert_eq!(measure_handover_seconds(1, Link::Closed, true), Some(11));
+    assert_eq!(
+        measure_handover_seconds(1, Link::Closed, CaseOrigin::Opened),
+        Some(1)
+    );
+    assert_eq!(
+        measure_handover_seconds(1, Link::Closed, CaseOrigin::Inherited),
+        Some(11)
+    );
 }
 
 #[test]
 fn dead_link_that_is_still_open_causes_a_handover_after_five_seconds() {
-    assert_eq!(measure_handover_seconds(1, Link::Dead, false), Some(5));
     assert_eq!(
-        measure_handover_seconds(1, Link::AnswersOnlyPings, false),
+        measure_handover_seconds(1, Link::Dead, CaseOrigin::Opened),
+        Some(5)
+    );
+    assert_eq!(
+        measure_handover_seconds(1, Link::AnswersOnlyPings, CaseOrigin::Opened),
         None
     );
+}
+
+#[test]
+fn leader_that_hears_no_member_hands_over_for_one_that_has_answered_before() {
+    let seconds = measure_handover_seconds(1, Link::Closed, CaseOrigin::InheritedWithAnswers);
+    assert_eq!(seconds, Some(11));
 }

@@ -179,6 +179,8 @@ fn answers_that_commit_in_the_next_term_count_in_it() {
     harness.commit_delay = Duration::ZERO;
     harness.change_leader();
     send_accusations(&mut harness, &round, &proof, 14..15);
+    // The answers commit after 800 ms, and the other members then have 24 s to reconnect and object.
+    harness.advance_clock(24_000);
     assert_eq!(get_exclusion_count(&harness), 0);
     harness.advance_clock(1000);
     assert_eq!(get_exclusion_count(&harness), 1);
@@ -198,12 +200,47 @@ fn holder_that_reconnects_late_stops_an_exclusion_on_stored_accusations() {
 }
 
 #[test]
+fn leader_that_hears_no_member_excludes_nobody_on_stored_accusations() {
+    let mut harness = Harness::new();
+    let (round, proof) = open_case(&mut harness);
+    harness.advance_clock(1000);
+    harness.change_leader();
+    harness.advance_clock(80_000);
+    // The partition ends, and the holder is the last to reconnect.
+    send_accusations(&mut harness, &round, &proof, 1..2);
+    harness.advance_clock(17_000);
+    report_equivocation(&mut harness, 0);
+    assert_eq!(get_exclusion_count(&harness), 0);
+    assert_eq!(harness.reader.get_open_case_count(), 0);
+}
+
+#[test]
+fn member_that_answered_an_earlier_leader_can_still_object() {
+    for is_banned in [false, true] {
+        let mut harness = Harness::new();
+        let (round, proof) = open_case(&mut harness);
+        if is_banned {
+            report_equivocation(&mut harness, 1);
+        }
+        harness.advance_clock(1000);
+        // Member 3 receives another header of round 0 while there is no leader.
+        harness.change_leader();
+        send_accusations(&mut harness, &round, &proof, 4..15);
+        harness.advance_clock(3000);
+        report_equivocation(&mut harness, 0);
+        assert_eq!(get_exclusion_count(&harness), 0);
+        assert_eq!(harness.reader.get_open_case_count(), 0);
+    }
+}
+
+#[test]
 fn banned_coordinators_case_needs_each_answer_in_only_one_term() {
     let mut harness = Harness::new();
     let (round, proof) = open_case(&mut harness);
     report_equivocation(&mut harness, 1);
     harness.advance_clock(1000);
     harness.change_leader();
+    send_accusations(&mut harness, &round, &proof, 1..2);
     harness.advance_clock(30_000);
     assert_eq!(get_exclusion_count(&harness), 0);
     send_accusations(&mut harness, &round, &proof, 14..15);
