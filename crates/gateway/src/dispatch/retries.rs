@@ -33,7 +33,11 @@ impl Dispatcher {
             {
                 confirmation.ping_awaited_members(context, group);
             }
-            if record.get_state() == DispatchState::Active && !record.is_adopted {
+            // A coordinator that reaches no signer holds its requests without an answer, on any link.
+            if record.get_state() == DispatchState::Active
+                && !record.is_adopted
+                && self.coordinators[index].has_ready_signers
+            {
                 self.coordinators[index].last_ignored_at = Some(record.sent_at);
             }
             // One request runs on, so that a group which needs longer than its lease gets measured.

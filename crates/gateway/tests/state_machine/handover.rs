@@ -153,6 +153,25 @@ fn leader_that_hears_no_coordinator_hands_over_urgently() {
 }
 
 #[test]
+fn unanswered_dispatches_cause_a_handover_only_if_their_coordinator_has_signers() {
+    for (ready_signer_count, expected) in [(0, None), (15, Some(1))] {
+        let (mut leader, report) = (Harness::new(), create_report(2, false));
+        leader.list_requester();
+        for index in 0..50 {
+            leader.submit_request("group-1", &index.to_string(), NO_DEADLINE);
+        }
+        let successor = (0..60_000 / INTERVAL_MS).find_map(|_| {
+            for key in leader.coordinators {
+                let heartbeat = CoordinatorToGateway::Heartbeat { ready_signer_count };
+                leader.send_as_coordinator(key, heartbeat);
+            }
+            compare_reports(&mut leader, vec![(1, report.clone())])
+        });
+        assert_eq!(successor, expected);
+    }
+}
+
+#[test]
 fn leader_that_reads_late_does_not_hand_over() {
     let (mut leader, report) = (Harness::new(), create_report(2, false));
     leader.submit_request("group-1", "a", NO_DEADLINE);
