@@ -8,5 +8,4 @@ An independent model's check of the core named these without tracing them. Each 
 | With a majority at its disk reserve, the others answer `unavailable`, not `disk_full`. | Reproduced, and correct: the command is in the leader's log, so its outcome is unknown. Both codes are a retryable 503, and the full gateways fail `/readyz` with the cause. Reads worked on all three. After space was freed, signing resumed without a restart, and all 15 acknowledged requests were signed. |
 | Free space falls below the reserve. | By 3 MiB, with commands of 1 MB. The reserve is checked before a write, and exists to absorb that write and the next log segment. |
 
-**A round trip above 750 ms** stays open. openraft derives both the leader's lease and its election timer from one setting, so a longer lease delays the failover of 0.1.0 and of a blocked Raft task.
-It would gain little by itself: a link's handshake takes three round trips within 3 s, and a leader counts as lost after 1.5 s without an acknowledgement.
+**A round trip above 750 ms** is [served up to 1.1 s](slow-links-between-gateways.md).

@@ -56,7 +56,7 @@ pub struct ReplicaSettings {
     /// The failure timeout grows up to this value while a peer's heartbeats are irregular. Setting
     /// both alike fixes it, which suits only dedicated machines (`journal/failure-detection.md`).
     pub max_failure_timeout: Duration,
-    /// Raft's own timer starts a pre-vote after 1.67 to 2 times this long without contact from the
+    /// Raft's own timer starts a pre-vote after 1.42 to 2 times this long without contact from the
     /// leader. It covers peers that send no heartbeats, and a leader whose Raft task is blocked.
     /// A leader accepts no command if the round trip to its majority is longer than this.
     pub leader_lease: Duration,
@@ -79,7 +79,7 @@ impl Default for ReplicaSettings {
         Self {
             min_failure_timeout: Duration::from_millis(50),
             max_failure_timeout: Duration::from_millis(500),
-            leader_lease: Duration::from_millis(750),
+            leader_lease: Duration::from_millis(1200),
             request_timeout: Duration::from_secs(5),
             notice_timeout: Duration::from_secs(1),
             retained_log_bytes: 128 << 20,
@@ -107,9 +107,9 @@ impl ReplicaSettings {
         let lease_ms = self.leader_lease.as_millis() as u64;
         let config = openraft::Config {
             // openraft's lease is `election_timeout_max`, and the election timeout follows it.
-            election_timeout_min: lease_ms * 2 / 3,
+            election_timeout_min: lease_ms * 5 / 12,
             election_timeout_max: lease_ms,
-            heartbeat_interval: lease_ms / 16,
+            heartbeat_interval: lease_ms / 26,
             enable_pre_vote: Some(true),
             // The boot gate makes a reverted log safe. A restarted leader has no claim to lead.
             allow_log_reversion: Some(true),

@@ -2,6 +2,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant as _, LogIdOptionExt, RaftMetrics};
@@ -196,11 +197,22 @@ impl FailoverDriver<'_> {
             false => &metrics.last_leader_contact,
         };
         let is_sole_voter = metrics.membership_config.voter_ids().eq([metrics.id]);
+        // An acknowledgement dates from the sending of its request, a round trip before it arrives.
+        let contact_timeout = match is_leader {
+            true => LEADER_TIMEOUT + monitor.quorum_round_trip,
+            false => LEADER_TIMEOUT,
+        };
         let has_contact = is_sole_voter
             || last_contact
                 .as_ref()
-                .is_some_and(|instant| instant.elapsed() < LEADER_TIMEOUT);
-        let has_leader = has_contact && monitor.has_leader();
+                .is_some_and(|instant| instant.elapsed() < contact_timeout);
+        // openraft rejects commands outside the leader's lease. That starts up to one heartbeat interval
+        // before its round trip, and must last for a caller's next retry.
+        let config = self.raft.config();
+        let max_round_trip =
+            Duration::from_millis(config.election_timeout_max - 2 * config.heartbeat_interval);
+        let has_leader =
+            has_contact && monitor.has_leader() && !monitor.are_all_farther_than(max_round_trip);
         let has_applied_own_entry =
             (metrics.last_applied).is_some_and(|log_id| log_id.leader_id == ballot);
 

@@ -74,6 +74,8 @@ pub(super) struct ClusterMonitor {
     handover_request: Option<HandoverCause>,
     delay: Option<Duration>,
     lowest_delay: Option<Duration>,
+    /// Zero while no quorum is reachable. Peers that send no heartbeats count as near.
+    pub quorum_round_trip: Duration,
     delay_history: DelayHistory,
     outlier_since: Option<Duration>,
     slow_until: Duration,
@@ -102,6 +104,7 @@ impl ClusterMonitor {
             handover_request: None,
             delay: None,
             lowest_delay: None,
+            quorum_round_trip: Duration::ZERO,
             delay_history: DelayHistory::default(),
             outlier_since: None,
             slow_until: Duration::ZERO,
@@ -160,6 +163,7 @@ impl ClusterMonitor {
             .zip(self.storage.get_delay()))
         .map(|(network_delay, storage_delay)| network_delay + storage_delay);
         self.lowest_delay = self.lowest_delay.into_iter().chain(self.delay).min();
+        self.quorum_round_trip = self.compute_quorum_round_trip(local).unwrap_or_default();
         let peer_delays = self.list_peer_delays();
         self.outlier_since =
             is_outlier(self.delay, &peer_delays).then(|| self.outlier_since.unwrap_or(now));
@@ -187,6 +191,22 @@ impl ClusterMonitor {
         let delays: BTreeMap<_, _> = (self.peers.iter())
             .filter_map(|(index, peer)| Some((*index, peer.get_delay(max_loss_count)?)))
             .collect();
+        self.select_quorum_delay(local, &delays)
+    }
+
+    /// Returns the round trip to the nearest quorum, without queueing, loss or storage.
+    fn compute_quorum_round_trip(&self, local: &LocalState) -> Option<Duration> {
+        let round_trips = (self.peers.iter())
+            .filter(|(_, peer)| peer.is_reachable())
+            .map(|(index, peer)| (*index, peer.get_min_round_trip()));
+        self.select_quorum_delay(local, &round_trips.collect())
+    }
+
+    fn select_quorum_delay(
+        &self,
+        local: &LocalState,
+        delays: &BTreeMap<usize, Duration>,
+    ) -> Option<Duration> {
         let completes_quorum = |limit: &Duration| {
             self.has_quorum(local, |index| {
                 delays.get(&index).is_some_and(|delay| delay <= limit)
@@ -451,6 +471,12 @@ impl ClusterMonitor {
 
     pub fn is_catching_up(&self, now: Duration) -> bool {
         now < self.catch_up_horizon + self.storage.get_apply_lag(now)
+    }
+
+    /// Returns whether every replica is farther than `round_trip` from its quorum.
+    pub fn are_all_farther_than(&self, round_trip: Duration) -> bool {
+        self.quorum_round_trip > round_trip
+            && (self.list_peer_delays().iter()).all(|delay| *delay > round_trip)
     }
 
     /// A replica that was always far from the others has not turned slow.

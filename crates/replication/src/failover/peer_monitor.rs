@@ -102,8 +102,12 @@ impl PeerMonitor {
         let age = (now - self.created_at).max(WARM_UP_DURATION);
         let warm_up_timeout = max_timeout.mul_f64(WARM_UP_DURATION.div_duration_f64(age));
         // The retransmission of one packet interrupts the heartbeats for a round trip.
-        let round_trip = self.round_trips.iter().min().unwrap_or_default();
+        let round_trip = self.get_min_round_trip();
         self.timeout = (self.gap_timeout.max(warm_up_timeout) + round_trip).min(max_timeout);
+    }
+
+    pub fn get_min_round_trip(&self) -> Duration {
+        self.round_trips.iter().min().unwrap_or_default()
     }
 
     fn compute_silence(&self, now: Duration) -> Duration {

@@ -85,9 +85,31 @@ fn replicas_serve_with_a_round_trip_of_400_ms() {
 }
 
 #[test]
+fn replicas_serve_with_a_round_trip_of_800_ms() {
+    assert!(count_rounds_with_latency(Duration::from_millis(400)) > 2);
+}
+
+#[test]
+fn replicas_are_ready_only_with_a_round_trip_at_which_commands_commit() {
+    let mut cluster = Cluster::launch(3, 6);
+    cluster.wait_for_leader();
+    for (latency_ms, is_ready) in [(450, true), (600, false)] {
+        (0..3).for_each(|index| cluster.set_latency(index, Duration::from_millis(latency_ms)));
+        cluster.run_for(Duration::from_secs(20));
+        for _ in 0..50 {
+            cluster.run_for(Duration::from_millis(70));
+            let readiness = [0, 1, 2].map(|index| cluster.get_status(index).is_ready());
+            assert_eq!(readiness, [is_ready; 3], "latency of {latency_ms} ms");
+        }
+    }
+    (0..3).for_each(|index| cluster.set_latency(index, Duration::from_millis(1)));
+    cluster.assert_all_replicas_serve();
+}
+
+#[test]
 #[should_panic(expected = "known issue: no command commits")]
 fn known_issue_leader_commits_nothing_with_a_round_trip_above_its_lease() {
-    let round_count = count_rounds_with_latency(Duration::from_millis(400));
+    let round_count = count_rounds_with_latency(Duration::from_millis(600));
     assert!(round_count > 0, "known issue: no command commits");
 }
 
