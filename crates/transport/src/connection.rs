@@ -98,14 +98,20 @@ impl Connection {
     }
 
     /// Runs the link from `Connected` to `Disconnected`, and returns why it ended.
-    pub async fn run(mut self, events: &EventSink, cancellation: &CancellationToken) -> LinkError {
+    /// Calls `on_frames` after each read that completes a frame other than a heartbeat.
+    pub async fn run(
+        mut self,
+        events: &EventSink,
+        cancellation: &CancellationToken,
+        on_frames: impl Fn(),
+    ) -> LinkError {
         let link_id = self.link.get_id();
         let connected = events.send_event(LinkEvent::Connected(self.link.clone()));
         let Some(true) = cancellation.run_until_cancelled(connected).await else {
             return LinkError::ClosedLocally;
         };
         let Err(error) = cancellation
-            .run_until_cancelled(self.exchange_frames(events))
+            .run_until_cancelled(self.exchange_frames(events, on_frames))
             .await
             .unwrap_or(Err(LinkError::ClosedLocally));
         drop(self);
@@ -114,7 +120,11 @@ impl Connection {
         error
     }
 
-    async fn exchange_frames(&mut self, events: &EventSink) -> Result<Infallible, LinkError> {
+    async fn exchange_frames(
+        &mut self,
+        events: &EventSink,
+        on_frames: impl Fn(),
+    ) -> Result<Infallible, LinkError> {
         // Frames can arrive in the same read as the hello.
         self.decode_plaintext()?;
         loop {
@@ -134,6 +144,7 @@ impl Connection {
                 self.poll_read(context)
             })
             .await?;
+            on_frames();
         }
     }
 

@@ -1,10 +1,13 @@
 //! Keeps one outgoing link established.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
 
 use tokio::{
     sync::watch,
-    time::{Instant, sleep, sleep_until, timeout},
+    time::{Instant, sleep, sleep_until},
 };
 use tokio_util::sync::CancellationToken;
 
@@ -20,27 +23,50 @@ const SUFFICIENT_LINK_COUNT: usize = 3;
 /// Such a link waits for up to this many further backoffs. The handshakes and nonce pools of a restarted
 /// listener then take a part of its peers' CPUs, and not all (`journal/zone-return.md`).
 const MAX_EXTRA_BACKOFF_FACTOR: f64 = 3.0;
+/// The links of hung peers stay up. So the extra backoff ends when no link has received a frame for this long.
+const MAX_SILENCE: Duration = Duration::from_secs(1);
 
 /// Counts the established links of dialers whose peers can replace each other.
 #[derive(Clone, Debug, Default)]
-pub struct DialerGroup(watch::Sender<usize>);
+pub struct DialerGroup {
+    link_count: watch::Sender<usize>,
+    last_frame_at: Arc<Mutex<Option<Instant>>>,
+}
 
 impl DialerGroup {
     /// The link counts until the guard is dropped.
     fn count_link(&self) -> impl Drop {
-        self.0.send_modify(|link_count| *link_count += 1);
-        scopeguard::guard((), |()| self.0.send_modify(|link_count| *link_count -= 1))
+        self.link_count.send_modify(|link_count| *link_count += 1);
+        scopeguard::guard((), |()| {
+            self.link_count.send_modify(|link_count| *link_count -= 1)
+        })
     }
 
-    /// Extends a `backoff` that has passed, for as long as enough other links are up.
+    fn record_frame(&self) {
+        *self.lock_last_frame_at() = Some(Instant::now());
+    }
+
+    fn lock_last_frame_at(&self) -> MutexGuard<'_, Option<Instant>> {
+        self.last_frame_at
+            .lock()
+            .expect("dialer group lock is poisoned")
+    }
+
+    async fn wait_for_silence(&self) {
+        let get_deadline = || self.lock_last_frame_at().map(|at| at + MAX_SILENCE);
+        while let Some(deadline) = get_deadline().filter(|deadline| *deadline > Instant::now()) {
+            sleep_until(deadline).await;
+        }
+    }
+
+    /// Extends a `backoff` that has passed, for as long as enough other links are up and one receives frames.
     async fn extend_backoff(&self, backoff: Duration) {
-        let mut link_counts = self.0.subscribe();
-        let shortage = link_counts.wait_for(|link_count| *link_count < SUFFICIENT_LINK_COUNT);
-        let _ = timeout(
-            backoff.mul_f64(rand::random_range(0.0..MAX_EXTRA_BACKOFF_FACTOR)),
-            shortage,
-        )
-        .await;
+        let mut link_counts = self.link_count.subscribe();
+        tokio::select! {
+            _ = link_counts.wait_for(|link_count| *link_count < SUFFICIENT_LINK_COUNT) => {}
+            () = self.wait_for_silence() => {}
+            () = sleep(backoff.mul_f64(rand::random_range(0.0..MAX_EXTRA_BACKOFF_FACTOR))) => {}
+        }
     }
 }
 
@@ -180,7 +206,9 @@ impl Dialer {
                     let connected_at = Instant::now();
                     let connection = Connection::new(session, options);
                     self.is_connected.send_replace(true);
-                    let reason = connection.run(events, cancellation).await;
+                    let reason = connection
+                        .run(events, cancellation, || group.record_frame())
+                        .await;
                     self.is_connected.send_replace(false);
                     tracing::info!(address, %reason, "link ended");
                     // A peer that closes every link at once is a failure too.
@@ -216,6 +244,8 @@ impl Dialer {
 
 #[cfg(test)]
 mod tests {
+    use tokio::time::timeout;
+
     use super::*;
 
     #[tokio::test(start_paused = true)]
@@ -227,24 +257,27 @@ mod tests {
                 .await
                 .is_ok()
         );
+        group.record_frame();
         let mut wait = std::pin::pin!(group.extend_backoff(second * 10_000_000));
         assert!(timeout(Duration::ZERO, &mut wait).await.is_err());
         links.pop();
         assert!(timeout(Duration::ZERO, wait).await.is_ok());
     }
 
-    /// The links of hung peers stay up, and the dialer cannot tell them from working ones.
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "known issue: idle links delay a reconnection")]
-    async fn known_issue_links_to_hung_peers_delay_a_reconnection() {
+    async fn links_to_hung_peers_delay_no_reconnection() {
         let (group, started_at) = (DialerGroup::default(), Instant::now());
         let _links = Vec::from_iter((0..SUFFICIENT_LINK_COUNT).map(|_| group.count_link()));
         for _ in 0..10 {
             group.extend_backoff(Duration::from_secs(2)).await;
         }
-        assert!(
-            started_at.elapsed().is_zero(),
-            "known issue: idle links delay a reconnection"
-        );
+        assert!(started_at.elapsed().is_zero());
+
+        let mut wait = std::pin::pin!(group.extend_backoff(Duration::from_secs(10_000_000)));
+        for _ in 0..4 {
+            group.record_frame();
+            assert!(timeout(MAX_SILENCE / 2, &mut wait).await.is_err());
+        }
+        assert!(timeout(MAX_SILENCE, wait).await.is_ok());
     }
 }

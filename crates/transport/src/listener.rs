@@ -241,7 +241,9 @@ impl Listener {
         // The key may have been revoked between the handshake and the insertion.
         self.close_if_unauthorized(&link);
         let events = self.events.select_channel(&link.get_peer_key());
-        let reason = connection.run(&events.clone().into(), &cancellation).await;
+        let reason = connection
+            .run(&events.clone().into(), &cancellation, || ())
+            .await;
         tracing::debug!(%address, ?link, %reason, "link ended");
         self.remove_link(&link);
     }
