@@ -4,6 +4,7 @@
 //! the audit log's syncs and any backlog.
 
 use std::{
+    collections::HashMap,
     future::poll_fn,
     pin::{Pin, pin},
     sync::{Arc, Mutex, MutexGuard, Weak},
@@ -16,7 +17,7 @@ use frostproof_node::{EncodedMessage, LinkTable, PeerEvent, VmGeneration};
 use frostproof_protocol::{Manifest, PublicKey, wire::decode_message};
 use frostproof_transport::{EventSink, LinkEvent};
 use tokio::{
-    task::{JoinSet, coop::unconstrained},
+    task::{AbortHandle, JoinSet, coop::unconstrained},
     time::Sleep,
 };
 
@@ -49,6 +50,8 @@ struct State {
     clock: Clock,
     links: LinkTable,
     hook_queries: JoinSet<()>,
+    /// By query id.
+    hook_abort_handles: HashMap<u64, AbortHandle>,
     synced_batch_number: u64,
     /// Wakes [`EventLoop::run`].
     waker: Waker,
@@ -67,6 +70,7 @@ impl EventLoop {
                 clock: Clock::start(),
                 links: LinkTable::default(),
                 hook_queries: JoinSet::new(),
+                hook_abort_handles: HashMap::new(),
                 synced_batch_number: 0,
                 waker: Waker::noop().clone(),
                 timer: Box::pin(tokio::time::sleep(Duration::MAX)),
@@ -258,7 +262,11 @@ impl State {
                         }
                     });
                 }
-                Output::QueryPolicyHook { query_id, query } => {
+                Output::QueryPolicyHook {
+                    query_id,
+                    query,
+                    preempted_id,
+                } => {
                     let runner = self
                         .environment
                         .hook_runner
@@ -266,12 +274,20 @@ impl State {
                         .expect("the policy has a hook");
                     let event_loop = self.get_event_loop();
                     while self.hook_queries.try_join_next().is_some() {}
-                    self.hook_queries.spawn(async move {
+                    self.hook_abort_handles
+                        .retain(|_, handle| !handle.is_finished());
+                    if let Some(handle) =
+                        preempted_id.and_then(|id| self.hook_abort_handles.remove(&id))
+                    {
+                        handle.abort();
+                    }
+                    let handle = self.hook_queries.spawn(async move {
                         let verdict = runner.get_verdict(&query).await;
                         event_loop.update_signer(|signer, now| {
                             signer.handle_policy_verdict(now, query_id, verdict)
                         });
                     });
+                    self.hook_abort_handles.insert(query_id, handle);
                 }
             }
         }

@@ -20,6 +20,8 @@ use crate::{PolicyHook, PolicyQuery, PolicyVerdict};
 /// A coordinator may run this many processes for each free slot, and a group half as
 /// many. So nobody fills all slots: the dynamic threshold of Choudhury and Hahne (1998).
 const PROCESSES_PER_FREE_SLOT: usize = 4;
+/// A group that runs no process preempts another's once a round has waited `timeout_ms` divided by this.
+const PREEMPTION_DELAY_DIVISOR: u32 = 10;
 
 struct RunningQuery {
     owner: Owner,
@@ -28,7 +30,11 @@ struct RunningQuery {
 }
 
 pub(super) enum HookEvent {
-    Query(u64, Box<PolicyQuery>),
+    Query {
+        query_id: u64,
+        query: Box<PolicyQuery>,
+        preempted_id: Option<u64>,
+    },
     Allowed(RoundBatch),
     TimedOut(RoundBatch),
 }
@@ -41,6 +47,8 @@ pub(super) struct HookQueue {
     /// The descriptor hashes of the groups whose last query gave no verdict.
     failing_groups: BTreeSet<Hash>,
     next_query_id: u64,
+    /// When `poll_event` is due, since a waiting round may then preempt a query.
+    pub poll_deadline: Option<Duration>,
 }
 
 impl HookQueue {
@@ -51,6 +59,7 @@ impl HookQueue {
             running: BTreeMap::new(),
             failing_groups: BTreeSet::new(),
             next_query_id: 0,
+            poll_deadline: None,
         }
     }
 
@@ -65,13 +74,27 @@ impl HookQueue {
     pub fn poll_event(&mut self, now: Duration, hook: &PolicyHook) -> Option<HookEvent> {
         let free_count = usize::from(hook.max_processes.get()) - self.running.len();
         let timeout = Duration::from_millis(hook.timeout_ms.get().into());
+        let preemption_delay = timeout / PREEMPTION_DELAY_DIVISOR;
         loop {
-            let (owner, (arrived_at, batch)) = self.queue.pop_item(|owner, (arrived_at, _)| {
+            let has_slot = |owner: Owner| {
                 let owners = self.running.values().map(|query| query.owner);
                 let is_failing = self.failing_groups.contains(&owner.group);
+                can_start_process(owner, is_failing, owners, free_count)
+            };
+            let item = self.queue.pop_item(|owner, (arrived_at, _)| {
                 *arrived_at + timeout <= now
-                    || can_start_process(owner, is_failing, owners, free_count)
-            })?;
+                    || has_slot(owner)
+                    || (*arrived_at + preemption_delay <= now
+                        && !self.failing_groups.contains(&owner.group)
+                        && select_preempted_query(&self.running, owner).is_some())
+            });
+            let Some((owner, (arrived_at, batch))) = item else {
+                if !self.queue.is_empty() {
+                    self.poll_deadline.get_or_insert(now + preemption_delay);
+                }
+                return None;
+            };
+            let needs_preemption = !has_slot(owner);
             let key = batch.statement.get_key();
             if self.is_allowed(&key) {
                 return Some(HookEvent::Allowed(batch));
@@ -83,6 +106,7 @@ impl HookQueue {
                 query.batches.push(batch);
                 continue;
             }
+            let preempted_id = needs_preemption.then(|| self.preempt_query(now, owner));
             let query = Box::new(create_query(&batch));
             self.next_query_id += 1;
             self.running.insert(
@@ -93,8 +117,27 @@ impl HookQueue {
                     batches: vec![batch],
                 },
             );
-            return Some(HookEvent::Query(self.next_query_id, query));
+            return Some(HookEvent::Query {
+                query_id: self.next_query_id,
+                query,
+                preempted_id,
+            });
         }
+    }
+
+    /// Returns the id of the query that gives its slot to `owner`. Its rounds wait again.
+    fn preempt_query(&mut self, now: Duration, owner: Owner) -> u64 {
+        let query_id =
+            select_preempted_query(&self.running, owner).expect("the round was eligible");
+        for batch in self
+            .running
+            .remove(&query_id)
+            .expect("the query runs")
+            .batches
+        {
+            self.push_batch(now, batch);
+        }
+        query_id
     }
 
     /// Returns the batches that waited for the verdict.
@@ -156,6 +199,37 @@ fn can_start_process(
     let limit = PROCESSES_PER_FREE_SLOT * free_count;
     // Each coordinator gets one process of a group, so that another's replays cannot block it.
     coordinator_count < limit && (group_count < limit / 2 || owner_count == 0)
+}
+
+/// If the group of `owner` runs no query, returns the newest one of the group that runs the most.
+/// Every group keeps one, and no coordinator gains a slot from one that would then have fewer.
+fn select_preempted_query(running: &BTreeMap<u64, RunningQuery>, owner: Owner) -> Option<u64> {
+    if running
+        .values()
+        .any(|query| query.owner.group == owner.group)
+    {
+        return None;
+    }
+    let mut group_counts = BTreeMap::<_, usize>::new();
+    let mut coordinator_counts = BTreeMap::from([(owner.coordinator, 0)]);
+    for query in running.values() {
+        *group_counts.entry(query.owner.group).or_default() += 1;
+        *coordinator_counts
+            .entry(query.owner.coordinator)
+            .or_default() += 1;
+    }
+    let can_yield = |other: Owner| {
+        other.coordinator == owner.coordinator
+            || coordinator_counts[&other.coordinator] > coordinator_counts[&owner.coordinator] + 1
+    };
+    let candidates = running.iter().filter(|(_, query)| {
+        // Another coordinator's round may have joined the query.
+        let is_shared = query.batches.iter().any(|batch| batch.owner != query.owner);
+        group_counts[&query.owner.group] > 1 && can_yield(query.owner) && !is_shared
+    });
+    let (query_id, _) =
+        candidates.max_by_key(|(id, query)| (group_counts[&query.owner.group], **id))?;
+    Some(*query_id)
 }
 
 fn create_query(

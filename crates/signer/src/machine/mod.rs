@@ -96,6 +96,8 @@ pub enum Output {
     QueryPolicyHook {
         query_id: u64,
         query: Box<PolicyQuery>,
+        /// Kill the process of this earlier query first. It needs no answer.
+        preempted_id: Option<u64>,
     },
     /// Run the job on another thread, and call [`Signer::handle_verification`].
     Verify(VerificationJob),
@@ -258,6 +260,10 @@ impl Signer {
         if is_due(self.hooks.get_next_timeout()) {
             self.hooks.handle_timeout(now, &mut self.actions);
         }
+        if is_due(self.hook_queue.poll_deadline) {
+            self.hook_queue.poll_deadline = None;
+            self.start_hook_queries();
+        }
         self.process_deliveries();
         self.serve_links();
         self.load_unlisted_bundle();
@@ -321,6 +327,7 @@ impl Signer {
             self.evidence_sync.get_retry_deadline(),
             self.stored_bundles.get_deadline(),
             self.hooks.get_next_timeout(),
+            self.hook_queue.poll_deadline,
         ];
         let link_deadlines = (self.links.values())
             .flat_map(|link| [link.pool.get_deadline(), link.get_large_request_deadline()]);

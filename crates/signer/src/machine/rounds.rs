@@ -123,14 +123,22 @@ impl Signer {
         }
     }
 
-    fn start_hook_queries(&mut self) {
+    pub(super) fn start_hook_queries(&mut self) {
         while !self.is_shut_down
             && let Some(hook) = &self.policy.hook
             && let Some(event) = self.hook_queue.poll_event(self.now.monotonic, hook)
         {
             match event {
-                HookEvent::Query(query_id, query) => {
-                    (self.actions.outputs).push_back(Output::QueryPolicyHook { query_id, query });
+                HookEvent::Query {
+                    query_id,
+                    query,
+                    preempted_id,
+                } => {
+                    (self.actions.outputs).push_back(Output::QueryPolicyHook {
+                        query_id,
+                        query,
+                        preempted_id,
+                    });
                 }
                 HookEvent::Allowed(batch) => self.approve_batch(batch),
                 HookEvent::TimedOut(batch) => {

@@ -1,6 +1,11 @@
 //! P9: no coordinator or group takes the signer's time, hook or rate limit from another.
 
-use std::{collections::BTreeMap, mem, ops::Range, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    ops::Range,
+    time::Duration,
+};
 
 use frostproof_protocol::{Statement, wire::SignRequest};
 use frostproof_signer::{PolicyVerdict, fixture::create_statement};
@@ -239,8 +244,7 @@ fn groups_whose_hook_hangs_leave_a_slot_through_any_number_of_coordinators() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: hung hooks hold every process")]
-fn known_issue_hooks_that_begin_to_hang_together_delay_another_group() {
+fn hooks_that_begin_to_hang_together_yield_a_process_to_another_group() {
     let peers = Arc::new(Peers::new(&DealerOptions {
         group_count: 7,
         coordinator_count: 4,
@@ -257,12 +261,58 @@ fn known_issue_hooks_that_begin_to_hang_together_delay_another_group() {
         }
         harness.run_until_idle();
     }
-    assert!(!mem::take(&mut harness.hook_queries).is_empty());
     queue_files(&mut harness, (3, 6), 0..1);
     harness.run_until_idle();
-    assert_eq!(harness.replies, []);
+    harness.advance_time(Duration::from_millis(500));
+    assert_eq!((harness.replies.len(), harness.hook_queries.len()), (0, 16));
+    let groups = BTreeSet::from_iter(harness.hook_queries.iter().map(|(_, query)| &query.group));
+    assert_eq!(groups.len(), 7);
+    // The hooks were only slow, and the preempted rounds get their verdicts too.
+    while let Some((query_id, _)) = harness.hook_queries.pop() {
+        (harness.signer).handle_policy_verdict(harness.now, query_id, PolicyVerdict::Allow);
+        harness.run_until_idle();
+    }
+    assert_eq!(harness.replies.len(), 49);
+    for reply in &harness.replies {
+        expect_share(reply);
+    }
+}
+
+/// Returns the ids of the queries that run with `max_processes` = 4, one second after a round of each owner.
+fn list_running_query_ids(owners: &[Owner]) -> Vec<u64> {
+    let peers = Arc::new(Peers::new(&DealerOptions {
+        group_count: 5,
+        coordinator_count: 2,
+        ..DealerOptions::default()
+    }));
+    let options = SignerOptions {
+        policy: toml::from_str("hook = { program = 'unused', max_processes = 4 }").unwrap(),
+        ..SignerOptions::default()
+    };
+    let mut harness = Harness::start(peers, options);
+    for (number, owner) in owners.iter().enumerate() {
+        queue_files(&mut harness, *owner, number..number + 1);
+        harness.run_until_idle();
+    }
+    assert_eq!(harness.hook_queries.len(), 4);
+    harness.advance_time(Duration::from_secs(1));
+    harness.hook_queries.iter().map(|(id, _)| *id).collect()
+}
+
+#[test]
+fn coordinator_preempts_no_hook_query_within_the_share_of_another() {
+    let query_ids = list_running_query_ids(&[(0, 0), (0, 0), (1, 1), (1, 2), (1, 3)]);
+    assert_eq!(query_ids, [1, 2, 3, 4]);
+    let query_ids = list_running_query_ids(&[(0, 0), (0, 0), (0, 1), (1, 2), (1, 3)]);
+    assert_eq!(query_ids, [1, 3, 4, 5]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: hung hooks hold every process")]
+fn known_issue_hooks_that_hang_for_max_processes_groups_delay_another_group() {
+    let query_ids = list_running_query_ids(&[(0, 0), (0, 1), (1, 2), (1, 3), (1, 4)]);
     assert!(
-        !harness.hook_queries.is_empty(),
+        query_ids.contains(&5),
         "known issue: hung hooks hold every process"
     );
 }
