@@ -34,6 +34,8 @@ so P2 allows that. A coordinator that restarts forgets its attempts. One that ho
 It dated an attempt by the cheater's share. The cheater chooses that time, so no product could pass: it holds back its shares until it is accused. The checker now dates an attempt by its start, and by the share only if the start has no record.
 It also lost three exemptions: accusers that crash later, groups that end with fewer than f + 1 members running, and a banned coordinator's correct rounds beside a silent member.
 
+A second reader found that count too weak: attempts in flight gave a product three more, and a start in the accusation's millisecond was skipped. If any spoiled attempt starts in or after that millisecond, those in flight now count too.
+
 ## The zone-loss wave
 
 One of three full-size waves failed the old count with six shares, on a starved host. Its records were not kept. Four starved runs of the unfixed product, with 120 signers on four CPUs and 6 to 12% cheaters, did not repeat it, but showed the likely cause.

@@ -1,7 +1,8 @@
 //! P4: unless S2 requires it, an honest coordinator lets one cheater spoil at most three attempts
 //! of a dispatch, whether or not it has seen an invalid share yet. Once f + 1 honest members have
-//! accused the cheater, that limit holds for the attempts of the request that start at any coordinators,
-//! without exception. An attempt counts by its start, since the cheater chooses the time of its share.
+//! accused the cheater, that limit holds for the request's attempts in flight and its later ones
+//! together, at any coordinators. It is not applied if no spoiled attempt starts later, since the
+//! cheater can hold back any number of shares until it is accused.
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -127,13 +128,13 @@ impl CheaterAttempts {
         for ((cheater @ (group, member), _), shares) in &self.spoiled_requests {
             let shares = (shares.iter()).filter(|share| is_honest_key(&share.coordinator_key));
             let observed_ms = observation_times.get(cheater).copied().unwrap_or(u64::MAX);
-            let count = (shares
-                .clone()
-                .filter(|share| get_start_ms(share) > observed_ms))
-            .count();
-            if count > MAX_SPOILED_COUNT {
+            let has_started_later = |share: &InvalidShare| get_start_ms(share) >= observed_ms;
+            let count = (shares.clone())
+                .filter(|share| has_started_later(share) || share.unix_ms > observed_ms)
+                .count();
+            if count > MAX_SPOILED_COUNT && shares.clone().any(has_started_later) {
                 let description = format!(
-                    "{member} spoiled {count} attempts of one request that started after f + 1 members of {group} had accused it"
+                    "{member} spoiled {count} attempts of one request after f + 1 members of {group} had accused it"
                 );
                 report.add_violation(Promise::P4Spoiled, description);
             } else if shares.count() > MAX_SPOILED_COUNT {

@@ -397,6 +397,11 @@ fn fourth_spoiled_attempt_after_the_accusations_breaks_p4_at_any_coordinators() 
         (OBSERVED_MS + 20, 3, true, &[][..]),
         (OBSERVED_MS + 20, 4, true, &[P4Spoiled]),
         (OBSERVED_MS - 20, 4, true, &[]),
+        // The accusations are at `OBSERVED_MS + 10`.
+        (OBSERVED_MS + 6, 4, true, &[]),
+        (OBSERVED_MS + 7, 4, true, &[P4Spoiled]),
+        (OBSERVED_MS + 9, 3, true, &[]),
+        (OBSERVED_MS + 9, 4, true, &[P4Spoiled]),
         (OBSERVED_MS - 20, 4, false, &[P4Spoiled]),
     ] {
         assert_broken(expected, |test| {
