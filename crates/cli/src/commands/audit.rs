@@ -54,7 +54,7 @@ pub struct Filter {
     /// The requester's name in the manifest
     #[arg(long)]
     requester: Option<Name>,
-    /// The request id, as the coordinator stated it
+    /// The request id, as the coordinator stated it; a repetition by the same requester has no record
     #[arg(long, value_name = "ID")]
     request_id: Option<RequestId>,
     /// The statement's hash; also finds the counts of its repetitions

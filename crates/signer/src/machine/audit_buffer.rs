@@ -5,7 +5,9 @@ use std::{collections::BTreeMap, mem, time::Duration};
 
 use frostproof_protocol::{Hash, Name, PolicyReason, RoundHeader, Signed};
 
-use super::{Output, RECENT_STATEMENT_COUNT, Time, recent_map::RecentMap};
+use super::{
+    Output, RECENT_STATEMENT_COUNT, Time, recent_map::RecentMap, verification::StatementKey,
+};
 use crate::audit::{Event, Record, StatementSummary};
 
 /// This many records are flushed without waiting for the timer.
@@ -21,8 +23,9 @@ pub(super) struct AuditBuffer {
     /// The number that `records` and `headers` will be written under. Numbers start at 1.
     batch_number: u64,
     synced_batch_number: u64,
-    /// The batch number of each record, by authorization hash and outcome.
-    recent_statements: RecentMap<(Hash, Option<PolicyReason>), u64>,
+    /// The batch number of each record, by authorization hash, requester and outcome. The request id is
+    /// no part of the key, since a coordinator can invent any number of them.
+    recent_statements: RecentMap<(StatementKey, Option<PolicyReason>), u64>,
     /// By group, statement hash and outcome.
     repeat_counts: BTreeMap<(Name, Hash, Option<PolicyReason>), u64>,
     repeat_deadline: Option<Duration>,
@@ -56,7 +59,7 @@ impl AuditBuffer {
     pub fn record_statement(
         &mut self,
         now: Time,
-        key: (Hash, Option<PolicyReason>),
+        key: (StatementKey, Option<PolicyReason>),
         statement: StatementSummary,
         round_count: usize,
     ) -> u64 {

@@ -198,7 +198,7 @@ impl Signer {
                 .clone(),
             package_hash: batch.rounds[0].header.body.package_hash,
         };
-        let key = (statement.authorization_hash, decline_reason);
+        let key = (statement.get_key(), decline_reason);
         let batch_number =
             self.audit_buffer
                 .record_statement(self.now, key, summary, batch.rounds.len());

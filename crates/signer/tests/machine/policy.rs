@@ -318,6 +318,20 @@ fn logs_a_repeated_statement_once_with_a_count() {
 }
 
 #[test]
+fn logs_each_requester_of_a_statement_before_its_first_share() {
+    let mut harness = start_signer();
+    for gateway_index in [0, 1, 0, 1] {
+        let mut request = harness.create_request(0, "a");
+        let key = &harness.peers.deployment.gateway_keys[gateway_index];
+        Peers::authorize_request(&mut request, key);
+        expect_share(&harness.submit_request(0, &request));
+    }
+    let statements = harness.audit_events.iter().filter_map(Event::get_statement);
+    let requesters = Vec::from_iter(statements.map(|item| item.requester.to_string()));
+    assert_eq!(requesters, ["gateway-0", "gateway-1"]);
+}
+
+#[test]
 fn shutdown_emits_buffered_records() {
     let mut harness = start_signer();
     request_share(&mut harness, 0, "a");
