@@ -308,6 +308,9 @@ impl Gateway {
                 let answer = decline.map_or(DeclineAnswer::NotDeclined, DeclineAnswer::Declined);
                 (self.dispatcher).handle_decline_answer(context, &sender, &query, &answer)
             }
+            SignerToGateway::SlowDenial(id) => {
+                self.dispatcher.handle_slow_denial(context, &sender, id);
+            }
         }
     }
 

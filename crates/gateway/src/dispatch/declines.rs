@@ -1,17 +1,18 @@
 //! Confirms a coordinator's report of policy declines with the members themselves (S3).
 //!
 //! A signed decline carries no time, so a coordinator could keep it beyond a change of the policy.
+//! A slow hook's denial may outlast every dispatch, so its member can start a confirmation too.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use frostproof_protocol::{
     Group, MemberIndex, PolicyDecline, PolicyReason, PublicKey, RequestId, Signed,
-    wire::{CurrentDecline, DeclineQuery, GatewayToSigner},
+    wire::{CurrentDecline, DeclineQuery, GatewayToSigner, SLOW_HOOK_DURATION},
 };
 
 use super::{
     CoordinatorIndex, DispatchState, Dispatcher, FULL_TIMEOUT, Stage, Timer,
-    refusals::find_refusal, terms::get_terms,
+    refusals::find_refusal, request::PendingRequest, terms::get_terms,
 };
 use crate::{Output, context::Context};
 
@@ -22,14 +23,29 @@ pub(crate) enum DeclineAnswer {
     Unsupported,
 }
 
-/// The queries that follow one report.
+/// The queries that follow one report, or one `SlowDenial`.
 pub(super) struct Confirmation {
     reported_declines: Vec<(MemberIndex, PolicyReason)>,
     confirmed_declines: BTreeMap<MemberIndex, PolicyReason>,
     awaited_mask: u64,
     /// A hook's verdict can change without its signer's knowledge, so an earlier one does not count.
+    /// It stays valid for the hook's duration, since a repetition would be as old as that.
     min_verdict_time: Duration,
+    /// No verdict from before this time counts.
+    request_received_at: Duration,
     expires_at: Duration,
+}
+
+#[derive(Default)]
+pub(super) struct SlowDenials {
+    /// The time of each member's last accepted `SlowDenial`, which limits the rate of queries.
+    accepted_at: BTreeMap<MemberIndex, Duration>,
+    pub confirmation: Option<Box<Confirmation>>,
+}
+
+fn find_member_index(group: &Group, key: &PublicKey) -> Option<MemberIndex> {
+    (group.descriptor.iter_members())
+        .find_map(|(index, member)| (member.operator_key == *key).then_some(index))
 }
 
 impl Dispatcher {
@@ -57,31 +73,16 @@ impl Dispatcher {
         if find_refusal(context, group, &reported_declines).is_none() {
             return self.fail_dispatch(context, id, index, DispatchState::Closed);
         }
-        // All are asked, so that others can replace a reported member that confirms nothing.
-        let query = GatewayToSigner::QueryDecline(pending.create_decline_query(group));
-        let excluded_mask = context.get_excluded_mask(&group.descriptor_hash);
-        let mut awaited_mask = 0;
-        for (member_index, member) in group.descriptor.iter_members() {
-            let key = member.operator_key;
-            if excluded_mask >> member_index & 1 == 0 && context.connected_signers.contains(&key) {
-                awaited_mask |= 1 << member_index;
-                (context.outputs).push_back(Output::SendToSigner(key, query.clone()));
-            }
-        }
-        let received_at = pending.received_at;
-        let record = (pending.find_dispatch_mut(index)).expect("the dispatch is recorded");
+        let record = (pending.find_dispatch(index)).expect("the dispatch is recorded");
         // A repeated or adopted dispatch continues with the declines that its coordinator has.
         let started_at = match record.get_state() {
             DispatchState::Closed => now,
             _ => record.sent_at,
         };
-        record.confirmation = Some(Box::new(Confirmation {
-            reported_declines,
-            confirmed_declines: BTreeMap::new(),
-            awaited_mask,
-            min_verdict_time: received_at.max(started_at.saturating_sub(FULL_TIMEOUT)),
-            expires_at: now + FULL_TIMEOUT,
-        }));
+        let confirmation =
+            Confirmation::start(context, group, pending, started_at, reported_declines);
+        let record = (pending.find_dispatch_mut(index)).expect("the dispatch is recorded");
+        record.confirmation = Some(confirmation);
         if record.get_state().holds_credit() {
             record.lease_ends_at = record.lease_ends_at.max(now + FULL_TIMEOUT);
             (self.timers).set_or_cancel(Timer::Request(id), pending.get_next_timeout());
@@ -94,7 +95,7 @@ impl Dispatcher {
             };
             self.set_stage(context, id, stage);
         }
-        self.try_finish_confirmation(context, id, index);
+        self.try_finish_confirmation(context, id, Some(index));
     }
 
     pub(crate) fn handle_decline_answer(
@@ -108,37 +109,57 @@ impl Dispatcher {
         if let Some(pending) = self.requests.get_mut(&id)
             && let Some(group) = &self.groups[pending.group_index].entry
             && pending.create_decline_query(group) == *query
-            && let Some(member_index) =
-                (group.descriptor.members.iter()).position(|member| member.operator_key == *sender)
+            && let Some(member_index) = find_member_index(group, sender)
         {
-            let member_index = member_index as MemberIndex;
-            let indexes = Vec::from_iter(pending.dispatches.iter_mut().filter_map(|record| {
-                (record
-                    .confirmation
-                    .as_mut()?
-                    .try_add_answer(now, member_index, answer))
-                .then_some(record.coordinator_index)
-            }));
+            let indexes = (pending.dispatches.iter()).map(|record| Some(record.coordinator_index));
+            let mut indexes = Vec::from_iter(indexes.chain([None]));
+            indexes.retain(|index| {
+                (pending
+                    .find_confirmation_mut(*index)
+                    .and_then(Option::as_mut))
+                .is_some_and(|confirmation| confirmation.try_add_answer(now, member_index, answer))
+            });
             for index in indexes {
                 self.try_finish_confirmation(context, id, index);
             }
         }
     }
 
-    /// Refuses the request or fails the dispatch, unless outstanding answers may still decide that.
+    /// Asks the members for their declines, unless no dispatch has failed yet.
+    pub(crate) fn handle_slow_denial(
+        &mut self,
+        context: &mut Context,
+        sender: &PublicKey,
+        id: RequestId,
+    ) -> Option<()> {
+        let now = context.now.monotonic;
+        let pending = (self.requests.get_mut(&id)).filter(|pending| pending.has_failed)?;
+        let group = self.groups[pending.group_index].entry.as_ref()?;
+        let member_index = find_member_index(group, sender)?;
+        let accepted_at = &mut pending.slow_denials.get_or_insert_default().accepted_at;
+        if (accepted_at.get(&member_index)).is_some_and(|time| now < *time + SLOW_HOOK_DURATION) {
+            return None;
+        }
+        accepted_at.insert(member_index, now);
+        let confirmation = Confirmation::start(context, group, pending, now, Vec::new());
+        *pending.find_confirmation_mut(None)? = Some(confirmation);
+        Some(())
+    }
+
+    /// Refuses the request or fails the dispatch at `index`, unless outstanding answers may still decide that.
     fn try_finish_confirmation(
         &mut self,
         context: &mut Context,
         id: RequestId,
-        index: CoordinatorIndex,
+        index: Option<CoordinatorIndex>,
     ) -> Option<()> {
         let pending = self.requests.get_mut(&id)?;
         let (group_index, key, was_suspended) =
             (pending.group_index, pending.key, pending.was_suspended);
         let terms = get_terms(pending);
         let group = self.groups[group_index].entry.as_ref()?;
-        let record = pending.find_dispatch_mut(index)?;
-        let confirmation = record.confirmation.as_ref()?;
+        let entry = pending.find_confirmation_mut(index)?;
+        let confirmation = entry.as_ref()?;
         let declines = Vec::from_iter(confirmation.confirmed_declines.clone());
         let result = find_refusal(context, group, &declines);
         let possible_mask = declines.iter().fold(
@@ -150,13 +171,13 @@ impl Dispatcher {
         {
             return None;
         }
-        record.confirmation = None;
+        *entry = None;
         let is_requester_declined =
             (declines.iter()).any(|entry| entry.1 == PolicyReason::RequesterNotAllowed);
         let Some(result) = result
             .filter(|_| !(is_requester_declined && self.record_declined_requester(context, id)))
         else {
-            self.fail_dispatch(context, id, index, DispatchState::Closed);
+            self.fail_dispatch(context, id, index?, DispatchState::Closed);
             return Some(());
         };
         self.refuse_request(context, id, result);
@@ -173,6 +194,35 @@ impl Dispatcher {
 }
 
 impl Confirmation {
+    /// Queries all connected members, so that others can replace a reported one that confirms nothing.
+    /// `started_at` is when the collection of the declines began.
+    fn start(
+        context: &mut Context,
+        group: &Group,
+        pending: &PendingRequest,
+        started_at: Duration,
+        reported_declines: Vec<(MemberIndex, PolicyReason)>,
+    ) -> Box<Self> {
+        let query = GatewayToSigner::QueryDecline(pending.create_decline_query(group));
+        let excluded_mask = context.get_excluded_mask(&group.descriptor_hash);
+        let mut awaited_mask = 0;
+        for (member_index, member) in group.descriptor.iter_members() {
+            let key = member.operator_key;
+            if excluded_mask >> member_index & 1 == 0 && context.connected_signers.contains(&key) {
+                awaited_mask |= 1 << member_index;
+                (context.outputs).push_back(Output::SendToSigner(key, query.clone()));
+            }
+        }
+        Box::new(Self {
+            reported_declines,
+            confirmed_declines: BTreeMap::new(),
+            awaited_mask,
+            min_verdict_time: started_at.saturating_sub(FULL_TIMEOUT),
+            request_received_at: pending.received_at,
+            expires_at: context.now.monotonic + FULL_TIMEOUT,
+        })
+    }
+
     /// Their links may be dead. A follower that reaches them can then take over.
     pub(super) fn ping_awaited_members(&self, context: &mut Context, group: &Group) {
         for key in context.list_connected_members(group, !self.awaited_mask) {
@@ -192,8 +242,14 @@ impl Confirmation {
         }
         self.awaited_mask &= !(1 << member_index);
         let reason = match answer {
-            DeclineAnswer::Declined(CurrentDecline { reason, age_ms }) => {
-                let is_recent = Duration::from_millis(*age_ms) <= now - self.min_verdict_time;
+            DeclineAnswer::Declined(CurrentDecline {
+                reason,
+                age_ms,
+                hook_duration_ms,
+            }) => {
+                let [age, hook_duration] = [*age_ms, *hook_duration_ms].map(Duration::from_millis);
+                let is_recent = age <= now - self.request_received_at
+                    && age.saturating_sub(hook_duration) <= now - self.min_verdict_time;
                 (is_recent || *reason != PolicyReason::DeniedByHook).then_some(*reason)
             }
             DeclineAnswer::NotDeclined => None,

@@ -12,7 +12,7 @@ use frostproof_store::Request;
 use super::{
     Lane,
     coordinators::{CoordinatorIndex, Coordinators, Load, is_medium},
-    declines::Confirmation,
+    declines::{Confirmation, SlowDenials},
     groups::{GroupIndex, GroupState},
 };
 
@@ -43,6 +43,7 @@ pub(super) struct PendingRequest {
     pub was_suspended: bool,
     /// A coordinator may retain it with the authorization that signers no longer honour.
     pub is_reauthorized: bool,
+    pub slow_denials: Option<Box<SlowDenials>>,
 }
 
 /// What the next dispatch waits for. Earlier dispatches may succeed in any stage.
@@ -150,6 +151,7 @@ impl PendingRequest {
             has_failed: false,
             was_suspended: false,
             is_reauthorized: false,
+            slow_denials: None,
         }
     }
 
@@ -321,6 +323,17 @@ impl PendingRequest {
         index: CoordinatorIndex,
     ) -> Option<&mut DispatchRecord> {
         (self.dispatches.iter_mut()).find(|record| record.coordinator_index == index)
+    }
+
+    /// `index` is the coordinator whose report is confirmed, or `None` for a member's `SlowDenial`.
+    pub(super) fn find_confirmation_mut(
+        &mut self,
+        index: Option<CoordinatorIndex>,
+    ) -> Option<&mut Option<Box<Confirmation>>> {
+        Some(match index {
+            Some(index) => &mut self.find_dispatch_mut(index)?.confirmation,
+            None => &mut self.slow_denials.as_mut()?.confirmation,
+        })
     }
 
     pub(super) fn create_decline_query(&self, group: &Group) -> DeclineQuery {

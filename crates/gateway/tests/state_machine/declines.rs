@@ -18,11 +18,14 @@ fn start_confirmation(harness: &mut Harness, delay_ms: u64) -> DeclineQuery {
     let dispatch = harness.dispatches.pop_front().unwrap();
     harness.advance_clock(delay_ms);
     replay_policy_declines(harness, &dispatch, 0..6);
-    let query = harness.outputs.iter().find_map(|output| match output {
+    find_query(harness).unwrap()
+}
+
+fn find_query(harness: &Harness) -> Option<DeclineQuery> {
+    harness.outputs.iter().find_map(|output| match output {
         Output::SendToSigner(_, GatewayToSigner::QueryDecline(query)) => Some(*query),
         _ => None,
-    });
-    query.unwrap()
+    })
 }
 
 fn list_member_keys(harness: &Harness, members: Range<usize>) -> Vec<PublicKey> {
@@ -38,7 +41,11 @@ fn confirm_declines(
     reason: PolicyReason,
     age_ms: u64,
 ) {
-    let decline = Some(CurrentDecline { reason, age_ms });
+    let decline = Some(CurrentDecline {
+        reason,
+        age_ms,
+        hook_duration_ms: 0,
+    });
     for key in list_member_keys(harness, members) {
         harness.send_as_signer(key, SignerToGateway::DeclineStatus { query, decline });
     }
@@ -97,6 +104,58 @@ fn hook_verdict_expires_and_a_rule_does_not() {
         let query = start_confirmation(&mut harness, delay_ms);
         confirm_declines(&mut harness, query, 0..6, reason, age_ms);
         assert_eq!(harness.reader.get_totals().refused_count, expected_count);
+    }
+}
+
+/// Sends a member's `SlowDenial`, and returns the query that follows.
+fn send_slow_denial(harness: &mut Harness, member: usize, id: RequestId) -> Option<DeclineQuery> {
+    harness.is_answering_queries = false;
+    harness.outputs.clear();
+    let key = list_member_keys(harness, member..member + 1)[0];
+    harness.send_as_signer(key, SignerToGateway::SlowDenial(id));
+    find_query(harness)
+}
+
+#[test]
+fn slow_denials_refuse_a_request_without_a_report_while_they_are_valid() {
+    for (age_ms, hook_duration_ms, expected_count) in [
+        (15_000, 10_000, 1),
+        (15_001, 10_000, 0),
+        (30_001, u64::MAX, 0),
+    ] {
+        let mut harness = Harness::new();
+        let id = harness.submit_request("group-1", "a", NO_DEADLINE);
+        harness.advance_clock(30_000);
+        let query = send_slow_denial(&mut harness, 5, id).unwrap();
+        let reason = PolicyReason::DeniedByHook;
+        confirm_declines(&mut harness, query, 1..6, reason, 0);
+        let decline = Some(CurrentDecline {
+            reason,
+            age_ms,
+            hook_duration_ms,
+        });
+        let key = list_member_keys(&harness, 0..1)[0];
+        harness.send_as_signer(key, SignerToGateway::DeclineStatus { query, decline });
+        assert_eq!(harness.reader.get_totals().refused_count, expected_count);
+    }
+}
+
+#[test]
+fn member_causes_queries_only_after_a_failed_dispatch_and_at_a_limited_rate() {
+    let mut harness = Harness::new();
+    let id = harness.submit_request("group-1", "a", NO_DEADLINE);
+    for (delay_ms, member, is_queried) in [
+        (0, 0, false),
+        (30_000, 0, true),
+        (4999, 0, false),
+        (0, 1, true),
+        (1, 0, true),
+    ] {
+        harness.advance_clock(delay_ms);
+        assert_eq!(
+            send_slow_denial(&mut harness, member, id).is_some(),
+            is_queried
+        );
     }
 }
 

@@ -258,7 +258,14 @@ impl Harness {
         for (index, member) in group.unwrap().descriptor.iter_members() {
             let key = (member.operator_key, query);
             match members.contains(&index) {
-                true => (self.current_declines).insert(key, CurrentDecline { reason, age_ms: 0 }),
+                true => (self.current_declines).insert(
+                    key,
+                    CurrentDecline {
+                        reason,
+                        age_ms: 0,
+                        hook_duration_ms: 0,
+                    },
+                ),
                 false => self.current_declines.remove(&key),
             };
         }

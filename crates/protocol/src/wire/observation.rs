@@ -67,7 +67,13 @@ pub enum SignerToGateway {
         query: DeclineQuery,
         decline: Option<CurrentDecline>,
     },
+    /// The hook took `SLOW_HOOK_DURATION` or more to deny the request, whose dispatch may have ended
+    /// meanwhile. Needs link version 3.
+    SlowDenial(RequestId),
 }
+
+/// The shortest lease of a dispatch.
+pub const SLOW_HOOK_DURATION: Duration = Duration::from_secs(5);
 
 /// Identifies a request, as a [`PolicyDecline`] does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -96,6 +102,8 @@ pub struct CurrentDecline {
     pub reason: PolicyReason,
     /// By the signer's monotonic clock.
     pub age_ms: u64,
+    /// How long the hook ran, or 0 if a rule declined.
+    pub hook_duration_ms: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -26,6 +26,7 @@ const PREEMPTION_DELAY_DIVISOR: u32 = 10;
 struct RunningQuery {
     owner: Owner,
     key: StatementKey,
+    started_at: Duration,
     batches: Vec<RoundBatch>,
 }
 
@@ -65,6 +66,10 @@ impl HookQueue {
 
     pub fn is_allowed(&self, key: &StatementKey) -> bool {
         self.allowed.get(key).is_some()
+    }
+
+    pub fn find_start_time(&self, query_id: u64) -> Option<Duration> {
+        Some(self.running.get(&query_id)?.started_at)
     }
 
     pub fn push_batch(&mut self, now: Duration, batch: RoundBatch) {
@@ -114,6 +119,7 @@ impl HookQueue {
                 RunningQuery {
                     owner,
                     key,
+                    started_at: now,
                     batches: vec![batch],
                 },
             );

@@ -9,16 +9,32 @@ use frostproof_protocol::{
 
 use super::{RECENT_STATEMENT_COUNT, Signer, recent_map::RecentMap};
 
-/// Has the reason and the monotonic time of each request's latest decline.
-pub(super) struct RecentDeclines(RecentMap<DeclineQuery, (PolicyReason, Duration)>);
+struct RecentDecline {
+    reason: PolicyReason,
+    declined_at: Duration,
+    hook_duration: Duration,
+}
+
+/// Has each request's latest decline.
+pub(super) struct RecentDeclines(RecentMap<DeclineQuery, RecentDecline>);
 
 impl RecentDeclines {
     pub fn new() -> Self {
         Self(RecentMap::new(RECENT_STATEMENT_COUNT))
     }
 
-    pub fn record_decline(&mut self, now: Duration, decline: &PolicyDecline) {
-        let (query, value) = (DeclineQuery::from(decline), (decline.reason, now));
+    pub fn record_decline(
+        &mut self,
+        now: Duration,
+        decline: &PolicyDecline,
+        hook_duration: Duration,
+    ) {
+        let query = DeclineQuery::from(decline);
+        let value = RecentDecline {
+            reason: decline.reason,
+            declined_at: now,
+            hook_duration,
+        };
         match self.0.get_mut(&query) {
             Some(previous) => *previous = value,
             None => drop(self.0.insert(query, value)),
@@ -28,7 +44,11 @@ impl RecentDeclines {
 
 impl Signer {
     pub(super) fn find_current_decline(&self, query: &DeclineQuery) -> Option<CurrentDecline> {
-        let &(reason, declined_at) = self.recent_declines.0.get(query)?;
+        let &RecentDecline {
+            reason,
+            declined_at,
+            hook_duration,
+        } = self.recent_declines.0.get(query)?;
         let authorization = Authorization {
             descriptor_hash: query.descriptor_hash,
             statement_hash: query.statement_hash,
@@ -37,6 +57,7 @@ impl Signer {
         (!self.hook_queue.is_allowed(&key)).then_some(CurrentDecline {
             reason,
             age_ms: self.now.monotonic.saturating_sub(declined_at).as_millis() as u64,
+            hook_duration_ms: hook_duration.as_millis() as u64,
         })
     }
 }

@@ -2,9 +2,11 @@
 //!
 //! A batch that has waited for the policy hook or the rate limit passes all checks again.
 
+use std::time::Duration;
+
 use frostproof_protocol::{
     PolicyDecline, PolicyReason,
-    wire::{DeclineReason, RoundOutcome},
+    wire::{DeclineReason, RoundOutcome, SLOW_HOOK_DURATION, SignerToGateway},
 };
 
 use super::{
@@ -19,12 +21,16 @@ impl Signer {
     /// Continues the rounds of an [`Output::QueryPolicyHook`], unless their links have ended.
     pub fn handle_policy_verdict(&mut self, now: Time, query_id: u64, verdict: PolicyVerdict) {
         self.advance_time(now);
+        let hook_duration = (self.hook_queue.find_start_time(query_id))
+            .map_or(Duration::ZERO, |time| {
+                self.now.monotonic.saturating_sub(time)
+            });
         for batch in self.hook_queue.finish_query(query_id, verdict) {
             match verdict {
                 PolicyVerdict::Allow => self.approve_batch(batch),
                 PolicyVerdict::Deny => {
                     if let Some(batch) = self.check_batch(batch) {
-                        self.decline_by_policy(&batch, PolicyReason::DeniedByHook);
+                        self.decline_by_policy(&batch, PolicyReason::DeniedByHook, hook_duration);
                     }
                 }
                 PolicyVerdict::Unavailable => {
@@ -69,7 +75,7 @@ impl Signer {
             format,
             &statement.names,
         ) {
-            return self.decline_by_policy(&batch, reason);
+            return self.decline_by_policy(&batch, reason, Duration::ZERO);
         }
         if self.policy.hook.is_some() && !self.hook_queue.is_allowed(&statement.get_key()) {
             self.hook_queue.push_batch(now, batch);
@@ -154,7 +160,12 @@ impl Signer {
         }
     }
 
-    fn decline_by_policy(&mut self, batch: &RoundBatch, reason: PolicyReason) {
+    fn decline_by_policy(
+        &mut self,
+        batch: &RoundBatch,
+        reason: PolicyReason,
+        hook_duration: Duration,
+    ) {
         self.record_statement(batch, Some(reason));
         let decline = self.keyring.sign_object(PolicyDecline {
             descriptor_hash: batch.owner.group,
@@ -163,7 +174,10 @@ impl Signer {
             request_id: batch.rounds[0].request.request_id,
             reason,
         });
-        (self.recent_declines).record_decline(self.now.monotonic, &decline.body);
+        (self.recent_declines).record_decline(self.now.monotonic, &decline.body, hook_duration);
+        if hook_duration >= SLOW_HOOK_DURATION {
+            self.send_to_leader(SignerToGateway::SlowDenial(decline.body.request_id));
+        }
         let peer = batch.owner.coordinator;
         for round in &batch.rounds {
             self.metrics.count_policy_decline(reason);

@@ -124,6 +124,24 @@ fn confirms_the_latest_denial_until_the_hook_allows_the_statement() {
 }
 
 #[test]
+fn notifies_the_leader_only_of_a_slow_denial() {
+    let mut harness = start_with_policy("hook = { program = 'unused', timeout_ms = 60000 }");
+    for (duration_ms, is_notified) in [(4999, false), (5000, true)] {
+        let (request, query_id) = start_hook_query(&mut harness, "a");
+        harness.advance_time(Duration::from_millis(duration_ms));
+        let reply = finish_hook_query(&mut harness, query_id, PolicyVerdict::Deny).unwrap();
+        let expected = SignerToGateway::SlowDenial(request.request_id);
+        let mut messages = harness.gateway_messages.iter();
+        assert_eq!(
+            messages.any(|(_, message)| *message == expected),
+            is_notified
+        );
+        let decline = query_decline(&mut harness, &reply).unwrap();
+        assert_eq!((decline.age_ms, decline.hook_duration_ms), (0, duration_ms));
+    }
+}
+
+#[test]
 fn signs_no_policy_decline_for_an_unauthorized_statement() {
     let mut harness = start_with_policy("default.formats = []");
     let mut request = harness.create_request(0, "a");
