@@ -18,6 +18,10 @@ use crate::{
 /// ones. Processing it takes less time than waking another thread and being woken by it.
 pub(crate) const SMALL_BODY_BYTES: usize = 64 << 10;
 
+/// A buffer grows to `Content-Length` once the rest is at most this multiple of the received bytes.
+/// Each doubling would leave a copy that stays resident, while reserved pages are not resident.
+const MAX_RESERVATION_FACTOR: u64 = 8;
+
 impl Api {
     pub async fn read_body(
         &self,
@@ -69,6 +73,10 @@ impl Api {
                 let detail =
                     "other request bodies fill this token's part of http.max_buffered_body_bytes";
                 return Err(Problem::new(ErrorCode::Unavailable, detail));
+            }
+            let remaining_bytes = body.size_hint().lower();
+            if remaining_bytes <= bytes.len() as u64 * MAX_RESERVATION_FACTOR {
+                bytes.reserve(chunk.len() + remaining_bytes as usize);
             }
             bytes.extend_from_slice(&chunk);
         }
