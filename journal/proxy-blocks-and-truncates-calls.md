@@ -31,6 +31,9 @@ The header gives a token holder nothing: reading slowly holds the same memory fo
 
 A longer wait alone would let 20 stopped downloads take a token's memory for five minutes. So it applies only while under half of the memory for responses and for calls is in use.
 
+An independent model's check of the clients found that this was not enough. A response that needed more than the free memory was refused and never counted, so one stopped download gave another token 503 for up to 310 s.
+Any refusal by either budget now suspends the longer wait for 30 s, so the stopped download ends within 20 s of it (`stalled_response_behind_a_proxy_is_discarded_after_another_token_is_refused`).
+
 Tests: `stock_tool_haproxy_completes_a_download_for_a_very_slow_reader` and `stalled_response_behind_a_proxy_is_discarded_while_its_memory_is_needed`.
 
 ## What remains

@@ -3,10 +3,14 @@
 use std::{
     collections::HashMap,
     sync::{Arc, Mutex, MutexGuard},
+    time::{Duration, Instant},
 };
 
 use frostproof_flow::subtract_reserve;
 use frostproof_protocol::Hash;
+
+/// Longer than the intervals at which stalled responses are checked, so that none misses a refusal.
+const REFUSAL_PRESSURE_DURATION: Duration = Duration::from_secs(30);
 
 pub(crate) struct MemoryBudget {
     capacity_bytes: usize,
@@ -18,6 +22,7 @@ struct Usage {
     total_bytes: usize,
     /// By token hash. No value is zero.
     token_bytes: HashMap<Hash, usize>,
+    last_refusal_at: Option<Instant>,
 }
 
 /// Returns its bytes to the budget when dropped.
@@ -49,8 +54,11 @@ impl MemoryBudget {
         subtract_reserve(self.capacity_bytes.saturating_sub(other_bytes))
     }
 
-    pub fn is_half_full(&self) -> bool {
-        self.lock_usage().total_bytes >= self.capacity_bytes / 2
+    /// Returns whether half of the budget is in use, or it has recently refused a permit.
+    pub fn is_under_pressure(&self) -> bool {
+        let usage = self.lock_usage();
+        usage.total_bytes >= self.capacity_bytes / 2
+            || (usage.last_refusal_at).is_some_and(|at| at.elapsed() < REFUSAL_PRESSURE_DURATION)
     }
 
     fn lock_usage(&self) -> MutexGuard<'_, Usage> {
@@ -82,6 +90,7 @@ impl MemoryPermit {
                     .budget
                     .compute_token_limit(usage.total_bytes - own_bytes)
         {
+            usage.last_refusal_at = Some(Instant::now());
             return false;
         }
         usage.total_bytes += added_bytes;

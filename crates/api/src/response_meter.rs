@@ -65,8 +65,8 @@ impl Api {
     /// `stall_duration` without progress. It is not while its memory may be needed.
     pub fn can_extend_stall(&self, stall_duration: Duration) -> bool {
         stall_duration < PROXY_STALL_TIMEOUT
-            && !self.response_budget.is_half_full()
-            && !self.call_budget.is_half_full()
+            && !self.response_budget.is_under_pressure()
+            && !self.call_budget.is_under_pressure()
     }
 
     /// Does nothing for a response that is small or already charged.

@@ -57,6 +57,25 @@ async fn stalled_response_behind_a_proxy_is_discarded_while_its_memory_is_needed
 }
 
 #[tokio::test]
+async fn stalled_response_behind_a_proxy_is_discarded_after_another_token_is_refused() {
+    let options = HttpOptions {
+        max_buffered_body_bytes: 1_000_000,
+        ..Default::default()
+    };
+    let (cluster, leader, _) = Cluster::start(options).await;
+    let client = &leader.client;
+    // The first response takes under half of the budget, and the second more than the rest.
+    let stalled_path = sign_payload(&cluster, client, 300_000).await;
+    let large_path = sign_payload(&cluster, client, 600_000).await;
+    let token = client.issue_token(Value::Null).await;
+    let other_client = client.with_token(token["token"].as_str().unwrap());
+    let call = (client.build_call(Method::GET, &stalled_path)).header("Via", "1.1 proxy");
+    let stalled_response = send_without_reading(call).await;
+    wait_for_status(&other_client, &large_path, 200).await;
+    assert!(stalled_response.bytes().await.is_err());
+}
+
+#[tokio::test]
 async fn clients_that_stop_reading_block_no_other_token_and_lose_their_connections() {
     let options = HttpOptions {
         max_buffered_body_bytes: 8 << 20,
