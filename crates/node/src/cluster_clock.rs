@@ -87,8 +87,10 @@ impl ClusterClock {
     }
 
     /// Returns the time on which a majority of the clocks agrees, or a single gateway's own.
-    pub fn get_agreed_unix_ms(&self) -> Option<u64> {
-        self.update_readings().get_agreed_unix_ms()
+    /// Added gateways may not have started, so as many clocks as a majority of the log's
+    /// `voter_count` suffice if all known ones agree. A `voter_count` of 0 means unknown.
+    pub fn get_agreed_unix_ms(&self, voter_count: usize) -> Option<u64> {
+        self.update_readings().get_agreed_unix_ms(voter_count)
     }
 
     /// Returns false only if `unix_ms` has passed neither on the own clock nor on a possible
@@ -207,9 +209,11 @@ impl Readings {
         (times[earliest_index], self.get_majority_unix_ms())
     }
 
-    fn get_agreed_unix_ms(&self) -> Option<u64> {
+    fn get_agreed_unix_ms(&self, voter_count: usize) -> Option<u64> {
         let (earliest_unix_ms, latest_unix_ms) = self.get_median_range();
-        let has_majority = self.list_times(i64::MAX).len() >= self.get_majority_count();
+        let known_count = self.list_times(i64::MAX).len();
+        let has_majority = known_count >= self.get_majority_count()
+            || (voter_count > 0 && 2 * known_count > voter_count);
         (has_majority && latest_unix_ms - earliest_unix_ms < TOLERANCE_MS)
             .then_some(earliest_unix_ms)
     }
@@ -221,8 +225,7 @@ impl Readings {
         if latest_unix_ms < unix_ms {
             return Some(false);
         }
-        (earliest_unix_ms >= unix_ms || latest_unix_ms - earliest_unix_ms < TOLERANCE_MS)
-            .then_some(true)
+        (earliest_unix_ms >= unix_ms).then_some(true)
     }
 
     fn get_majority_count(&self) -> usize {
@@ -348,17 +351,19 @@ mod tests {
                 (wrong, &[Some(right), Some(right), None, None]),
             ] {
                 let readings = create_readings(own, peer_times);
-                assert!(readings.get_agreed_unix_ms() <= Some(right));
+                assert!(readings.get_agreed_unix_ms(3) <= Some(right));
                 assert_ne!(readings.has_passed(right), Some(false));
-                assert_ne!(readings.has_passed(right + TOLERANCE_MS), Some(true));
+                assert_ne!(readings.has_passed(right + 1), Some(true));
             }
             let readings = create_readings(right, &[Some(wrong), Some(right)]);
-            assert_eq!(readings.get_agreed_unix_ms(), Some(right));
+            assert_eq!(readings.get_agreed_unix_ms(3), Some(right));
             assert_eq!(readings.has_passed(right + 1), Some(false));
-            assert_eq!(
-                create_readings(wrong, &[None; 2]).get_agreed_unix_ms(),
-                None
-            );
+            for voter_count in [0, 2, 3] {
+                let readings = create_readings(wrong, &[None; 2]);
+                assert_eq!(readings.get_agreed_unix_ms(voter_count), None);
+            }
+            let readings = create_readings(wrong, &[Some(right), None, None, None]);
+            assert!(readings.get_agreed_unix_ms(1) <= Some(right));
         }
     }
 

@@ -118,7 +118,8 @@ async fn resolve_scope(
 async fn wait_for_agreed_time(api: &Api) -> Result<u64, Problem> {
     let (clock, started_at) = (&api.context.clock, Instant::now());
     while started_at.elapsed() < LOG_TIMEOUT {
-        match clock.get_agreed_unix_ms() {
+        let voter_count = api.context.replica.get_status().voter_names.len();
+        match clock.get_agreed_unix_ms(voter_count) {
             Some(unix_ms) => return Ok(unix_ms),
             // Gateways of 0.2.0 send no time.
             None if api.context.reader.get_command_version() < 3 => return Ok(clock.get_unix_ms()),

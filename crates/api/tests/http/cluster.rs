@@ -3,7 +3,7 @@
 use std::{
     sync::{
         Arc, Mutex,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicUsize, Ordering},
     },
     time::Duration,
 };
@@ -70,6 +70,7 @@ pub struct ModelReplica {
     pub overtaking_command: Mutex<Option<Command>>,
     /// Commits each request first as the equal request of another call.
     pub is_racing: AtomicBool,
+    pub voter_count: AtomicUsize,
 }
 
 impl ModelReplica {
@@ -139,9 +140,11 @@ impl CommandLog for ModelReplica {
                 ..Status::default()
             };
         }
+        let voter_names = (0..self.voter_count.load(Ordering::Relaxed))
+            .map(|index| (index, format!("gateway-{index}")));
         Status {
             leader_index: Some(0),
-            voter_names: Arc::new([(0, "gateway-0".to_owned())].into()),
+            voter_names: Arc::new(voter_names.collect()),
             gate: GateState::Open,
             ..Status::default()
         }
@@ -369,6 +372,7 @@ impl Cluster {
             is_duplicating: false.into(),
             overtaking_command: Mutex::default(),
             is_racing: false.into(),
+            voter_count: 1.into(),
         });
         let mut registry = Registry::default();
         let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();

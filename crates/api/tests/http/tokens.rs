@@ -314,6 +314,7 @@ const DAY_MS: i64 = 86_400_000;
 fn set_peer_clocks(gateway: &Gateway, offsets_ms: [Option<i64>; 2]) {
     let peer_keys = [1, 2].map(|byte| frostproof_protocol::PublicKey([byte; 32]));
     gateway.clock.set_peers(peer_keys.into_iter());
+    gateway.replica.voter_count.store(3, Ordering::Relaxed);
     for (key, offset_ms) in peer_keys.iter().zip(offsets_ms) {
         if let Some(offset_ms) = offset_ms {
             (gateway.clock).record_peer_time(key, get_unix_ms().saturating_add_signed(offset_ms));
@@ -361,4 +362,37 @@ async fn gateway_whose_clock_is_behind_accepts_no_expired_token() {
     let signer = client.with_token(&signer_token);
     let detail = (signer.get("/v1/signer/manifest").await).expect_problem(401, "unauthenticated");
     assert!(detail.contains("check the clock"), "{detail}");
+}
+
+#[tokio::test]
+async fn token_that_has_expired_by_one_clock_gets_no_final_rejection() {
+    let (_cluster, leader, _) = Cluster::start(Default::default()).await;
+    set_peer_clocks(&leader, [Some(-59_000); 2]);
+    let (client, issued) = issue_token(&leader.client, json!({"expires_in_seconds": 58})).await;
+    let reply = client.get("/v1/groups").await;
+    assert!(issued["expires_at_unix_ms"].as_u64().unwrap() < get_unix_ms());
+    assert!(reply.expect_problem(503, "unavailable").contains("clocks"));
+}
+
+#[tokio::test]
+async fn lifetime_needs_no_clock_of_a_gateway_that_has_not_joined() {
+    let (_cluster, leader, _) = Cluster::start(Default::default()).await;
+    set_peer_clocks(&leader, [None; 2]);
+    leader.replica.voter_count.store(1, Ordering::Relaxed);
+    let (client, _) = issue_token(&leader.client, json!({"expires_in_seconds": 3600})).await;
+    client.get("/v1/groups").await.expect_status(200);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an expired token was accepted")]
+async fn known_issue_gateway_without_clock_readings_accepts_an_expired_token() {
+    let (_cluster, leader, follower) = Cluster::start(Default::default()).await;
+    let (client, issued) = issue_token(&leader.client, json!({"expires_in_seconds": 3600})).await;
+    // The clocks of the majority are a day ahead, and only the leader has read them.
+    set_peer_clocks(&leader, [Some(DAY_MS); 2]);
+    set_peer_clocks(&follower, [None; 2]);
+    (client.get("/v1/groups").await).expect_problem(401, "unauthenticated");
+    let client = (follower.client).with_token(issued["token"].as_str().unwrap());
+    let status = client.get("/v1/groups").await.status;
+    assert_ne!(status, 200, "known issue: an expired token was accepted");
 }
