@@ -13,7 +13,7 @@ An independent model compared the limits that the manual of 0.2.0 admits with th
 | `declare-lost` can lose requests if another disk was rolled back. | No fix: the two disks may have held the only copies. [The model](restart-beside-a-dead-peer.md) shows the loss. The command refuses if it finds a disk empty or damaged. |
 | That declaration ends when the other gateways restart. | Possible, not built, and a lasting one would prolong the risk above. |
 | With one of three or two of five gateways dead, or one dead while all others restart, a restart stops the cluster until an operator acts. | No safe fix while a disk may be stale: in [the model](restart-beside-a-dead-peer.md), skipping the dead peer loses a commit. For one dead of five, skipping is safe if at most one disk is stale; that weaker guarantee was not adopted. |
-| Such a restart also waits for a listed gateway that has never run. | [Fixed](restart-during-a-rekey.md) for a re-key and for one added gateway. No fix when a cluster grows from one gateway, or from three to five: the stale disks that the new size tolerates may be a majority of the old voters. |
+| Such a restart also waits for a listed gateway that has never run. | Not fixed. A stale disk cannot tell it from one that has joined since, and a rule that omitted it [lost requests](omitted-gateway-had-joined.md). |
 | If the leader dies within a membership change and only a leaving voter has its last entries, no election succeeds. | [Fixed](leaving-voter-blocked-the-election.md): that voter relays them, unless its peers have already voted for a higher ballot. Letting it campaign [loses a commit](membership.md). |
 | One of three gateways that dies during a re-key cannot be declared lost. | Open: [possible, not built](declaration-during-a-change.md). A replacement with its key ends the outage. |
 | A restore loses later requests, outcomes and cancellations, and later exclusions that no signer holds. | No fix: it is for the loss of a majority of the disks, and a backup cannot hold what came after it. Fixed around it: [enrollments return](restore-loses-enrollments.md) once their members connect, and [an incomplete disk is refused](restore-of-an-incomplete-disk.md). |

@@ -20,15 +20,14 @@ Two ballots of three entries each unless a row says otherwise, G1 to G5, the rel
 | 4 to 3, and the relay also reaches the restarted leader | 4 | 1 | | ballot reused in 20 steps |
 | 3 to 5, 5 to 3, 4 to 5, 5 to 4, one of 4 replaced | 5 | 0 | up to 0.3 million | safe |
 | The same with two entries per ballot | 5 | 1 | 12 to 32 million | safe |
-| G8, 2 to 3, with four entries per ballot | 3 | 1 | 2 million | safe |
-| G8, 2 to 3, with three ballots | 3 | 1 | 15 million | safe |
-| G8, 3 to 4 and one of 3 replaced | 4 | 1 | 8 and 19 million | safe |
+| 2 to 3, with a separate entry that adds the learner | 3 | 1 | | safe |
 | A sole voter omits the replicas that it has not added | 3 | 1 | | commit lost |
 | A sweep omits learners, 3 to 4, with three ballots of two entries | 4 | 1 | | lost in 19 steps |
 | One of 3 replaced in one entry | 4 | 0 | | lost in 12 steps |
 | One voter added in one entry | 3 and 4 | 2 and 1 | | no loss found |
 
-Not modelled: two stale disks during a change, six replicas, two changes in a row, a re-keyed disk and a second incarnation. G8 with two restarts did not finish in 19 CPU minutes.
+Not modelled: two stale disks during a change, six replicas, two changes in a row, a re-keyed disk and a second incarnation.
+A rule that was safe within these bounds [lost requests](omitted-gateway-had-joined.md) outside them.
 **Wrong guess: two ballots show that a sweep needs the learners.** The loss takes a third, so the rows with two may miss others like it.
 
 The starting design's own model lost a commit in the last row, and this one

@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::config::Peer;
-use crate::peer_table::PeerList;
 
 /// A node id is the low part of the public term.
 pub(crate) const NODE_ID_LIMIT: u64 = 1 << 16;
@@ -60,15 +59,6 @@ impl Membership {
     pub fn find_node_id(&self, key: &PublicKey) -> Option<u64> {
         (self.members.iter())
             .find_map(|(node_id, peer)| (peer.public_key == *key).then_some(*node_id))
-    }
-
-    /// Rule G8. A listed replica votes only after the entry that adds it has committed, so a sweep of
-    /// the voters finds that entry, unless the stale disks that `list` tolerates are a quorum.
-    pub fn can_omit_unadded_peers(&self, list: &PeerList) -> bool {
-        let max_stale_count = list.get_minority_count().max(1);
-        self.has_keys()
-            && self.serial == list.serial
-            && (self.voter_sets.iter()).all(|voters| voters.len() / 2 >= max_stale_count)
     }
 
     /// Returns whether this membership has one voter, and has not assigned a node id that `other` has.

@@ -71,7 +71,7 @@ pub(crate) async fn change_membership(node: &Node, raft: &Raft) -> Result<(), Er
         // A leader of release 0.2.0 adds keys only together with a serial.
         let has_earlier_release = (peers.list_members().iter())
             .any(|(_, client)| client.data.is_connected() && client.get_feature_version() < 3);
-        // Each sweep needs a learner, so one that has never run would block a restart.
+        // Each sweep needs a learner, so a mistaken key would block a restart even under a corrected list.
         let can_add = |key: &PublicKey| {
             has_earlier_release
                 || (checked_keys.as_ref())

@@ -13,7 +13,6 @@
 //! - **G6.** G1 may omit a replica that an operator has declared lost since this start.
 //! - **G7.** A replica that knows no peer waits for `notice_timeout`, and stays out after a notice of a
 //!   later membership. No rule can cover a notice that takes longer.
-//! - **G8.** G1 may omit a listed replica that the highest log has not added, because it has never answered.
 
 mod declaration;
 mod history;

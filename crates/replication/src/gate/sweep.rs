@@ -1,4 +1,4 @@
-//! Rules G1, G2, G7 and G8, which need no leader but every member.
+//! Rules G1, G2 and G7, which need no leader but every replica.
 
 use std::sync::Arc;
 
@@ -11,7 +11,7 @@ use crate::node::Node;
 use crate::notice::find_later_notice;
 use crate::rpc::{DetailedProbe, PeerClient};
 use crate::types::ClusterIdentity;
-use crate::{Error, GateState, Peer};
+use crate::{Error, GateState};
 
 pub(super) struct Sweep {
     pub own: DetailedProbe,
@@ -85,18 +85,10 @@ impl Sweep {
             peers: Vec::new(),
         };
         let mut visited_keys = [lost_keys, &[node.peers.own_key]].concat();
-        let mut configured = node.peers.configured.borrow().clone();
-        // Only the answers show whether a silent peer may be omitted.
-        (configured.peers).sort_by_cached_key(|peer| !node.peers.is_connected(&peer.public_key));
+        let configured = node.peers.configured.borrow().peers.clone();
         loop {
             let membership = sweep.find_membership().unwrap_or_default();
-            let is_needed = |peer: &&Peer| {
-                !membership.can_omit_unadded_peers(&configured)
-                    || membership.find_node_id(&peer.public_key).is_some()
-                    || node.peers.is_connected(&peer.public_key)
-            };
-            let mut peers =
-                (configured.peers.iter().filter(is_needed)).chain(membership.members.values());
+            let mut peers = configured.iter().chain(membership.members.values());
             let Some(peer) = peers.find(|peer| !visited_keys.contains(&peer.public_key)) else {
                 return Ok(sweep);
             };

@@ -45,51 +45,30 @@ fn campaign_of_a_leaving_voter_loses_an_entry() {
     });
 }
 
-/// G8. A ballot also has room for the entry that adds the learners.
-fn build_omitting_model<const N: usize>(halves: [Halves; N], restart_count: u8) -> GateModel<N> {
+/// A ballot also has room for the entry that adds the learners.
+fn build_addition_model(halves: [Halves; 3], omit_rule: OmitRule) -> GateModel<3> {
     GateModel {
-        omit_rule: OmitRule::Unadded {
-            checks_quorum: true,
-        },
+        omit_rule,
         entries_per_ballot: 4,
-        ..build_model(halves, restart_count)
+        ..build_model(halves, 1)
     }
 }
 
 #[test]
-fn omitting_an_unadded_replica_loses_nothing() {
-    assert_safe(build_omitting_model([BOTH, BOTH, NEW], 1));
-}
-
-fn build_sole_voter_model(checks_quorum: bool) -> GateModel<3> {
-    GateModel {
-        omit_rule: OmitRule::Unadded { checks_quorum },
-        is_stale_only_after_change: true,
-        ..build_omitting_model([BOTH, NEW, NEW], 1)
-    }
-}
-
-#[test]
-#[ignore = "needs several minutes and gigabytes"]
-fn omitting_an_unadded_replica_loses_nothing_in_longer_histories() {
-    assert_safe(GateModel {
-        ballot_count: 3,
-        entries_per_ballot: 3,
-        ..build_omitting_model([BOTH, BOTH, NEW], 1)
-    });
-    for halves in [[BOTH, BOTH, BOTH, NEW], [BOTH, BOTH, OLD, NEW]] {
-        assert_safe(GateModel {
-            entries_per_ballot: 3,
-            ..build_omitting_model(halves, 1)
-        });
-    }
+fn adding_a_learner_in_a_separate_entry_loses_nothing() {
+    let omit_rule = OmitRule::NobodyWithLateAddition;
+    assert_safe(build_addition_model([BOTH, BOTH, NEW], omit_rule));
 }
 
 /// It is also the run of a first replica whose list is rolled back, and that receives no notice.
 #[test]
 fn sole_voter_that_omits_unadded_replicas_loses_an_entry() {
-    assert_safe(build_sole_voter_model(true));
-    assert_entry_lost(build_sole_voter_model(false));
+    let build_sole_voter_model = |omit_rule| GateModel {
+        is_stale_only_after_change: true,
+        ..build_addition_model([BOTH, NEW, NEW], omit_rule)
+    };
+    assert_safe(build_sole_voter_model(OmitRule::NobodyWithLateAddition));
+    assert_entry_lost(build_sole_voter_model(OmitRule::Unadded));
 }
 
 #[test]

@@ -99,8 +99,10 @@ pub enum SkipRule {
 pub enum OmitRule {
     /// They are learners from the first entry on.
     Nobody,
-    /// Those that the highest log has not added as learners yet. G8, if `checks_quorum`.
-    Unadded { checks_quorum: bool },
+    /// Also nobody, but the first change adds them as learners.
+    NobodyWithLateAddition,
+    /// Those that the highest log has not added as learners yet.
+    Unadded,
     /// Those that are learners in the highest log.
     Learners,
 }
@@ -310,15 +312,9 @@ impl<const N: usize> GateModel<N> {
 
     /// Returns the voter sets whose replicas a sweep needs, if the highest log has `membership`.
     fn get_swept_halves(&self, membership: Halves) -> Halves {
-        let count_voters = |half| self.halves.iter().filter(|own| *own & half != 0).count();
         let omits_joining_replicas = match self.omit_rule {
-            OmitRule::Nobody => false,
-            // Mirrors `Membership::can_omit_unadded_peers`.
-            OmitRule::Unadded { checks_quorum } => {
-                let max_stale_count = ((count_voters(NEW) - 1) / 2).max(1);
-                membership == OLD_WITHOUT_LEARNERS
-                    && (!checks_quorum || count_voters(OLD) / 2 >= max_stale_count)
-            }
+            OmitRule::Nobody | OmitRule::NobodyWithLateAddition => false,
+            OmitRule::Unadded => membership == OLD_WITHOUT_LEARNERS,
             OmitRule::Learners => membership == OLD,
         };
         match omits_joining_replicas {
@@ -606,7 +602,7 @@ impl<const N: usize> Model for GateModel<N> {
         };
         let membership = match self.omit_rule {
             _ if self.halves == [BOTH; N] => NEW,
-            OmitRule::Unadded { .. } => OLD_WITHOUT_LEARNERS,
+            OmitRule::NobodyWithLateAddition | OmitRule::Unadded => OLD_WITHOUT_LEARNERS,
             _ => OLD,
         };
         vec![State {

@@ -270,20 +270,79 @@ async fn replica_that_is_added_again_asks_for_a_restart_and_then_votes() {
     deployment.start_voters(&[0, 1, 2]).await;
 }
 
+/// Returns once the gate of replica `index` is open or waits for replica `peer_index`.
+async fn is_waiting_for_peer(cluster: &Cluster, index: usize, peer_index: usize) -> bool {
+    let blocked = GateState::WaitingForPeer {
+        peer: get_node_name(peer_index),
+    };
+    let mut gate = GateState::Probing;
+    wait_until("the sweep", || {
+        gate = cluster.get_status(index).gate;
+        gate.is_open() || gate == blocked
+    })
+    .await;
+    gate == blocked
+}
+
 #[tokio::test]
-async fn restart_during_a_rekey_does_not_wait_for_the_new_key() {
+#[should_panic(expected = "known issue: a restart waits for a listed replica that never ran")]
+async fn known_issue_restart_during_a_rekey_waits_for_the_new_key() {
     let mut deployment = Deployment::launch(4, &[0, 1, 2]).await;
-    deployment.publish_peers(&[3, 0, 1], &[0, 1, 2, 3]);
+    deployment.publish_peers(&[0, 1, 3], &[0, 1, 2]);
     deployment.start_voters(&[0, 1]).await;
     let cluster = &mut deployment.cluster;
-    cluster.commit_commands(0, 5, 100).await;
-    cluster.crash_node(2).await;
     cluster.crash_node(1).await;
-    cluster.erase_disk(1);
+    cluster.start_node(1).await;
+    assert!(
+        !is_waiting_for_peer(cluster, 1, 3).await,
+        "known issue: a restart waits for a listed replica that never ran"
+    );
+}
+
+#[tokio::test]
+async fn two_of_five_replicas_that_are_rolled_back_into_a_rekey_wait_for_the_new_key() {
+    let mut deployment = Deployment::launch(6, &[0, 1, 2]).await;
+    deployment.publish_peers(&[0, 1, 3], &[0, 1, 2, 3]);
     deployment.start_voters(&[0, 1]).await;
+    deployment.cluster.crash_all().await;
+    let old_configs = [0, 1].map(|index| {
+        deployment.cluster.back_up_disk(index);
+        deployment.cluster.configs[index].clone()
+    });
+    deployment.start_voters(&[0, 1, 3]).await;
+    let indexes = [0, 1, 3, 4, 5];
+    deployment.publish_peers(&indexes, &indexes);
+    deployment.start_voters(&indexes).await;
+
+    let cluster = &mut deployment.cluster;
+    cluster.commit_commands(0, 5, 100).await;
+    cluster.crash_all().await;
+    for (index, config) in old_configs.into_iter().enumerate() {
+        cluster.restore_disk(index);
+        cluster.configs[index] = config;
+        cluster.start_node(index).await;
+    }
+    assert!(is_waiting_for_peer(cluster, 0, 3).await);
+    deployment.start_voters(&indexes).await;
     deployment.cluster.assert_nothing_lost().await;
-    deployment.start_voters(&[3, 0, 1]).await;
-    deployment.cluster.assert_nothing_lost().await;
+}
+
+/// Replica 0 has the same disk after a rollback, when only replica 3 holds the later commands.
+#[tokio::test]
+async fn declaration_of_a_replaced_key_needs_its_successor() {
+    let mut deployment = Deployment::launch(4, &[0, 1, 2]).await;
+    deployment.cluster.crash_node(1).await;
+    deployment.cluster.commit_commands(0, 5, 100).await;
+    deployment.publish_peers(&[0, 1, 3], &[0, 1, 2, 3]);
+    // Time for the entry with the new serial.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let cluster = &mut deployment.cluster;
+    cluster.crash_all().await;
+    for index in [0, 1] {
+        cluster.start_node(index).await;
+    }
+    let cause = format!("waiting for peer {}", get_node_name(3));
+    expect_declaration(cluster, 0, &[2], false, Err(&cause)).await;
 }
 
 #[tokio::test]
