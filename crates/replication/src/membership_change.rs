@@ -51,9 +51,10 @@ pub(crate) async fn change_membership(node: &Node, raft: &Raft) -> Result<(), Er
         // A replica whose disk is full, or that has just stopped, lacks the last membership entry.
         let min_end_index =
             committed_end_index.max(metrics.membership_config.log_id().next_index());
+        let is_reachable = |node_id: u64| failover.is_reachable(node_id as usize);
         let has_caught_up = |node_id: u64| {
             let matched = (metrics.replication.as_ref()).and_then(|matched| matched.get(&node_id));
-            failover.is_reachable(node_id as usize)
+            is_reachable(node_id)
                 && matched.is_some_and(|log_id| log_id.next_index() >= min_end_index)
         };
         let (is_leading, feature_version) = {
@@ -81,8 +82,15 @@ pub(crate) async fn change_membership(node: &Node, raft: &Raft) -> Result<(), Er
             (false, _) => None,
             (true, false) => (feature_version >= 2)
                 .then(|| Step::SetMembers(Membership::clone(&peers.initial_membership))),
-            (true, true) => plan_step(current, &target, metrics.id, can_add, has_caught_up)
-                .filter(|step| has_writable_majority || !matches!(step, Step::SetMembers(_))),
+            (true, true) => plan_step(
+                current,
+                &target,
+                metrics.id,
+                can_add,
+                is_reachable,
+                has_caught_up,
+            )
+            .filter(|step| has_writable_majority || !matches!(step, Step::SetMembers(_))),
         };
         let precondition = Precondition::LastMembershipLogId {
             last_membership_log_id: *metrics.membership_config.log_id(),
@@ -174,6 +182,7 @@ fn plan_step(
     target: &PeerList,
     leader_id: u64,
     can_add: impl Fn(&PublicKey) -> bool,
+    is_reachable: impl Fn(u64) -> bool,
     has_caught_up: impl Fn(u64) -> bool,
 ) -> Option<Step> {
     if membership.voter_sets.len() > 1 {
@@ -218,7 +227,7 @@ fn plan_step(
     voters.insert(leader_id);
     // A minority of the list may be lost, so it must not become a quorum. Running voters stay first.
     let mut leaving_ids = Vec::from_iter(&membership.voter_sets[0] - &voters);
-    leaving_ids.sort_by_key(|node_id| !has_caught_up(*node_id));
+    leaving_ids.sort_by_key(|node_id| (!is_reachable(*node_id), !has_caught_up(*node_id)));
     let missing_count = (2 * target.get_minority_count()).saturating_sub(voters.len());
     voters.extend(leaving_ids.into_iter().take(missing_count));
     if voters != membership.voter_sets[0] {
@@ -266,6 +275,7 @@ mod tests {
                 0,
                 |_| true,
                 |node_id| current_ids.contains(&node_id),
+                |node_id| current_ids.contains(&node_id),
             ) {
                 Some(Step::SetMembers(next) | Step::Append(next)) => *membership = next,
                 step => {
@@ -307,6 +317,22 @@ mod tests {
         assert_eq!(membership.members, build_three_voters().members);
         take_steps(&mut membership, &build_list(4, &[0, 1, 2, 9]), &[1, 2]);
         assert_eq!(membership.find_node_id(&[9; 32]), Some(5));
+    }
+
+    #[test]
+    fn lagging_voter_stays_in_preference_to_an_unreachable_one() {
+        let target = build_list(2, &[0, 1, 2, 8, 9]);
+        let mut membership = Membership::new(&build_list(2, &[0, 1, 2, 3, 4]).peers, 2);
+        let step = plan_step(
+            membership.clone(),
+            &target,
+            0,
+            |_| false,
+            |node_id| node_id != 3,
+            |node_id| node_id < 3,
+        );
+        membership.voter_sets.push([0, 1, 2, 4].into());
+        assert_eq!(step, Some(Step::Append(membership)));
     }
 
     #[test]

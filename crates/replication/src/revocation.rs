@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::gate::answer_probe;
 use crate::membership::PublicKey;
 use crate::node::Node;
-use crate::rpc::Request;
+use crate::rpc::{PeerClient, ProbeResponse, Request, Response};
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -36,6 +37,32 @@ impl RevokedKeys {
                 !self.configured.contains(sender) && report.keys.contains(key)
             })
     }
+}
+
+pub(crate) fn build_report(node: &Node) -> RevocationReport {
+    let serial = node.peers.configured.borrow().serial;
+    let mut keys = node.peers.dialer.revoked_keys.borrow().configured.clone();
+    keys.retain(|key| node.peers.find_node_id(key).is_some());
+    RevocationReport { serial, keys }
+}
+
+/// A restart loses the reports, so a sweep asks for them. Returns false if the peer does not answer.
+pub(crate) async fn fetch_report(node: &Node, client: &PeerClient, peer: &ProbeResponse) -> bool {
+    let own = answer_probe(node);
+    if !own.can_join(peer) && !peer.can_join(&own) {
+        return true;
+    }
+    if client.get_feature_version() < 3 {
+        // The version is also 1 after the link has closed.
+        return client.data.is_connected();
+    }
+    let Ok(Response::Revocations(report)) = client.call(Request::GetRevocations).await else {
+        return false;
+    };
+    if !report.keys.is_empty() {
+        receive_report(node, client.public_key, report);
+    }
+    true
 }
 
 pub(crate) fn receive_report(node: &Node, sender: PublicKey, report: RevocationReport) {
@@ -66,12 +93,11 @@ pub(crate) async fn exchange_reports(node: &Node) {
             keys.reports.retain(|_, report| report.serial > serial);
             keys.reports.len() != previous_count
         });
-        let mut keys = revoked_keys.borrow().configured.clone();
-        keys.retain(|key| node.peers.find_node_id(key).is_some());
-        if keys.is_empty() {
+        let report = build_report(node);
+        if report.keys.is_empty() {
             continue;
         }
-        let request = Request::ReportRevocations(RevocationReport { serial, keys });
+        let request = Request::ReportRevocations(report);
         for (_, client) in node.peers.list_members() {
             if client.control.get_feature_version() >= 3 {
                 client.control.try_send_notification(&request);

@@ -161,6 +161,7 @@ async fn answer_request(
         Request::DetailedProbe(fences) => Ok(Response::DetailedProbe(Box::new(
             gate::answer_detailed_probe(node, &fences).await?,
         ))),
+        Request::GetRevocations => Ok(Response::Revocations(revocation::build_report(node))),
         Request::Operator(request) if peer_key == node.peers.own_key => {
             Box::pin(answer_operator(node, request))
                 .await

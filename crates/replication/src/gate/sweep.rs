@@ -9,6 +9,7 @@ use super::{RETRY_DELAY, RecoveryPlan};
 use crate::membership::{Membership, PublicKey};
 use crate::node::Node;
 use crate::notice::find_later_notice;
+use crate::revocation::fetch_report;
 use crate::rpc::{DetailedProbe, PeerClient};
 use crate::types::ClusterIdentity;
 use crate::{Error, GateState};
@@ -105,7 +106,8 @@ impl Sweep {
                     if !node
                         .storage
                         .gate
-                        .is_fenced(&peer.public_key, probe.summary.incarnation) =>
+                        .is_fenced(&peer.public_key, probe.summary.incarnation)
+                        && fetch_report(node, &client, &probe.summary).await =>
                 {
                     sweep.peers.push((client, probe))
                 }

@@ -40,7 +40,10 @@ impl EncodedRequest {
             // Each fence names its incarnation, and an empty peer needs them too.
             needs_same_incarnation: !matches!(
                 request,
-                Request::Probe | Request::DetailedProbe(_) | Request::AcceptDeclaration(_)
+                Request::Probe
+                    | Request::DetailedProbe(_)
+                    | Request::AcceptDeclaration(_)
+                    | Request::GetRevocations
             ),
         }
     }

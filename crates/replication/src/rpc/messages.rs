@@ -83,6 +83,8 @@ pub(crate) enum Request {
     Identify(LinkIdentity),
     /// A notification, from feature version 3.
     ReportRevocations(RevocationReport),
+    /// Feature version 3. Answered by `Revocations`, also while the boot gate is closed.
+    GetRevocations,
 }
 
 /// What a listener compares with its own state before each request of the link.
@@ -148,6 +150,7 @@ pub(crate) enum Response {
     DetailedProbe(Box<DetailedProbe>),
     Committed(LogId),
     Done,
+    Revocations(RevocationReport),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -629,6 +629,25 @@ async fn replaced_voter_learns_of_a_revoked_leader_from_one_that_stays() {
 }
 
 #[tokio::test]
+async fn restarted_voter_learns_of_a_revocation_in_its_sweep() {
+    let mut deployment = Deployment::launch(5, &[0, 1, 2]).await;
+    let keys = vec![deployment.machines[0].public_key];
+    deployment.cluster.get_replica(1).set_revoked_keys(keys);
+    deployment.cluster.crash_node(2).await;
+    deployment.publish_peers(&[1, 3, 4], &[1, 3, 4]);
+    let cluster = &mut deployment.cluster;
+    // No peer can dial it, so it receives no notification.
+    cluster.configs[2].listen.set_port(0);
+    cluster.start_node(2).await;
+    let is_refused = |gate: &GateState| has_mismatch(gate, "listed as stolen");
+    let has_passed = |gate: &GateState| gate.is_open() || *gate == GateState::WaitingForLeader;
+    cluster
+        .wait_for_gate(2, |gate| has_passed(gate) || is_refused(gate))
+        .await;
+    assert!(is_refused(&cluster.get_status(2).gate));
+}
+
+#[tokio::test]
 async fn declaration_ignores_the_empty_disk_of_a_replica_that_does_not_vote() {
     let mut deployment = Deployment::launch(4, &[0, 1, 2]).await;
     deployment.cluster.crash_all().await;
