@@ -10,3 +10,6 @@
 
 **Further cases.** The leader counted a silent peer, and its own full disk, as able to store the entry; that test hung once under load. A full disk also refused the empty entry that a restarting
 gateway asks for, which would block the next term's reads in the same way. That was found by reading, and `full_disk_accepts_the_empty_entry_of_a_gate` covers it.
+
+That test still hung in 1 of 40 runs: a full disk refused entries that it already held, which a new leader sends while it searches for the end of a log. The follower then never received
+the leader's blank entry, and served no reads. It now accepts them; see `full_disk_accepts_an_entry_that_it_already_holds`.

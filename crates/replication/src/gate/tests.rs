@@ -446,6 +446,17 @@ async fn full_disk_accepts_the_empty_entry_of_a_gate() {
 }
 
 #[tokio::test]
+async fn full_disk_accepts_an_entry_that_it_already_holds() {
+    let (_directory, config, _replica) = start_leaderless_replica(u64::MAX).await;
+    let connection = connect_to_replica(&config).await;
+    // The log id identifies the entry, so the second payload is never stored.
+    for commands in [Vec::new(), vec![Bytes::new()]] {
+        let response = append_commands(&connection, 1, 0, commands).await;
+        assert!(matches!(response, Ok(Response::Appended(_))));
+    }
+}
+
+#[tokio::test]
 async fn follower_applies_a_backlog_whose_commit_arrives_with_further_entries() {
     let (_directory, config, _replica) = start_leaderless_replica(0).await;
     let connection = connect_to_replica(&config).await;
