@@ -30,10 +30,12 @@ a gap in the chain for good. The old segment is now sealed before the attempt.
 and the reader calls all else damage. A segment of an earlier release follows that rule if it ends in more than 4 KiB of padding.
 
 An independent model's check of the fix found that one leading space still passed. The spaces must now reach a sector boundary (`leading_spaces_are_a_torn_write_only_up_to_a_sector_boundary`).
+A second check found that a space and a newline passed: the test accepted any white space, and ended with the line. Now only spaces count, and after a record's prefix they must fill an aligned
+sector or reach the end of the file (`spaces_that_fill_no_sector_are_damage`).
 
 **Rejected.** A separate file with the synced line count: a copy of a running signer's directory could hold a later count than its segment, and would look damaged for good.
 
-**Limits.** A last write that reverts to spaces equals a crash before its sync, byte for byte. Only `--expect-hash` shows it.
+**Limits.** A last write that reverts to spaces equals a crash before its sync, byte for byte. Only `--expect-hash` shows it (`known_issue_last_write_that_reverts_to_spaces_passes`).
 
 **Cost.** A start writes up to 1.3 MiB of padding. A batch that outgrows the padding takes one more sync.
 

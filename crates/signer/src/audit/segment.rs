@@ -98,9 +98,14 @@ fn parse_synced_line_count(line: &[u8]) -> Option<usize> {
 /// Returns whether an interrupted write over durable padding can leave `line`: the beginning of a
 /// record, if any, and then an unwritten sector. `offset` is the line's.
 fn is_torn_over_padding(line: &[u8], offset: usize) -> bool {
-    let mut first_sector = line.iter().take(SECTOR_BYTES - offset % SECTOR_BYTES);
-    if first_sector.all(u8::is_ascii_whitespace) {
+    // A sector that the line's end cuts short holds the newline, unless the file ends there.
+    let is_blank = |sector: &[u8]| sector.iter().all(|byte| *byte == PADDING);
+    let (first_sector, rest) = line.split_at(line.len().min(SECTOR_BYTES - offset % SECTOR_BYTES));
+    if is_blank(first_sector) {
         return true;
+    }
+    if !rest.chunks(SECTOR_BYTES).any(is_blank) {
+        return false;
     }
     let mut sectors = line.windows(SECTOR_BYTES);
     let Some(length) = sectors.position(|sector| sector == [PADDING; SECTOR_BYTES]) else {

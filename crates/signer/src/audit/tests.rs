@@ -215,6 +215,38 @@ fn leading_spaces_are_a_torn_write_only_up_to_a_sector_boundary() {
 }
 
 #[test]
+fn spaces_that_fill_no_sector_are_damage() {
+    let (directory, text) = create_log(20);
+    let start = text.find('\n').unwrap() + 1;
+    let spaces = " ".repeat(600);
+    for (offset, damage) in [
+        (start, " \n"),
+        (start, " \r\n"),
+        (start, &"\t ".repeat(512)[1..]),
+        (start + 1, &spaces),
+    ] {
+        let mut bytes = text.clone().into_bytes();
+        bytes[offset..][..damage.len()].copy_from_slice(damage.as_bytes());
+        overwrite_segment(&directory, bytes);
+        assert!(read_counts(directory.path()).is_err(), "{damage:?}");
+    }
+}
+
+/// The bytes equal those of a power loss before the sync.
+#[test]
+#[should_panic(expected = "known issue: a synced write is lost without an error")]
+fn known_issue_last_write_that_reverts_to_spaces_passes() {
+    let (directory, text) = create_log(2);
+    append_counts(&mut open_log(directory.path()), 2..4);
+    assert_eq!(read_counts(directory.path()).unwrap().0, [0, 1, 2, 3]);
+    overwrite_segment(&directory, text);
+    assert!(
+        read_counts(directory.path()).is_err(),
+        "known issue: a synced write is lost without an error"
+    );
+}
+
+#[test]
 fn records_overwrite_only_padding_after_a_torn_extension_and_in_a_large_batch() {
     let (directory, text) = create_log(1);
     overwrite_segment(&directory, [text.as_bytes(), &[0; 1 << 16]].concat());
