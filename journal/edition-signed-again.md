@@ -8,11 +8,13 @@
 
 **Fix.** It fetches such an offer if its key comes later in `registry.pub` than that of the stored signatures, or if that key is no longer
 pinned. The order keeps a lagging gateway from restoring the old signatures. `manifest publish` waits until each connected gateway has
-reported a reload; a first attempt without that wait returned before the transfers. No message changes.
+reported a reload; a first attempt without that wait returned before the transfers.
 
-At first it still succeeded at its deadline if no other gateway had taken the signatures. Now a gateway without such a report does not count toward the majority, and one
-that already holds the offered signatures reports again.
+At first it still succeeded at its deadline if no other gateway had taken the signatures. Counting only gateways that had reported a reload since was not enough, as an independent
+model's check of replication found: a restarted gateway reports its serial too. Now a gateway answers each offer whose signatures it holds with `Stored`, and only those answers count.
+The error also names the other cause of a failure: the gateways keep signatures of a later pinned key.
 
 **Cost.** One transfer for each gateway. Gateways of release 0.2.0 never store the new signatures, so a majority of them needs a higher serial.
+They send no `Stored`, so they count by their serial unless the publishing gateway has replaced that serial's signatures since its start.
 
 **Tests.** `gateway_replaces_its_signatures_only_with_those_of_a_later_registry_key`, `edition_that_is_signed_again_needs_a_majority_that_pins_the_key`.

@@ -391,6 +391,11 @@ frostproof manifest sign registry/edition-2 --key-file new-registry/node.key",
     );
     let publish = format!("{PUBLISH_COMMAND} registry/edition-2");
     shell.assert_failure(&publish, "no majority of gateways has");
+    shell.run(
+        r#"kill -KILL "$(cat gateway-1/pid)"; wait "$(cat gateway-1/pid)" || true
+start gateway gateway-1; frostproof tokens list --url "$(echo $FROSTPROOF_URL | cut -d, -f2)""#,
+    );
+    shell.assert_failure(&publish, "no majority of gateways has");
     shell.run(&format!(
         "for node in gateway-1 gateway-2; do cp gateway-0/registry.pub $node; done; {publish}
 frostproof manifest publish --url ${{FROSTPROOF_URL##*,}} registry/edition-2"

@@ -21,6 +21,8 @@ pub(crate) enum ToPublisher {
     /// A signer's last uploaded enrollment, which a restore may have lost. Sent when a link of
     /// version 3 starts.
     Enrollment(Box<Signed<Enrollment>>),
+    /// A gateway's answer to an `Offer` whose signatures it has stored. Since link version 3.
+    Stored(PartSignature),
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -1,7 +1,7 @@
 //! A gateway's side: keeps the newest signed edition, offers it, and tracks the nodes' serials.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, HashMap, HashSet},
     path::{Path, PathBuf},
     sync::{Arc, Mutex, MutexGuard},
     time::Duration,
@@ -9,9 +9,9 @@ use std::{
 
 use anyhow::Result;
 use bytes::Bytes;
-use frostproof_protocol::{Enrollment, Name, PublicKey, Role, Signed, json::parse_json};
+use frostproof_protocol::{Enrollment, PublicKey, Role, Signed, json::parse_json};
 use frostproof_provision::publication::{PartSignature, RegistryKeys, Signatures, SignedManifest};
-use frostproof_transport::{Link, LinkEvent, LinkId};
+use frostproof_transport::{Link, LinkEvent, LinkId, LinkVersion};
 use tokio::{
     runtime::Handle,
     sync::{self, Notify, Semaphore},
@@ -45,6 +45,8 @@ pub struct Publisher {
 
 struct State {
     publication: Option<Arc<Publication>>,
+    /// The last serial whose signatures this process has replaced.
+    resigned_serial: Option<u64>,
     peers: BTreeMap<LinkId, Peer>,
     enrollments: HashMap<PublicKey, Signed<Enrollment>>,
 }
@@ -53,8 +55,8 @@ struct Peer {
     link: Link,
     /// `None` until the peer reports it, which release 0.1 never does. Such a peer is sent nothing.
     loaded_serial: Option<u64>,
-    /// The published serial has got other signatures since the peer's last report.
-    is_report_stale: bool,
+    /// It has confirmed the published signatures since they were last offered.
+    has_signatures: bool,
     /// Started by the first fetch, and notified of each.
     transfers: Option<(Arc<Notify>, AbortOnDropHandle<()>)>,
 }
@@ -88,6 +90,7 @@ impl Publisher {
             runtime: Handle::current(),
             state: Mutex::new(State {
                 publication: publication.map(Arc::new),
+                resigned_serial: None,
                 peers: BTreeMap::new(),
                 enrollments: HashMap::new(),
             }),
@@ -139,14 +142,12 @@ impl Publisher {
             previous.get_serial() == publication.get_serial()
                 && previous.get_signature() != publication.get_signature()
         }) {
-            for peer in state.peers.values_mut() {
-                peer.is_report_stale = peer.loaded_serial.is_some();
-            }
+            state.resigned_serial = Some(publication.get_serial());
         }
-        state
-            .peers
-            .values()
-            .for_each(|peer| peer.send_offer(&publication));
+        for peer in state.peers.values_mut() {
+            peer.has_signatures = false;
+            peer.send_offer(&publication);
+        }
         // Freeing a manifest takes milliseconds, and the gateway's driver needs the lock.
         drop(state);
         spawn_blocking(|| drop(previous));
@@ -167,14 +168,21 @@ impl Publisher {
             .map(Publication::get_signature)
     }
 
-    /// Lists the connected gateways that have reported no reload since the edition was signed again.
-    pub fn list_stale_gateways(&self) -> Vec<Name> {
-        let manifest = self.installer.get_manifest();
-        (self.lock_state().peers.values())
-            .filter(|peer| peer.is_report_stale)
-            .filter_map(|peer| manifest.get_peer(&PublicKey(peer.link.get_peer_key())))
-            .filter(|peer| peer.role == Role::Gateway)
-            .map(|peer| peer.name.clone())
+    /// Returns the nodes that have loaded a later edition than `serial`, or have stored that one
+    /// with the published signatures.
+    pub fn list_confirmed_peers(&self, serial: u64) -> HashSet<PublicKey> {
+        let state = self.lock_state();
+        let has_signatures = |peer: &Peer| match peer.link.get_version() >= LinkVersion::V3 {
+            true => peer.has_signatures,
+            // Release 0.2.0 confirms no signatures, and never replaces those of a serial.
+            false => state.resigned_serial != Some(serial),
+        };
+        (state.peers.values())
+            .filter(|peer| {
+                peer.loaded_serial > Some(serial)
+                    || (peer.loaded_serial == Some(serial) && has_signatures(peer))
+            })
+            .map(|peer| PublicKey(peer.link.get_peer_key()))
             .collect()
     }
 
@@ -208,7 +216,7 @@ impl Publisher {
                 let peer = Peer {
                     link: link.clone(),
                     loaded_serial: None,
-                    is_report_stale: false,
+                    has_signatures: false,
                     transfers: None,
                 };
                 self.lock_state().peers.insert(link.get_id(), peer);
@@ -234,12 +242,15 @@ impl Publisher {
         };
         match message {
             ToPublisher::Loaded { serial } => {
-                peer.is_report_stale = false;
                 if peer.loaded_serial.replace(serial).is_none()
                     && let Some(publication) = &state.publication
                 {
                     peer.send_offer(publication);
                 }
+            }
+            ToPublisher::Stored(signature) => {
+                peer.has_signatures =
+                    state.publication.as_deref().map(Publication::get_signature) == Some(signature);
             }
             ToPublisher::Enrollment(enrollment) => {
                 let key = PublicKey(peer.link.get_peer_key());

@@ -13,7 +13,7 @@ use anyhow::{Context, Result};
 use frostproof_protocol::{Manifest, ManifestDocument, PublicKey, json::parse_json};
 use frostproof_provision::{
     EnrollmentFile,
-    publication::{ContentDigest, RegistryKeys, SignedManifest},
+    publication::{ContentDigest, PartSignature, RegistryKeys, SignedManifest},
 };
 use frostproof_transport::{Link, LinkEvent, LinkId, LinkVersion};
 use tokio::{
@@ -249,8 +249,7 @@ impl Subscriber {
             return Ok(());
         }
         if held_signature == Some(offer.signature) {
-            // The publisher may have replaced its signatures, and waits for this confirmation.
-            self.report_serial(link);
+            confirm_signature(link, held_signature);
             return Ok(());
         }
         let (keys_path, signature) = (self.installer.registry_keys_path.clone(), offer.signature);
@@ -264,10 +263,9 @@ impl Subscriber {
                 return Ok(());
             }
             let json = self.fetch_part(link, offer).await?;
-            return publisher
-                .publish_edition(json.into(), async { Ok(()) })
-                .await
-                .map(drop);
+            let publication = publisher.publish_edition(json.into(), async { Ok(()) });
+            confirm_signature(link, publisher.get_published_signature(publication.await?));
+            return Ok(());
         }
         let reuse = move || reuse_content(header, &current, signature.content);
         let manifest = match spawn_blocking(reuse).await?? {
@@ -308,6 +306,14 @@ impl Subscriber {
 
     fn lock_state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("no holder of the lock panics")
+    }
+}
+
+fn confirm_signature(link: &Link, stored_signature: Option<PartSignature>) {
+    if let Some(signature) = stored_signature
+        && link.get_version() >= LinkVersion::V3
+    {
+        send_message(link, &ToPublisher::Stored(signature));
     }
 }
 

@@ -269,6 +269,8 @@ async fn gateway_replaces_its_signatures_only_with_those_of_a_later_registry_key
     peer.expect_message(ToPublisher::Fetch).await;
     send_chunks(&peer.link, new_part.clone()).await;
     peer.expect_message(ToPublisher::Loaded { serial: 1 }).await;
+    peer.expect_message(ToPublisher::Stored(new_signatures.document))
+        .await;
     assert_eq!(publisher.encode_part(recipient).await, Some(new_part));
 
     // Nothing answers a fetch, so `accept_offer` succeeds only if it ignores the old signatures.

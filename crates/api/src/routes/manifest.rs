@@ -95,6 +95,19 @@ impl ManifestStatus {
     }
 }
 
+/// Lists the other gateways that have `serial` in `status`, but have not confirmed its signatures.
+fn list_stale_gateways(api: &Api, status: &ManifestStatus, serial: u64) -> Vec<Name> {
+    let mut confirmed_keys = api.context.publisher.list_confirmed_peers(serial);
+    confirmed_keys.insert(get_public_key(&api.context.node_key));
+    let has_serial = |name: &Name| {
+        (status.nodes.iter()).any(|node| *node.name == **name && node.serial == Some(serial))
+    };
+    (api.get_manifest().get_document().gateways.iter())
+        .filter(|gateway| !confirmed_keys.contains(&gateway.key) && has_serial(&gateway.name))
+        .map(|gateway| gateway.name.clone())
+        .collect()
+}
+
 /// Publish a signed edition of the manifest
 ///
 /// `frostproof manifest publish` makes this call. Repeating it is safe.
@@ -137,7 +150,7 @@ pub(super) async fn publish_manifest(
     loop {
         let status = api.run_blocking(|api| ManifestStatus::new(api)).await;
         let voter_names = api.context.replica.get_status().voter_names;
-        let stale_names = api.context.publisher.list_stale_gateways();
+        let stale_names = list_stale_gateways(&api, &status, serial);
         let has_majority =
             status.has_majority(serial, &Vec::from_iter(voter_names.values()), &stale_names);
         // The caller's next call may reach any gateway, so it waits for all that are connected.
@@ -153,7 +166,7 @@ pub(super) async fn publish_manifest(
         tokio::time::sleep(REPLICATION_POLL_INTERVAL).await;
     }
     let detail = format!(
-        "this gateway has loaded serial {serial} and offers it, but no majority of gateways has; each must run and pin the registry key"
+        "this gateway has loaded serial {serial} and offers it, but no majority of gateways has; each must run, pin the registry key, and hold no signatures of this serial by a key that it pins later"
     );
     Err(Problem::new(ErrorCode::Unavailable, detail))
 }
