@@ -12,4 +12,4 @@
 
 **Cost.** Undoing an acceptance that was never sent takes an edit of the approvals.
 
-**Test.** `accepted_group_is_not_declined_while_its_approval_exists`. In `rejected_skip_blocks_no_later_enrollment`, the command now fails before the gateways reject its upload.
+**Test.** `accepted_group_is_not_declined_while_its_approval_exists`. In `rejected_skip_blocks_no_later_enrollment`, the gateways reject the upload only once the approvals are deleted too. That decision stays until `--join-group`, which the output names.

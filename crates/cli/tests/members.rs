@@ -153,6 +153,17 @@ fn rejected_skip_blocks_no_later_enrollment() {
         assert!(output.contains("Enrolled in 1 group(s)"), "{output}");
         assert!(error.contains("cannot be retracted"), "{error}");
     }
+
+    // Only the gateways know of the enrollment. The decision stays, and the output names its undo.
+    shell.run("rm -f enrollment.json node.enrollment.json node.approvals.json");
+    let error = shell.run(&format!(
+        "if {enroll} --online --skip-group left-pad 2>&1; then false; fi"
+    ));
+    assert!(error.contains("omits a group"), "{error}");
+    assert!(error.contains("--join-group"), "{error}");
+    shell.run(&format!("{enroll} --online --join-group left-pad"));
+    let output = shell.run(&format!("{enroll} --online"));
+    assert!(output.contains("Enrolled in 1 group(s)"), "{output}");
 }
 
 #[test]

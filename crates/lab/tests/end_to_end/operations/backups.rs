@@ -24,6 +24,17 @@ fn connect(cluster: &TestCluster, token: &str) -> Client {
     .unwrap()
 }
 
+async fn wait_for_leader_and_term(client: &Client) -> (String, u64) {
+    let get_leader_and_term = async || {
+        let status = client.get_status().await?;
+        let leader = status.leader.map(|name| name.to_string());
+        Ok(leader.zip(status.other_fields["term"].as_u64()))
+    };
+    wait_until("a gateway leads", get_leader_and_term)
+        .await
+        .unwrap()
+}
+
 async fn assert_revoked(cluster: &TestCluster, token: &str) {
     let result = connect(cluster, token).list_exclusions().await;
     assert!(
@@ -159,14 +170,27 @@ async fn restored_cluster_signs_beside_the_running_leader_of_the_old_one() {
     write_backup(&load_config(&cluster, GATEWAYS[0]), &path)
         .await
         .unwrap();
-    // The old cluster then has the higher term.
-    for _ in 0..6 {
-        cluster
-            .restart_node(&cluster.wait_for_leader().await.unwrap())
-            .unwrap();
-        cluster.wait_until_ready().await.unwrap();
+    // Each restore raises the term, so the old cluster has the higher one after two of its own.
+    let (config, mut source) = (load_config(&cluster, GATEWAYS[0]), path.clone());
+    let mut old_token = String::new();
+    for index in 0..2 {
+        for name in GATEWAYS {
+            cluster.kill_node(name).unwrap();
+        }
+        if index > 0 {
+            source = path.with_extension("directory");
+            fs::rename(&config.data_dir, &source).unwrap();
+        }
+        for name in &GATEWAYS[index..] {
+            cluster.wipe_node(name).unwrap();
+        }
+        old_token = restore_backup(&config, &source).await.unwrap().0;
     }
-    let old_leader = cluster.wait_for_leader().await.unwrap();
+    for name in GATEWAYS {
+        cluster.restart_node(name).unwrap();
+    }
+    cluster.wait_until_ready().await.unwrap();
+    let (old_leader, old_term) = wait_for_leader_and_term(&connect(&cluster, &old_token)).await;
     let names = Vec::from_iter(GATEWAYS.into_iter().filter(|name| *name != old_leader));
     for name in &names {
         cluster.kill_node(name).unwrap();
@@ -188,6 +212,16 @@ async fn restored_cluster_signs_beside_the_running_leader_of_the_old_one() {
     wait_until("the declaration is accepted", declare)
         .await
         .unwrap();
+    let mut urls = cluster.cluster.gateway_urls.clone();
+    urls.remove(
+        GATEWAYS
+            .iter()
+            .position(|name| *name == old_leader)
+            .unwrap(),
+    );
+    let client = Client::new(ClientOptions::new(&urls, Some(&admin_token))).unwrap();
+    let (_, term) = wait_for_leader_and_term(&client).await;
+    assert!(term < old_term, "term {term}, old_term {old_term}");
 
     cluster.resume_node(&old_leader).unwrap();
     for name in cluster.list_node_names(NodeRole::Coordinator) {
