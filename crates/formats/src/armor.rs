@@ -75,7 +75,7 @@ pub(crate) fn validate_cleartext(payload: &[u8]) -> Result<(), StatementError> {
     Err(StatementError::NotText(cause))
 }
 
-fn trim_line(line: &str) -> &str {
+pub(crate) fn trim_line(line: &str) -> &str {
     line.trim_end_matches([' ', '\t', '\r'])
 }
 

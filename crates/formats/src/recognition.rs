@@ -6,7 +6,7 @@ use itertools::Itertools;
 
 use crate::{
     DsseEnvelope, FileContent,
-    armor::{canonicalize_cleartext, decode_cleartext_signature},
+    armor::{canonicalize_cleartext, decode_cleartext_signature, trim_line},
     minisign::UNTRUSTED_PREFIX,
     signature_file::trim_text,
     sshsig::ARMOR_HEADER,
@@ -95,7 +95,7 @@ pub fn has_different_cleartext(bytes: &[u8], content: impl FileContent) -> bool 
         let message = file.strip_prefix(CLEARTEXT_PREFIX)?;
         let (message, armor) = message.split_at(message.find("\n-----")?);
         decode_cleartext_signature(armor).filter(|packet| is_openpgp_signature(packet))?;
-        let mut lines = message.lines().map(str::trim_end);
+        let mut lines = message.lines().map(trim_line);
         lines.next().filter(|rest| rest.is_empty())?;
         (lines.find(|line| !is_hash_header(line))).filter(|line| line.is_empty())?;
         let text = lines

@@ -140,7 +140,8 @@ fn damaged_signature_file_is_never_signed() {
 #[test]
 fn altered_cleartext_signature_fails_beside_a_valid_envelope() {
     let harness = Harness::start_with_formats(&[Format::Dsse, Format::Openpgp]);
-    fs::write(harness.get_path("Release"), "version 1 \r\n- item\n\n").unwrap();
+    let text = "version 1 \r\n\x0c\na\u{a0}\nb\u{3000}\n- item\n\n";
+    fs::write(harness.get_path("Release"), text).unwrap();
     harness.run_command("sign --group group-0 Release", 0);
     harness.run_command(
         "sign --group group-0 --format openpgp --cleartext Release",
