@@ -21,6 +21,13 @@ and a look-up's or cancellation's with its id.
 An independent model's check of that fix found that about one child in a hundred hung in its first HTTPS call, if the fork directly followed a call with several URLs. Probes outlive
 their call, and one of them was inside OpenSSL. A fork now waits until such probes and abandoned attempts have exited, including their system threads, which run OpenSSL's destructors.
 
-**Cost.** A fork waits for one probe, and once for 3 s if a gateway is silent. A thread that is still waiting then, or a call of another thread of the program, can enter OpenSSL at the instant of the fork.
+**Cost.** A fork waits for one probe, and for up to 3 s after each call while a gateway is silent. A thread that is still waiting then, or a call of another thread of the program, can enter OpenSSL at the instant of the fork.
 
 **Test.** `test_fork_waits_for_the_probes_of_a_finished_call`.
+
+## Green threads were never forgotten
+
+An independent model's check found that under gevent each call was slower than the last, and that a fork after a call waited 3 s. A greenlet has the `native_id` of the system thread that runs it,
+which never exits. Such a thread is no longer recorded: it cannot be inside OpenSSL while its system thread forks.
+
+**Test.** `test_fork_does_not_wait_for_a_green_thread`.

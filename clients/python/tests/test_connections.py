@@ -14,7 +14,7 @@ import pytest
 import trustme
 
 from cluster import TIMEOUT_SECONDS
-from frostproof import Client
+from frostproof import Client, _threads
 
 
 @pytest.fixture
@@ -164,3 +164,17 @@ def test_fork_waits_for_the_probes_of_a_finished_call(monkeypatch):
         child.start()
         child.join()
         assert child.exitcode == len(urls)
+
+
+def test_fork_does_not_wait_for_a_green_thread():
+    class GreenThread(threading.Thread):
+        """As under gevent, it has the id of the system thread that starts it."""
+
+        native_id = threading.get_native_id()
+
+    thread = GreenThread()
+    thread.start()
+    thread.join()
+    _threads.detach_thread(thread)
+    _threads._forget_ended_threads()
+    assert thread not in _threads._detached_threads

@@ -26,7 +26,9 @@ def start_thread(target: Callable[[], object]) -> threading.Thread:
 def detach_thread(thread: threading.Thread) -> None:
     """Record that no call waits for `thread`, so that a fork must."""
     _forget_ended_threads()
-    _detached_threads.add(thread)
+    # A green thread, as under gevent, runs on this system thread and cannot overlap its fork.
+    if thread.native_id != threading.get_native_id():
+        _detached_threads.add(thread)
 
 
 def _forget_ended_threads() -> None:
