@@ -64,7 +64,8 @@ class ScriptedHandler(BaseHTTPRequestHandler):
             self.rfile.read(int(self.headers.get("Content-Length", 0))) or "null"
         )
         self.server.calls.append((time.monotonic(), request_body))
-        status, headers, body = self.server.responses.pop(0)
+        response = self.server.responses_by_path.get(self.path)
+        status, headers, body = response or self.server.responses.pop(0)
         self.send_response(status)
         for name, value in headers.items():
             self.send_header(name, value)
@@ -79,6 +80,7 @@ def start_server():
         def start_scripted_server(*responses, server_class=HTTPServer):
             server = exit_stack.enter_context(server_class(("127.0.0.1", 0), ScriptedHandler))
             server.responses, server.calls = list(responses), []
+            server.responses_by_path = {}
             # A server that is not ready gets no hedge, so timing does not change the calls.
             server.readiness_status = 503
             server.first_probe_statuses = iter([])
@@ -328,18 +330,19 @@ def test_failing_key_lookup_delays_no_other_group_of_a_batch(start_server):
     group = dict.fromkeys(["id", "key_id", "descriptor_hash"], "")
     group |= {name: [] for name in ["formats", "members", "exclusions"]}
     group |= {"threshold": 2, "public_key": "0" * 64, "spare_member_count": 1, "retired": False}
-    server = start_server(
-        (503, {"Retry-After": "3600"}, create_problem(503)),
-        (200, {}, group),
-        (200, {}, {"results": [create_problem(422)]}),
-    )
+    server = start_server((200, {}, {"results": [create_problem(422)]}))
+    server.responses_by_path = {
+        "/v1/groups/group-0": (503, {"Retry-After": "3600"}, create_problem(503)),
+        "/v1/groups/group-1": (200, {}, group),
+    }
     with Client(f"http://127.0.0.1:{server.server_port}", response_timeout_seconds=60) as client:
-        errors = client.sign_batch(
+        lookup_error, submission_error = client.sign_batch(
             [REQUEST, SignRequest("group-1", REQUEST.statement)], timeout_seconds=10
         )
-    # Either group's look-up can arrive first.
-    assert {type(error) for error in errors} == {ClientTimeoutError, RejectedError}
-    assert len(server.calls[2][1]["requests"]) == 1
+    assert isinstance(lookup_error, ClientTimeoutError)
+    assert isinstance(submission_error, RejectedError)
+    [submission] = [body for _, body in server.calls if body]
+    assert [request["group"] for request in submission["requests"]] == ["group-1"]
 
 
 def test_lost_probe_causes_no_hedge_of_an_upload(start_server):

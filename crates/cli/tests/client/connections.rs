@@ -1,11 +1,18 @@
 //! Connections that are slow to open or silently lost, and proxies.
 
-use std::{fs, time::Duration};
+use std::{
+    fs,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
 
 use frostproof_client::{Client, SignRequest, Statement};
 use frostproof_provision::files::{Access, replace_file};
 use tokio::{
-    io::copy_bidirectional,
+    io::{AsyncReadExt, copy_bidirectional},
     net::{TcpListener, TcpStream},
     sync::watch,
     time::sleep,
@@ -15,12 +22,19 @@ use crate::{harness::*, lookups::start_with_https};
 
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Returns a client of one HTTPS gateway behind a relay that delays each new connection. A message
-/// to the channel makes the open connections silent.
+#[derive(Default)]
+struct Relay {
+    /// A message makes the open connections silent.
+    silence_sender: watch::Sender<()>,
+    /// What the client has sent on silent connections.
+    discarded_byte_count: AtomicUsize,
+}
+
+/// Returns a client of one HTTPS gateway behind a relay that delays each new connection.
 async fn start_with_relay(
     connect_delay: Duration,
     lookup_timeout: Duration,
-) -> (Harness, Client, watch::Sender<()>) {
+) -> (Harness, Client, Arc<Relay>) {
     let certified = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
     let directory = tempfile::tempdir().unwrap();
     let [certificate_file, key_file] = ["certificate.pem", "key.pem"]
@@ -36,51 +50,64 @@ async fn start_with_relay(
     options.gateway_urls = vec![format!("https://{}", listener.local_addr().unwrap())];
     options.ca_file = Some(certificate_file.into());
     (options.response_timeout, options.lookup_timeout) = (RESPONSE_TIMEOUT, lookup_timeout);
-    let silence_sender = watch::Sender::new(());
-    let relay_sender = silence_sender.clone();
+    let relay = Arc::new(Relay::default());
+    let shared_relay = relay.clone();
     tokio::spawn(async move {
         while let Ok((mut client, _)) = listener.accept().await {
-            let (address, mut silence) = (address.clone(), relay_sender.subscribe());
+            let (address, relay) = (address.clone(), shared_relay.clone());
+            let mut silence = relay.silence_sender.subscribe();
             tokio::spawn(async move {
                 sleep(connect_delay).await;
                 let mut gateway = TcpStream::connect(address).await.unwrap();
                 tokio::select! {
                     biased;
-                    _ = silence.changed() => std::future::pending().await,
-                    _ = copy_bidirectional(&mut client, &mut gateway) => {}
+                    _ = silence.changed() => {}
+                    _ = copy_bidirectional(&mut client, &mut gateway) => return,
                 }
+                while let Ok(byte_count @ 1..) = client.read(&mut [0; 4096]).await {
+                    relay
+                        .discarded_byte_count
+                        .fetch_add(byte_count, Ordering::Relaxed);
+                }
+                std::future::pending().await
             });
         }
     });
-    (harness, Client::new(options).unwrap(), silence_sender)
+    (harness, Client::new(options).unwrap(), relay)
 }
 
 #[tokio::test]
 async fn connection_may_take_longer_than_the_response_timeout() {
-    let (_harness, client, _silence_sender) = start_with_relay(2 * RESPONSE_TIMEOUT, TIMEOUT).await;
+    let (_harness, client, _relay) = start_with_relay(2 * RESPONSE_TIMEOUT, TIMEOUT).await;
     client.get_status().await.unwrap();
 }
 
 #[tokio::test]
 async fn silently_lost_connection_is_replaced_before_the_default_keep_alive_timeout() {
-    let (_harness, client, silence_sender) =
-        start_with_relay(Duration::ZERO, Duration::from_secs(20)).await;
+    let (_harness, client, relay) = start_with_relay(Duration::ZERO, Duration::from_secs(20)).await;
     client.get_status().await.unwrap();
-    silence_sender.send_replace(());
+    relay.silence_sender.send_replace(());
     client.get_status().await.unwrap();
 }
 
 #[tokio::test]
 async fn large_body_leaves_a_lost_connection_before_its_ping_timeout() {
-    let (_harness, client, silence_sender) = start_with_relay(Duration::ZERO, TIMEOUT).await;
+    const PAYLOAD_BYTES: usize = 9 << 10;
+    let (_harness, client, relay) = start_with_relay(Duration::ZERO, TIMEOUT).await;
     let statement = Statement::Dsse {
         payload_type: "text/plain".to_owned(),
-        payload: vec![0; 9 << 10].into(),
+        payload: vec![0; PAYLOAD_BYTES].into(),
     };
     let request = SignRequest::new("group-0".parse().unwrap(), statement);
     client.submit(&request, TIMEOUT).await.unwrap();
-    silence_sender.send_replace(());
-    (client.submit(&request, Duration::from_secs(20)).await).unwrap();
+    relay.silence_sender.send_replace(());
+    client.submit(&request, TIMEOUT).await.unwrap();
+    // Only the first attempt used the lost connection.
+    let byte_count = relay.discarded_byte_count.load(Ordering::Relaxed);
+    assert!(
+        (PAYLOAD_BYTES..2 * PAYLOAD_BYTES).contains(&byte_count),
+        "{byte_count}"
+    );
 }
 
 #[test]
