@@ -47,13 +47,20 @@ pub struct TokenLimits {
     pub expires_in_seconds: Option<u32>,
 }
 
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ClockReading {
+    /// The time on the clock of the gateway that responded.
+    pub unix_ms: u64,
+    /// A lower bound of the `finished_at_unix_ms` of any request that finishes after the reading.
+    pub earliest_unix_ms: u64,
+}
+
 impl Client {
     pub async fn get_status(&self) -> Result<ClusterStatus, Error> {
         self.fetch(&["status"]).await?.parse_body()
     }
 
-    /// Returns a lower bound of the `finished_at_unix_ms` of any request that finishes from now on.
-    pub async fn get_earliest_unix_ms(&self, timeout: Duration) -> Result<u64, Error> {
+    pub async fn read_clock(&self, timeout: Duration) -> Result<ClockReading, Error> {
         #[derive(Deserialize)]
         struct Times {
             now_unix_ms: u64,
@@ -63,7 +70,10 @@ impl Client {
         let call = Call::new(Method::GET, &["status"]);
         let response = self.gateways.execute(&call, compute_deadline(timeout));
         let times: Times = response.await?.parse_body()?;
-        Ok(times.earliest_now_unix_ms.unwrap_or(times.now_unix_ms))
+        Ok(ClockReading {
+            unix_ms: times.now_unix_ms,
+            earliest_unix_ms: times.earliest_now_unix_ms.unwrap_or(times.now_unix_ms),
+        })
     }
 
     pub async fn get_group(&self, group: &Name) -> Result<GroupInfo, Error> {

@@ -75,7 +75,8 @@ impl ClusterClock {
         self.update_readings().get_event_unix_ms()
     }
 
-    /// Returns the earliest time that any gateway would now store with an event.
+    /// Returns the earliest time that any gateway would now store with an event, or 0 if the clocks
+    /// of no majority are known.
     pub fn get_earliest_event_unix_ms(&self) -> u64 {
         self.update_readings().get_earliest_event_unix_ms()
     }
@@ -182,8 +183,16 @@ impl Readings {
     }
 
     fn get_earliest_event_unix_ms(&self) -> u64 {
+        let times = self.list_times(i64::MAX);
+        if times.len() < self.get_majority_count() {
+            return 0;
+        }
+        if self.peers.values().any(Option::is_none) {
+            // An unknown clock dates events while it is within the tolerance of the median.
+            return self.get_median_range().0.saturating_sub(TOLERANCE_MS);
+        }
         let majority_unix_ms = self.get_majority_unix_ms();
-        (self.list_times(i64::MAX).into_iter())
+        (times.into_iter())
             .find(|unix_ms| unix_ms.abs_diff(majority_unix_ms) < TOLERANCE_MS)
             .unwrap_or(majority_unix_ms)
     }
@@ -313,6 +322,25 @@ mod tests {
                 let readings = create_readings(times[index], &peer_times);
                 assert_eq!(readings.get_earliest_event_unix_ms(), expected_unix_ms);
                 assert!(readings.get_event_unix_ms() >= expected_unix_ms);
+            }
+        }
+    }
+
+    #[test]
+    fn earliest_event_time_allows_for_unknown_clocks() {
+        let right = START_UNIX_MS;
+        for wrong in [right - 30_000, right + 30_000, WRONG_TIMES[1]] {
+            let times = [wrong, right, right];
+            let earliest_unix_ms = wrong.min(right);
+            for index in 0..3 {
+                let [own, next, last] = [0, 1, 2].map(|offset| times[(index + offset) % 3]);
+                for peer_times in [[None, None], [Some(next), None], [None, Some(last)]] {
+                    let unix_ms = create_readings(own, &peer_times).get_earliest_event_unix_ms();
+                    assert!(unix_ms <= earliest_unix_ms, "{own} {peer_times:?}");
+                    if peer_times != [None, None] {
+                        assert!(unix_ms >= earliest_unix_ms - TOLERANCE_MS);
+                    }
+                }
             }
         }
     }

@@ -42,7 +42,7 @@ pub(super) struct Status {
     unavailable_group_count: usize,
     signer_count: usize,
     now_unix_ms: u64,
-    /// The time on the slowest gateway clock that dates outcomes.
+    /// The time on the slowest gateway clock that can date outcomes, or 0 if too few clocks are known.
     earliest_now_unix_ms: u64,
     /// True for a token with a list of groups: finished requests are counted from this gateway's start.
     is_counted_from_start: bool,

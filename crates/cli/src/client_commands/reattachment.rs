@@ -2,7 +2,9 @@
 
 use std::time::{Duration, Instant, SystemTime};
 
-use frostproof_client::{Client, Error, RequestState, RequestStatus, SignRequest, SignedRequest};
+use frostproof_client::{
+    Client, ClockReading, Error, RequestState, RequestStatus, SignRequest, SignedRequest,
+};
 use frostproof_formats::ExistingSignature;
 use frostproof_protocol::{Canonical, Hash, OpenpgpStatement, Statement};
 use frostproof_store::{RefusalCode, derive_request_id};
@@ -20,7 +22,7 @@ const REFUSAL_TOLERANCE_MS: u64 = 1000;
 pub struct StartTime {
     instant: Instant,
     system_time: SystemTime,
-    earliest_unix_ms: OnceCell<u64>,
+    gateway_times: OnceCell<ClockReading>,
 }
 
 impl StartTime {
@@ -28,26 +30,28 @@ impl StartTime {
         Self {
             instant: Instant::now(),
             system_time: SystemTime::now(),
-            earliest_unix_ms: OnceCell::new(),
+            gateway_times: OnceCell::new(),
         }
     }
 
-    /// Returns a lower bound of the start on the gateways' clocks, which may differ from this machine's.
-    async fn get_earliest_unix_ms(&self, run: &Run<'_>) -> Result<u64, Error> {
+    /// Returns lower bounds of the start on the gateways' clocks, which may differ from this machine's.
+    async fn get_gateway_times(&self, run: &Run<'_>) -> Result<ClockReading, Error> {
         let read_clocks = async || {
-            let mut earliest_unix_ms = 0;
+            let mut start = ClockReading::default();
             for _ in 0..CLOCK_READING_COUNT {
-                let reading = run.client.get_earliest_unix_ms(run.get_remaining_timeout());
-                let unix_ms = reading.await?;
+                let reading = run.client.read_clock(run.get_remaining_timeout()).await?;
                 // The monotonic clock stops while the machine is suspended.
                 let age =
                     (self.instant.elapsed()).max(self.system_time.elapsed().unwrap_or_default());
-                earliest_unix_ms =
-                    earliest_unix_ms.max(unix_ms.saturating_sub(age.as_millis() as u64 + 1));
+                let subtract_age =
+                    |unix_ms: u64| unix_ms.saturating_sub(age.as_millis() as u64 + 1);
+                start.unix_ms = start.unix_ms.max(subtract_age(reading.unix_ms));
+                start.earliest_unix_ms =
+                    (start.earliest_unix_ms).max(subtract_age(reading.earliest_unix_ms));
             }
-            Ok(earliest_unix_ms)
+            Ok(start)
         };
-        (self.earliest_unix_ms.get_or_try_init(read_clocks).await).copied()
+        (self.gateway_times.get_or_try_init(read_clocks).await).copied()
     }
 }
 
@@ -159,10 +163,13 @@ impl Run<'_> {
             (status.other_fields.get("finished_at_unix_ms")).and_then(|value| value.as_u64());
         Ok(match (&status.state, finished_unix_ms) {
             (RequestState::Refused { code, .. }, Some(unix_ms)) => {
-                let start_unix_ms = self.started_at.get_earliest_unix_ms(self).await?;
+                let start = self.started_at.get_gateway_times(self).await?;
                 match code == RefusalCode::Cancelled.as_str() {
-                    true => unix_ms < start_unix_ms,
-                    false => unix_ms.saturating_sub(REFUSAL_TOLERANCE_MS) < start_unix_ms,
+                    true => unix_ms < start.earliest_unix_ms,
+                    false => {
+                        unix_ms.saturating_sub(REFUSAL_TOLERANCE_MS)
+                            < start.unix_ms.max(start.earliest_unix_ms)
+                    }
                 }
             }
             _ => false,
