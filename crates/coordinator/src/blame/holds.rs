@@ -25,7 +25,11 @@ impl Holds {
         self.holds
             .entry(id)
             .or_insert((request_id, FURTHER_ATTEMPT_COUNT * u32::from(is_observer)));
-        self.timers.advance(id, now + HOLD_TIME);
+        match is_observer {
+            // Each cheater of a round gets the whole time.
+            true => self.timers.set(id, now + HOLD_TIME),
+            false => self.timers.advance(id, now + HOLD_TIME),
+        }
     }
 
     pub fn remove_hold(&mut self, id: Hash) -> Option<RequestId> {
@@ -57,5 +61,22 @@ impl Holds {
 
     pub fn pop_expired(&mut self, now: Duration) -> Option<Hash> {
         self.timers.pop_expired(now)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_further_observation_extends_a_hold() {
+        let (id, later) = (Hash([1; 32]), Duration::from_millis(15));
+        for (is_observer, expected) in [(true, later + HOLD_TIME), (false, HOLD_TIME)] {
+            let mut holds = Holds::default();
+            for now in [Duration::ZERO, later] {
+                holds.add_hold(now, id, RequestId([2; 16]), is_observer);
+            }
+            assert_eq!(holds.get_next_timeout(), Some(expected));
+        }
     }
 }
