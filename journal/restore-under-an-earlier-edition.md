@@ -8,9 +8,9 @@ made that key a voter again, and the gateways accepted requests for the group.
 **Cause.** The restore compared the manifest only with the serial in the restored log, which cannot know of later editions.
 
 **Fix.** Before it moves its result into place, the restore accepts the links of signers and coordinators, which report their serials as on any link. It refuses if a coordinator
-has a later one, or most of the reporting signers, among them f + 1 members of a group that is not retired. It also reads the edition record of a source directory.
+has a later one, or f + 1 members of a group that is not retired. It also reads the edition record of a source directory.
 
-**A regression.** At first f + 1 members of any group sufficed, and another model's check blocked a restore with those of a retired one. The refusal now also names the signers,
+**A regression.** At first f + 1 members of a retired group sufficed too, and another model's check blocked a restore with them. The refusal now also names the signers,
 and `--ignore-node-serials` overrides it.
 
 **Rejected.** A check in the running gateways: the stolen key would vote until the first report, and a gateway that merely lags could stop.
@@ -21,3 +21,6 @@ Signed proofs from the nodes: those of 0.2.0, and those that are given files, ho
 **Cost.** A restore takes up to 4 s longer. No format changes.
 
 **Tests.** `restore_refuses_a_manifest_that_*` and `known_issue_restore_accepts_*` in `crates/cli/tests/members.rs`.
+
+**A failed attempt.** Requiring a majority of the reporting signers too let retired signers, which keep their last serial, outvote the current ones. An independent model's check of that rule found it.
+`later_serial_needs_f_plus_one_members_but_no_majority` shows it.

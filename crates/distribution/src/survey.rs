@@ -70,8 +70,8 @@ pub async fn find_later_edition(
     Ok(describe_later_edition(&manifest, &serials))
 }
 
-/// A report is unverified. The registry can stop a coordinator that lies. An edition reaches most
-/// signers, so they count if they are a majority of those that report, with f + 1 members of a group.
+/// A report is unverified. The registry can stop a coordinator that lies, and f + 1 members of
+/// a group include an honest one. An earlier serial proves nothing: a retired signer keeps its last.
 fn describe_later_edition(
     manifest: &Manifest,
     serials: &HashMap<PublicKey, u64>,
@@ -83,9 +83,6 @@ fn describe_later_edition(
         let serial = get_later_serial(&node.key)?;
         Some(format!("{} has loaded serial {serial}", node.name))
     });
-    let signers = (document.signers.iter()).filter(|node| serials.contains_key(&node.key));
-    let (later_signers, other_signers): (Vec<_>, Vec<_>) =
-        signers.partition(|node| get_later_serial(&node.key).is_some());
     let has_honest_member = |group: &Arc<Group>| {
         let members = &group.descriptor.members;
         let later_members =
@@ -93,10 +90,10 @@ fn describe_later_edition(
         !group.retired
             && later_members.count() > members.len() - usize::from(group.descriptor.threshold)
     };
-    let is_believed = later_signers.len() > other_signers.len()
-        && manifest.get_groups().values().any(has_honest_member);
+    let is_believed = manifest.get_groups().values().any(has_honest_member);
     by_coordinator.or_else(|| {
-        let signers = later_signers.iter().filter(|_| is_believed);
+        let signers = (document.signers.iter())
+            .filter(|node| is_believed && get_later_serial(&node.key).is_some());
         let serial = (signers.clone())
             .filter_map(|node| get_later_serial(&node.key))
             .min()?;
@@ -114,7 +111,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn minority_of_the_signers_blocks_no_restore() {
+    fn later_serial_needs_f_plus_one_members_but_no_majority() {
         let manifest = Deployment::generate(&DealerOptions::default())
             .unwrap()
             .to_manifest();
@@ -125,7 +122,7 @@ mod tests {
             describe_later_edition(&manifest, &serials.collect())
         };
         // Six members of the 10-of-15 group are f + 1.
-        assert_eq!(describe(7), None);
-        assert!(describe(8).is_some());
+        assert_eq!(describe(5), None);
+        assert!(describe(6).is_some());
     }
 }
