@@ -123,11 +123,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [attempts-across-coordinators](attempts-across-coordinators.md) | A cheater spoiled ten attempts of one request |
 | [audit-damage-as-torn-write](audit-damage-as-torn-write.md) | A zeroed sector in the audit log passed as a torn write |
 | [audit-search-of-incomplete-names](audit-search-of-incomplete-names.md) | `audit search --name` missed subjects after the 16th |
+| [audit-second-requester](audit-second-requester.md) | The audit log omitted a statement's second requester |
 | [backend-specific-fault-test](backend-specific-fault-test.md) | A fault test failed on processors without AVX-512 IFMA |
 | [backfill-starved-in-its-group](backfill-starved-in-its-group.md) | A backfill request waited for its group's whole backlog |
 | [backup-staging](backup-staging.md) | A backup exposed all payloads to other users |
 | [batched-heartbeats-stopped-dispatches](batched-heartbeats-stopped-dispatches.md) | Batched heartbeats stopped every repeated dispatch |
 | [blocked-log-pipe](blocked-log-pipe.md) | A blocked log pipe stopped all signing |
+| [body-buffer-copies](body-buffer-copies.md) | A large body's earlier buffers stayed resident |
 | [browser-tests-fail-during-elections](browser-tests-fail-during-elections.md) | End-to-end tests that failed now and then |
 | [browser-tests-hid-server-errors](browser-tests-hid-server-errors.md) | The browser tests hid server errors |
 | [cancel-stopped-at-its-first-error](cancel-stopped-at-its-first-error.md) | `cancel` stopped at its first error |
@@ -146,9 +148,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [current-names-a-partial-generation](current-names-a-partial-generation.md) | A wrong `CURRENT` could select a partial generation |
 | [cursor-reveals-other-groups](cursor-reveals-other-groups.md) | A cursor revealed other groups' release labels |
 | [damaged-index-files](damaged-index-files.md) | A damaged index was served as a complete store |
+| [declaration-during-a-change](declaration-during-a-change.md) | `declare-lost` during a membership change |
 | [declaration-raced-with-probes](declaration-raced-with-probes.md) | Declaring a former name lost on a peer stopped the re-keyed gateway |
 | [declined-groups-and-withdrawn-terms](declined-groups-and-withdrawn-terms.md) | Later commands undid an operator's refusal |
+| [deleted-request-answers-for-its-successor](deleted-request-answers-for-its-successor.md) | A deleted request answered for the next one with its key |
 | [dependency-audit](dependency-audit.md) | A second audit of the dependencies, with an old database |
+| [distant-gateway-never-caught-up](distant-gateway-never-caught-up.md) | Under load, a distant gateway never counted as caught up |
+| [double-rekey-shrank-the-quorum](double-rekey-shrank-the-quorum.md) | Re-keying two of five gateways acknowledged requests on two disks |
 | [dropped-share-checks](dropped-share-checks.md) | A coordinator dropped invalid shares unchecked |
 | [edition-on-full-disks](edition-on-full-disks.md) | On full disks, an edition and a restart of the leader stopped all reads |
 | [edition-signed-again](edition-signed-again.md) | An edition that was signed again reached only one gateway |
@@ -156,6 +162,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [editions-rolled-back-with-the-disk](editions-rolled-back-with-the-disk.md) | The list of gateways rolled back with `data_dir` |
 | [empty-pools-stalled-a-group](empty-pools-stalled-a-group.md) | Members that kept emptying their pools stopped their group |
 | [envelope-false-drops-digest](envelope-false-drops-digest.md) | `envelope=false` dropped the documented digest fields |
+| [exclusion-on-stored-answers](exclusion-on-stored-answers.md) | Stored answers excluded a member for an equivocated round |
 | [exclusion-without-enrollment](exclusion-without-enrollment.md) | An exclusion without an enrollment could not be checked |
 | [exit-error-breaks-json-log](exit-error-breaks-json-log.md) | The last line of a JSON log was plain text |
 | [expired-token-keeps-connection](expired-token-keeps-connection.md) | An expired token protected a connection from eviction |
@@ -163,9 +170,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [follower-kept-refusals](follower-kept-refusals.md) | A follower kept the refusals of a corrected edition |
 | [foreign-signature-failed-verification](foreign-signature-failed-verification.md) | Another tool's `.sig` failed `verify` |
 | [forged-header-debt](forged-header-debt.md) | Forged header reports could occupy the leader |
+| [fork-merged-into-its-cluster](fork-merged-into-its-cluster.md) | A first gateway that had led alone after a rollback was merged into its cluster |
 | [former-gateway-in-the-evidence-specification](former-gateway-in-the-evidence-specification.md) | The second checker could not read a manifest with a former gateway |
 | [halved-window-starved-a-group](halved-window-starved-a-group.md) | A group with over 512 KiB pending got no attempt |
 | [handovers-for-an-undecided-case](handovers-for-an-undecided-case.md) | An undecided case changed the leader every second |
+| [handovers-without-signers](handovers-without-signers.md) | Gateways passed the leadership around while no signer was reachable |
+| [hold-of-a-second-cheater](hold-of-a-second-cheater.md) | A round's second cheater got a shorter hold |
 | [hook-child-processes](hook-child-processes.md) | A hook's children outlived it, and turned `allow` into a decline |
 | [hook-slots-of-one-group](hook-slots-of-one-group.md) | One group's hung hook took all hook processes |
 | [http2-rejection-lost](http2-rejection-lost.md) | curl lost early rejections over HTTP/2 |
@@ -194,11 +204,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [nonce-grace-cut-short](nonce-grace-cut-short.md) | A short nonce lifetime cut the grace period |
 | [objection-timeout](objection-timeout.md) | A member was excluded for an equivocated round |
 | [old-incarnation-joins-restored-cluster](old-incarnation-joins-restored-cluster.md) | A running gateway of the old cluster joined the restored one |
+| [omitted-gateway-had-joined](omitted-gateway-had-joined.md) | A sweep omitted a gateway that had joined |
 | [one-file-delayed-the-others](one-file-delayed-the-others.md) | Some files of a `sign` command delayed the others |
 | [openpgp-rerun-did-not-reattach](openpgp-rerun-did-not-reattach.md) | An `openpgp` rerun signed a cancelled release |
 | [oversized-bundle](oversized-bundle.md) | A bundle that fitted no frame |
 | [path-of-a-later-release](path-of-a-later-release.md) | `manifest publish` stopped at a gateway of 0.1.0 |
 | [payload-limit-not-undone](payload-limit-not-undone.md) | Publishing the old settings did not undo `max_payload_bytes` |
+| [ping-behind-a-large-case](ping-behind-a-large-case.md) | A large case on slow links caused endless handovers |
 | [piped-input-signed-as-empty](piped-input-signed-as-empty.md) | `sign` signed the empty document in place of piped input |
 | [policy-refusals-opened-the-circuit](policy-refusals-opened-the-circuit.md) | Policy refusals opened a group's circuit |
 | [probes-ignored-requester-and-format](probes-ignored-requester-and-format.md) | A signable request waited behind another format's backlog |
@@ -223,6 +235,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [repeated-handover-to-an-old-follower](repeated-handover-to-an-old-follower.md) | Leaders kept handing over to a follower of 0.1.0 that could not lead |
 | [replaced-file-loses-owner](replaced-file-loses-owner.md) | `keys import` took `shares.json` from the signer's user |
 | [replaced-key-and-an-unlisted-leader](replaced-key-and-an-unlisted-leader.md) | A replaced key's request was authorized again only if its group accepted the leader |
+| [replaced-voter-followed-a-stolen-key](replaced-voter-followed-a-stolen-key.md) | A replaced voter kept a stolen key in the lead |
+| [replication-suspicions](replication-suspicions.md) | Suspicions about replication that remain as they are |
 | [rerun-signed-a-damaged-signature-file](rerun-signed-a-damaged-signature-file.md) | A rerun signed a truncated signature file |
 | [restart-after-replaced-program](restart-after-replaced-program.md) | A node whose program was replaced could not execute itself again |
 | [restart-during-a-rekey](restart-during-a-rekey.md) | A restart during a re-key stopped three gateways |
@@ -245,6 +259,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [skipped-group-kept-its-approval](skipped-group-kept-its-approval.md) | A group that was reported as declined kept its approval |
 | [slow-bundle-fetch](slow-bundle-fetch.md) | A restarted signer on a slow link never became ready |
 | [slow-connection-never-opened](slow-connection-never-opened.md) | The Rust client never opened a connection that takes over 3 s |
+| [slow-denials-never-refused](slow-denials-never-refused.md) | Slow hooks never got a request refused |
 | [slow-followers-grew-logs](slow-followers-grew-logs.md) | One slow follower made a log grow without bound |
 | [slow-links-between-gateways](slow-links-between-gateways.md) | A round trip of 400 ms between gateways failed every call |
 | [spaces-around-an-idempotency-key](spaces-around-an-idempotency-key.md) | One idempotency key named two requests |
