@@ -67,7 +67,6 @@ pub(crate) async fn copy_log(
     // Applied entries are committed, so the peer's log agrees with them.
     let mut first_index = get_next_index(applier.get_applied_log_id());
     while log.lock_index().get_last_log_id() < Some(target) {
-        node.storage.check_free_space()?;
         let Response::Fetch(response) = source
             .call(Request::Fetch {
                 first_index,
@@ -95,7 +94,7 @@ pub(crate) async fn copy_log(
                 let follows_applied_state =
                     first_index == get_next_index(applier.get_applied_log_id());
                 first_index += entries.len() as u64;
-                merge_entries(log, &entries).await?;
+                merge_entries(&node.storage, &entries).await?;
                 // Raft would otherwise load the whole copied range into memory to apply it.
                 if follows_applied_state {
                     entries.retain(|entry| entry.log_id.index < committed_end_index);
@@ -125,16 +124,20 @@ pub(crate) async fn copy_log(
 }
 
 /// Appends `entries`, replacing the log from the first one that differs.
-async fn merge_entries(log: &LogStore, entries: &[Entry]) -> io::Result<()> {
+async fn merge_entries(storage: &Storage, entries: &[Entry]) -> Result<(), CopyError> {
+    let log = &storage.log;
     let is_stored =
         |entry: &&Entry| log.lock_index().get_log_id(entry.log_id.index) == Some(entry.log_id);
     let new_entries = &entries[entries.iter().take_while(is_stored).count()..];
     let Some(first) = new_entries.first() else {
         return Ok(());
     };
+    if !new_entries.iter().all(|entry| entry.payload.is_empty()) {
+        storage.check_free_space()?;
+    }
     let mut records = vec![Record::Truncate {
         first_index: first.log_id.index,
     }];
     records.extend(new_entries.iter().cloned().map(Record::Entry));
-    log.write_records(records).await
+    Ok(log.write_records(records).await?)
 }

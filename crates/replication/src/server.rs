@@ -21,7 +21,7 @@ use crate::rpc::RESPONSE_TIMEOUT;
 use crate::rpc::messages::{NOTIFICATION_ID, decode_frame, encode_announcements, encode_frame};
 use crate::rpc::{Append, LinkIdentity, OperatorRequest, Request, Response};
 use crate::snapshot_transfer::{SnapshotExport, install_leader_snapshot};
-use crate::types::{Entry, Payload, TypeConfig};
+use crate::types::{Entry, TypeConfig};
 use crate::{Error, catch_up, gate, proposals, read_barrier, revocation};
 
 pub(crate) const MAX_REQUESTS_IN_FLIGHT: usize = 4096;
@@ -343,18 +343,13 @@ async fn handle_append(node: &Node, raft: &Raft, append: Append) -> Result<Respo
         mut entries,
     } = append;
     let mut backlog_check = Ok(());
-    // The empty entries of a new leader and of rule G5 are accepted, so that reads keep working.
-    let is_empty = |payload: &Payload| match payload {
-        Payload::Commands(batch) => batch.0.is_empty(),
-        other => *other == Payload::Blank,
-    };
     // A leader that searches for the end of this log also sends entries that need no space.
     let is_stored = |entry: &Entry| {
         node.storage.log.lock_index().get_log_id(entry.log_id.index) == Some(entry.log_id)
     };
     if !entries
         .iter()
-        .all(|entry| is_empty(&entry.payload) || is_stored(entry))
+        .all(|entry| entry.payload.is_empty() || is_stored(entry))
     {
         node.storage.check_free_space()?;
         backlog_check = check_apply_backlog(node, committed.min(previous));

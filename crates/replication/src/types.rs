@@ -100,6 +100,15 @@ pub(crate) enum Payload {
 }
 
 impl Payload {
+    /// A full disk stores the empty entries of a new leader and of rule G5, so that reads keep working.
+    pub fn is_empty(&self) -> bool {
+        match self {
+            Self::Blank => true,
+            Self::Commands(batch) => batch.0.is_empty(),
+            Self::VoterIds(_) | Self::Membership(_) => false,
+        }
+    }
+
     pub fn get_membership(&self) -> Option<Arc<Membership>> {
         match self {
             Self::Blank | Self::Commands(_) => None,

@@ -38,8 +38,8 @@ use crate::types::{Ballot, ClusterIdentity, LogId, Vote};
 use crate::{Error, GateState};
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
-/// Only an operator ends a mismatch, and each attempt may add an entry to the leader's log.
-const MISMATCH_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Only an operator ends a mismatch or a full disk, and each attempt may add an entry to the leader's log.
+const BLOCKED_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) const DIFFERENT_HISTORIES_CAUSE: &str = "it and this replica have committed different histories; move aside the data directory of the one whose history is to be discarded";
 
@@ -97,7 +97,7 @@ async fn recover(node: &Node, plan: &RecoveryPlan) -> Result<bool, Error> {
                 peer: source.name.clone(),
                 cause: DIFFERENT_HISTORIES_CAUSE.to_owned(),
             });
-            tokio::time::sleep(MISMATCH_RETRY_DELAY).await;
+            tokio::time::sleep(BLOCKED_RETRY_DELAY).await;
             return Ok(false);
         }
     }
@@ -107,16 +107,21 @@ async fn recover(node: &Node, plan: &RecoveryPlan) -> Result<bool, Error> {
     else {
         return Ok(true);
     };
-    if node.storage.check_snapshot_space().is_err() {
-        node.set_gate_state(GateState::WaitingForDiskSpace);
-        return Ok(false);
+    // A full disk tries too, since it may lack only empty entries.
+    let has_space = node.storage.check_snapshot_space().is_ok();
+    if has_space {
+        node.set_gate_state(GateState::Copying {
+            peer: source.name.clone(),
+        });
     }
-    node.set_gate_state(GateState::Copying {
-        peer: source.name.clone(),
-    });
     match copy_log(node, plan.identity, source, *target).await {
         Ok(()) => Ok(persist_ballot(log, None).await.map(|()| true)?),
         Err(CopyError::Storage(error)) => Err(error.into()),
+        Err(CopyError::Peer(_)) if !has_space => {
+            node.set_gate_state(GateState::WaitingForDiskSpace);
+            tokio::time::sleep(BLOCKED_RETRY_DELAY).await;
+            Ok(false)
+        }
         Err(CopyError::Peer(error)) => {
             tracing::warn!(peer = source.name, %error, "cannot copy the log; probing again");
             Ok(false)

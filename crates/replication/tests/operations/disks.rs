@@ -255,3 +255,22 @@ async fn replica_at_its_disk_reserve_stores_no_command_while_its_peers_go_on() {
     cluster.start_all().await;
     cluster.assert_nothing_lost().await;
 }
+
+#[tokio::test]
+async fn replica_at_its_disk_reserve_copies_the_empty_entry_of_its_gate() {
+    let mut cluster = Cluster::launch(5).await;
+    cluster.commit_commands(0, 5, 100).await;
+    cluster.assert_nothing_lost().await;
+    let (_, followers) = cluster.wait_for_leader().await;
+    // A dead peer blocks the sweep, so the gate needs a new entry.
+    let (index, dead_index) = (followers[0], followers[1]);
+    cluster.crash_node(dead_index).await;
+    cluster.crash_node(index).await;
+    cluster.configs[index].settings.reserved_disk_bytes = u64::MAX;
+    cluster.start_node(index).await;
+    wait_until("the gate of the full disk", || {
+        cluster.get_status(index).gate.is_open()
+    })
+    .await;
+    cluster.assert_nothing_lost().await;
+}

@@ -197,7 +197,7 @@ async fn mistaken_addresses_stop_neither_running_nor_restarted_replicas() {
 async fn restart_with_full_disks(deployment: &mut Deployment, full_indexes: &[usize]) {
     let mut start_order = [0, 1, 2];
     start_order.sort_by_key(|index| full_indexes.contains(index));
-    // Below its reserve, a replica passes the gate only if the others have added no entry yet.
+    // Below its reserve, a replica passes the gate only if it lacks nothing but empty entries.
     loop {
         deployment.cluster.assert_nothing_lost().await;
         let cluster = &mut deployment.cluster;
