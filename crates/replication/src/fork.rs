@@ -72,3 +72,42 @@ pub(crate) async fn check_unadded_peers(node: &Node) -> Result<Vec<PublicKey>, E
     }
     Ok(keys)
 }
+
+#[cfg(test)]
+mod tests {
+    use crate::Peer;
+    use crate::membership::Membership;
+
+    fn build_membership(voter_ids: &[u64], learner_ids: &[u64], next_node_id: u64) -> Membership {
+        let build_member = |node_id: &u64| {
+            let peer = Peer {
+                name: node_id.to_string(),
+                address: String::new(),
+                public_key: [*node_id as u8; 32],
+            };
+            (*node_id, peer)
+        };
+        Membership {
+            members: (voter_ids.iter().chain(learner_ids).map(build_member)).collect(),
+            next_node_id,
+            ..Membership::from_voter_ids(voter_ids)
+        }
+    }
+
+    #[test]
+    fn uncommitted_addition_by_a_removed_voter_shows_no_fork() {
+        let shrunk = build_membership(&[0], &[], 3);
+        assert!(!shrunk.is_sole_voter_behind(&build_membership(&[0, 1, 2], &[3], 4)));
+        assert!(!shrunk.is_sole_voter_behind(&build_membership(&[1, 2], &[0, 3], 4)));
+    }
+
+    #[test]
+    fn addition_after_the_sole_voters_membership_shows_a_fork() {
+        let shrunk = build_membership(&[0], &[], 3);
+        assert!(shrunk.is_sole_voter_behind(&build_membership(&[0], &[3], 4)));
+        assert!(shrunk.is_sole_voter_behind(&build_membership(&[0, 3, 4], &[], 5)));
+        assert!(shrunk.is_sole_voter_behind(&build_membership(&[0, 1, 3], &[], 4)));
+        let growing = build_membership(&[0], &[1], 2);
+        assert!(growing.is_sole_voter_behind(&build_membership(&[0, 1], &[2], 3)));
+    }
+}

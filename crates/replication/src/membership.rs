@@ -63,9 +63,15 @@ impl Membership {
 
     /// Returns whether this membership has one voter, and has not assigned a node id that `other` has.
     /// A sole voter commits every entry, so its log must then be a proper prefix of that of `other`.
+    ///
+    /// An addition by voters that this membership has removed does not count: it was never committed.
     pub fn is_sole_voter_behind(&self, other: &Self) -> bool {
+        let voter_ids = || other.voter_sets.iter().flatten();
+        let is_superseded = voter_ids().all(|node_id| *node_id < self.next_node_id)
+            && voter_ids().any(|node_id| !self.members.contains_key(node_id));
         matches!(&self.voter_sets[..], [voters] if voters.len() == 1)
             && self.next_node_id < other.next_node_id
+            && !is_superseded
     }
 
     /// A leaving voter may not campaign: a later sweep omits it, and would miss a vote that it holds.

@@ -6,7 +6,7 @@ use crate::error::CallError;
 use crate::log::{ENTRY_BATCH_BYTES, LogStore};
 use crate::node::Node;
 use crate::rpc::{FetchResponse, PeerClient, Request, Response};
-use crate::types::{LogId, Payload};
+use crate::types::LogId;
 
 /// `target` is the highest log id of any peer, and `source` holds it. Purged entries count as equal.
 pub(super) async fn has_same_history(
@@ -14,7 +14,7 @@ pub(super) async fn has_same_history(
     source: &PeerClient,
     target: LogId,
 ) -> Result<bool, CallError> {
-    if node.is_sole_voter() && !has_same_entry(node, source, target).await? {
+    if node.is_sole_voter() && !has_same_entries(node, source, target).await? {
         return Ok(false);
     }
     let log = &node.storage.log;
@@ -40,35 +40,44 @@ pub(super) async fn has_same_history(
 
 /// A sole voter that has led after a rollback has used its log ids a second time, so only the
 /// payloads tell. All its entries are committed, so a higher log must contain the last one.
-async fn has_same_entry(
+///
+/// Both histories can hold the same entry at one log id, so this compares all entries that both logs
+/// retain, in batches from the newest.
+async fn has_same_entries(
     node: &Node,
     source: &PeerClient,
     target: LogId,
 ) -> Result<bool, CallError> {
     let log = &node.storage.log;
     let mut next_log_id = (log.lock_index().get_last_log_id()).map(|last| last.min(target));
-    while let Some(log_id) = next_log_id {
-        let own_entries = {
+    let mut max_entry_count = 1;
+    while let Some(log_id) = next_log_id.filter(|_| max_entry_count > 0) {
+        let end_index = log_id.index + 1;
+        let (first_index, own_entries) = {
             let index = log.lock_index();
-            if log_id.index < index.get_first_index()
-                || index.get_log_id(log_id.index) != Some(log_id)
-            {
+            let first_index =
+                (end_index.saturating_sub(max_entry_count)).max(index.get_first_index());
+            if first_index >= end_index || index.get_log_id(log_id.index) != Some(log_id) {
                 break;
             }
-            next_log_id =
-                (log_id.index.checked_sub(1)).and_then(|previous| index.get_log_id(previous));
-            LogStore::read_entries(&index, log_id.index..log_id.index + 1, ENTRY_BATCH_BYTES)
+            let entries = LogStore::read_entries(&index, first_index..end_index, ENTRY_BATCH_BYTES);
+            (first_index, entries)
         };
         let own_entries = own_entries.await?;
-        match fetch_entries(source, log_id.index, log_id).await? {
+        let entry_count = end_index - first_index;
+        // A batch that exceeds `ENTRY_BATCH_BYTES`, or that `source` has partly purged, is halved.
+        max_entry_count = entry_count / 2;
+        if (own_entries.len() as u64) < entry_count {
+            continue;
+        }
+        match fetch_entries(source, first_index, log_id).await? {
             FetchResponse::Entries { entries, .. } if entries == own_entries => {}
-            FetchResponse::Purged => break,
+            FetchResponse::Purged => continue,
             _ => return Ok(false),
         }
-        // Both histories can hold the same blank or membership entry at one log id.
-        if (own_entries.iter()).any(|entry| matches!(entry.payload, Payload::Commands(_))) {
-            break;
-        }
+        max_entry_count = entry_count * 2;
+        next_log_id =
+            (first_index.checked_sub(1)).and_then(|index| log.lock_index().get_log_id(index));
     }
     Ok(true)
 }

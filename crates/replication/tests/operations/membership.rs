@@ -500,6 +500,25 @@ async fn fork_without_a_notice_is_not_copied_whether_or_not_it_has_purged_its_lo
 }
 
 #[tokio::test]
+async fn fork_whose_last_commands_equal_those_of_its_cluster_does_not_rejoin() {
+    let (mut cluster, latest_config) = fork_single_replica().await;
+    // The peers' logs are higher, and hold the commands 1 to 5 at these five log ids.
+    commit_forked_commands(&cluster, 1, 100).await;
+    for id in 2..=5 {
+        let replica = cluster.get_replica(0);
+        while replica.propose(build_command(id, 100)).await.is_err() {}
+    }
+    cluster.crash_node(0).await;
+
+    cluster.configs[0] = latest_config.clone();
+    for index in 0..3 {
+        cluster.start_node(index).await;
+    }
+    assert_refused(&cluster, 0, "different histories").await;
+    discard_fork(cluster, latest_config).await;
+}
+
+#[tokio::test]
 async fn fork_that_receives_the_later_list_stops_instead_of_adding_its_former_peers() {
     let (mut cluster, latest_config) = fork_single_replica().await;
     commit_forked_commands(&cluster, 40, 100).await;
