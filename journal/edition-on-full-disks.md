@@ -14,5 +14,5 @@ gateway asks for, which would block the next term's reads in the same way. That 
 That test still hung in 1 of 40 runs: a full disk refused entries that it already held, which a new leader sends while it searches for the end of a log. The follower then never received
 the leader's blank entry, and served no reads. It now accepts them; see `full_disk_accepts_an_entry_that_it_already_holds`.
 
-A tester then found that a restarted gateway with a full disk refused to copy the empty entry that it had asked for, so a rolling restart ended all reads. The gate now copies empty entries below the reserve, and retries
+An independent model's check then found that a restarted gateway with a full disk refused to copy the empty entry that it had asked for, so a rolling restart ended all reads. The gate now copies empty entries below the reserve, and retries
 other copies once a second, which adds up to one empty entry a second to its peers' logs. `replica_at_its_disk_reserve_copies_the_empty_entry_of_its_gate` covers it.

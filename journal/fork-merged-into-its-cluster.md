@@ -30,3 +30,5 @@ A fork that adds enough empty gateways to form a majority is no sole voter any m
 **Cost.** A sole voter that restarts beside a learner first reads their common log from it. The intact gateways wait for an operator if the fork has the highest log. A forged notice now stops a single gateway across restarts, until a restore.
 
 **Tests.** The unit tests in `crates/replication/src/fork.rs`. The `fork_*` tests, and `first_replica_restarts_beside_a_learner_and_completes_the_growth`, in `crates/replication/tests/operations/membership.rs`.
+
+By reading, a fork that itself removed a learner which its cluster promoted escapes the comparison of node ids until a later id becomes a voter. It has no test.
