@@ -160,6 +160,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [edition-signed-again](edition-signed-again.md) | An edition that was signed again reached only one gateway |
 | [edition-without-a-remaining-gateway](edition-without-a-remaining-gateway.md) | Re-keying a single gateway stopped the service |
 | [editions-rolled-back-with-the-disk](editions-rolled-back-with-the-disk.md) | The list of gateways rolled back with `data_dir` |
+| [elections-on-slow-links](elections-on-slow-links.md) | Links of over 700 ms cause elections, and none opens above 1 s |
 | [empty-pools-stalled-a-group](empty-pools-stalled-a-group.md) | Members that kept emptying their pools stopped their group |
 | [envelope-false-drops-digest](envelope-false-drops-digest.md) | `envelope=false` dropped the documented digest fields |
 | [exclusion-on-stored-answers](exclusion-on-stored-answers.md) | Stored answers excluded a member for an equivocated round |
@@ -187,6 +188,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [large-requests-were-resent](large-requests-were-resent.md) | Large requests were resent without end |
 | [large-round-counters](large-round-counters.md) | A round counter that JSON tools change |
 | [leader-with-an-earlier-edition](leader-with-an-earlier-edition.md) | A leader with an earlier edition stopped all signing |
+| [learner-issues-by-its-own-clock](learner-issues-by-its-own-clock.md) | A learner issues a token's lifetime by its own clock |
 | [leaving-voter-blocked-the-election](leaving-voter-blocked-the-election.md) | A leaving voter blocked the election |
 | [limits-weaker-than-the-brief](limits-weaker-than-the-brief.md) | Documented limits that are weaker than the brief |
 | [link-before-its-edition](link-before-its-edition.md) | A coordinator ignored a signer that connected during a reload |
@@ -237,6 +239,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [replaced-key-and-an-unlisted-leader](replaced-key-and-an-unlisted-leader.md) | A replaced key's request was authorized again only if its group accepted the leader |
 | [replaced-voter-followed-a-stolen-key](replaced-voter-followed-a-stolen-key.md) | A replaced voter kept a stolen key in the lead |
 | [replication-suspicions](replication-suspicions.md) | Suspicions about replication that remain as they are |
+| [rerun-ignores-its-replacement](rerun-ignores-its-replacement.md) | A rerun of `--retry-refused` ignores its signed replacement |
 | [rerun-signed-a-damaged-signature-file](rerun-signed-a-damaged-signature-file.md) | A rerun signed a truncated signature file |
 | [restart-after-replaced-program](restart-after-replaced-program.md) | A node whose program was replaced could not execute itself again |
 | [restart-during-a-rekey](restart-during-a-rekey.md) | A restart during a re-key stopped three gateways |
@@ -248,10 +251,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [retention-drops-group-binding](retention-drops-group-binding.md) | Retention deleted the binding of a group that only 0.1.0 had used |
 | [retired-group-enrolled-unseen](retired-group-enrolled-unseen.md) | `manifest enroll` accepted a retired group unseen |
 | [retired-requester-left-requests-pending](retired-requester-left-requests-pending.md) | Requests of a retired client key stayed pending for a day |
+| [retry-joins-earlier-hook-runs](retry-joins-earlier-hook-runs.md) | A retry is refused by the hook runs of an earlier request |
 | [retry-refused-and-cancellation](retry-refused-and-cancellation.md) | `sign --retry-refused` undid a cancellation, or was ignored |
 | [revocation-reported-as-failure](revocation-reported-as-failure.md) | `tokens revoke` reported a failure for its own revocation |
 | [revoked-token-calls-in-progress](revoked-token-calls-in-progress.md) | Calls in progress outlived the revocation of their token |
 | [setup-lock-in-the-data-directory](setup-lock-in-the-data-directory.md) | Setup commands waited for a running signer |
+| [shared-hook-queries-are-not-preempted](shared-hook-queries-are-not-preempted.md) | Hung hook queries that two coordinators share are not preempted |
 | [shares-after-the-last-flush](shares-after-the-last-flush.md) | A stopping signer sent shares that its audit log did not count |
 | [shares-lost-with-a-coordinator](shares-lost-with-a-coordinator.md) | A killed coordinator takes its unreported shares with it |
 | [silently-lost-http2-connection](silently-lost-http2-connection.md) | The Rust client kept a silently lost connection for 20 s |
