@@ -23,9 +23,10 @@ PAUSED_GROUP = "group-192"
 RETIRED_GROUP = "group-193"
 UNAPPROVED_GROUP = "group-198"
 UNAPPROVED_REQUESTER = "client-1"
+OLD_COORDINATOR, NEW_COORDINATOR = "coordinator-1", "coordinator-4"
 # By serial: the node that leaves, the node that joins, and the node whose addresses that one takes.
 REPLACEMENTS = {
-    2: ("coordinator-1", "coordinator-4", "coordinator-1"),
+    2: (OLD_COORDINATOR, NEW_COORDINATOR, OLD_COORDINATOR),
     3: ("gateway-4", "gateway-5", "gateway-4"),
     4: ("gateway-0", None, "gateway-0"),
     5: (None, "gateway-6", "gateway-0"),

@@ -115,11 +115,14 @@ class Machine:
             self._spawn_process(name, "frostproof", *arguments)
             return
         entries = json.loads((self.directory / "behaviors.json").read_text())
-        if (self.directory / f"{name}.replaced").exists():
+        is_replaced = (self.directory / f"{name}.replaced").exists()
+        record_name = layout.NEW_COORDINATOR if is_replaced else name
+        if all(entry["name"] != record_name for entry in self.cluster["nodes"]):
             self._spawn_process(name, "frostproof", *arguments)
             return
-        behaviors = json.dumps([entry for entry in entries if entry["node"] == name])
-        arguments += [f"--name={name}", f"--dir={self.directory}", f"--behaviors={behaviors}"]
+        behaviors = json.dumps([entry for entry in entries if entry["node"] == record_name])
+        arguments += [f"--name={record_name}", f"--dir={self.directory}"]
+        arguments += [f"--behaviors={behaviors}"]
         self._spawn_process(name, "frostproof-lab", "node", *arguments, "--record")
 
     def _fetch_status(self, machine: str) -> Any:
@@ -176,6 +179,17 @@ class Machine:
                     file.write(f"\n[policy.groups.{layout.DECLINING_GROUP}]\nrequesters = []\n")
         self.start()
         wait_until("the nodes are ready", lambda: all(map(is_ready, self.nodes)))
+
+    def record_new_coordinator(self) -> None:
+        """Make the replacement coordinator record its attempts, whose start times P4d needs."""
+        path = self.directory / "conditions.json"
+        conditions = json.loads(path.read_text())
+        conditions["content"]["crashed_nodes"].append(layout.NEW_COORDINATOR)
+        path.write_text(json.dumps(conditions))
+        for node in self.nodes:
+            if node["name"] == layout.OLD_COORDINATOR:
+                self.cluster["nodes"].append(node | {"name": layout.NEW_COORDINATOR, "host": ""})
+                (self.directory / "cluster.json").write_text(json.dumps(self.cluster))
 
     def start(self, *modes: str) -> None:
         """Start the nodes. MACHINE=copy, old, empty, late or dead changes that for a gateway."""

@@ -34,6 +34,7 @@ def rehearse_check(directory: Path) -> int:
     faults = Faults(directory)
     try:
         run_on_machines("all", "prepare", directory / "data")
+        run_on_machines("all", "record-new-coordinator")
         zero = time.monotonic() + BEGIN_DELAY_S
         for at_s, action, arguments in layout.read_schedule():
             time.sleep(max(0, zero + at_s - time.monotonic()))
