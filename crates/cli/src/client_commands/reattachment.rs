@@ -80,7 +80,8 @@ impl Run<'_> {
         (self.signing_timeout).saturating_sub(self.signing_started_at.elapsed())
     }
 
-    /// Sets the idempotency key. With `retry_refused`, skips each key that was refused before this run.
+    /// Sets the idempotency key. With `retry_refused`, skips each key that another run has replaced,
+    /// or that was refused before this run.
     pub async fn assign_key(
         &self,
         request: &mut SignRequest,
@@ -98,18 +99,25 @@ impl Run<'_> {
         if is_dated && self.find_request(request).await?.is_none() {
             key_hash = compute_key_hash(&undated_statement, &format!("{file_name}/{release}"));
         }
-        let mut retry_count = 0;
-        let status = loop {
-            request.idempotency_key = format_key(key_hash, retry_count);
-            let Some(status) = self.find_request(request).await? else {
-                return Ok(Step::Submit);
-            };
-            let is_replaced = self.retry_refused && self.was_refused_before_run(&status).await?;
-            if !is_replaced || retry_count == MAX_RETRY_COUNT {
-                break status;
-            }
-            retry_count += 1;
+        request.idempotency_key = format_key(key_hash, 0);
+        let Some(mut status) = self.find_request(request).await? else {
+            return Ok(Step::Submit);
         };
+        for retry_count in 1..=MAX_RETRY_COUNT {
+            if !self.retry_refused || !matches!(status.state, RequestState::Refused { .. }) {
+                break;
+            }
+            let next_key = format_key(key_hash, retry_count);
+            let refused_key = std::mem::replace(&mut request.idempotency_key, next_key);
+            match self.find_request(request).await? {
+                Some(replacement) => status = replacement,
+                None if self.was_refused_before_run(&status).await? => return Ok(Step::Submit),
+                None => {
+                    request.idempotency_key = refused_key;
+                    break;
+                }
+            }
+        }
         match status.state {
             _ if !is_dated => Ok(Step::Submit),
             RequestState::Pending => Ok(Step::Reattach),

@@ -104,11 +104,24 @@ fn after_an_outage_only_a_retry_that_began_after_the_cancellation_replaces_the_r
     // The outage outlasts the timeout of a look-up command.
     thread::sleep(Duration::from_secs(16));
 
-    start_proxy(&harness, later_listener);
-    let later_status = later_retry.wait().unwrap().code();
     start_proxy(&harness, earlier_listener);
-    let earlier_status = earlier_retry.wait().unwrap().code();
-    assert_eq!((earlier_status, later_status), (Some(3), Some(0)));
+    assert_eq!(earlier_retry.wait().unwrap().code(), Some(3));
+    assert_eq!(harness.list_request_ids("").len(), 1);
+    start_proxy(&harness, later_listener);
+    assert_eq!(later_retry.wait().unwrap().code(), Some(0));
+}
+
+#[test]
+fn retry_attaches_to_the_replacement_of_a_cancellation_that_it_would_keep() {
+    let mut harness = start_with_pending_request();
+    let (mut retry, listener) = start_retry(&harness);
+    listener.accept().unwrap();
+    harness.run_command("cancel --release v1", 0);
+    submit_pending_request(&mut harness, &format!("{SIGN} --retry-refused"));
+    harness.restart_signers();
+    start_proxy(&harness, listener);
+    assert_eq!(retry.wait().unwrap().code(), Some(0));
+    assert_eq!(harness.list_request_ids("").len(), 2);
 }
 
 fn set_modified_time(harness: &Harness, unix_seconds: u32) {
