@@ -115,16 +115,23 @@ pub(crate) async fn authenticate_token(
     token_hash: &Hash,
     received_at: Instant,
 ) -> Result<Arc<TokenRecord>, Problem> {
-    api.barrier.acquire_lease().await?;
     let get_token = || api.context.reader.get_token(token_hash);
-    api.check_expiry(match get_token() {
-        Some(token) => token,
-        None => {
-            // Another gateway may have issued the token a moment ago.
-            api.barrier.synchronize(received_at).await?;
-            get_token().ok_or_else(create_revoked_problem)?
+    loop {
+        api.barrier.acquire_lease().await?;
+        let token = match get_token() {
+            Some(token) => token,
+            None => {
+                // Another gateway may have issued the token a moment ago.
+                api.barrier.synchronize(received_at).await?;
+                get_token().ok_or_else(create_revoked_problem)?
+            }
+        };
+        if !api.needs_peer_clock(&token) {
+            return api.check_expiry(token);
         }
-    })
+        // The lease can expire during this wait, so the check repeats.
+        api.wait_for_peer_clock(&token).await?;
+    }
 }
 
 impl Api {
@@ -200,7 +207,9 @@ impl FromRequestParts<Arc<Api>> for DiagnosticCaller {
                 lease = api.barrier.acquire_lease() => if api.isolation.has_leader() { lease? },
                 () = wait_until_leaderless => {}
             }
-            if let Some(token) = get_token() {
+            if let Some(token) = get_token()
+                && !(api.isolation.has_leader() && api.needs_peer_clock(&token))
+            {
                 return api.check_expiry(token).map(Self);
             }
         }

@@ -30,6 +30,7 @@ mod routes;
 mod server;
 mod threads;
 mod tls;
+mod token_clocks;
 mod unread_body;
 
 pub use authentication::{create_admin_token_command, generate_token};

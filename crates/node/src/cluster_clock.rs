@@ -33,6 +33,8 @@ struct Reading {
 struct Readings {
     /// The last reading of each other gateway's clock.
     peers: BTreeMap<PublicKey, Option<Reading>>,
+    /// Outlasts the removal of that peer.
+    last_peer_reading: Option<Reading>,
     own: Reading,
     /// The first own reading after the start or the last step.
     last_step: Reading,
@@ -57,6 +59,11 @@ impl ClusterClock {
 
     pub fn has_peers(&self) -> bool {
         !self.update_readings().peers.is_empty()
+    }
+
+    /// Returns whether any other gateway's clock has been read since the start.
+    pub fn has_peer_reading(&self) -> bool {
+        self.update_readings().last_peer_reading.is_some()
     }
 
     /// Returns whether the peer's clock agrees with the own one.
@@ -88,10 +95,9 @@ impl ClusterClock {
     }
 
     /// Returns the time on which a majority of the clocks agrees, or a single gateway's own.
-    /// Added gateways may not have started, so as many clocks as a majority of the log's
-    /// `voter_count` suffice if all known ones agree. A `voter_count` of 0 means unknown.
-    pub fn get_agreed_unix_ms(&self, voter_count: usize) -> Option<u64> {
-        self.update_readings().get_agreed_unix_ms(voter_count)
+    /// Short of a majority, `min_clock_count` known clocks suffice if all known ones agree.
+    pub fn get_agreed_unix_ms(&self, min_clock_count: usize) -> Option<u64> {
+        self.update_readings().get_agreed_unix_ms(min_clock_count)
     }
 
     /// Returns false only if `unix_ms` has passed neither on the own clock nor on a possible
@@ -132,6 +138,7 @@ impl Readings {
         };
         Self {
             peers: BTreeMap::new(),
+            last_peer_reading: None,
             own,
             last_step: own,
             reference: own,
@@ -153,6 +160,7 @@ impl Readings {
                 unix_ms,
                 ..self.own
             });
+            self.last_peer_reading = *reading;
         }
         self.own.agrees_with(unix_ms)
     }
@@ -218,17 +226,23 @@ impl Readings {
         (times[earliest_index], self.get_majority_unix_ms())
     }
 
-    fn get_agreed_unix_ms(&self, voter_count: usize) -> Option<u64> {
+    fn get_agreed_unix_ms(&self, min_clock_count: usize) -> Option<u64> {
         let (earliest_unix_ms, latest_unix_ms) = self.get_median_range();
         let known_count = self.list_times(i64::MAX).len();
-        let has_majority = known_count >= self.get_majority_count()
-            || (voter_count > 0 && 2 * known_count > voter_count);
-        (has_majority && latest_unix_ms - earliest_unix_ms < TOLERANCE_MS)
+        (known_count >= self.get_majority_count().min(min_clock_count)
+            && latest_unix_ms - earliest_unix_ms < TOLERANCE_MS)
             .then_some(earliest_unix_ms)
     }
 
     fn has_passed(&self, unix_ms: u64) -> Option<bool> {
-        let (earliest_unix_ms, latest_unix_ms) = self.get_median_range();
+        let (earliest_unix_ms, latest_unix_ms) = match self.last_peer_reading {
+            // An edition has replaced all known peers with gateways that have not started.
+            Some(reading) if self.list_times(i64::MAX).len() == 1 => {
+                let peer_unix_ms = reading.extrapolate_unix_ms(self.own);
+                (peer_unix_ms.min(self.own.unix_ms), peer_unix_ms)
+            }
+            _ => self.get_median_range(),
+        };
         // Readings that waited in a socket during a pause are behind, so the own clock counts too.
         let latest_unix_ms = latest_unix_ms.max(self.own.unix_ms);
         if latest_unix_ms < unix_ms {
@@ -379,19 +393,31 @@ mod tests {
                 (wrong, &[Some(right), Some(right), None, None]),
             ] {
                 let readings = create_readings(own, peer_times);
-                assert!(readings.get_agreed_unix_ms(3) <= Some(right));
+                assert!(readings.get_agreed_unix_ms(2) <= Some(right));
                 assert_ne!(readings.has_passed(right), Some(false));
                 assert_ne!(readings.has_passed(right + 1), Some(true));
             }
             let readings = create_readings(right, &[Some(wrong), Some(right)]);
-            assert_eq!(readings.get_agreed_unix_ms(3), Some(right));
+            assert_eq!(readings.get_agreed_unix_ms(2), Some(right));
             assert_eq!(readings.has_passed(right + 1), Some(false));
-            for voter_count in [0, 2, 3] {
+            for min_clock_count in [2, usize::MAX] {
                 let readings = create_readings(wrong, &[None; 2]);
-                assert_eq!(readings.get_agreed_unix_ms(voter_count), None);
+                assert_eq!(readings.get_agreed_unix_ms(min_clock_count), None);
             }
             let readings = create_readings(wrong, &[Some(right), None, None, None]);
             assert!(readings.get_agreed_unix_ms(1) <= Some(right));
+        }
+    }
+
+    #[test]
+    fn reading_of_a_removed_peer_contradicts_a_wrong_clock() {
+        for (own_unix_ms, unix_ms) in WRONG_TIMES
+            .into_iter()
+            .zip([START_UNIX_MS, START_UNIX_MS + 1])
+        {
+            let mut readings = create_readings(own_unix_ms, &[Some(START_UNIX_MS)]);
+            readings.peers = BTreeMap::from([(PublicKey([9; 32]), None)]);
+            assert_eq!(readings.has_passed(unix_ms), None);
         }
     }
 

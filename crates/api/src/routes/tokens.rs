@@ -1,6 +1,6 @@
 //! Issuing, listing and revoking tokens.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use axum::{
     Json,
@@ -11,7 +11,7 @@ use axum::{
 };
 use frostproof_store::{Command, TokenLimits, TokenRecord, TokenScope};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 use utoipa::ToSchema;
 
 use super::Page;
@@ -19,7 +19,7 @@ use crate::{
     authentication::{Admin, Caller, create_token_record},
     barrier::LEASE_DURATION,
     body::parse_body,
-    context::{Api, LOG_TIMEOUT},
+    context::Api,
     extract::{PageQuery, Path, Query},
     generate_token,
     problem::{ErrorCode, Problem},
@@ -27,7 +27,6 @@ use crate::{
 };
 
 const MAX_TOKEN_BODY_BYTES: usize = 1 << 20;
-const CLOCK_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields, expecting = "a JSON object")]
@@ -113,23 +112,6 @@ async fn resolve_scope(
     }
 }
 
-/// An expiry is stored, so it must not depend on one clock. A gateway that has just started may
-/// not have read the others' yet.
-async fn wait_for_agreed_time(api: &Api) -> Result<u64, Problem> {
-    let (clock, started_at) = (&api.context.clock, Instant::now());
-    while started_at.elapsed() < LOG_TIMEOUT {
-        let voter_count = api.context.replica.get_status().voter_names.len();
-        match clock.get_agreed_unix_ms(voter_count) {
-            Some(unix_ms) => return Ok(unix_ms),
-            // Gateways of 0.2.0 send no time.
-            None if api.context.reader.get_command_version() < 3 => return Ok(clock.get_unix_ms()),
-            None => sleep(CLOCK_POLL_INTERVAL).await,
-        }
-    }
-    let detail = "expires_in_seconds needs a majority of the gateways' clocks to be known and to agree within a minute";
-    Err(Problem::new(ErrorCode::Unavailable, detail))
-}
-
 /// Issue a token
 #[utoipa::path(
     post, path = "/v1/tokens", tag = "tokens", request_body = NewToken,
@@ -147,7 +129,7 @@ pub(super) async fn create_token(
         .map(|seconds| validate_integer("expires_in_seconds", seconds, u32::MAX.into()))
         .transpose()?;
     let created_at_unix_ms = match lifetime_seconds {
-        Some(_) => wait_for_agreed_time(&api).await?,
+        Some(_) => api.wait_for_agreed_time().await?,
         None => api.context.clock.get_unix_ms(),
     };
     let limits = TokenLimits {

@@ -144,6 +144,7 @@ impl CommandLog for ModelReplica {
             .map(|index| (index, format!("gateway-{index}")));
         Status {
             leader_index: Some(0),
+            leading_term: (self.gateway_index == 0).then_some(1),
             voter_names: Arc::new(voter_names.collect()),
             gate: GateState::Open,
             ..Status::default()

@@ -339,9 +339,7 @@ async fn no_lifetime_starts_without_an_agreeing_majority_of_clocks() {
     let (_cluster, leader, follower) = Cluster::start(Default::default()).await;
     let check_refusal = async |gateway: &Gateway, offset_ms| {
         set_peer_clocks(gateway, [offset_ms, None]);
-        let body = json!({"name": "test", "groups": null, "expires_in_seconds": 5});
-        let reply = gateway.client.post("/v1/tokens", body).await;
-        assert!(reply.expect_problem(503, "unavailable").contains("clocks"));
+        assert_no_lifetime_starts(gateway).await;
         issue_token(&gateway.client, json!({})).await;
     };
     tokio::join!(
@@ -383,16 +381,71 @@ async fn lifetime_needs_no_clock_of_a_gateway_that_has_not_joined() {
     client.get("/v1/groups").await.expect_status(200);
 }
 
+async fn assert_no_lifetime_starts(gateway: &Gateway) {
+    let body = json!({"name": "test", "groups": null, "expires_in_seconds": 5});
+    let reply = gateway.client.post("/v1/tokens", body).await;
+    assert!(reply.expect_problem(503, "unavailable").contains("clocks"));
+}
+
 #[tokio::test]
-#[should_panic(expected = "known issue: an expired token was accepted")]
-async fn known_issue_gateway_without_clock_readings_accepts_an_expired_token() {
-    let (_cluster, leader, follower) = Cluster::start(Default::default()).await;
+async fn learner_beside_a_sole_voter_starts_no_lifetime_by_its_own_clock() {
+    let (_cluster, _, learner) = Cluster::start(Default::default()).await;
+    set_peer_clocks(&learner, [None; 2]);
+    learner.replica.voter_count.store(1, Ordering::Relaxed);
+    assert_no_lifetime_starts(&learner).await;
+}
+
+#[tokio::test]
+async fn lifetime_during_an_upgrade_needs_only_the_known_clocks_to_agree() {
+    let cluster = Cluster::with_command_version(2);
+    let (_cluster, leader, _) = cluster.start_gateways(Default::default()).await;
+    set_peer_clocks(&leader, [None; 2]);
+    let (client, _) = issue_token(&leader.client, json!({"expires_in_seconds": 3600})).await;
+    client.get("/v1/groups").await.expect_status(200);
+    set_peer_clocks(&leader, [Some(-DAY_MS), None]);
+    assert_no_lifetime_starts(&leader).await;
+}
+
+/// Returns a follower that has read no other clock, and its client with an expired token.
+async fn start_with_expired_token(command_version: u32) -> (Cluster, Gateway, Client) {
+    let cluster = Cluster::with_command_version(command_version);
+    let (cluster, leader, follower) = cluster.start_gateways(Default::default()).await;
     let (client, issued) = issue_token(&leader.client, json!({"expires_in_seconds": 3600})).await;
     // The clocks of the majority are a day ahead, and only the leader has read them.
     set_peer_clocks(&leader, [Some(DAY_MS); 2]);
     set_peer_clocks(&follower, [None; 2]);
     (client.get("/v1/groups").await).expect_problem(401, "unauthenticated");
     let client = (follower.client).with_token(issued["token"].as_str().unwrap());
+    (cluster, follower, client)
+}
+
+#[tokio::test]
+async fn gateway_without_clock_readings_accepts_no_expired_token() {
+    let (cluster, follower, client) = start_with_expired_token(3).await;
+    cluster.replicate_log();
+    let replies = tokio::join!(client.get("/v1/groups"), client.get("/v1/status"));
+    for reply in [replies.0, replies.1] {
+        assert!(reply.expect_problem(503, "unavailable").contains("clock"));
+    }
+    follower.client.get("/v1/groups").await.expect_status(200);
+    set_peer_clocks(&follower, [Some(DAY_MS); 2]);
+    (client.get("/v1/groups").await).expect_problem(401, "unauthenticated");
+}
+
+#[tokio::test]
+async fn token_stays_valid_when_an_edition_replaces_all_other_gateways() {
+    let (_cluster, leader, _) = Cluster::start(Default::default()).await;
+    set_peer_clocks(&leader, [Some(0); 2]);
+    let (client, _) = issue_token(&leader.client, json!({"expires_in_seconds": 3600})).await;
+    let added_keys = [3, 4].map(|byte| frostproof_protocol::PublicKey([byte; 32]));
+    leader.clock.set_peers(added_keys.into_iter());
+    client.get("/v1/groups").await.expect_status(200);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an expired token was accepted")]
+async fn known_issue_gateway_among_gateways_of_release_0_2_accepts_an_expired_token() {
+    let (_cluster, _follower, client) = start_with_expired_token(2).await;
     let status = client.get("/v1/groups").await.status;
     assert_ne!(status, 200, "known issue: an expired token was accepted");
 }

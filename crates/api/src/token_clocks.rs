@@ -1,0 +1,65 @@
+//! The clocks that a gateway must have read before it starts or checks a token's lifetime.
+
+use std::time::Duration;
+
+use frostproof_store::TokenRecord;
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    context::{Api, LOG_TIMEOUT},
+    problem::{ErrorCode, Problem},
+};
+
+const CLOCK_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+impl Api {
+    /// An expiry is stored, so it must not depend on one clock.
+    pub async fn wait_for_agreed_time(&self) -> Result<u64, Problem> {
+        let get_time = || (self.context.clock).get_agreed_unix_ms(self.get_min_clock_count());
+        let detail = "expires_in_seconds needs a majority of the gateways' clocks to be known and to agree within a minute";
+        wait_for_readings(get_time, detail).await
+    }
+
+    /// Returns whether the expiry of `token` would be checked by this gateway's clock alone, although
+    /// another one should be available.
+    pub fn needs_peer_clock(&self, token: &TokenRecord) -> bool {
+        let clock = &self.context.clock;
+        token.limits.expires_at_unix_ms.is_some()
+            && !clock.has_peer_reading()
+            && clock.has_peers()
+            && self.get_min_clock_count() > 1
+    }
+
+    pub async fn wait_for_peer_clock(&self, token: &TokenRecord) -> Result<(), Problem> {
+        let detail = "the token has an expiry, and this gateway has read no other gateway's clock; it must reach another gateway's `address`";
+        wait_for_readings(|| (!self.needs_peer_clock(token)).then_some(()), detail).await
+    }
+
+    /// Added gateways may not have started, so as many clocks as a majority of the log's voters suffice.
+    fn get_min_clock_count(&self) -> usize {
+        let status = self.context.replica.get_status();
+        match status.voter_names.len() {
+            // Gateways of 0.2.0 send no time.
+            _ if self.context.reader.get_command_version() < 3 => 1,
+            0 => usize::MAX,
+            // A learner's clock does not replace that of the sole voter, which is the leader.
+            1 if status.leading_term.is_none() => 2,
+            voter_count => voter_count / 2 + 1,
+        }
+    }
+}
+
+/// A gateway that has just started may not have read the other clocks yet.
+async fn wait_for_readings<T>(
+    get_value: impl Fn() -> Option<T>,
+    detail: &str,
+) -> Result<T, Problem> {
+    let started_at = Instant::now();
+    loop {
+        match get_value() {
+            Some(value) => return Ok(value),
+            None if started_at.elapsed() < LOG_TIMEOUT => sleep(CLOCK_POLL_INTERVAL).await,
+            None => return Err(Problem::new(ErrorCode::Unavailable, detail)),
+        }
+    }
+}
