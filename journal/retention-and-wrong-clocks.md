@@ -19,14 +19,17 @@ the newest mark that is a retention period old. A single gateway deletes in no o
 Another model's check found that a second gateway, as for a re-key, made the cluster trust the single one's finish times. A single gateway now commits
 `SetClockConfirmation`, and the requests of that time expire only by running time (`finish_time_from_a_single_clock_expires_no_request`).
 
-**Not chosen.** The running time alone, in every cluster: each upgrade, restore and replaced disk would double the stored requests for a while.
+A cluster still trusted the finish times that 0.2.0 had stored from one clock. No stored value shows whether that clock was behind, so the raise to command version 3 now puts all earlier requests
+under the running time too, as does the restore of an earlier release's backup. Below version 3 the leader proposes no `Prune`, which would trust them (`finish_time_from_before_the_upgrade_expires_no_request`).
+
+**Not chosen.** The running time alone, in every cluster: each restore and replaced disk would double the stored requests for a while.
 The running time in the replicated state: an idle cluster would write to its log forever. Coordinators as further clocks: they may be malicious, and often share the machine.
 Skipping a stored finish time that is in the future: the cutoff would also delete up to 999 later requests of any age.
 
-**Cost.** Deletion comes a minute later, and pauses until a majority of gateways is upgraded and reaches each other's `listen` address. A single gateway
-deletes nothing for one retention period after an upgrade or a restore, counts no downtime, and loses up to a minute at each stop. Each gateway writes up to 32 kB a minute.
+**Cost.** Deletion comes a minute later, and pauses until all gateways are upgraded and a majority reaches each other's `listen` address. A cluster deletes nothing for one retention period after the upgrade,
+which doubles its stored requests once. A single gateway also deletes nothing for that period after a restore, counts no downtime, and loses up to a minute at each stop. Each gateway writes up to 32 kB a minute.
 
-**What remains.** A cluster trusts the finish times that 0.2.0 stored. A gateway that has not yet received any peer's time stores its own; it redials
+**What remains.** A gateway that has not yet received any peer's time stores its own; it redials
 every 200 ms. A leader of an earlier release behaves as before.
 
 **Tests.** `retention_follows_the_clocks_of_a_majority`, `single_gateway_deletes_by_its_running_time` and `finish_time_in_the_future_stalls_no_retention` on processes, and those in

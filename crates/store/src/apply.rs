@@ -126,6 +126,11 @@ impl Applier<'_> {
 
     fn raise_command_version(&mut self, version: u32) -> io::Result<bool> {
         let is_higher = check_command_version(version)? > self.command_version;
+        // Up to version 2, one gateway's clock dated each outcome.
+        if self.command_version < 3 && version >= 3 && self.totals.accepted_count > 0 {
+            let key = Table::UnconfirmedEndSequence.get_prefix();
+            self.transaction.put(key, &self.totals.accepted_count);
+        }
         self.command_version = self.command_version.max(version);
         Ok(is_higher)
     }

@@ -54,6 +54,7 @@ pub enum Command {
         finished_before_unix_ms: u64,
     },
     /// Records that every gateway knows this command version. The version never decreases.
+    /// `PruneAndKeepBindings` stops at a request that was accepted below version 3.
     RaiseCommandVersion(u32),
     /// Replaces `Submit`. The first one of a group binds its id to `origin.descriptor_hash` forever.
     Accept {

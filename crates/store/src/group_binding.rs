@@ -63,18 +63,12 @@ impl StoreReader {
         self.lock().group_bindings.keys().cloned().collect()
     }
 
-    /// Returns `None` while the only command that all gateways know could delete a binding.
+    /// Returns `None` while the only command that all gateways know could delete a binding, and
+    /// trusts a finish time from one clock.
     pub fn create_prune_command(&self, finished_before_unix_ms: u64) -> Option<Command> {
-        if self.get_command_version() >= 3 {
-            return Some(Command::PruneAndKeepBindings {
-                finished_before_unix_ms,
-            });
-        }
-        (self.lock().group_bindings.values())
-            .all(|binding| matches!(binding, GroupBinding::Descriptor(_)))
-            .then_some(Command::Prune {
-                finished_before_unix_ms,
-            })
+        (self.get_command_version() >= 3).then_some(Command::PruneAndKeepBindings {
+            finished_before_unix_ms,
+        })
     }
 
     /// Returns `None` if no request below `end_sequence` remains, or a gateway may not know the command.

@@ -440,6 +440,36 @@ fn finish_time_from_a_single_clock_expires_no_request() {
 }
 
 #[test]
+fn finish_time_from_before_the_upgrade_expires_no_request() {
+    let (directory, mut store) = open_store();
+    let [first, second] = ["first", "second"].map(|key| create_request("g", key, b""));
+    let commands = [
+        Command::RaiseCommandVersion(2),
+        Command::Accept {
+            request: first.clone(),
+            origin: create_origin(1),
+        },
+        create_finish(&first, 1),
+    ];
+    apply(&mut store, &commands);
+    assert_eq!(store.get_reader().create_prune_command(2), None);
+    let commands = [
+        Command::RaiseCommandVersion(3),
+        Command::Submit(second.clone()),
+        create_finish(&second, 1),
+        Command::RaiseCommandVersion(3),
+    ];
+    apply(&mut store, &commands);
+    let mut store = reopen_store(store, directory.path());
+    let prune = store.get_reader().create_prune_command(2).unwrap();
+    let expiry = store.get_reader().create_expiry_command(1).unwrap();
+    assert_eq!(
+        apply(&mut store, &[prune.clone(), expiry, prune]),
+        [Response::Unchanged, Response::Applied, Response::Applied]
+    );
+}
+
+#[test]
 fn batch_may_finish_prune_and_resubmit_a_pending_request() {
     use Response::*;
     let (_directory, mut store) = open_store();
@@ -628,7 +658,7 @@ fn retention_keeps_the_binding_of_a_request_of_command_version_1() {
             Command::RaiseCommandVersion(version),
         ];
         apply(&mut store, &commands);
-        if let Some(prune) = store.get_reader().create_prune_command(9) {
+        if let Some(prune) = store.get_reader().create_expiry_command(1) {
             apply(&mut store, &[prune]);
         }
         let reader = reopen_store(store, directory.path()).get_reader();
