@@ -15,6 +15,8 @@ model's check of replication found: a restarted gateway reports its serial too. 
 The error also names the other cause of a failure: the gateways keep signatures of a later pinned key.
 
 **Cost.** One transfer for each gateway. Gateways of release 0.2.0 never store the new signatures, so a majority of them needs a higher serial.
-They send no `Stored`, so they count by their serial unless the publishing gateway has replaced that serial's signatures since its start.
+They send no `Stored`. Counting them by their serial, unless the publishing gateway had replaced that serial's signatures since its start, reported a false success after its restart.
+Each gateway offers its stored signatures to the others, so such a gateway now counts only while its last offer has the published ones. That needs the links in both directions.
 
-**Tests.** `gateway_replaces_its_signatures_only_with_those_of_a_later_registry_key`, `edition_that_is_signed_again_needs_a_majority_that_pins_the_key`.
+**Tests.** `gateway_replaces_its_signatures_only_with_those_of_a_later_registry_key`, `edition_that_is_signed_again_needs_a_majority_that_pins_the_key`,
+`gateway_that_confirms_nothing_counts_only_while_it_offers_the_published_signatures`. Beside two processes of 0.2.0, `manifest publish` exited 0 after the restart before the last fix, and exits 1 with it.

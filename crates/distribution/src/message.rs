@@ -43,6 +43,10 @@ pub(crate) struct Offer {
     pub signature: PartSignature,
 }
 
+pub(crate) fn encode_frame(message: &impl BorshSerialize) -> Bytes {
+    encode_message(&(FRAME_TAG, message))
+}
+
 /// Returns `None` for a role's own frame, and for a malformed one, which the role then rejects.
 pub(crate) fn decode_frame<M: BorshDeserialize>(frame: &[u8]) -> Option<M> {
     decode_message(frame.strip_prefix(&[FRAME_TAG])?).ok()
@@ -51,6 +55,6 @@ pub(crate) fn decode_frame<M: BorshDeserialize>(frame: &[u8]) -> Option<M> {
 /// A failure means that the link ends, and both sides start again on the next one.
 pub(crate) fn send_message(link: &Link, message: &impl BorshSerialize) {
     if link.get_version() >= LinkVersion::V2 {
-        let _ = link.send(encode_message(&(FRAME_TAG, message)));
+        let _ = link.send(encode_frame(message));
     }
 }

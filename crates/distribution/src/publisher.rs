@@ -11,7 +11,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use frostproof_protocol::{Enrollment, PublicKey, Role, Signed, json::parse_json};
 use frostproof_provision::publication::{PartSignature, RegistryKeys, Signatures, SignedManifest};
-use frostproof_transport::{Link, LinkEvent, LinkId, LinkVersion};
+use frostproof_transport::{Link, LinkEvent, LinkId};
 use tokio::{
     runtime::Handle,
     sync::{self, Notify, Semaphore},
@@ -45,8 +45,8 @@ pub struct Publisher {
 
 struct State {
     publication: Option<Arc<Publication>>,
-    /// The last serial whose signatures this process has replaced.
-    resigned_serial: Option<u64>,
+    /// The gateway and its last offered signature, for each link that this gateway has dialed.
+    offered_signatures: BTreeMap<LinkId, (PublicKey, PartSignature)>,
     peers: BTreeMap<LinkId, Peer>,
     enrollments: HashMap<PublicKey, Signed<Enrollment>>,
 }
@@ -90,7 +90,7 @@ impl Publisher {
             runtime: Handle::current(),
             state: Mutex::new(State {
                 publication: publication.map(Arc::new),
-                resigned_serial: None,
+                offered_signatures: BTreeMap::new(),
                 peers: BTreeMap::new(),
                 enrollments: HashMap::new(),
             }),
@@ -138,12 +138,6 @@ impl Publisher {
 
         let mut state = self.lock_state();
         let previous = state.publication.replace(publication.clone());
-        if previous.as_ref().is_some_and(|previous| {
-            previous.get_serial() == publication.get_serial()
-                && previous.get_signature() != publication.get_signature()
-        }) {
-            state.resigned_serial = Some(publication.get_serial());
-        }
         for peer in state.peers.values_mut() {
             peer.has_signatures = false;
             peer.send_offer(&publication);
@@ -172,10 +166,13 @@ impl Publisher {
     /// with the published signatures.
     pub fn list_confirmed_peers(&self, serial: u64) -> HashSet<PublicKey> {
         let state = self.lock_state();
-        let has_signatures = |peer: &Peer| match peer.link.get_version() >= LinkVersion::V3 {
-            true => peer.has_signatures,
-            // Release 0.2.0 confirms no signatures, and never replaces those of a serial.
-            false => state.resigned_serial != Some(serial),
+        let signature = state.publication.as_deref().map(Publication::get_signature);
+        // Release 0.2.0 confirms no signatures, but it offers those that it has stored.
+        let has_signatures = |peer: &Peer| {
+            peer.has_signatures
+                || (state.offered_signatures.values()).any(|(key, offered)| {
+                    key.0 == peer.link.get_peer_key() && Some(*offered) == signature
+                })
         };
         (state.peers.values())
             .filter(|peer| {
@@ -184,6 +181,15 @@ impl Publisher {
             })
             .map(|peer| PublicKey(peer.link.get_peer_key()))
             .collect()
+    }
+
+    pub(crate) fn record_offer(&self, link: &Link, signature: PartSignature) {
+        let entry = (PublicKey(link.get_peer_key()), signature);
+        (self.lock_state().offered_signatures).insert(link.get_id(), entry);
+    }
+
+    pub(crate) fn remove_offer(&self, link_id: LinkId) {
+        self.lock_state().offered_signatures.remove(&link_id);
     }
 
     /// Returns the serial that each node with a link to this gateway reported last.

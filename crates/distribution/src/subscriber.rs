@@ -126,6 +126,9 @@ impl Subscriber {
                 }
             }
             LinkEvent::Disconnected(link_id) => {
+                if let Recipient::Gateway(publisher) = &self.recipient {
+                    publisher.remove_offer(*link_id);
+                }
                 let mut state = self.lock_state();
                 state.links.remove(link_id);
                 state.offers.remove(link_id);
@@ -166,7 +169,10 @@ impl Subscriber {
         let mut state = self.lock_state();
         match message {
             ToSubscriber::Offer(offer) => {
-                if state.links.contains_key(&link_id) {
+                if let Some(link) = state.links.get(&link_id) {
+                    if let Recipient::Gateway(publisher) = &self.recipient {
+                        publisher.record_offer(link, offer.signature);
+                    }
                     state.offers.insert(link_id, (offer, Instant::now()));
                     self.offer_received.notify_one();
                 }

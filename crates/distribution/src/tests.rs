@@ -20,7 +20,7 @@ use tokio::{
 
 use crate::{
     Publisher, Reloads, Subscriber,
-    message::{ToPublisher, ToSubscriber, decode_frame, send_message},
+    message::{ToPublisher, ToSubscriber, decode_frame, encode_frame, send_message},
     publication::Publication,
     publisher::send_chunks,
 };
@@ -56,6 +56,8 @@ struct Signer {
 
 struct Gateway {
     link: Link,
+    /// The other end of `link`.
+    subscriber_link: Link,
     events: mpsc::Receiver<LinkEvent>,
     _tasks: (ListenerGuard, TaskGuard),
 }
@@ -126,6 +128,10 @@ impl Gateway {
             Arc::new(TcpConnector),
             sender,
         );
+        let Some(LinkEvent::Connected(subscriber_link)) = signer_events.recv().await else {
+            panic!("the dialer did not connect");
+        };
+        subscriber.filter_event(LinkEvent::Connected(subscriber_link.clone()));
         let subscriber = subscriber.clone();
         tokio::spawn(async move {
             while let Some(event) = signer_events.recv().await {
@@ -137,6 +143,7 @@ impl Gateway {
         };
         let mut gateway = Gateway {
             link,
+            subscriber_link,
             events,
             _tasks: (listener, dialer),
         };
@@ -285,4 +292,44 @@ async fn gateway_replaces_its_signatures_only_with_those_of_a_later_registry_key
         Signatures::load(directory.path()).unwrap(),
         Some(new_signatures)
     );
+}
+
+/// A gateway of 0.2.0 sends no `Stored`. It offers the signatures that it holds on the opposite link.
+#[tokio::test]
+async fn gateway_that_confirms_nothing_counts_only_while_it_offers_the_published_signatures() {
+    let edition = generate_edition(1, 1);
+    let (node_key, old_key) = (&edition.gateway_keys[0], SigningKey::from_bytes(&[2; 32]));
+    let (recipient, manifest) = (get_public_key(node_key), Arc::new(edition.to_manifest()));
+    let directory = tempfile::tempdir().unwrap();
+    let key_file = directory.path().join("node.key");
+    let registry_keys = [&old_key, &edition.registry_key];
+    let lines = registry_keys.map(|key| format!("{}\n", get_public_key(key)));
+    fs::write(RegistryKeys::get_path(&key_file), lines.concat()).unwrap();
+    // As after a restart, this process has not replaced the old signatures itself.
+    (Signatures::sign(&manifest, &edition.registry_key).save(directory.path())).unwrap();
+    let reloads = Reloads::new(
+        ReloadSignal::install(),
+        &key_file,
+        watch::Sender::new(manifest),
+    );
+    let publisher = Publisher::open(reloads.get_installer(), directory.path());
+    let subscriber = Subscriber::start_for_gateway(publisher.clone());
+    let peer = Gateway::connect_subscriber(&subscriber, node_key).await;
+    let link = &peer.subscriber_link;
+    let receive_frame = |message| LinkEvent::Frame(link.get_id(), message);
+    publisher.filter_event(LinkEvent::Connected(link.clone()));
+    publisher.filter_event(receive_frame(encode_frame(&ToPublisher::Loaded {
+        serial: 1,
+    })));
+    assert!(publisher.list_confirmed_peers(1).is_empty());
+
+    for (key, expected_count) in registry_keys.into_iter().zip([0, 1]) {
+        let offer = sign_edition(&edition, key).create_offer(&recipient, 1);
+        subscriber.filter_event(receive_frame(encode_frame(&ToSubscriber::Offer(
+            offer.unwrap(),
+        ))));
+        assert_eq!(publisher.list_confirmed_peers(1).len(), expected_count);
+    }
+    subscriber.filter_event(LinkEvent::Disconnected(link.get_id()));
+    assert!(publisher.list_confirmed_peers(1).is_empty());
 }
