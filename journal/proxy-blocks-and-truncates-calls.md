@@ -23,6 +23,11 @@ with `GET /v1/requests/ID`, which names none.
 Costs: a gateway builds a large response twice, or three times if that takes over 150 ms. A download moves at most about 256 KiB for each round trip to the caller, and 64 KiB for each to the gateway. The proxy needs 18,000
 file descriptors. A busy proxy returns 202 before `wait` has passed.
 
+## Small responses
+
+An independent model's check of the clients still found 11 of 6,610 responses of 227 kB truncated while gateways paused. `wait-for-body` also ends when the gateway's connection does, and the part that had arrived was
+passed on. The second tier now compares it with `Content-Length` and answers 503, which the first tier repeats. The same run then truncated none of 6,925. Test: `repeats_a_small_response_whose_gateway_hangs`.
+
 ## Very slow readers
 
 With the smaller buffers, a reader at 16 kB/s still lost a response of over 2 MB, which the earlier file's socket buffers had absorbed up to about 7 MB. HAProxy's own buffers move 256 KiB at a time,
@@ -38,7 +43,9 @@ Tests: `stock_tool_haproxy_completes_a_download_for_a_very_slow_reader` and `sta
 
 ## What remains
 
-- A gateway that is short of memory cannot tell a very slow reader behind the proxy from a stopped one, and cuts both.
+- A gateway that is short of memory cannot tell a very slow reader behind the proxy from a stopped one, and cuts both
+  (`known_issue_slow_reader_behind_a_proxy_loses_its_response_while_memory_is_short`).
 - If a gateway hangs in the middle of a large response, the caller waits 5 s for the truncation. A response that has begun cannot be repeated, and a hang begins like a pause, which must not end it
   (`known_issue_stock_tool_haproxy_truncates_a_download_whose_gateway_hangs`).
-- While no gateway passes the fast checks, as in an election, a call that goes to the hung one is repeated after about 4 s. The earlier file did the same.
+- While no gateway passes the fast checks, as in an election, a call that goes to the hung one is repeated after about 4 s. The earlier file did the same
+  (`known_issue_stock_tool_haproxy_waits_for_a_gateway_that_hangs_during_an_election`).

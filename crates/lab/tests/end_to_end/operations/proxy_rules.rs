@@ -3,7 +3,7 @@
 use std::{
     collections::HashMap,
     convert::Infallible,
-    future::pending,
+    future::{pending, ready},
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
@@ -15,15 +15,17 @@ use anyhow::Result;
 use axum::{
     Router,
     body::{Body, Bytes},
-    extract::Query,
+    extract::{Query, Request},
     http::{StatusCode, header::CONTENT_LENGTH},
+    middleware::{Next, from_fn},
+    response::IntoResponse,
     routing::{any, get},
 };
 use frostproof_lab::{
     harness::{WAIT_TIMEOUT, wait_until},
     http::create_client_builder,
 };
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream};
 use reqwest::{Client, Method, RequestBuilder, Response};
 use tokio::{net::TcpSocket, sync::RwLock, task::JoinSet, time::sleep};
 
@@ -267,6 +269,78 @@ async fn known_issue_stock_tool_haproxy_truncates_a_download_whose_gateway_hangs
     // A panic would keep the test's directory.
     drop(deployment);
     assert!(body.is_ok(), "known issue: the download was truncated");
+}
+
+/// Returns a gateway that hangs, health checks included, once it has received the first call of
+/// `/v1/requests/0` among those that share `has_any_hung`. It answers that call with `hung_response`.
+fn create_hanging_gateway(
+    gateway: Router,
+    has_any_hung: &'static AtomicBool,
+    hung_response: fn() -> BoxFuture<'static, axum::response::Response>,
+) -> Router {
+    let has_hung = Arc::new(AtomicBool::new(false));
+    gateway.layer(from_fn(move |request: Request, next: Next| {
+        let has_hung = has_hung.clone();
+        async move {
+            if request.uri().path() == "/v1/requests/0" && !has_any_hung.swap(true, SeqCst) {
+                has_hung.store(true, SeqCst);
+                return hung_response().await;
+            }
+            if has_hung.load(SeqCst) {
+                pending::<()>().await;
+            }
+            next.run(request).await
+        }
+    }))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs haproxy and openssl"]
+async fn stock_tool_haproxy_repeats_a_small_response_whose_gateway_hangs() -> Result<()> {
+    const BODY_BYTES: usize = 230_000;
+    static HAS_ANY_HUNG: AtomicBool = AtomicBool::new(false);
+    let send_part = || {
+        let chunks = stream::iter([(); 3].map(|()| create_chunk())).chain(stream::pending());
+        let response = ([(CONTENT_LENGTH, BODY_BYTES)], Body::from_stream(chunks));
+        ready(response.into_response()).boxed()
+    };
+    let gateway = create_gateway().route("/v1/requests/0", get(async || vec![0; BODY_BYTES]));
+    let gateways =
+        [(); 3].map(|()| create_hanging_gateway(gateway.clone(), &HAS_ANY_HUNG, send_part));
+    let deployment = Deployment::start(gateways.each_ref())?;
+    let response = deployment.get_response("/v1/requests/0").await?;
+    assert_eq!(response.bytes().await?.len(), BODY_BYTES);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs haproxy and openssl"]
+#[should_panic(expected = "known issue: the call waited for the slow checks")]
+async fn known_issue_stock_tool_haproxy_waits_for_a_gateway_that_hangs_during_an_election() {
+    static HAS_ANY_HUNG: AtomicBool = AtomicBool::new(false);
+    static SLOW_CHECK_COUNT: AtomicUsize = AtomicUsize::new(0);
+    let count_check = async || {
+        SLOW_CHECK_COUNT.fetch_add(1, SeqCst);
+    };
+    let gateway = create_gateway()
+        .route("/readyz", get(async || StatusCode::SERVICE_UNAVAILABLE))
+        .route("/healthz", get(count_check));
+    let gateways = [(); 3]
+        .map(|()| create_hanging_gateway(gateway.clone(), &HAS_ANY_HUNG, || pending().boxed()));
+    let deployment = Deployment::start(gateways.each_ref()).unwrap();
+    let is_checked = async || Ok((SLOW_CHECK_COUNT.load(SeqCst) >= 12).then_some(()));
+    wait_until("no gateway counts as ready", is_checked)
+        .await
+        .unwrap();
+    let started_at = Instant::now();
+    deployment.get_response("/v1/requests/0").await.unwrap();
+    let duration = started_at.elapsed();
+    // A panic would keep the test's directory.
+    drop(deployment);
+    assert!(
+        duration < Duration::from_secs(1),
+        "known issue: the call waited for the slow checks: {duration:?}"
+    );
 }
 
 /// A gateway sees a reader's progress only when the proxy's buffers accept data, which large socket
