@@ -12,12 +12,14 @@ export const input = JSON.parse(process.argv[2]);
 const { url, token } = input;
 const screenshotDirectory = process.env.FROSTPROOF_SCREENSHOT_DIR;
 
+const TIMEOUT_MS = 120_000;
+
 const browser = await chromium.launch({
   executablePath: process.env.FROSTPROOF_CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),
   args: ["--disable-gpu", "--disable-quic"],
 });
 export const page = await browser.newPage({ ignoreHTTPSErrors: true, viewport: { width: 1280, height: 800 } });
-page.setDefaultTimeout(120_000);
+page.setDefaultTimeout(TIMEOUT_MS);
 
 /** @type {string[]} */
 const violations = [];
@@ -60,14 +62,31 @@ async function fetchUnlessElecting(route) {
 /** @type {Map<string, Awaited<ReturnType<typeof fetchUnlessElecting>>>} By Authorization header. */
 const lastStatuses = new Map();
 
+/** @type {Set<Promise<unknown>>} The calls that the page no longer waits for, until each has a response. */
+const replayedCalls = new Set();
+
+/**
+ * Repeats a call that got the previous status, so that a status that stays leaderless or unanswered fails the test.
+ * @param {import("playwright-core").Route} route
+ * @param {ReturnType<typeof fetchUnlessElecting>} firstCall
+ */
+function trackReplayedCall(route, firstCall) {
+  const repeatCall = async () => {
+    for (let call = firstCall; !(await call); call = fetchUnlessElecting(route)) await sleep(100);
+  };
+  // `fetchUnlessElecting` records its errors.
+  const call = repeatCall().catch(() => {}).finally(() => replayedCalls.delete(call));
+  replayedCalls.add(call);
+}
+
 /** @param {import("playwright-core").Route} route */
 async function forwardCall(route) {
   const { authorization } = route.request().headers();
   const lastStatus = isStatusCall(route) ? lastStatuses.get(authorization) : null;
   while (!page.isClosed()) {
-    // A response that arrives after the replay is still checked for violations.
     const call = fetchUnlessElecting(route);
     const response = await (lastStatus ? Promise.race([call, sleep(STATUS_REPLAY_DELAY_MS, null)]) : call) ?? lastStatus;
+    if (lastStatus && response === lastStatus) trackReplayedCall(route, call);
     if (response && isStatusCall(route)) lastStatuses.set(authorization, response);
     if (response) return route.fulfill(response);
     await sleep(100);
@@ -101,6 +120,8 @@ export async function signIn(value) {
 export async function runTests(tests) {
   try {
     for (const test of tests) await test();
+    const hasResponses = await Promise.race([Promise.all(replayedCalls), sleep(TIMEOUT_MS, false, { ref: false })]);
+    assert.ok(hasResponses, `${replayedCalls.size} polls of the status still show an election or have no response`);
     assert.deepEqual(violations, []);
   } catch (error) {
     console.error(violations, await page.locator("body").innerText());
