@@ -21,6 +21,8 @@ Two ballots of three entries each unless a row says otherwise, G1 to G5, the rel
 | 3 to 5, 5 to 3, 4 to 5, 5 to 4, one of 4 replaced | 5 | 0 | up to 0.3 million | safe |
 | The same with two entries per ballot | 5 | 1 | 12 to 32 million | safe |
 | 2 to 3, with a separate entry that adds the learner | 3 | 1 | | safe |
+| The same with three ballots | 3 | 1 | 15 million | safe |
+| 3 to 4 and one of 3 replaced, with that entry | 4 | 1 | 8 and 19 million | safe |
 | A sole voter omits the replicas that it has not added | 3 | 1 | | commit lost |
 | A sweep omits learners, 3 to 4, with three ballots of two entries | 4 | 1 | | lost in 19 steps |
 | One of 3 replaced in one entry | 4 | 0 | | lost in 12 steps |

@@ -18,7 +18,8 @@ A denial stays valid for as long as its hook ran, plus 5 s: a repetition could n
 **Cost.** One message of link version 3, and one query to each member for each slow denial. A member can cause one round of queries in 5 s for each request with a failed dispatch.
 A hook whose verdict changes within its own duration plus 5 s of a denial can still contribute to a refusal, unless the signer is reloaded.
 
-**Open.** Signers of 0.2.0 and earlier send no such message, so their slow denials may leave a request pending until they are upgraded or its deadline passes.
+**Open.** Signers of 0.2.0 and earlier send no such message, so their slow denials may leave a request pending until they are upgraded or its deadline passes
+(`known_issue_coordinator_reports_no_denials_of_slow_hooks`).
 
 **Tests.** `slow_denials_refuse_a_request_without_a_report_while_they_are_valid`, `member_causes_queries_only_after_a_failed_dispatch_and_at_a_limited_rate` and `notifies_the_leader_only_of_a_slow_denial`.
 On real processes the request is refused after 15 s and six runs of a hook, as in 0.2.0.

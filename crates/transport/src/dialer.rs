@@ -248,15 +248,23 @@ mod tests {
 
     use super::*;
 
+    /// Returns the extension of `backoff` while another link of `group` keeps receiving frames.
+    async fn measure_extension(group: &DialerGroup, backoff: Duration) -> Duration {
+        let started_at = Instant::now();
+        let mut wait = std::pin::pin!(group.extend_backoff(backoff));
+        group.record_frame();
+        while timeout(MAX_SILENCE / 2, &mut wait).await.is_err() {
+            assert!(started_at.elapsed() < backoff * 4);
+            group.record_frame();
+        }
+        started_at.elapsed()
+    }
+
     #[tokio::test(start_paused = true)]
     async fn backoff_is_extended_only_while_enough_links_are_up() {
         let (group, second) = (DialerGroup::default(), Duration::from_secs(1));
         let mut links = Vec::from_iter((0..SUFFICIENT_LINK_COUNT).map(|_| group.count_link()));
-        assert!(
-            timeout(second * 4, group.extend_backoff(second))
-                .await
-                .is_ok()
-        );
+        assert!(measure_extension(&group, second).await <= second * 3);
         group.record_frame();
         let mut wait = std::pin::pin!(group.extend_backoff(second * 10_000_000));
         assert!(timeout(Duration::ZERO, &mut wait).await.is_err());
@@ -279,5 +287,21 @@ mod tests {
             assert!(timeout(MAX_SILENCE / 2, &mut wait).await.is_err());
         }
         assert!(timeout(MAX_SILENCE, wait).await.is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "known issue: a restarted listener waits for an extended backoff")]
+    async fn known_issue_busy_links_delay_the_reconnection_to_a_restarted_listener() {
+        let group = DialerGroup::default();
+        let _links = Vec::from_iter((0..SUFFICIENT_LINK_COUNT).map(|_| group.count_link()));
+        let backoff = LinkOptions::default().max_reconnect_backoff;
+        // Each of these dialers exceeds the limit with a probability of 2 in 3.
+        for _ in 0..100 {
+            let delay = backoff + measure_extension(&group, backoff).await;
+            assert!(
+                delay <= 2 * backoff,
+                "known issue: a restarted listener waits for an extended backoff: {delay:?}"
+            );
+        }
     }
 }

@@ -172,6 +172,17 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: a healthy group keeps only its equal share")]
+    fn known_issue_unreported_stuck_groups_block_a_second_small_request() {
+        // The first 100 groups leave nothing but the shares.
+        let count = fill_groups(|_| Priority::Normal, 4096)[100];
+        assert!(
+            count > 1,
+            "known issue: a healthy group keeps only its equal share"
+        );
+    }
+
+    #[test]
     fn backfill_leaves_capacity_for_normal_requests() {
         let get_priority = |index| {
             if index < 2 {

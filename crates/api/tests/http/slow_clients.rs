@@ -75,6 +75,41 @@ async fn stalled_response_behind_a_proxy_is_discarded_after_another_token_is_ref
     assert!(stalled_response.bytes().await.is_err());
 }
 
+/// Returns whether a response to a call with a `Via` header is complete if its reader pauses for
+/// longer than the timeout of a direct call.
+async fn is_proxied_response_kept(options: HttpOptions) -> bool {
+    let (cluster, leader, _) = Cluster::start(options).await;
+    let path = sign_payload(&cluster, &leader.client, 500_000).await;
+    let call = (leader.client.build_call(Method::GET, &path)).header("Via", "1.1 proxy");
+    let response = send_without_reading(call).await;
+    assert_eq!(response.status(), 200);
+    sleep(Duration::from_secs(30)).await;
+    response.bytes().await.is_ok()
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an unread response is kept for over 20 s")]
+async fn known_issue_unread_response_behind_a_proxy_outlasts_the_stall_timeout() {
+    assert!(
+        !is_proxied_response_kept(HttpOptions::default()).await,
+        "known issue: an unread response is kept for over 20 s"
+    );
+}
+
+/// For a caller that reads 8 kB/s, the proxy's buffers accept data every 30 s.
+#[tokio::test]
+#[should_panic(expected = "known issue: a slow reader's response is truncated")]
+async fn known_issue_slow_reader_behind_a_proxy_loses_its_response_while_memory_is_short() {
+    let options = HttpOptions {
+        max_buffered_body_bytes: 1_000_000,
+        ..Default::default()
+    };
+    assert!(
+        is_proxied_response_kept(options).await,
+        "known issue: a slow reader's response is truncated"
+    );
+}
+
 #[tokio::test]
 async fn clients_that_stop_reading_block_no_other_token_and_lose_their_connections() {
     let options = HttpOptions {

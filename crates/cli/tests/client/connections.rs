@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use frostproof_client::{Client, SignRequest, Statement};
+use frostproof_client::{Client, Error, SignRequest, Statement};
 use frostproof_provision::files::{Access, replace_file};
 use tokio::{
     io::{AsyncReadExt, copy_bidirectional},
@@ -90,15 +90,19 @@ async fn silently_lost_connection_is_replaced_before_the_default_keep_alive_time
     client.get_status().await.unwrap();
 }
 
+fn create_request(payload_bytes: usize) -> SignRequest {
+    let statement = Statement::Dsse {
+        payload_type: "text/plain".to_owned(),
+        payload: vec![0; payload_bytes].into(),
+    };
+    SignRequest::new("group-0".parse().unwrap(), statement)
+}
+
 #[tokio::test]
 async fn large_body_leaves_a_lost_connection_before_its_ping_timeout() {
     const PAYLOAD_BYTES: usize = 9 << 10;
     let (_harness, client, relay) = start_with_relay(Duration::ZERO, TIMEOUT).await;
-    let statement = Statement::Dsse {
-        payload_type: "text/plain".to_owned(),
-        payload: vec![0; PAYLOAD_BYTES].into(),
-    };
-    let request = SignRequest::new("group-0".parse().unwrap(), statement);
+    let request = create_request(PAYLOAD_BYTES);
     client.submit(&request, TIMEOUT).await.unwrap();
     relay.silence_sender.send_replace(());
     client.submit(&request, TIMEOUT).await.unwrap();
@@ -108,6 +112,21 @@ async fn large_body_leaves_a_lost_connection_before_its_ping_timeout() {
         (PAYLOAD_BYTES..2 * PAYLOAD_BYTES).contains(&byte_count),
         "{byte_count}"
     );
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a large body stays on a lost connection")]
+async fn known_issue_body_of_over_320_kb_waits_for_the_ping_timeout_of_a_lost_connection() {
+    let (_harness, client, relay) = start_with_relay(Duration::ZERO, TIMEOUT).await;
+    let request = create_request(320_000);
+    client.submit(&request, TIMEOUT).await.unwrap();
+    relay.silence_sender.send_replace(());
+    match client.submit(&request, 15 * RESPONSE_TIMEOUT).await {
+        Err(Error::Timeout { .. }) => {
+            panic!("known issue: a large body stays on a lost connection")
+        }
+        result => drop(result.unwrap()),
+    }
 }
 
 #[test]

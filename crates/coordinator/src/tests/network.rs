@@ -502,10 +502,13 @@ impl Network {
         }
         if let Some(reply) = signer.handle_message(message, package, &self.manifest, &mut self.rng)
         {
+            let is_round_reply = matches!(reply, SignerToCoordinator::Reply { .. });
             let is_stalled = self.stall_probability > 0.0
-                && matches!(reply, SignerToCoordinator::Reply { .. })
+                && is_round_reply
                 && self.rng.random_bool(self.stall_probability);
-            let sent_at = signer.busy_until + STALL_TIME * is_stalled.into();
+            let sent_at = signer.busy_until
+                + STALL_TIME * is_stalled.into()
+                + signer.reply_delay * is_round_reply.into();
             let input = Input::Signer(get_public_key(&signer.key), reply);
             let delivery = Delivery::ToCoordinator(input);
             self.send_on_link(sent_at, coordinator_index, signer_index, delivery);

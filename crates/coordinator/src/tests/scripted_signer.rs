@@ -42,6 +42,8 @@ pub struct ScriptedSigner {
     pub behavior: Behavior,
     /// Messages are processed after this time. Setting it pauses the signer.
     pub busy_until: Duration,
+    /// Delays each reply to a package, and no other message.
+    pub reply_delay: Duration,
     pub package_count: usize,
     pub ignored_ping_tokens: Vec<u64>,
     pub nonces: HashMap<WireCommitment, Nonce>,
@@ -56,6 +58,7 @@ impl ScriptedSigner {
             round_trip: Duration::from_millis(80),
             behavior: Behavior::Honest,
             busy_until: Duration::ZERO,
+            reply_delay: Duration::ZERO,
             package_count: 0,
             ignored_ping_tokens: Vec::new(),
             nonces: HashMap::new(),

@@ -87,3 +87,23 @@ fn known_issue_cheater_spoils_an_attempt_at_each_coordinator_that_cannot_report(
         "known issue: a cheater spoils more than three attempts: spoiled_count is {spoiled_count}"
     );
 }
+
+/// The leader repeats the dispatch, because five members decline and every set has the cheater.
+#[test]
+#[should_panic(expected = "known issue: delayed invalid shares spoil more than three attempts")]
+fn known_issue_cheater_that_delays_its_shares_spoils_attempts_until_the_first_arrives() {
+    let (mut network, _) = start_network(1);
+    network.set_behavior(10..15, Behavior::Decline);
+    network.signers[0].reply_delay = ms(30_000);
+    for _ in 0..6 {
+        network.dispatch_request(0, 0);
+        network.run_for(ms(5000));
+    }
+    network.run_for(ms(30_000));
+    assert!(has_transcript(&network));
+    let spoiled_count = network.signers[0].package_count;
+    assert!(
+        spoiled_count <= 3,
+        "known issue: delayed invalid shares spoil more than three attempts: spoiled_count is {spoiled_count}"
+    );
+}

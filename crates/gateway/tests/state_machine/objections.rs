@@ -179,10 +179,10 @@ fn answers_that_commit_in_the_next_term_count_in_it() {
     harness.commit_delay = Duration::ZERO;
     harness.change_leader();
     send_accusations(&mut harness, &round, &proof, 14..15);
-    // The answers commit after 800 ms, and the other members then have 24 s to reconnect and object.
-    harness.advance_clock(24_000);
+    // The answers commit after 900 ms, and the other members then have 24 s to reconnect and object.
+    harness.advance_clock(24_899);
     assert_eq!(get_exclusion_count(&harness), 0);
-    harness.advance_clock(1000);
+    harness.advance_clock(1);
     assert_eq!(get_exclusion_count(&harness), 1);
 }
 
@@ -244,6 +244,21 @@ fn banned_coordinators_case_needs_each_answer_in_only_one_term() {
     harness.advance_clock(30_000);
     assert_eq!(get_exclusion_count(&harness), 0);
     send_accusations(&mut harness, &round, &proof, 14..15);
+    assert_eq!(get_exclusion_count(&harness), 1);
+}
+
+#[test]
+fn banned_coordinators_case_is_decided_if_only_its_last_member_answers_the_new_leader() {
+    let mut harness = Harness::new();
+    let (round, proof) = open_case(&mut harness);
+    report_equivocation(&mut harness, 1);
+    harness.advance_clock(1000);
+    harness.change_leader();
+    harness.advance_clock(30_000);
+    send_accusations(&mut harness, &round, &proof, 14..15);
+    harness.advance_clock(23_999);
+    assert_eq!(get_exclusion_count(&harness), 0);
+    harness.advance_clock(1);
     assert_eq!(get_exclusion_count(&harness), 1);
 }
 

@@ -84,3 +84,24 @@ fn request_that_a_later_edition_may_allow_is_not_refused() {
     deliver_reports(&mut leader, &[&report, &later_report]);
     assert_eq!(leader.get_result(id), None);
 }
+
+#[test]
+#[should_panic(expected = "known issue: a removed requester's request stays pending")]
+fn known_issue_request_of_a_removed_requester_stays_pending_while_a_gateway_is_down() {
+    let [is_refused_with_all, is_refused_without_one] = [2, 1].map(|follower_count| {
+        let mut harness = Harness::new();
+        load_edition(&mut harness, Format::Raw, &["client", "other"]);
+        let id = harness.submit_request("group-1", "a", NO_DEADLINE);
+        let report = load_edition(&mut harness, Format::Raw, &["other"]);
+        for _ in 0..12 {
+            harness.advance_clock(5000);
+            deliver_reports(&mut harness, &vec![&report; follower_count]);
+        }
+        harness.get_result(id).is_some()
+    });
+    assert!(is_refused_with_all);
+    assert!(
+        is_refused_without_one,
+        "known issue: a removed requester's request stays pending"
+    );
+}

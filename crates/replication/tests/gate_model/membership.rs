@@ -46,7 +46,7 @@ fn campaign_of_a_leaving_voter_loses_an_entry() {
 }
 
 /// A ballot also has room for the entry that adds the learners.
-fn build_addition_model(halves: [Halves; 3], omit_rule: OmitRule) -> GateModel<3> {
+fn build_addition_model<const N: usize>(halves: [Halves; N], omit_rule: OmitRule) -> GateModel<N> {
     GateModel {
         omit_rule,
         entries_per_ballot: 4,
@@ -58,6 +58,23 @@ fn build_addition_model(halves: [Halves; 3], omit_rule: OmitRule) -> GateModel<3
 fn adding_a_learner_in_a_separate_entry_loses_nothing() {
     let omit_rule = OmitRule::NobodyWithLateAddition;
     assert_safe(build_addition_model([BOTH, BOTH, NEW], omit_rule));
+}
+
+#[test]
+#[ignore = "needs several minutes and gigabytes"]
+fn adding_a_learner_in_a_separate_entry_loses_nothing_in_longer_histories() {
+    let omit_rule = OmitRule::NobodyWithLateAddition;
+    assert_safe(GateModel {
+        ballot_count: 3,
+        entries_per_ballot: 3,
+        ..build_addition_model([BOTH, BOTH, NEW], omit_rule)
+    });
+    for halves in [[BOTH, BOTH, BOTH, NEW], [BOTH, BOTH, OLD, NEW]] {
+        assert_safe(GateModel {
+            entries_per_ballot: 3,
+            ..build_addition_model(halves, omit_rule)
+        });
+    }
 }
 
 /// It is also the run of a first replica whose list is rolled back, and that receives no notice.

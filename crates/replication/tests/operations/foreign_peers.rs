@@ -7,7 +7,7 @@ use crate::dead_peer::expect_declaration;
 use crate::support::{build_command, copy_directory, get_node_directory};
 
 /// Runs replicas 0 to 2. Machine 3 is not listed.
-async fn launch_with_spare_machine() -> Cluster {
+pub async fn launch_with_spare_machine() -> Cluster {
     let mut cluster = Cluster::new(4);
     for config in &mut cluster.configs[..3] {
         config.peers.truncate(3);
@@ -229,4 +229,31 @@ async fn declare_former_key_lost(declaring_index: usize) {
     start_nodes(&mut cluster, &[0, 1, 3]).await;
     expect_declaration(&cluster, declaring_index, &[2], false, Ok(())).await;
     cluster.assert_nothing_lost().await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a restart waits for a stolen key's declaration")]
+async fn known_issue_replaced_voter_that_restarts_waits_for_a_stolen_voter() {
+    let mut cluster = Cluster::new(5);
+    for config in &mut cluster.configs[..3] {
+        config.peers.truncate(3);
+    }
+    cluster.initialize_node(0).unwrap();
+    start_nodes(&mut cluster, &[0, 1, 2]).await;
+    for index in 0..3 {
+        cluster.wait_for_gate(index, GateState::is_open).await;
+    }
+    cluster.crash_node(2).await;
+    let peers = cluster.configs[3].peers.clone();
+    let staying = cluster.get_replica(1);
+    staying.set_revoked_keys(vec![peers[0].public_key]);
+    staying.set_peers(2, [1, 3, 4].map(|index| peers[index].clone()).into());
+    cluster.crash_node(0).await;
+    cluster.start_node(2).await;
+    let is_blocked = |gate: &GateState| gate.to_string().contains("listed as stolen");
+    (cluster.wait_for_gate(2, |gate| gate.is_open() || is_blocked(gate))).await;
+    assert!(
+        cluster.get_status(2).gate.is_open(),
+        "known issue: a restart waits for a stolen key's declaration"
+    );
 }

@@ -76,6 +76,28 @@ async fn reports_its_headers_after_sigkill_at_the_reply() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue: a header is lost with its signer's disk")]
+async fn known_issue_signer_that_loses_its_disk_never_reports_an_earlier_header() {
+    let mut cluster = Cluster::start("").await;
+    for _ in 0..2 {
+        assert!(matches!(cluster.request_share(0, "a").await, Share(_)));
+    }
+    cluster.send_signal(Signal::KILL);
+    cluster.wait_for_exit().await;
+    fs::remove_dir_all(cluster.get_path("data")).unwrap();
+    cluster.start_signer().await;
+    assert!(matches!(cluster.request_share(0, "a").await, Share(_)));
+    let report = decode_message(&cluster.gateway.receive_frame().await).unwrap();
+    let SignerToGateway::Headers(headers) = report else {
+        panic!("{report:?} is no header report");
+    };
+    assert!(
+        (headers.iter()).any(|header| header.body.round_id.counter == 0),
+        "known issue: a header is lost with its signer's disk"
+    );
+}
+
+#[tokio::test]
 async fn stops_when_the_configured_vmclock_device_has_no_counter() {
     let mut cluster = Cluster::create("vmclock_device = 'vmclock'");
     fs::write(
