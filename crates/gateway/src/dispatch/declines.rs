@@ -31,7 +31,7 @@ pub(super) struct Confirmation {
     /// A hook's verdict can change without its signer's knowledge, so an earlier one does not count.
     /// It stays valid for the hook's duration, since a repetition would be as old as that.
     min_verdict_time: Duration,
-    /// No verdict from before this time counts.
+    /// No hook that started before this time counts. A round can join an earlier request's query.
     request_received_at: Duration,
     expires_at: Duration,
 }
@@ -248,7 +248,7 @@ impl Confirmation {
                 hook_duration_ms,
             }) => {
                 let [age, hook_duration] = [*age_ms, *hook_duration_ms].map(Duration::from_millis);
-                let is_recent = age <= now - self.request_received_at
+                let is_recent = age.saturating_add(hook_duration) <= now - self.request_received_at
                     && age.saturating_sub(hook_duration) <= now - self.min_verdict_time;
                 (is_recent || *reason != PolicyReason::DeniedByHook).then_some(*reason)
             }

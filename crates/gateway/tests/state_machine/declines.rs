@@ -140,6 +140,25 @@ fn slow_denials_refuse_a_request_without_a_report_while_they_are_valid() {
     }
 }
 
+/// A round joins the running query of its statement, which may be for an earlier request.
+#[test]
+fn denial_counts_only_if_its_hook_started_after_the_acceptance() {
+    for (hook_duration_ms, expected_count) in [(40, 1), (41, 0), (u64::MAX, 0)] {
+        let mut harness = Harness::new();
+        harness.advance_clock(100);
+        let query = start_confirmation(&mut harness, 50);
+        let decline = Some(CurrentDecline {
+            reason: PolicyReason::DeniedByHook,
+            age_ms: 10,
+            hook_duration_ms,
+        });
+        for key in list_member_keys(&harness, 0..6) {
+            harness.send_as_signer(key, SignerToGateway::DeclineStatus { query, decline });
+        }
+        assert_eq!(harness.reader.get_totals().refused_count, expected_count);
+    }
+}
+
 #[test]
 fn member_causes_queries_only_after_a_failed_dispatch_and_at_a_limited_rate() {
     let mut harness = Harness::new();
