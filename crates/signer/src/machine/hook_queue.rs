@@ -30,6 +30,15 @@ struct RunningQuery {
     batches: Vec<RoundBatch>,
 }
 
+impl RunningQuery {
+    /// The coordinators that wait for the verdict, except the one that the process counts against.
+    fn list_joined_coordinators(&self) -> BTreeSet<PublicKey> {
+        (self.batches.iter().map(|batch| batch.owner.coordinator))
+            .filter(|coordinator| *coordinator != self.owner.coordinator)
+            .collect()
+    }
+}
+
 pub(super) enum HookEvent {
     Query {
         query_id: u64,
@@ -209,6 +218,7 @@ fn can_start_process(
 
 /// If the group of `owner` runs no query, returns the newest one of the group that runs the most.
 /// Every group keeps one, and no coordinator gains a slot from one that would then have fewer.
+/// A coordinator that has joined the query keeps it, unless over an equal share of all queries serves it.
 fn select_preempted_query(running: &BTreeMap<u64, RunningQuery>, owner: Owner) -> Option<u64> {
     if running
         .values()
@@ -218,20 +228,28 @@ fn select_preempted_query(running: &BTreeMap<u64, RunningQuery>, owner: Owner) -
     }
     let mut group_counts = BTreeMap::<_, usize>::new();
     let mut coordinator_counts = BTreeMap::from([(owner.coordinator, 0)]);
+    let mut served_counts = coordinator_counts.clone();
     for query in running.values() {
         *group_counts.entry(query.owner.group).or_default() += 1;
         *coordinator_counts
             .entry(query.owner.coordinator)
             .or_default() += 1;
+        for coordinator in
+            iter::once(query.owner.coordinator).chain(query.list_joined_coordinators())
+        {
+            *served_counts.entry(coordinator).or_default() += 1;
+        }
     }
+    let equal_share = running.len() / served_counts.len();
     let can_yield = |other: Owner| {
         other.coordinator == owner.coordinator
             || coordinator_counts[&other.coordinator] > coordinator_counts[&owner.coordinator] + 1
     };
     let candidates = running.iter().filter(|(_, query)| {
-        // Another coordinator's round may have joined the query.
-        let is_shared = query.batches.iter().any(|batch| batch.owner != query.owner);
-        group_counts[&query.owner.group] > 1 && can_yield(query.owner) && !is_shared
+        group_counts[&query.owner.group] > 1
+            && can_yield(query.owner)
+            && (query.list_joined_coordinators().iter())
+                .all(|other| *other == owner.coordinator || served_counts[other] > equal_share)
     });
     let (query_id, _) =
         candidates.max_by_key(|(id, query)| (group_counts[&query.owner.group], **id))?;

@@ -307,6 +307,42 @@ fn coordinator_preempts_no_hook_query_within_the_share_of_another() {
     assert_eq!(query_ids, [1, 3, 4, 5]);
 }
 
+/// Returns the ids of the preempted queries. Coordinator 0 starts 13, coordinator 1 joins the
+/// first `joined_count`, and coordinator 0 then sends a round of another group.
+fn list_preempted_query_ids(joined_count: usize) -> Vec<u64> {
+    let options = SignerOptions {
+        policy: toml::from_str("hook.program = 'unused'").unwrap(),
+        ..SignerOptions::default()
+    };
+    let mut harness = Harness::start(create_peers(14), options);
+    // Only group 0 has several queries, so no other can be preempted.
+    let groups = Vec::from_iter([0, 0].into_iter().chain(1..12));
+    for (coordinator, count) in [(0, 13), (1, joined_count)] {
+        for (number, group) in groups[..count].iter().enumerate() {
+            queue_files(&mut harness, (coordinator, *group), number..number + 1);
+            harness.run_until_idle();
+        }
+    }
+    queue_files(&mut harness, (0, 13), 0..1);
+    harness.run_until_idle();
+    assert_eq!(harness.hook_queries.len(), 13);
+    harness.advance_time(Duration::from_secs(1));
+    let running_ids = Vec::from_iter(harness.hook_queries.iter().map(|(id, _)| *id));
+    while let Some((query_id, _)) = harness.hook_queries.pop() {
+        (harness.signer).handle_policy_verdict(harness.now, query_id, PolicyVerdict::Allow);
+        harness.run_until_idle();
+    }
+    assert_eq!(harness.metrics.shares.get(), 14 + joined_count as u64);
+    (1..=13).filter(|id| !running_ids.contains(id)).collect()
+}
+
+#[test]
+fn shared_hook_query_is_preempted_unless_it_is_within_the_share_of_a_joined_coordinator() {
+    for (joined_count, expected_ids) in [(13, &[2][..]), (7, &[2]), (6, &[]), (1, &[2])] {
+        assert_eq!(list_preempted_query_ids(joined_count), expected_ids);
+    }
+}
+
 #[test]
 #[should_panic(expected = "known issue: hung hooks hold every process")]
 fn known_issue_hooks_that_hang_for_max_processes_groups_delay_another_group() {
