@@ -41,3 +41,25 @@ sector or reach the end of the file (`spaces_that_fill_no_sector_are_damage`).
 
 **Tests.** `overwritten_last_writes_are_damage_also_after_a_restart`, `record_that_is_torn_at_any_byte_is_no_damage`,
 `records_overwrite_only_padding_after_a_torn_extension_and_in_a_large_batch`. `recovers_from_a_write_torn_at_any_sector` now tears with zeros only the format of 0.2.0.
+
+## A segment that was cut at a line end
+
+**Found by** an independent model's check of the audit log.
+
+**Symptom.** `head -n` on the last segment removed records, and `audit verify` called the chain intact. A restart then continued that segment.
+
+**Cause.** The reader took the end of the file for padding.
+
+**Fix.** Since the writer syncs padding beyond each write first, no crash ends the file at a line that has `synced_line_count`. That is now an error, and a restart leaves the segment as it is.
+
+**Cost.** A copy whose trailing spaces were removed fails too.
+
+**Limits.** Each of these equals a state that a crash or a stop can leave, byte for byte, so only `--expect-hash` shows it.
+
+| loss | the same bytes as | test |
+| --- | --- | --- |
+| A cut after a line that 0.2.0 or earlier wrote | a write of that release which extended the file | `known_issue_cut_segment_of_an_earlier_release_passes` |
+| The newest segments are deleted | a power loss before their creation | `known_issue_log_without_its_newest_segment_passes` |
+
+**Tests.** `segment_that_is_cut_at_a_line_end_is_damage_also_after_a_restart`, `continues_an_unpadded_segment_of_an_earlier_release`.
+`signs_around_declining_members_and_audits_a_log` cut a segment to test `--expect-hash`. It now expects the new error for that cut, and pads it with spaces for the old check.

@@ -107,7 +107,13 @@ fn signs_around_declining_members_and_audits_a_log() {
     assert_contains(&run_audit(data_dir, &verify_head).unwrap(), "intact");
     let segment_path = data_dir.join("audit/00000001.jsonl");
     let text = fs::read_to_string(&segment_path).unwrap();
-    fs::write(&segment_path, &text[..=text.find('\n').unwrap()]).unwrap();
+    let first_line = &text[..=text.find('\n').unwrap()];
+    fs::write(&segment_path, first_line).unwrap();
+    assert_contains(
+        &run_audit(data_dir, "verify").unwrap_err(),
+        "was truncated: it ends after line 1",
+    );
+    fs::write(&segment_path, first_line.to_owned() + &" ".repeat(8192)).unwrap();
     assert_contains(
         &run_audit(data_dir, &verify_head).unwrap_err(),
         "truncated or replaced",

@@ -26,6 +26,8 @@ pub enum AuditError {
         "{path}, line {line}: the hash does not match; a line was damaged, changed, added or removed"
     )]
     Modified { path: PathBuf, line: usize },
+    #[error("{path} was truncated: it ends after line {line}, without its padding of spaces")]
+    Truncated { path: PathBuf, line: usize },
     #[error("{path}, line {line}: malformed record: {cause}")]
     Malformed {
         path: PathBuf,
@@ -124,6 +126,10 @@ fn read_segment(
     match scanner.classify_tail().map_err(create_read_error)? {
         Tail::Padding => {}
         Tail::Torn { byte_count } => summary.torn_tails.push(TornTail { path, byte_count }),
+        Tail::Truncated => {
+            let line = scanner.line_count;
+            return Err(AuditError::Truncated { path, line });
+        }
         Tail::Modified => {
             let line = scanner.line_count + 1;
             return Err(AuditError::Modified { path, line });

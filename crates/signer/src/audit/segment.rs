@@ -130,6 +130,8 @@ pub(super) enum Tail {
     Padding,
     /// A write that a crash interrupted: the next line is incomplete or has an unwritten sector.
     Torn { byte_count: usize },
+    /// The file ends with a line whose writer had synced padding beyond it.
+    Truncated,
     /// Bytes that no crash leaves, or any damaged line that a later record counts as synced.
     Modified,
 }
@@ -220,6 +222,9 @@ impl<R: io::BufRead + io::Seek> SegmentScanner<R> {
     }
 
     fn read_tail(&mut self) -> io::Result<Tail> {
+        if self.line.is_empty() && self.synced_line_count.is_some() {
+            return Ok(Tail::Truncated);
+        }
         // A file that was being extended during a crash can end in zeros.
         let is_padding = |byte: &u8| matches!(*byte, PADDING | 0);
         let line = &self.line;

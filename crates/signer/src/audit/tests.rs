@@ -232,6 +232,60 @@ fn spaces_that_fill_no_sector_are_damage() {
     }
 }
 
+#[test]
+fn segment_that_is_cut_at_a_line_end_is_damage_also_after_a_restart() {
+    let (_, text) = create_log(3);
+    for (offset, _) in text.match_indices('\n') {
+        let (directory, _) = create_log(0);
+        overwrite_segment(&directory, &text[..=offset]);
+        for _ in 0..2 {
+            let result = read_counts(directory.path());
+            assert!(
+                matches!(result, Err(AuditError::Truncated { .. })),
+                "offset {offset}: {result:?}"
+            );
+            append_counts(&mut open_log(directory.path()), [99]);
+        }
+    }
+}
+
+#[test]
+fn continues_an_unpadded_segment_of_an_earlier_release() {
+    let (directory, text) = create_log(2);
+    overwrite_segment(&directory, remove_synced_line_counts(&text));
+    append_counts(&mut open_log(directory.path()), [2]);
+    let (counts, summary) = read_counts(directory.path()).unwrap();
+    assert_eq!((counts, summary.segment_count), (vec![0, 1, 2], 1));
+}
+
+/// A write of those releases could extend the file, which then ended at a line end too.
+#[test]
+#[should_panic(expected = "known issue: a cut segment of an earlier release passes")]
+fn known_issue_cut_segment_of_an_earlier_release_passes() {
+    let (directory, text) = create_log(2);
+    let text = remove_synced_line_counts(&text);
+    overwrite_segment(&directory, &text[..=text.find('\n').unwrap()]);
+    assert!(
+        read_counts(directory.path()).is_err(),
+        "known issue: a cut segment of an earlier release passes"
+    );
+}
+
+/// The directory equals that of a power loss before the segment was created.
+#[test]
+#[should_panic(expected = "known issue: the newest segment is lost without an error")]
+fn known_issue_log_without_its_newest_segment_passes() {
+    let (directory, text) = create_log(0);
+    let torn_text = format!("{}\n{{{}", text.trim_end(), " ".repeat(512));
+    overwrite_segment(&directory, torn_text);
+    append_counts(&mut open_log(directory.path()), [99]);
+    fs::remove_file(get_segment_path(directory.path(), 2)).unwrap();
+    assert!(
+        read_counts(directory.path()).is_err(),
+        "known issue: the newest segment is lost without an error"
+    );
+}
+
 /// The bytes equal those of a power loss before the sync.
 #[test]
 #[should_panic(expected = "known issue: a synced write is lost without an error")]

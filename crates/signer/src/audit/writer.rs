@@ -91,7 +91,7 @@ impl LogWriter {
             Tail::Torn { byte_count } => {
                 tracing::warn!(path = %path.display(), byte_count, "the audit log ends in a torn write; starting a new segment");
             }
-            Tail::Modified => {
+            Tail::Truncated | Tail::Modified => {
                 tracing::error!(path = %path.display(), "the audit log was modified; starting a new segment");
             }
         }
