@@ -45,13 +45,12 @@ pub(super) enum HookEvent {
         query: Box<PolicyQuery>,
         preempted_id: Option<u64>,
     },
-    Allowed(RoundBatch),
     TimedOut(RoundBatch),
 }
 
 pub(super) struct HookQueue {
     allowed: RecentMap<StatementKey, ()>,
-    /// Each with the time of its arrival.
+    /// Each with the time of its arrival. None has the statement of a running query.
     queue: OwnerQueue<(Duration, RoundBatch)>,
     running: BTreeMap<u64, RunningQuery>,
     /// The descriptor hashes of the groups whose last query gave no verdict.
@@ -82,62 +81,61 @@ impl HookQueue {
     }
 
     pub fn push_batch(&mut self, now: Duration, batch: RoundBatch) {
-        self.queue.push_item(batch.owner, (now, batch), ROUND_COST);
+        let key = batch.statement.get_key();
+        match self.running.values_mut().find(|query| query.key == key) {
+            Some(query) => query.batches.push(batch),
+            None => self.queue.push_item(batch.owner, (now, batch), ROUND_COST),
+        }
     }
 
     pub fn poll_event(&mut self, now: Duration, hook: &PolicyHook) -> Option<HookEvent> {
         let free_count = usize::from(hook.max_processes.get()) - self.running.len();
         let timeout = Duration::from_millis(hook.timeout_ms.get().into());
         let preemption_delay = timeout / PREEMPTION_DELAY_DIVISOR;
-        loop {
-            let has_slot = |owner: Owner| {
-                let owners = self.running.values().map(|query| query.owner);
-                let is_failing = self.failing_groups.contains(&owner.group);
-                can_start_process(owner, is_failing, owners, free_count)
-            };
-            let item = self.queue.pop_item(|owner, (arrived_at, _)| {
-                *arrived_at + timeout <= now
-                    || has_slot(owner)
-                    || (*arrived_at + preemption_delay <= now
-                        && !self.failing_groups.contains(&owner.group)
-                        && select_preempted_query(&self.running, owner).is_some())
-            });
-            let Some((owner, (arrived_at, batch))) = item else {
-                if !self.queue.is_empty() {
-                    self.poll_deadline.get_or_insert(now + preemption_delay);
-                }
-                return None;
-            };
-            let needs_preemption = !has_slot(owner);
-            let key = batch.statement.get_key();
-            if self.is_allowed(&key) {
-                return Some(HookEvent::Allowed(batch));
+        let has_slot = |owner: Owner| {
+            let owners = self.running.values().map(|query| query.owner);
+            let is_failing = self.failing_groups.contains(&owner.group);
+            can_start_process(owner, is_failing, owners, free_count)
+        };
+        let item = self.queue.pop_item(|owner, (arrived_at, _)| {
+            *arrived_at + timeout <= now
+                || has_slot(owner)
+                || (*arrived_at + preemption_delay <= now
+                    && !self.failing_groups.contains(&owner.group)
+                    && select_preempted_query(&self.running, owner).is_some())
+        });
+        let Some((owner, (arrived_at, batch))) = item else {
+            if !self.queue.is_empty() {
+                self.poll_deadline.get_or_insert(now + preemption_delay);
             }
-            if arrived_at + timeout <= now {
-                return Some(HookEvent::TimedOut(batch));
-            }
-            if let Some(query) = self.running.values_mut().find(|query| query.key == key) {
-                query.batches.push(batch);
-                continue;
-            }
-            let preempted_id = needs_preemption.then(|| self.preempt_query(now, owner));
-            let query = Box::new(create_query(&batch));
-            self.next_query_id += 1;
-            self.running.insert(
-                self.next_query_id,
-                RunningQuery {
-                    owner,
-                    key,
-                    started_at: now,
-                    batches: vec![batch],
-                },
-            );
-            return Some(HookEvent::Query {
-                query_id: self.next_query_id,
-                query,
-                preempted_id,
-            });
+            return None;
+        };
+        let needs_preemption = !has_slot(owner);
+        let key = batch.statement.get_key();
+        if arrived_at + timeout <= now {
+            return Some(HookEvent::TimedOut(batch));
         }
+        let preempted_id = needs_preemption.then(|| self.preempt_query(now, owner));
+        let query = Box::new(create_query(&batch));
+        let mut batches = vec![batch];
+        let repetitions = (self.queue)
+            .remove_group_items(owner.group, |(_, other)| other.statement.get_key() == key);
+        batches.extend(repetitions.into_iter().map(|(_, batch)| batch));
+        self.next_query_id += 1;
+        self.running.insert(
+            self.next_query_id,
+            RunningQuery {
+                owner,
+                key,
+                started_at: now,
+                batches,
+            },
+        );
+        Some(HookEvent::Query {
+            query_id: self.next_query_id,
+            query,
+            preempted_id,
+        })
     }
 
     /// Returns the id of the query that gives its slot to `owner`. Its rounds wait again.

@@ -102,6 +102,19 @@ impl<T> OwnerQueue<T> {
         result
     }
 
+    /// Removes and returns each coordinator's items of `group` for which `is_removed` holds.
+    /// All items must have the same cost.
+    pub fn remove_group_items(&mut self, group: Hash, is_removed: impl Fn(&T) -> bool) -> Vec<T> {
+        let mut removed_items = Vec::new();
+        for (coordinator, groups) in &mut self.groups {
+            for item in groups.remove_items(&group, &is_removed) {
+                self.coordinators.remove_sorted(coordinator, &());
+                removed_items.push(item);
+            }
+        }
+        removed_items
+    }
+
     pub fn remove_coordinator(&mut self, coordinator: &PublicKey) {
         self.coordinators.remove_items(coordinator, |()| true);
         self.groups.remove(coordinator);

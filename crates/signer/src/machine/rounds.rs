@@ -146,7 +146,6 @@ impl Signer {
                         preempted_id,
                     });
                 }
-                HookEvent::Allowed(batch) => self.approve_batch(batch),
                 HookEvent::TimedOut(batch) => {
                     self.decline_batch(&batch, DeclineReason::HookUnavailable)
                 }

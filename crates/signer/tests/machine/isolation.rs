@@ -354,6 +354,37 @@ fn known_issue_hooks_that_hang_for_max_processes_groups_delay_another_group() {
 }
 
 #[test]
+fn repeated_rounds_share_one_hook_query_while_no_process_is_free() {
+    let mut harness = start_with_policy("hook.program = 'unused'");
+    for coordinator in [0, 1, 0] {
+        queue_files(&mut harness, (coordinator, 0), 0..20);
+        harness.run_until_idle();
+    }
+    let mut query_count = 0;
+    while let Some((query_id, _)) = harness.hook_queries.pop() {
+        query_count += 1;
+        (harness.signer).handle_policy_verdict(harness.now, query_id, PolicyVerdict::Deny);
+        harness.run_until_idle();
+    }
+    assert_eq!((query_count, harness.replies.len()), (20, 60));
+}
+
+/// The signer cannot tell which query will be slow, and a preempted one may be a review that allows.
+#[test]
+#[should_panic(expected = "known issue: slow queries hold every process of their group")]
+fn known_issue_slow_hook_queries_delay_another_statement_of_their_group() {
+    let mut harness = start_with_policy("hook = { program = 'unused', timeout_ms = 60000 }");
+    queue_files(&mut harness, (0, 0), 0..12);
+    harness.run_until_idle();
+    harness.advance_time(Duration::from_secs(20));
+    let mut queries = harness.hook_queries.iter();
+    assert!(
+        queries.any(|(_, query)| query.names == ["11"]),
+        "known issue: slow queries hold every process of their group"
+    );
+}
+
+#[test]
 fn full_group_leaves_room_for_another_on_the_same_link() {
     let mut harness = start_signer();
     let mut request = harness.create_request(0, "a");
