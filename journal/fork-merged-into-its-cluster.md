@@ -18,17 +18,22 @@ A second check by an independent model found two mistakes in that fix:
 - The comparison of payloads stopped at the first equal command, but both histories can commit the same `SetClockConfirmation` at one log id. The fork then
   rejoined with a different state. It now covers all entries that both logs retain.
 
+A reading of that change found a third, which two tests then reproduced. A fork that had learners under the node ids of its cluster's voters passed the comparison, whether or not it had
+removed them again. It then overwrote the intact gateways' logs. No voter becomes a learner again, and the promotions in a membership's first voter set are committed. So a sole voter
+is also a fork if such a set holds an id that it has given only to a learner. A membership does not tell a removed learner from a removed voter, so the leader stores the former's id in the file `removed-learners`.
+
 | rejected | cause |
 | --- | --- |
 | Only the file | A crash or a full disk loses it, and a fork that has the later edition ignores notices. |
+| Comparing payloads with each peer, in place of the removed learners' ids | It fails once the fork has purged them. |
+| Those ids in the membership | Release 0.2.0 stores and sends that structure. |
 | Comparing serials | A fork that loads the edition records its serial. |
 | The peers ignore the fork's log and go on | An uncommitted addition on a removed gateway looks the same, and its disk would then decide. |
 
 **What remains.** A fork without the file, whose peers have a higher log and have purged the entries to compare, recovers from a snapshot as a stale disk does. It then lacks what it acknowledged alone.
 A fork that adds enough empty gateways to form a majority is no sole voter any more; that takes a majority of stale disks.
+A learner's removal is not recorded by release 0.2.0, or if the leader stops or cannot write just after its commit.
 
 **Cost.** A sole voter that restarts beside a learner first reads their common log from it. The intact gateways wait for an operator if the fork has the highest log. A forged notice now stops a single gateway across restarts, until a restore.
 
 **Tests.** The unit tests in `crates/replication/src/fork.rs`. The `fork_*` tests, and `first_replica_restarts_beside_a_learner_and_completes_the_growth`, in `crates/replication/tests/operations/membership.rs`.
-
-By reading, a fork that itself removed a learner which its cluster promoted escapes the comparison of node ids until a later id becomes a voter. It has no test.

@@ -1,15 +1,19 @@
 //! Keeps a sole voter that has led after a rollback apart from the cluster that it had grown into.
 //!
 //! Such a fork reuses log ids, so Raft cannot tell the two logs apart. Their memberships can, also
-//! after a purge: the cluster has assigned node ids that the fork has not.
+//! after a purge: the cluster has assigned node ids that the fork has not, or has promoted ones that
+//! the fork has given only to learners.
+
+use std::collections::BTreeSet;
 
 use futures::future::try_join_all;
 
 use crate::blocking::run_blocking;
 use crate::gate::{DIFFERENT_HISTORIES_CAUSE, probe_peer};
 use crate::gate_record::ForkRecord;
-use crate::membership::PublicKey;
+use crate::membership::{Membership, PublicKey};
 use crate::node::Node;
+use crate::rpc::{PeerClient, Request, Response};
 use crate::{Error, GateState};
 
 const FORK_CAUSE: &str = "its cluster has added replicas that this replica's data directory lacks. This replica has led alone since a rollback, and the cluster lacks what it has acknowledged since then; move this replica's data directory aside, and start it with the latest manifest. If no such cluster exists, restore from that directory instead";
@@ -41,6 +45,37 @@ pub(crate) fn find_recorded_fork(node: &Node) -> Option<GateState> {
     })
 }
 
+/// Call it once `next` is committed: until then, another leader may promote these learners.
+pub(crate) async fn record_removed_learners(node: &Node, previous: &Membership, next: &Membership) {
+    let mut node_ids = Vec::from_iter(previous.members.keys().copied());
+    node_ids.retain(|id| previous.is_learner(*id) && !next.members.contains_key(id));
+    if let Some(incarnation) = node.peers.dialer.get_incarnation()
+        && !node_ids.is_empty()
+    {
+        let gate = node.storage.gate.clone();
+        let write = run_blocking(move || gate.add_removed_learners(incarnation, &node_ids));
+        if let Err(error) = write.await {
+            tracing::error!(%error, "cannot record the removed learners in the data directory");
+        }
+    }
+}
+
+pub(crate) fn get_removed_learner_ids(node: &Node) -> BTreeSet<u64> {
+    (node.storage.gate).get_removed_learner_ids(node.peers.dialer.get_incarnation())
+}
+
+/// Returns `None` if the peer does not answer. Release 0.2.0 records none.
+pub(crate) async fn fetch_removed_learner_ids(client: &PeerClient) -> Option<BTreeSet<u64>> {
+    if client.get_feature_version() < 3 {
+        // The version is also 1 after the link has closed.
+        return client.data.is_connected().then(BTreeSet::new);
+    }
+    match client.call(Request::GetRemovedLearners).await {
+        Ok(Response::RemovedLearners(node_ids)) => Some(node_ids),
+        _ => None,
+    }
+}
+
 /// Returns the keys that a sole voter may add. Fails if one of its peers shows that it is a fork.
 pub(crate) async fn check_unadded_peers(node: &Node) -> Result<Vec<PublicKey>, Error> {
     let mut clients = node.peers.list_clients();
@@ -55,18 +90,22 @@ pub(crate) async fn check_unadded_peers(node: &Node) -> Result<Vec<PublicKey>, E
         let Some(probe) = probe else { continue };
         if let Some(other) = &probe.membership
             && probe.summary.incarnation == node.peers.dialer.get_incarnation()
-            && own.is_sole_voter_behind(other)
         {
-            // Only a voter proves that its addition was committed. Otherwise the boot gate refuses
-            // the peer for as long as it holds that log.
-            let mut voter_ids = other.voter_sets.iter().flatten();
-            return Err(match voter_ids.any(|id| *id >= own.next_node_id) {
-                true => record_fork(node, client.name.clone()).await,
-                false => Error::from_fatal(GateState::PeerMismatch {
-                    peer: client.name.clone(),
-                    cause: DIFFERENT_HISTORIES_CAUSE.to_owned(),
-                }),
-            });
+            if own.is_sole_voter_without_promotion(&get_removed_learner_ids(node), other) {
+                return Err(record_fork(node, client.name.clone()).await);
+            }
+            if own.is_sole_voter_behind(other) {
+                // Only a voter proves that its addition was committed. Otherwise the boot gate refuses
+                // the peer for as long as it holds that log.
+                let mut voter_ids = other.voter_sets.iter().flatten();
+                return Err(match voter_ids.any(|id| *id >= own.next_node_id) {
+                    true => record_fork(node, client.name.clone()).await,
+                    false => Error::from_fatal(GateState::PeerMismatch {
+                        peer: client.name.clone(),
+                        cause: DIFFERENT_HISTORIES_CAUSE.to_owned(),
+                    }),
+                });
+            }
         }
         keys.push(client.public_key);
     }
@@ -99,6 +138,20 @@ mod tests {
         let shrunk = build_membership(&[0], &[], 3);
         assert!(!shrunk.is_sole_voter_behind(&build_membership(&[0, 1, 2], &[3], 4)));
         assert!(!shrunk.is_sole_voter_behind(&build_membership(&[1, 2], &[0, 3], 4)));
+    }
+
+    #[test]
+    fn committed_promotion_of_a_learner_shows_a_fork() {
+        let shows_fork = |other: &Membership| {
+            build_membership(&[0], &[3], 4).is_sole_voter_without_promotion(&[2].into(), other)
+        };
+        assert!(shows_fork(&build_membership(&[0, 2], &[4], 5)));
+        assert!(shows_fork(&build_membership(&[0, 3], &[], 4)));
+        // Replica 1 was removed as a voter, and may hold an uncommitted promotion.
+        let mut former_voter = build_membership(&[0, 1], &[2], 3);
+        assert!(!shows_fork(&former_voter));
+        former_voter.voter_sets.push([0, 1, 2].into());
+        assert!(!shows_fork(&former_voter));
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! What the boot gate keeps beside the log: the fences, whether the disk is known to lack data, the
-//! public key under which it was last used, and whether it holds a fork.
+//! public key under which it was last used, the learners that it has removed, and whether it holds a fork.
 //!
-//! Each file holds a version byte, a [`Record`], that key or a [`ForkRecord`], and their CRC-32.
+//! Each file holds a version byte, one value, and their CRC-32.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -16,6 +16,7 @@ use crate::membership::PublicKey;
 pub(crate) const GATE_FILE_NAME: &str = "gate";
 pub(crate) const KEY_FILE_NAME: &str = "key";
 const FORK_FILE_NAME: &str = "fork";
+const LEARNERS_FILE_NAME: &str = "removed-learners";
 const FORMAT_VERSION: u8 = 1;
 
 /// Declares that the disk of the replica with `key` is lost. That replica stores the fence only on a
@@ -52,6 +53,13 @@ pub(crate) struct ForkRecord {
     pub peer_name: String,
 }
 
+/// The node ids that this replica has removed as a leader, and that have never been voters.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct RemovedLearners {
+    incarnation: u128,
+    node_ids: BTreeSet<u64>,
+}
+
 pub(crate) struct GateRecord {
     directory: PathBuf,
     /// Held while the file is replaced.
@@ -61,6 +69,7 @@ pub(crate) struct GateRecord {
     lifted_fences: Mutex<Fences>,
     disk_key: Mutex<Option<PublicKey>>,
     fork_record: Option<ForkRecord>,
+    removed_learners: Mutex<RemovedLearners>,
 }
 
 impl GateRecord {
@@ -73,6 +82,9 @@ impl GateRecord {
             lifted_fences: Mutex::default(),
             disk_key: Mutex::new(read_value(&directory.join(KEY_FILE_NAME))?),
             fork_record: read_value(&directory.join(FORK_FILE_NAME))?,
+            removed_learners: Mutex::new(
+                read_value(&directory.join(LEARNERS_FILE_NAME))?.unwrap_or_default(),
+            ),
         })
     }
 
@@ -115,6 +127,27 @@ impl GateRecord {
     /// Blocks until `record` is durable.
     pub fn write_fork_record(&self, record: &ForkRecord) -> io::Result<()> {
         write_value(&self.directory, FORK_FILE_NAME, record)
+    }
+
+    pub fn get_removed_learner_ids(&self, incarnation: Option<u128>) -> BTreeSet<u64> {
+        let removed = self.removed_learners.lock();
+        match Some(removed.incarnation) == incarnation {
+            true => removed.node_ids.clone(),
+            false => BTreeSet::new(),
+        }
+    }
+
+    /// Blocks until the change is durable. After an error it holds until the replica stops.
+    pub fn add_removed_learners(&self, incarnation: u128, added_ids: &[u64]) -> io::Result<()> {
+        let mut node_ids = self.get_removed_learner_ids(Some(incarnation));
+        node_ids.extend(added_ids);
+        let removed = RemovedLearners {
+            incarnation,
+            node_ids,
+        };
+        let result = write_value(&self.directory, LEARNERS_FILE_NAME, &removed);
+        *self.removed_learners.lock() = removed;
+        result
     }
 
     /// Nothing but probes passes between this replica and a fenced one. A fence applies only within

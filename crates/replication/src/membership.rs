@@ -61,6 +61,30 @@ impl Membership {
             .find_map(|(node_id, peer)| (peer.public_key == *key).then_some(*node_id))
     }
 
+    pub fn has_one_voter(&self) -> bool {
+        matches!(&self.voter_sets[..], [voters] if voters.len() == 1)
+    }
+
+    pub fn is_learner(&self, node_id: u64) -> bool {
+        self.members.contains_key(&node_id)
+            && !(self.voter_sets.iter()).any(|voters| voters.contains(&node_id))
+    }
+
+    /// Returns whether this membership has one voter, and `other` has promoted a node id that has only
+    /// been a learner here. `removed_learner_ids` are those of this membership's history.
+    ///
+    /// No voter becomes a learner again, and the promotions of a first voter set are committed even if
+    /// its own entry is not. So this log lacks a committed entry.
+    pub fn is_sole_voter_without_promotion(
+        &self,
+        removed_learner_ids: &BTreeSet<u64>,
+        other: &Self,
+    ) -> bool {
+        let mut promoted_ids = other.voter_sets.iter().take(1).flatten();
+        self.has_one_voter()
+            && promoted_ids.any(|id| self.is_learner(*id) || removed_learner_ids.contains(id))
+    }
+
     /// Returns whether this membership has one voter, and has not assigned a node id that `other` has.
     /// A sole voter commits every entry, so its log must then be a proper prefix of that of `other`.
     ///
@@ -69,9 +93,7 @@ impl Membership {
         let voter_ids = || other.voter_sets.iter().flatten();
         let is_superseded = voter_ids().all(|node_id| *node_id < self.next_node_id)
             && voter_ids().any(|node_id| !self.members.contains_key(node_id));
-        matches!(&self.voter_sets[..], [voters] if voters.len() == 1)
-            && self.next_node_id < other.next_node_id
-            && !is_superseded
+        self.has_one_voter() && self.next_node_id < other.next_node_id && !is_superseded
     }
 
     /// A leaving voter may not campaign: a later sweep omits it, and would miss a vote that it holds.

@@ -14,7 +14,7 @@ use tokio::sync::watch;
 use crate::Error;
 use crate::applier::Raft;
 use crate::failover::{HandoverCause, HandoverPriority};
-use crate::fork::check_unadded_peers;
+use crate::fork::{check_unadded_peers, record_removed_learners};
 use crate::membership::{Membership, NODE_ID_LIMIT, PublicKey, RaftMembership};
 use crate::node::Node;
 use crate::peer_table::{PeerList, PeerTable};
@@ -83,7 +83,7 @@ pub(crate) async fn change_membership(node: &Node, raft: &Raft) -> Result<(), Er
             (true, false) => (feature_version >= 2)
                 .then(|| Step::SetMembers(Membership::clone(&peers.initial_membership))),
             (true, true) => plan_step(
-                current,
+                current.clone(),
                 &target,
                 metrics.id,
                 can_add,
@@ -124,6 +124,7 @@ pub(crate) async fn change_membership(node: &Node, raft: &Raft) -> Result<(), Er
         };
         match result {
             Some((next, Ok(()))) => {
+                record_removed_learners(node, &current, next).await;
                 let list_names = |voters: &BTreeSet<u64>| {
                     Vec::from_iter(voters.iter().map(|node_id| &next.members[node_id].name))
                 };

@@ -22,7 +22,7 @@ use crate::rpc::messages::{NOTIFICATION_ID, decode_frame, encode_announcements, 
 use crate::rpc::{Append, LinkIdentity, OperatorRequest, Request, Response};
 use crate::snapshot_transfer::{SnapshotExport, install_leader_snapshot};
 use crate::types::{Entry, TypeConfig};
-use crate::{Error, catch_up, gate, proposals, read_barrier, revocation};
+use crate::{Error, catch_up, fork, gate, proposals, read_barrier, revocation};
 
 pub(crate) const MAX_REQUESTS_IN_FLIGHT: usize = 4096;
 
@@ -162,6 +162,9 @@ async fn answer_request(
             gate::answer_detailed_probe(node, &fences).await?,
         ))),
         Request::GetRevocations => Ok(Response::Revocations(revocation::build_report(node))),
+        Request::GetRemovedLearners => Ok(Response::RemovedLearners(
+            fork::get_removed_learner_ids(node),
+        )),
         Request::Operator(request) if peer_key == node.peers.own_key => {
             Box::pin(answer_operator(node, request))
                 .await

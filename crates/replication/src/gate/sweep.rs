@@ -6,6 +6,7 @@ use tokio::time::Instant;
 
 use super::probe::{probe_peer, probe_self};
 use super::{RETRY_DELAY, RecoveryPlan};
+use crate::fork::{fetch_removed_learner_ids, get_removed_learner_ids};
 use crate::membership::{Membership, PublicKey};
 use crate::node::Node;
 use crate::notice::find_later_notice;
@@ -67,7 +68,7 @@ async fn sweep_twice(node: &Node, notice_deadline: Instant) -> Result<RecoveryPl
             ]
         });
     let identity = sweep.find_identity(node)?;
-    sweep.check_highest_logs(node)?;
+    sweep.check_highest_logs(node).await?;
     Ok(RecoveryPlan {
         identity,
         ballot: ballots.flatten().max(),
@@ -126,22 +127,34 @@ impl Sweep {
     }
 
     /// Fails if a highest log is that of a [fork](crate::fork), which G4 would copy or keep.
-    fn check_highest_logs(&self, node: &Node) -> Result<(), SweepError> {
+    async fn check_highest_logs(&self, node: &Node) -> Result<(), SweepError> {
         let own_name = &node.config.peers[node.config.node_index].name;
         let probes = (self.peers.iter())
-            .map(|(client, probe)| (&client.name, probe))
-            .chain([(own_name, &self.own)]);
-        let logs = Vec::from_iter(probes.filter_map(|(name, probe)| {
-            Some((name, probe.summary.last_log_id, probe.membership.as_ref()?))
-        }));
+            .map(|(client, probe)| (&client.name, Some(client), probe))
+            .chain([(own_name, None, &self.own)]);
+        let mut logs = Vec::new();
+        for (name, client, probe) in probes {
+            if let Some(membership) = &probe.membership {
+                logs.push((name, client, probe.summary.last_log_id, membership));
+            }
+        }
         let highest = (self.iter_probes().map(|probe| probe.summary.last_log_id)).max();
-        for (name, _, membership) in logs.iter().filter(|(_, last, _)| Some(*last) == highest) {
-            let mut others = logs.iter();
-            if let Some((other_name, ..)) =
-                others.find(|(_, _, other)| membership.is_sole_voter_behind(other))
-            {
+        for &(name, client, last_log_id, membership) in &logs {
+            if Some(last_log_id) != highest || !membership.has_one_voter() {
+                continue;
+            }
+            let removed_ids = match client {
+                Some(client) => fetch_removed_learner_ids(client).await.ok_or_else(|| {
+                    SweepError::Blocked(GateState::WaitingForPeer { peer: name.clone() })
+                })?,
+                None => get_removed_learner_ids(node),
+            };
+            if let Some(&(other_name, ..)) = logs.iter().find(|(.., other)| {
+                membership.is_sole_voter_behind(other)
+                    || membership.is_sole_voter_without_promotion(&removed_ids, other)
+            }) {
                 return Err(SweepError::Blocked(GateState::PeerMismatch {
-                    peer: String::clone(if *name == own_name { other_name } else { name }),
+                    peer: String::clone(if name == own_name { other_name } else { name }),
                     cause: format!(
                         "{name} and {other_name} have committed different histories: {name} has led alone without the replicas that the log of {other_name} adds, as after a rollback; to continue that log, move aside the data directory of {name}"
                     ),

@@ -44,6 +44,7 @@ impl EncodedRequest {
                     | Request::DetailedProbe(_)
                     | Request::AcceptDeclaration(_)
                     | Request::GetRevocations
+                    | Request::GetRemovedLearners
             ),
         }
     }

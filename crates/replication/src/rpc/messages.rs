@@ -1,5 +1,6 @@
 //! The wire format: a version byte, a request id, and a request or its response.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
@@ -85,6 +86,8 @@ pub(crate) enum Request {
     ReportRevocations(RevocationReport),
     /// Feature version 3. Answered by `Revocations`, also while the boot gate is closed.
     GetRevocations,
+    /// Feature version 3. Answered by `RemovedLearners`, also while the boot gate is closed.
+    GetRemovedLearners,
 }
 
 /// What a listener compares with its own state before each request of the link.
@@ -151,6 +154,7 @@ pub(crate) enum Response {
     Committed(LogId),
     Done,
     Revocations(RevocationReport),
+    RemovedLearners(BTreeSet<u64>),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -547,6 +547,106 @@ async fn fork_that_meets_its_running_cluster_neither_follows_nor_overwrites_it()
     discard_fork(cluster, latest_config).await;
 }
 
+/// The cluster gives the node ids 1 and 2 to voters. Replica 0 is then rolled back, and gives them to
+/// the learners 3 and 4. Returns while it runs beside those, with a higher log than its cluster's.
+async fn fork_with_other_learners() -> Deployment {
+    let mut deployment = Deployment::launch(7, &[0]).await;
+    deployment.cluster.shut_down_node(0).await;
+    deployment.cluster.back_up_disk(0);
+    let old_config = deployment.cluster.configs[0].clone();
+    deployment.start_voters(&[0]).await;
+    deployment.publish_peers(&[0, 1, 2], &[0, 1, 2]);
+    deployment.start_voters(&[0, 1, 2]).await;
+    deployment.cluster.commit_commands(0, 5, 100).await;
+    let cluster = &mut deployment.cluster;
+    let cluster_term = (0..3).map(|index| cluster.get_status(index).term).max();
+    // The replicas that stop last may hold a further election.
+    let min_fork_term = cluster_term.unwrap() + (2 << 16);
+    cluster.crash_all().await;
+    cluster.restore_disk(0);
+    cluster.configs[0] = old_config;
+    cluster.configs[0].settings.notice_timeout = Duration::ZERO;
+    loop {
+        cluster.start_node(0).await;
+        cluster.wait_for_gate(0, GateState::is_open).await;
+        if cluster.get_status(0).term > min_fork_term {
+            break;
+        }
+        cluster.crash_node(0).await;
+    }
+    // Three of seven are no majority, so nobody is promoted.
+    deployment.publish_peers(&Vec::from_iter(0..7), &[0, 3, 4]);
+    let cluster = &mut deployment.cluster;
+    for index in [3, 4] {
+        cluster.start_node(index).await;
+    }
+    for index in [3, 4] {
+        // Without a leader that has added it, it would wait for the rest of its list.
+        cluster.wait_for_gate(index, GateState::is_open).await;
+    }
+    deployment
+}
+
+/// Lists replica 0 alone, and returns once it has purged the entries that its cluster holds.
+async fn remove_learners_and_purge(deployment: &mut Deployment) {
+    deployment.publish_peers(&[0], &[0]);
+    let cluster = &mut deployment.cluster;
+    for index in [3, 4] {
+        while cluster.get_replica(index).read_barrier().await.is_ok() {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        cluster.crash_node(index).await;
+    }
+    let last_segment = cluster.list_segments(0).pop().unwrap();
+    while last_segment.exists() {
+        commit_forked_commands(cluster, 1, 16 << 10).await;
+    }
+}
+
+#[tokio::test]
+async fn fork_whose_learners_have_the_node_ids_of_voters_is_not_copied() {
+    for are_learners_removed in [true, false] {
+        let mut deployment = fork_with_other_learners().await;
+        if are_learners_removed {
+            remove_learners_and_purge(&mut deployment).await;
+        }
+        deployment.cluster.crash_node(0).await;
+        deployment.publish_peers(&[0, 1, 2], &[0, 1, 2]);
+        for index in [3, 4] {
+            deployment.publish_peers_again(&[0, 1, 2, 3, 4], &[index]);
+        }
+        let cluster = &mut deployment.cluster;
+        for index in 0..3 {
+            cluster.start_node(index).await;
+        }
+        for index in 0..3 {
+            assert_refused(cluster, index, "has led alone without").await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn fork_that_has_removed_its_learners_stops_instead_of_adding_its_former_peers() {
+    let mut deployment = fork_with_other_learners().await;
+    remove_learners_and_purge(&mut deployment).await;
+    deployment.publish_peers(&[0, 1, 2], &[0, 1, 2]);
+    let cluster = &mut deployment.cluster;
+    for index in [1, 2] {
+        cluster.start_node(index).await;
+    }
+    let has_added_voter = || cluster.get_status(0).voter_names.len() > 1;
+    tokio::select! {
+        error = cluster.get_replica(0).wait_for_failure() => {
+            assert!(error.to_string().contains("has led alone"), "{error}");
+        }
+        () = wait_until("failure", has_added_voter) => panic!("the fork has overwritten its peers"),
+    }
+    cluster.crash_node(0).await;
+    cluster.erase_disk(0);
+    deployment.start_voters(&[0, 1, 2]).await;
+    deployment.cluster.assert_nothing_lost().await;
+}
+
 #[tokio::test]
 async fn first_replica_restarts_beside_a_learner_and_completes_the_growth() {
     let mut deployment = Deployment::launch(5, &[0]).await;
