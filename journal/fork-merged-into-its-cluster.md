@@ -34,6 +34,6 @@ is also a fork if such a set holds an id that it has given only to a learner. A 
 A fork that adds enough empty gateways to form a majority is no sole voter any more; that takes a majority of stale disks.
 A learner's removal is not recorded by release 0.2.0, or if the leader stops or cannot write just after its commit.
 
-**Cost.** A sole voter that restarts beside a learner first reads their common log from it. The intact gateways wait for an operator if the fork has the highest log. A forged notice now stops a single gateway across restarts, until a restore.
+**Cost.** A sole voter that restarts beside a learner first [compares their common log](sole-voter-fetched-the-common-log.md). The intact gateways wait for an operator if the fork has the highest log. A forged notice now stops a single gateway across restarts, until a restore.
 
 **Tests.** The unit tests in `crates/replication/src/fork.rs`. The `fork_*` tests, and `first_replica_restarts_beside_a_learner_and_completes_the_growth`, in `crates/replication/tests/operations/membership.rs`.

@@ -59,6 +59,7 @@ impl Session {
                     Request::AcceptDeclaration(_)
                         | Request::CommitEmptyEntry
                         | Request::Fetch { .. }
+                        | Request::HashEntries { .. }
                         | Request::OpenSnapshot
                         | Request::ReadSnapshot
                 );
@@ -180,6 +181,12 @@ async fn answer_request(
             target,
         } => Ok(Response::Fetch(
             catch_up::answer_fetch(&node.storage, first_index, target).await?,
+        )),
+        Request::HashEntries {
+            first_index,
+            target,
+        } => Ok(Response::EntryHash(
+            Box::pin(gate::hash_entries(&node.storage.log, first_index, target)).await?,
         )),
         Request::OpenSnapshot => session.snapshot.open(&node.storage.applier).await,
         Request::ReadSnapshot => session.snapshot.read_chunk().await,

@@ -2,9 +2,15 @@
 //!
 //! Applied entries are committed, so of two logs the higher one contains those of both replicas.
 
+use std::io;
+
+use sha2::{Digest, Sha256};
+
+use crate::blocking::run_blocking;
 use crate::error::CallError;
 use crate::log::{ENTRY_BATCH_BYTES, LogStore};
 use crate::node::Node;
+use crate::rpc::messages::EntryHash;
 use crate::rpc::{FetchResponse, PeerClient, Request, Response};
 use crate::types::LogId;
 
@@ -42,14 +48,95 @@ pub(super) async fn has_same_history(
 /// payloads tell. All its entries are committed, so a higher log must contain the last one.
 ///
 /// Both histories can hold the same entry at one log id, so this compares all entries that both logs
-/// retain, in batches from the newest.
+/// retain.
 async fn has_same_entries(
     node: &Node,
     source: &PeerClient,
     target: LogId,
 ) -> Result<bool, CallError> {
     let log = &node.storage.log;
-    let mut next_log_id = (log.lock_index().get_last_log_id()).map(|last| last.min(target));
+    let (first_index, last) = {
+        let index = log.lock_index();
+        let last = index.get_last_log_id().map(|last| last.min(target));
+        let is_retained = |last: &LogId| {
+            last.index >= index.get_first_index() && index.get_log_id(last.index) == Some(*last)
+        };
+        let Some(last) = last.filter(is_retained) else {
+            return Ok(true);
+        };
+        (index.get_first_index(), last)
+    };
+    if source.get_feature_version() < 3 {
+        return has_same_fetched_entries(log, source, last).await;
+    }
+    let request = Request::HashEntries {
+        first_index,
+        target: last,
+    };
+    // No response timeout: the duration grows with the size of the log.
+    match source.data.send_request(request).await? {
+        Response::EntryHash(EntryHash::Sha256 { first_index, hash }) => {
+            match hash_entries(log, first_index, last).await? {
+                EntryHash::Sha256 {
+                    first_index: own_first_index,
+                    hash: own_hash,
+                } if own_first_index == first_index => Ok(own_hash == hash),
+                _ => Err(CallError::Failed(format!(
+                    "entry {first_index} was purged during the comparison"
+                ))),
+            }
+        }
+        Response::EntryHash(EntryHash::Purged) => Ok(true),
+        Response::EntryHash(EntryHash::TargetMissing) => Ok(false),
+        _ => Err(CallError::from_unexpected_response()),
+    }
+}
+
+/// Starts at `first_index`, or after the purged entries.
+pub(crate) async fn hash_entries(
+    log: &LogStore,
+    mut first_index: u64,
+    target: LogId,
+) -> io::Result<EntryHash> {
+    let (mut hasher, mut next_index) = (Sha256::new(), first_index);
+    while next_index <= target.index {
+        let entries = {
+            let index = log.lock_index();
+            if target.index < index.get_first_index() {
+                return Ok(EntryHash::Purged);
+            }
+            if index.get_log_id(target.index) != Some(target) {
+                return Ok(EntryHash::TargetMissing);
+            }
+            if next_index < index.get_first_index() {
+                first_index = index.get_first_index();
+                (hasher, next_index) = (Sha256::new(), first_index);
+            }
+            LogStore::read_entries(&index, next_index..target.index + 1, ENTRY_BATCH_BYTES)
+        };
+        let entries = entries.await?;
+        next_index += entries.len() as u64;
+        hasher = run_blocking(move || {
+            for entry in entries {
+                hasher.update(borsh::to_vec(&entry)?);
+            }
+            Ok(hasher)
+        })
+        .await?;
+    }
+    Ok(EntryHash::Sha256 {
+        first_index,
+        hash: hasher.finalize().into(),
+    })
+}
+
+/// For a `source` of an earlier release, which computes no hash. Fetches batches, from `last` backwards.
+async fn has_same_fetched_entries(
+    log: &LogStore,
+    source: &PeerClient,
+    last: LogId,
+) -> Result<bool, CallError> {
+    let mut next_log_id = Some(last);
     let mut max_entry_count = 1;
     while let Some(log_id) = next_log_id.filter(|_| max_entry_count > 0) {
         let end_index = log_id.index + 1;

@@ -88,6 +88,9 @@ pub(crate) enum Request {
     GetRevocations,
     /// Feature version 3. Answered by `RemovedLearners`, also while the boot gate is closed.
     GetRemovedLearners,
+    /// Feature version 3. Asks for a hash of the retained entries from `first_index` to `target`.
+    /// Answered by `EntryHash`, also while the boot gate is closed.
+    HashEntries { first_index: u64, target: LogId },
 }
 
 /// What a listener compares with its own state before each request of the link.
@@ -155,6 +158,7 @@ pub(crate) enum Response {
     Done,
     Revocations(RevocationReport),
     RemovedLearners(BTreeSet<u64>),
+    EntryHash(EntryHash),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -205,6 +209,18 @@ pub(crate) enum FetchResponse {
     /// The entry at `first_index` is only in the snapshot.
     Purged,
     /// The log no longer contains the target.
+    TargetMissing,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum EntryHash {
+    /// SHA-256 of the encoded entries from `first_index` to the target.
+    Sha256 {
+        first_index: u64,
+        hash: [u8; 32],
+    },
+    /// The target is only in the snapshot.
+    Purged,
     TargetMissing,
 }
 

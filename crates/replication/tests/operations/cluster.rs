@@ -8,10 +8,12 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use frostproof_replication::{Error, GateState, Replica, ReplicaConfig, Status, initialize};
+use frostproof_transport::{BoxedStream, Connector, StreamFuture, TcpConnector};
 use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::net::TcpSocket;
 use tokio::task::JoinSet;
+use tokio_util::io::InspectReader;
 
 use crate::support::{
     TestMachine, build_command, build_configs, copy_directory, enable_logging, get_node_directory,
@@ -79,6 +81,20 @@ impl Load {
     }
 }
 
+struct CountingConnector(Arc<AtomicU64>);
+
+impl Connector for CountingConnector {
+    fn connect<'a>(&'a self, address: &'a str) -> StreamFuture<'a> {
+        let byte_count = self.0.clone();
+        Box::pin(async move {
+            let stream = TcpConnector.connect(address).await?;
+            Ok(Box::new(InspectReader::new(stream, move |bytes| {
+                byte_count.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+            })) as BoxedStream)
+        })
+    }
+}
+
 pub struct Cluster {
     pub configs: Vec<ReplicaConfig>,
     pub history: History,
@@ -139,6 +155,17 @@ impl Cluster {
         let replica = Replica::start(self.configs[index].clone(), machine.clone()).await?;
         self.nodes[index] = Some((replica, machine));
         Ok(())
+    }
+
+    /// Returns the count of the bytes that the replica receives on the links that it dials.
+    pub async fn start_node_with_byte_count(&mut self, index: usize) -> Arc<AtomicU64> {
+        let config = self.configs[index].clone();
+        let machine = TestMachine::open(get_node_directory(&config));
+        let byte_count = Arc::<AtomicU64>::default();
+        let connector = Arc::new(CountingConnector(byte_count.clone()));
+        let replica = Replica::start_with_connector(config, machine.clone(), connector).await;
+        self.nodes[index] = Some((replica.unwrap(), machine));
+        byte_count
     }
 
     pub async fn start_node(&mut self, index: usize) {

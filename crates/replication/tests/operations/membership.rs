@@ -1,6 +1,7 @@
 //! Adding, removing and replacing replicas.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use frostproof_replication::{Error, GateState, HandoverPriority, Peer, ReplicaConfig, restore};
@@ -661,6 +662,33 @@ async fn first_replica_restarts_beside_a_learner_and_completes_the_growth() {
     cluster.crash_node(0).await;
     deployment.start_voters(&[0, 1, 2, 3, 4]).await;
     deployment.cluster.assert_nothing_lost().await;
+}
+
+#[tokio::test]
+async fn first_replica_restarts_without_fetching_the_log_of_its_learner() {
+    const COMMAND_BYTES: usize = 1 << 20;
+    let mut deployment = Deployment::launch(5, &[0]).await;
+    deployment.cluster.crash_all().await;
+    for config in &mut deployment.cluster.configs {
+        config.settings.retained_log_bytes = 64 << 20;
+        config.settings.max_log_bytes = 64 << 20;
+    }
+    deployment.start_voters(&[0]).await;
+    deployment.publish_peers(&[0, 1, 2, 3, 4], &[0, 1]);
+    let cluster = &mut deployment.cluster;
+    cluster.start_node(1).await;
+    cluster.wait_for_gate(1, GateState::is_open).await;
+    cluster.commit_commands(0, 4, COMMAND_BYTES).await;
+    cluster.assert_nothing_lost().await;
+    cluster.crash_node(0).await;
+
+    deployment.publish_peers(&[0, 1], &[0, 1]);
+    let cluster = &mut deployment.cluster;
+    let byte_count = cluster.start_node_with_byte_count(0).await;
+    cluster.wait_for_gate(0, GateState::is_open).await;
+    let received_bytes = byte_count.load(Ordering::Relaxed) as usize;
+    assert!(received_bytes < COMMAND_BYTES, "{received_bytes} bytes");
+    cluster.assert_nothing_lost().await;
 }
 
 #[tokio::test]
