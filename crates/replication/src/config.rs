@@ -16,6 +16,10 @@ const MIN_SEGMENT_BYTES: u64 = 16 << 10;
 
 /// A silent link is dialed again after this long, since TCP's retransmissions back off without limit.
 const LINK_TIMEOUT: Duration = Duration::from_secs(3);
+/// The longest round trip at which the default `leader_lease` lets a command commit.
+pub(crate) const MAX_ROUND_TRIP: Duration = Duration::from_millis(1100);
+/// TCP, TLS and the hello take three round trips. The fourth covers one retransmission.
+const HANDSHAKE_TIMEOUT: Duration = MAX_ROUND_TRIP.saturating_mul(4);
 /// A write that takes this long counts as blocked. A saturated store stalls for a tenth of it.
 pub(crate) const DISK_TIMEOUT: Duration = Duration::from_secs(3);
 /// After this long without a Raft message, the status names no leader, whatever the heartbeats say.
@@ -55,6 +59,7 @@ pub struct ReplicaSettings {
     pub min_failure_timeout: Duration,
     /// The failure timeout grows up to this value while a peer's heartbeats are irregular. Setting
     /// both alike fixes it, which suits only dedicated machines (`journal/failure-detection.md`).
+    /// On a link whose round trip does not fit into this range, the limit is two round trips.
     pub max_failure_timeout: Duration,
     /// Raft's own timer starts a pre-vote after 1.42 to 2 times this long without contact from the
     /// leader. It covers peers that send no heartbeats, and a leader whose Raft task is blocked.
@@ -95,7 +100,7 @@ impl ReplicaSettings {
         LinkOptions {
             max_frame_bytes: 16 << 20,
             idle_timeout: LINK_TIMEOUT,
-            handshake_timeout: LINK_TIMEOUT,
+            handshake_timeout: HANDSHAKE_TIMEOUT,
             is_replication: true,
             min_reconnect_backoff: Duration::from_millis(20),
             max_reconnect_backoff: Duration::from_millis(200),

@@ -21,7 +21,7 @@ use crate::peer_table::{PeerList, PeerTable};
 use crate::rpc::PeerConnection;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
-/// A replica has caught up if it holds what was committed this many checks ago. That is twice the
+/// A replica has caught up if it holds what was committed this many checks ago. That exceeds the
 /// longest supported round trip, by which a distant replica always lags.
 const MAX_LAG_CHECK_COUNT: usize = 6;
 

@@ -10,7 +10,7 @@ use frostproof_flow::compute_outlier_threshold;
 use super::delay_history::DelayHistory;
 use super::election::ElectionTimer;
 use super::handover::{Handover, HandoverCause};
-use super::peer_monitor::{LinkState, PeerMonitor};
+use super::peer_monitor::{LinkState, PeerMonitor, compute_timeout_limit};
 use super::sample_window::WINDOW_DURATION;
 use super::storage_monitor::{StorageMonitor, StorageSample};
 use crate::config::DISK_TIMEOUT;
@@ -238,9 +238,12 @@ impl ClusterMonitor {
 
     /// An election takes a round trip and three writes.
     fn get_election_duration(&self) -> Duration {
-        let (min_timeout, max_timeout) = self.timeout_range.clone().into_inner();
+        let min_timeout = *self.timeout_range.start();
         let delay = self.list_peer_delays().into_iter().min();
-        (min_timeout + delay.unwrap_or(min_timeout) * 3).min(max_timeout)
+        (min_timeout + delay.unwrap_or(min_timeout) * 3).min(compute_timeout_limit(
+            &self.timeout_range,
+            self.quorum_round_trip,
+        ))
     }
 
     /// Returns how long this replica lets an election run. The peers' delays do not show slow disks

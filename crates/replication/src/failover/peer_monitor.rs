@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use super::sample_window::{SampleWindow, WINDOW_SIZE};
+use crate::config::MAX_ROUND_TRIP;
 use crate::heartbeat::{HEARTBEAT_INTERVAL, Heartbeat};
 
 /// The failure timeout is this multiple of the longest recent silence between two heartbeats.
@@ -19,6 +20,19 @@ const LOSS_PENALTY: Duration = Duration::from_millis(8 * 200);
 /// Above the median, because a starved process answers at once whenever it does run.
 const ROUND_TRIP_PERCENTILE: usize = 67;
 const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
+
+/// Returns the end of `timeout_range`, unless that leaves no room for `round_trip`. TCP stalls a
+/// working link for a round trip or more when it retransmits or shrinks its window.
+pub(super) fn compute_timeout_limit(
+    timeout_range: &RangeInclusive<Duration>,
+    round_trip: Duration,
+) -> Duration {
+    let (max_timeout, round_trip) = (*timeout_range.end(), round_trip.min(MAX_ROUND_TRIP));
+    match *timeout_range.start() + round_trip > max_timeout {
+        true => max_timeout.max(round_trip * 2),
+        false => max_timeout,
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum LinkState {
@@ -42,6 +56,7 @@ pub(super) struct PeerMonitor {
     /// The part of the timeout that follows the gaps.
     gap_timeout: Duration,
     timeout: Duration,
+    timeout_limit: Duration,
     round_trips: SampleWindow<Duration>,
     losses: SampleWindow<bool>,
 }
@@ -58,6 +73,7 @@ impl PeerMonitor {
             silence: Duration::ZERO,
             gap_timeout: *timeout_range.start(),
             timeout: *timeout_range.end(),
+            timeout_limit: *timeout_range.end(),
             timeout_range,
             round_trips: SampleWindow::default(),
             losses: SampleWindow::default(),
@@ -75,7 +91,7 @@ impl PeerMonitor {
         };
         let gap = now - previous_at;
         // A longer gap was an outage. One gap at most doubles the timeout: it may not recur.
-        if gap <= *self.timeout_range.end() {
+        if gap <= self.timeout_limit {
             self.gap_timeout =
                 (silence * GAP_MULTIPLIER).clamp(self.gap_timeout, self.gap_timeout * 2);
         }
@@ -103,7 +119,8 @@ impl PeerMonitor {
         let warm_up_timeout = max_timeout.mul_f64(WARM_UP_DURATION.div_duration_f64(age));
         // The retransmission of one packet interrupts the heartbeats for a round trip.
         let round_trip = self.get_min_round_trip();
-        self.timeout = (self.gap_timeout.max(warm_up_timeout) + round_trip).min(max_timeout);
+        self.timeout_limit = compute_timeout_limit(&self.timeout_range, round_trip);
+        self.timeout = (self.gap_timeout.max(warm_up_timeout) + round_trip).min(self.timeout_limit);
     }
 
     pub fn get_min_round_trip(&self) -> Duration {

@@ -140,6 +140,17 @@ fn timeout_follows_recurring_gaps_but_not_outages() {
 }
 
 #[test]
+fn timeout_exceeds_its_maximum_only_with_a_round_trip_that_does_not_fit() {
+    for (round_trip_ms, expected_ms) in [(440, 490..=500), (800, 850..=860), (5000, 2200..=2200)] {
+        let mut leader = Leader::start();
+        leader.follower_delays_us = [round_trip_ms * 1000; 2];
+        assert_eq!(leader.run_with_round_trip(round_trip_ms, SECOND * 60), None);
+        let timeout_ms = leader.measure_timeout_ms();
+        assert!(expected_ms.contains(&timeout_ms), "{timeout_ms} ms");
+    }
+}
+
+#[test]
 fn own_stall_is_not_charged_to_peers() {
     let mut leader = Leader::start();
     for _ in 0..20 {

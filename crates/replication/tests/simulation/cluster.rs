@@ -353,6 +353,18 @@ impl Cluster {
             .release(get_node_name(first), get_node_name(second));
     }
 
+    /// Holds the messages between replica `index` and each other one for `duration`.
+    pub fn stall_node(&mut self, index: usize, duration: Duration) {
+        let others = Vec::from_iter((0..self.configs.len()).filter(|other| *other != index));
+        for &other in &others {
+            self.sim.hold(get_node_name(index), get_node_name(other));
+        }
+        self.run_for(duration);
+        for other in others {
+            self.sim.release(get_node_name(index), get_node_name(other));
+        }
+    }
+
     /// Sets the one-way latency between replica `index` and each other one.
     pub fn set_latency(&self, index: usize, latency: Duration) {
         for other in (0..self.configs.len()).filter(|other| *other != index) {

@@ -78,6 +78,56 @@ fn distant_replicas_keep_their_leader_until_it_fails() {
     assert!(measure_failover(cluster, 1, isolate_node) < REGION_LATENCY * 20);
 }
 
+/// Raises the round trip between all replicas in steps that no failure timeout notices.
+fn launch_with_round_trip(round_trip: Duration) -> Cluster {
+    let mut cluster = Cluster::launch_with_latency(3, 13, SITE_LATENCY);
+    for step in 1..=50 {
+        (0..3).for_each(|index| cluster.set_latency(index, round_trip * step / 100));
+        cluster.run_for(SECOND / 10);
+    }
+    cluster.run_for(SECOND * 5);
+    cluster
+}
+
+#[test]
+fn stalls_of_one_long_round_trip_cause_no_election() {
+    for round_trip in [700, 1000].map(Duration::from_millis) {
+        let mut cluster = launch_with_round_trip(round_trip);
+        let (leader, followers) = cluster.wait_for_leader();
+        let term = cluster.get_status(leader).term;
+        for _ in 0..3 {
+            cluster.stall_node(leader, round_trip);
+            cluster.run_for(SECOND * 5);
+        }
+        cluster.assert_replicas_serve_within(&followers, SECOND * 30);
+        assert_eq!(cluster.get_status(leader).leading_term, Some(term));
+    }
+}
+
+#[test]
+fn replicas_rejoin_and_elect_a_leader_with_a_round_trip_of_about_one_second() {
+    for round_trip in [900, 1080].map(Duration::from_millis) {
+        let mut cluster = launch_with_round_trip(round_trip);
+        let (leader, followers) = cluster.wait_for_leader();
+        cluster.crash_node(followers[0]);
+        cluster.start_node(followers[0]);
+        cluster.assert_replicas_serve_within(&followers, SECOND * 60);
+        cluster.isolate_node(leader);
+        cluster.assert_replicas_serve_within(&followers, SECOND * 60);
+    }
+}
+
+#[test]
+fn link_opens_with_a_handshake_of_three_round_trips_of_1100_ms() {
+    let mut cluster = Cluster::launch_with_latency(3, 14, SITE_LATENCY);
+    let (_, followers) = cluster.wait_for_leader();
+    cluster.crash_node(followers[0]);
+    // A simulated handshake takes five messages, since turmoil's SYN-ACK has no latency.
+    cluster.set_latency(followers[0], Duration::from_millis(3 * 1100 / 5));
+    cluster.start_node(followers[0]);
+    cluster.assert_replicas_serve_within(&followers, SECOND * 60);
+}
+
 #[test]
 fn restart_of_a_follower_causes_no_election() {
     let mut cluster = Cluster::launch_with_latency(3, 9, SITE_LATENCY);
