@@ -11,7 +11,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use crate::applier::Raft;
 use crate::error::CallError;
 use crate::node::Node;
-use crate::rpc::{AppliedBatch, Request, Response, StageRequest};
+use crate::rpc::{AppliedBatch, EncodedRequest, Request, Response, StageRequest};
 use crate::types::{CommandBatch, has_large_command};
 
 /// Repeats the batch at each new leader until `deadline`, and waits for the local apply.
@@ -41,7 +41,8 @@ async fn commit_at(
         true => &leader.bulk,
         false => &leader.data,
     };
-    match connection.send_request(Request::Propose(batch)).await? {
+    let request = EncodedRequest::encode_any_request(Request::Propose(batch)).await;
+    match connection.send_request(request).await? {
         Response::Applied(applied) => Ok(applied),
         _ => Err(CallError::from_unexpected_response()),
     }
@@ -75,8 +76,8 @@ pub(crate) async fn commit_locally(
 /// Waits until a majority holds `batch`, and as long again for the other reachable followers:
 /// one whose transfer is still running receives no later entry until it ends.
 async fn stage_batch(node: &Node, batch: &CommandBatch) {
+    let request = StageRequest::new(batch).await;
     let started_at = Instant::now();
-    let request = StageRequest::new(batch);
     let followers = node.peers.list_members();
     let mut transfers: FuturesUnordered<_> = (followers.iter())
         .filter(|(node_id, _)| node.failover.is_reachable(*node_id))

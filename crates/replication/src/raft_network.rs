@@ -20,7 +20,9 @@ use crate::byte_window::ByteWindow;
 use crate::error::CallError;
 use crate::membership::RaftNode;
 use crate::peer_table::PeerTable;
-use crate::rpc::{Append, CONNECT_TIMEOUT, PeerClient, PeerConnection, Request, Response};
+use crate::rpc::{
+    Append, CONNECT_TIMEOUT, EncodedRequest, PeerClient, PeerConnection, Request, Response,
+};
 use crate::storage::Storage;
 use crate::types::{Entry, TypeConfig};
 
@@ -67,6 +69,15 @@ pub(crate) struct RaftPeer {
     window: ByteWindow,
 }
 
+enum PreparedAppend<'a> {
+    Empty(Request),
+    Entries {
+        first_index: u64,
+        reservation: SemaphorePermit<'a>,
+        request: EncodedRequest,
+    },
+}
+
 /// `Unreachable` is the one error after which openraft backs off.
 impl From<CallError> for RPCError<TypeConfig> {
     fn from(error: CallError) -> Self {
@@ -105,11 +116,14 @@ impl RaftPeer {
     }
 
     /// Returns when the window has room for the entries that are not staged at the peer.
-    async fn prepare_append(&self, append: Append) -> (Request, SemaphorePermit<'_>) {
+    async fn prepare_append(&self, append: Append) -> PreparedAppend<'_> {
         // One append waits at a time: concurrent waits for the link would end in any order.
         (self.get_append_connection())
             .wait_for_link(CONNECT_TIMEOUT)
             .await;
+        let Some(first_index) = append.entries.first().map(|entry| entry.log_id.index) else {
+            return PreparedAppend::Empty(Request::Append(append));
+        };
         let request = self.client.staged.build_request(append).await;
         let size_bytes: u64 = match &request {
             Request::Append(append) | Request::AppendStaged(append, _) => {
@@ -117,19 +131,29 @@ impl RaftPeer {
             }
             _ => 0,
         };
-        let reservation = self.window.reserve_bytes(size_bytes as usize).await;
-        (request, reservation)
+        PreparedAppend::Entries {
+            first_index,
+            reservation: self.window.reserve_bytes(size_bytes as usize).await,
+            request: EncodedRequest::encode_any_request(request).await,
+        }
     }
 
-    async fn send_append(&self, request: Request) -> RpcResult<AppendResult<TypeConfig>> {
-        // openraft postpones a purge until the streams below it end, which that of a slow peer never does.
-        if let Request::Append(append) | Request::AppendStaged(append, _) = &request
-            && let Some(entry) = append.entries.first()
-            && entry.log_id.index < self.storage.purge_end_index.load(Ordering::Relaxed)
-        {
-            let cause = format!("peer {} lags by more than max_log_bytes", self.client.name);
-            return Err(CallError::Rejected(cause).into());
-        }
+    async fn send_append(&self, append: PreparedAppend<'_>) -> RpcResult<AppendResult<TypeConfig>> {
+        let (request, _reservation) = match append {
+            PreparedAppend::Empty(request) => (request.into(), None),
+            // openraft postpones a purge until the streams below it end, which that of a slow peer never does.
+            PreparedAppend::Entries { first_index, .. }
+                if first_index < self.storage.purge_end_index.load(Ordering::Relaxed) =>
+            {
+                let cause = format!("peer {} lags by more than max_log_bytes", self.client.name);
+                return Err(CallError::Rejected(cause).into());
+            }
+            PreparedAppend::Entries {
+                request,
+                reservation,
+                ..
+            } => (request, Some(reservation)),
+        };
         let response = self.get_append_connection().call_on_current_link(request);
         match self.check_fence(response.await?)? {
             Response::Appended(log_id) => Ok(Ok(log_id.map(Into::into))),
@@ -189,8 +213,8 @@ impl RaftNetworkV2<TypeConfig> for RaftPeer {
         request: AppendEntriesRequest<TypeConfig>,
         _option: RPCOption,
     ) -> RpcResult<AppendResult<TypeConfig>> {
-        let (request, _reservation) = self.prepare_append(request.into()).await;
-        self.send_append(request).await
+        self.send_append(self.prepare_append(request.into()).await)
+            .await
     }
 
     fn stream_append<'s, S>(
@@ -204,19 +228,17 @@ impl RaftNetworkV2<TypeConfig> for RaftPeer {
         let peer = &*self;
         // A heartbeat is the first request of its stream. A later request without entries only
         // advances the commit index, and a response to it would wake the leader for nothing.
-        let send_request = move |(position, (request, reservation))| async move {
-            let _reservation = reservation;
-            if position > 0
-                && matches!(&request, Request::Append(append) if append.entries.is_empty())
-            {
-                return peer
-                    .get_append_connection()
-                    .send_notification(request)
-                    .await
-                    .err()
-                    .map(|error| Err(error.into()));
+        let send_request = move |(position, append)| async move {
+            match append {
+                PreparedAppend::Empty(request) if position > 0 => {
+                    let result = peer
+                        .get_append_connection()
+                        .send_notification(request)
+                        .await;
+                    result.err().map(|error| Err(error.into()))
+                }
+                append => Some(peer.send_append(append).await),
             }
-            Some(peer.send_append(request).await)
         };
         let responses = input
             .then(|request| peer.prepare_append(request.into()))

@@ -1,10 +1,13 @@
 //! Answers the requests of other replicas.
 
 use std::collections::HashMap;
+use std::io;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use frostproof_transport::{Link, LinkEvent, SendError};
 use futures::StreamExt;
+use futures::future::Either;
 use futures::stream::FuturesUnordered;
 use openraft::raft::{AppendEntriesRequest, AppendError, TransferLeaderRequest, VoteRequest};
 use parking_lot::Mutex;
@@ -18,6 +21,7 @@ use crate::node::Node;
 use crate::notice::receive_notice;
 use crate::proposal_queue::submit_proposal;
 use crate::rpc::RESPONSE_TIMEOUT;
+use crate::rpc::large_frames::{decode_large_request, encode_any_frame, is_large_request};
 use crate::rpc::messages::{NOTIFICATION_ID, decode_frame, encode_announcements, encode_frame};
 use crate::rpc::{Append, LinkIdentity, OperatorRequest, Request, Response};
 use crate::snapshot_transfer::{SnapshotExport, install_leader_snapshot};
@@ -33,6 +37,12 @@ struct Session {
 }
 
 impl Session {
+    fn reject_invalid_request(&self, error: &io::Error) {
+        let peer = hex::encode(self.link.get_peer_key());
+        tracing::warn!(peer, %error, "closing a replication link after an invalid request");
+        self.link.close();
+    }
+
     /// Fails unless the sender shares this replica's incarnation and was not declared lost.
     fn check_sender(&self, node: &Node, request: &Request) -> Result<(), CallError> {
         let reject = |cause: &str| Err(CallError::Rejected(cause.to_owned()));
@@ -118,13 +128,19 @@ pub(crate) async fn serve_requests(node: &Node, mut events: mpsc::Receiver<LinkE
                     session.link.close();
                     continue;
                 }
+                if requests.len() < MAX_REQUESTS_IN_FLIGHT && is_large_request(&frame) {
+                    let answer = answer_large_request(node, session.clone(), frame);
+                    requests.push(Either::Left(Box::pin(answer)));
+                    continue;
+                }
                 match decode_frame(&frame) {
                     // `Identify` completes at its first poll, and its sender does not repeat it.
                     Ok((request_id, request))
                         if requests.len() < MAX_REQUESTS_IN_FLIGHT
                             || matches!(request, Request::Identify(_)) =>
                     {
-                        requests.push(answer_request(node, session.clone(), request_id, request));
+                        let answer = answer_request(node, session.clone(), request_id, request);
+                        requests.push(Either::Right(answer));
                     }
                     Ok((request_id, _)) => {
                         let response = Response::Rejected(format!(
@@ -132,17 +148,27 @@ pub(crate) async fn serve_requests(node: &Node, mut events: mpsc::Receiver<LinkE
                         ));
                         let _ = session.link.send(encode_frame(request_id, &response));
                     }
-                    Err(error) => {
-                        let peer = hex::encode(peer_key);
-                        tracing::warn!(peer, %error, "closing a replication link after an invalid request");
-                        session.link.close();
-                    }
+                    Err(error) => session.reject_invalid_request(&error),
                 }
             }
             Some(LinkEvent::Disconnected(link_id)) => drop(sessions.remove(&link_id)),
             None => return Error::from_fatal("the replication listener ended"),
         }
     }
+}
+
+async fn answer_large_request(
+    node: &Node,
+    session: Arc<Session>,
+    frame: Bytes,
+) -> Result<(), Error> {
+    match decode_large_request(frame).await {
+        // The key may have been revoked meanwhile.
+        Ok(_) if !node.peers.is_authorized(&session.link.get_peer_key()) => session.link.close(),
+        Ok((request_id, request)) => answer_request(node, session, request_id, request).await?,
+        Err(error) => session.reject_invalid_request(&error),
+    }
+    Ok(())
 }
 
 async fn answer_request(
@@ -239,7 +265,7 @@ async fn answer_request(
     // The caller learns of a closed link from its own end.
     if let Err(error @ SendError::FrameTooLarge { .. }) = session
         .link
-        .send_with_backpressure(encode_frame(request_id, &response))
+        .send_with_backpressure(encode_any_frame(request_id, response).await)
         .await
     {
         let _ = session.link.send(encode_frame(

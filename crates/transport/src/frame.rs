@@ -13,6 +13,9 @@ pub(crate) const HEARTBEAT: [u8; HEADER_BYTES] = u32::MAX.to_be_bytes();
 pub(crate) const MAX_LENGTH: u32 = LENGTH_MASK - 1;
 /// A header alone reserves at most this much; beyond it, memory follows the bytes received.
 const MAX_PREALLOCATED_BYTES: usize = 64 << 10;
+/// A body grows by this factor. Doubling would copy half of a large frame at once, and so stall the
+/// thread's other links.
+const BODY_GROWTH_FACTOR: usize = 16;
 
 /// Link version 1 has only `Frame`.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -107,7 +110,7 @@ impl FrameDecoder {
             }
             let (chunk, rest) = input.split_at(input.len().min(self.missing_bytes));
             match kind {
-                Kind::Frame => self.body.extend_from_slice(chunk),
+                Kind::Frame => self.extend_body(chunk),
                 _ => self.pieces.extend_from_slice(chunk),
             }
             input = rest;
@@ -133,6 +136,14 @@ impl FrameDecoder {
             Kind::Piece | Kind::LastPiece => self.link.charge_peer_credit(length)?,
         }
         Ok(())
+    }
+
+    fn extend_body(&mut self, chunk: &[u8]) {
+        if self.body.len() + chunk.len() > self.body.capacity() {
+            let max_capacity = (self.body.len() + chunk.len()) * BODY_GROWTH_FACTOR;
+            (self.body).reserve_exact(self.missing_bytes.min(max_capacity - self.body.len()));
+        }
+        self.body.extend_from_slice(chunk);
     }
 
     fn finish_body(&mut self, kind: Kind) {
@@ -226,6 +237,18 @@ mod tests {
             }
             decoder.push_bytes(&HEARTBEAT).unwrap();
             prop_assert_eq!(Vec::from_iter(decoder.frames.into_iter().map(|frame| frame.bytes)), frames);
+        }
+    }
+
+    #[test]
+    fn no_reallocation_copies_much_of_a_large_frame() {
+        const FRAME_BYTES: usize = 9 << 20;
+        let mut decoder = create_unconnected_decoder(FRAME_BYTES);
+        (decoder.push_bytes(&encode_header(Kind::Frame, FRAME_BYTES))).unwrap();
+        while decoder.missing_bytes > 4096 {
+            let (length, capacity) = (decoder.body.len(), decoder.body.capacity());
+            decoder.push_bytes(&[0; 4096]).unwrap();
+            assert!(decoder.body.capacity() == capacity || length <= 2 << 20);
         }
     }
 

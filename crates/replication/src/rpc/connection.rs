@@ -15,6 +15,7 @@ use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::dialer::PeerDialer;
+use super::large_frames::encode_any_frame;
 use super::messages::{NOTIFICATION_ID, Request, Response, encode_frame};
 use crate::error::CallError;
 use crate::membership::PublicKey;
@@ -37,24 +38,42 @@ impl EncodedRequest {
         Self {
             request_id,
             frame: encode_frame(request_id, request),
-            // Each fence names its incarnation, and an empty peer needs them too.
-            needs_same_incarnation: !matches!(
-                request,
-                Request::Probe
-                    | Request::DetailedProbe(_)
-                    | Request::AcceptDeclaration(_)
-                    | Request::GetRevocations
-                    | Request::GetRemovedLearners
-            ),
+            needs_same_incarnation: needs_same_incarnation(request),
+        }
+    }
+
+    /// Like `from`, for a request that may hold a large command.
+    pub async fn encode_any_request(request: Request) -> Self {
+        let request_id = allocate_request_id();
+        Self {
+            request_id,
+            needs_same_incarnation: needs_same_incarnation(&request),
+            frame: encode_any_frame(request_id, request).await,
         }
     }
 }
 
 impl From<Request> for EncodedRequest {
     fn from(request: Request) -> Self {
-        static NEXT_REQUEST_ID: AtomicU64 = AtomicU64::new(NOTIFICATION_ID + 1);
-        Self::new(NEXT_REQUEST_ID.fetch_add(1, Ordering::Relaxed), &request)
+        Self::new(allocate_request_id(), &request)
     }
+}
+
+fn allocate_request_id() -> u64 {
+    static NEXT_REQUEST_ID: AtomicU64 = AtomicU64::new(NOTIFICATION_ID + 1);
+    NEXT_REQUEST_ID.fetch_add(1, Ordering::Relaxed)
+}
+
+/// Each fence names its incarnation, and an empty peer needs them too.
+fn needs_same_incarnation(request: &Request) -> bool {
+    !matches!(
+        request,
+        Request::Probe
+            | Request::DetailedProbe(_)
+            | Request::AcceptDeclaration(_)
+            | Request::GetRevocations
+            | Request::GetRemovedLearners
+    )
 }
 
 type PendingCalls = Mutex<HashMap<u64, oneshot::Sender<Response>>>;

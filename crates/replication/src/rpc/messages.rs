@@ -249,6 +249,16 @@ pub(crate) fn encode_frame(request_id: u64, message: &impl BorshSerialize) -> By
     bytes.into()
 }
 
+/// Returns whether `frame` holds a `Propose` or a `Stage`, whose order on a link does not matter.
+pub(crate) fn has_unordered_request(frame: &[u8]) -> bool {
+    const PROPOSE_TAG: u8 = 8;
+    const STAGE_TAG: u8 = 16;
+    matches!(
+        <(u8, u64, u8)>::deserialize(&mut &*frame),
+        Ok((PROTOCOL_VERSION, _, PROPOSE_TAG | STAGE_TAG))
+    )
+}
+
 pub(crate) fn decode_frame<T: BorshDeserialize>(frame: &[u8]) -> io::Result<(u64, T)> {
     match frame.split_first() {
         Some((&PROTOCOL_VERSION, fields)) => borsh::from_slice(fields),

@@ -4,11 +4,12 @@
 mod client;
 mod connection;
 mod dialer;
+pub(crate) mod large_frames;
 pub(crate) mod messages;
 mod staging;
 
 pub(crate) use client::PeerClient;
-pub(crate) use connection::{CONNECT_TIMEOUT, PeerConnection, RESPONSE_TIMEOUT};
+pub(crate) use connection::{CONNECT_TIMEOUT, EncodedRequest, PeerConnection, RESPONSE_TIMEOUT};
 pub(crate) use dialer::PeerDialer;
 pub(crate) use messages::{
     Append, AppliedBatch, DetailedProbe, FetchResponse, LinkIdentity, OperatorRequest,

@@ -33,12 +33,12 @@ pub(crate) struct StageRequest<'a> {
 }
 
 impl<'a> StageRequest<'a> {
-    pub fn new(batch: &'a CommandBatch) -> Self {
+    pub async fn new(batch: &'a CommandBatch) -> Self {
         let id = rand::random();
         Self {
             id,
             batch,
-            request: Request::Stage(id, batch.clone()).into(),
+            request: EncodedRequest::encode_any_request(Request::Stage(id, batch.clone())).await,
         }
     }
 }
