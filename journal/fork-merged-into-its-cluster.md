@@ -19,7 +19,7 @@ A second check by an independent model found two mistakes in that fix:
   rejoined with a different state. It now covers all entries that both logs retain.
 
 A reading of that change found a third, which two tests then reproduced. A fork that had learners under the node ids of its cluster's voters passed the comparison, whether or not it had
-removed them again. It then overwrote the intact gateways' logs. No voter becomes a learner again, and the promotions in a membership's first voter set are committed. So a sole voter
+removed them again. It then overwrote the intact replicas' logs. On real processes it kept leading while they refused to start. No voter becomes a learner again, and the promotions in a membership's first voter set are committed. So a sole voter
 is also a fork if such a set holds an id that it has given only to a learner. A membership does not tell a removed learner from a removed voter, so the leader stores the former's id in the file `removed-learners`.
 
 | rejected | cause |
