@@ -44,6 +44,20 @@ A model that had made none of these changes compared each check with its predece
 | `corrupted_index_table_fails_its_read` damages a closed store | As strict, and it now passes through a failed scan of the id filter. |
 | A cleartext with an inner carriage return left the accepted texts | It is now among the rejected ones. |
 
+## Checks that changed after 0.2.0
+
+Another model compared these with their predecessors, and ran them against a reverted fix or a mutation.
+
+| check | finding | action |
+| --- | --- | --- |
+| `backoff_is_extended_only_while_enough_links_are_up` | Its upper bound had become vacuous: without frames there is no extension. | Frames now arrive throughout. It fails with a longer extension. |
+| `answers_that_commit_in_the_next_term_count_in_it` | As strict. It fails if the leader ignores those answers. | The time of the exclusion is now exact. |
+| `banned_coordinators_case_needs_each_answer_in_only_one_term` | It had lost the run in which only the last member answers the new leader. | That run is a test of its own. |
+| The gate model, after [G8's removal](omitted-gateway-had-joined.md) | Its three larger runs were the only ones with a separate entry that adds the learner. | They are back without G8, as an ignored test. |
+| Two membership tests that slept 1 s for an entry | On a slow machine they passed without it. | They wait for the entry. `declaration_of_a_replaced_key_needs_its_successor` fails with G8. |
+| [The browser driver](browser-tests-hid-server-errors.md) | A status that stayed leaderless failed no test. | Each hidden poll must get a leader in the end. A short election stays hidden, since load causes those. |
+| `failing_key_lookup_delays_no_other_group_of_a_batch`, `retry_with_slow_lookups_keeps_a_cancellation_that_follows_its_start`, `gateway_that_missed_an_addition_fetches_the_edition_from_an_added_one`, `running_gateway_votes_again_after_its_removal_is_undone` | Each fails without its fix. | None. |
+
 # Which tests fail without a change?
 
 ## Problem

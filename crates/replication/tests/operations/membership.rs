@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use frostproof_replication::{Error, GateState, HandoverPriority, Peer, ReplicaConfig, restore};
+use frostproof_replication::{
+    Error, GateState, HandoverPriority, Peer, ReplicaConfig, StateMachine, restore,
+};
 
 use crate::cluster::{Cluster, limit_duration, wait_until};
 use crate::dead_peer::expect_declaration;
@@ -36,6 +38,19 @@ impl Deployment {
     fn publish_peers(&mut self, indexes: &[usize], receiver_indexes: &[usize]) {
         self.serial += 1;
         self.publish_peers_again(indexes, receiver_indexes);
+    }
+
+    /// Like `publish_peers`, and waits until replica 0 has applied a membership with the new serial.
+    async fn commit_serial(&mut self, indexes: &[usize], receiver_indexes: &[usize]) {
+        // No index, term or key in the applied position has the encoding of this serial.
+        self.serial = u64::from_le_bytes(*b"a serial");
+        self.publish_peers_again(indexes, receiver_indexes);
+        let (machine, serial) = (self.cluster.get_machine(0), self.serial.to_le_bytes());
+        wait_until("the entry with the new serial", || {
+            let position = machine.get_applied_position().unwrap().unwrap();
+            memchr::memmem::find(&position.metadata, &serial).is_some()
+        })
+        .await;
     }
 
     /// Like `publish_peers`, under the last serial.
@@ -334,9 +349,7 @@ async fn declaration_of_a_replaced_key_needs_its_successor() {
     let mut deployment = Deployment::launch(4, &[0, 1, 2]).await;
     deployment.cluster.crash_node(1).await;
     deployment.cluster.commit_commands(0, 5, 100).await;
-    deployment.publish_peers(&[0, 1, 3], &[0, 1, 2, 3]);
-    // Time for the entry with the new serial.
-    tokio::time::sleep(Duration::from_secs(1)).await;
+    deployment.commit_serial(&[0, 1, 3], &[0, 1, 2, 3]).await;
     let cluster = &mut deployment.cluster;
     cluster.crash_all().await;
     for index in [0, 1] {
@@ -349,9 +362,7 @@ async fn declaration_of_a_replaced_key_needs_its_successor() {
 #[tokio::test]
 async fn disk_of_a_sole_voter_waits_for_the_replicas_that_it_has_not_added() {
     let mut deployment = Deployment::launch(3, &[0]).await;
-    deployment.publish_peers(&[0, 1, 2], &[0, 1, 2]);
-    // Time for the entry with the new serial.
-    tokio::time::sleep(Duration::from_secs(1)).await;
+    deployment.commit_serial(&[0, 1, 2], &[0, 1, 2]).await;
     deployment.cluster.crash_all().await;
     deployment.cluster.start_node(0).await;
     let is_waiting = |gate: &GateState| matches!(gate, GateState::WaitingForPeer { .. });
