@@ -116,8 +116,13 @@ async fn retention_follows_the_clocks_of_a_majority() {
     }
 }
 
-/// The first request finishes `first_offset_s` from the true time, and the clocks are then corrected.
-async fn assert_retention_follows_the_running_time(gateway_count: usize, first_offset_s: i64) {
+/// The first request finishes `first_offset_s` from the true time, and the second at the true time.
+/// Retention starts with the clocks at `last_offset_s`.
+async fn assert_retention_follows_the_running_time(
+    gateway_count: usize,
+    first_offset_s: i64,
+    last_offset_s: i64,
+) {
     let mut options = FaultOptions::default();
     options.topology.gateways = gateway_count;
     let cluster = FaultCluster::start_with(options).await;
@@ -145,6 +150,7 @@ async fn assert_retention_follows_the_running_time(gateway_count: usize, first_o
     }
     for name in &gateways {
         cluster.kill_node(name).unwrap();
+        cluster.set_clock_offset(name, last_offset_s).unwrap();
         let node = cluster.cluster.get_node(name).unwrap();
         let config = fs::read_to_string(&node.config).unwrap();
         fs::write(&node.config, format!("retention_days = 1\n{config}")).unwrap();
@@ -165,10 +171,15 @@ async fn assert_retention_follows_the_running_time(gateway_count: usize, first_o
 
 #[tokio::test(flavor = "multi_thread")]
 async fn single_gateway_deletes_by_its_running_time() {
-    assert_retention_follows_the_running_time(1, -400 * 24 * HOUR_S).await;
+    assert_retention_follows_the_running_time(1, -400 * 24 * HOUR_S, 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn single_gateway_whose_clock_is_ahead_deletes_nothing_early() {
+    assert_retention_follows_the_running_time(1, 0, 400 * 24 * HOUR_S).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn finish_time_in_the_future_stalls_no_retention() {
-    assert_retention_follows_the_running_time(2, 400 * 24 * HOUR_S).await;
+    assert_retention_follows_the_running_time(2, 400 * 24 * HOUR_S, 0).await;
 }
