@@ -32,5 +32,6 @@ which doubles its stored requests once. A single gateway also deletes nothing fo
 **What remains.** A gateway that has not yet received any peer's time stores its own; it redials
 every 200 ms. A leader of an earlier release behaves as before.
 
-**Tests.** `retention_follows_the_clocks_of_a_majority`, `single_gateway_deletes_by_its_running_time` and `finish_time_in_the_future_stalls_no_retention` on processes, and those in
+**Tests.** `retention_follows_the_clocks_of_a_majority`, `single_gateway_deletes_by_its_running_time`, `single_gateway_whose_clock_is_ahead_deletes_nothing_early`,
+`finish_times_are_unconfirmed_until_a_single_gateway_has_a_peer` and `finish_time_in_the_future_stalls_no_retention` on processes, and those in
 `crates/node/src/cluster_clock.rs` and `crates/gateway/src/driver/running_time.rs`.

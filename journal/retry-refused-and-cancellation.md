@@ -19,14 +19,23 @@ Other refusals, which nobody asked for, are also compared with the responding ga
 A later check restarted a gateway whose clock was 30 s ahead and that could not dial its peers. It reported its own clock as the slowest, and a cancellation was replaced.
 Now an unknown clock counts as a minute behind the median, the most at which it still dates outcomes, and the field is 0 unless the clocks of a majority are known.
 
-**Failed attempts.** The first fix took the refusal's age from the `Date` header and resolved doubt in favour of the retry, so a cancellation in the first second of a run was still replaced.
-The client's wall clock would disable the option on a machine whose clock is behind. A log position as the run's marker needs no clock, but the call that fetches it can be late too.
+That order still rested on wall clocks: a step forward during the run, or a cancelling gateway that was behind and knew no other clock, let a later cancellation be replaced.
+Now each gateway remembers when it applied the last 65,536 cancellations, on its monotonic clock, and the look-up's `Frostproof-Cancellation-Age` gives a lower bound of the age. The run replaces a cancellation that is older than itself,
+and keeps any other if the gateway has been ready since the run's start. The wall clocks decide only in the remaining case.
 
-**Cost.** `cancel` takes 1 s longer, and a run that finds a refusal reads the status three times. If gateway clocks differ by over 1 s, a retry works only after that difference, at most two minutes. Through a gateway that has not heard a peer's clock since its own start (the peer is down, unreachable or runs 0.2.0),
-a cancellation can be retried only after a minute, and not at all while it knows no majority. A refusal that a wrong clock dated in the future
-is kept until that time; another `--release` label gives new keys. The order still rests on wall clocks: it can be wrong if they step forward between a cancellation and a delayed look-up, or, with a gateway of 0.2.0, by the difference between them.
-It can also be wrong if the gateway that dates the cancellation is over a minute behind and knows no other clock.
+**Failed attempts.** The first fix took the refusal's age from the `Date` header and resolved doubt in favour of the retry, so a cancellation in the first second of a run was still replaced.
+The client's wall clock would disable the option on a machine whose clock is behind. A log position as the run's marker needs no clock, but the call that fetches it can be late too. So can the run's first look-up.
+Deciding by the age alone is always safe, but ignores the option after a restart of the gateways, which is the second symptom.
+
+**Cost.** `cancel` takes 1 s longer. A run that finds a refusal without a replacement makes up to three further look-ups, and may read the status three times. A gateway keeps up to 4 MB of ages.
+If it applies a cancellation over 1 s late, in a stall of under 3 s, a retry that starts meanwhile keeps it, and the next one works.
+A refusal other than a cancellation that a wrong clock dated in the future is kept until that time; another `--release` label gives new keys.
+
+**What remains.** If the responding gateway restarts or has an outage during the run, only wall clocks span the gap: to both sides, a cancellation just before the start looks like one just after it whose finish time is early.
+There, and at a gateway of 0.2.0, a clock that steps forward or that dated the cancellation early can still let it be replaced (`known_issue_retry_trusts_the_finish_time_after_a_restart_of_its_gateway`).
+If the gateway then lacks a peer's clock, the run keeps a cancellation of the last minute, or any while no majority is known.
 
 **Tests.** `cancellation_ends_a_waiting_retry`, `after_an_outage_only_a_retry_that_began_after_the_cancellation_replaces_the_request` and
 `retry_with_slow_lookups_keeps_a_cancellation_that_follows_its_start` failed before the fix. `retry_directly_after_a_cancellation_replaces_the_request` guards the other direction.
 `earliest_event_time_allows_for_unknown_clocks` failed before the later fix.
+`retry_keeps_a_later_cancellation_whose_finish_time_is_early` and `retry_replaces_an_earlier_cancellation_whose_finish_time_is_late` failed before the age was reported.

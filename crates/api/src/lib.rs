@@ -8,6 +8,7 @@ mod acceptance_driver;
 mod authentication;
 mod barrier;
 mod body;
+mod cancellation_age;
 mod command_log;
 mod config;
 mod connection_monitor;

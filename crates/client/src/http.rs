@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::{
-    ClientOptions, Error, Problem, SignRequest,
+    CancellationAge, ClientOptions, Error, Problem, SignRequest,
     connections::Connections,
     failover::{AttemptOutcome, CallProfile, Failover, MAX_TIMEOUT},
 };
@@ -80,6 +80,7 @@ pub(crate) struct Response {
     pub gateway_index: usize,
     pub status: u16,
     pub retry_after: Option<Duration>,
+    pub cancellation_age: Option<CancellationAge>,
     pub body: Bytes,
 }
 
@@ -378,6 +379,7 @@ impl Gateways {
             gateway_index,
             status: response.status().as_u16(),
             retry_after: parse_retry_after(response.headers()),
+            cancellation_age: CancellationAge::parse_headers(response.headers()),
             body: read_body(response, response_timeout).await?,
         };
         Ok(match call.is_single_item_batch {

@@ -5,7 +5,7 @@ use std::{collections::HashMap, sync::MutexGuard, time::Duration};
 use bytes::Bytes;
 use frostproof_formats::parse_public_key;
 use frostproof_protocol::{Hash, Name, PublicKey, RequestId};
-use reqwest::Method;
+use reqwest::{Method, header::HeaderMap};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
@@ -55,7 +55,38 @@ pub struct ClockReading {
     pub earliest_unix_ms: u64,
 }
 
+/// Durations on the monotonic clock of the gateway that responded.
+#[derive(Clone, Copy, Debug)]
+pub struct CancellationAge {
+    /// The cancellation is at least this old.
+    pub min_age: Duration,
+    /// For this long, the gateway has seen each cancellation when it happened.
+    pub observed_duration: Duration,
+}
+
+impl CancellationAge {
+    pub(crate) fn parse_headers(headers: &HeaderMap) -> Option<Self> {
+        let text = headers.get("frostproof-cancellation-age")?.to_str().ok()?;
+        let (min_age_ms, observed_ms) = text.split_once(' ')?;
+        Some(Self {
+            min_age: Duration::from_millis(min_age_ms.parse().ok()?),
+            observed_duration: Duration::from_millis(observed_ms.parse().ok()?),
+        })
+    }
+}
+
 impl Client {
+    /// Returns `None` if the request is not cancelled, or the gateway runs release 0.2.0.
+    pub async fn read_cancellation_age(
+        &self,
+        id: &RequestId,
+        timeout: Duration,
+    ) -> Result<Option<CancellationAge>, Error> {
+        let call = Call::new(Method::GET, &["requests", &id.to_string()]);
+        let response = self.gateways.execute(&call, compute_deadline(timeout));
+        Ok(response.await?.cancellation_age)
+    }
+
     pub async fn get_status(&self) -> Result<ClusterStatus, Error> {
         self.fetch(&["status"]).await?.parse_body()
     }

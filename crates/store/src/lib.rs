@@ -1,7 +1,7 @@
 //! The gateway's applied state and its snapshots.
 //!
-//! [`Store`] applies committed [`Command`]s. It reads neither the manifest nor a clock and verifies
-//! no signature, so all replicas reach the same state; the proposer does those checks.
+//! [`Store`] applies committed [`Command`]s. No result depends on the manifest, a clock or a
+//! signature, so all replicas reach the same state; the proposer does those checks.
 //! [`StoreReader`] serves look-ups. This crate depends on the protocol and replication crates.
 
 mod activity;
@@ -9,6 +9,7 @@ mod apply;
 mod backend;
 #[cfg(feature = "bulk-load")]
 mod bulk_load;
+mod cancellations;
 mod checkpoint;
 mod cluster_view;
 mod command;
@@ -28,6 +29,7 @@ mod working_set;
 
 pub use activity::{ActivitySummary, MAXIMUM_WINDOW_MS, RATE_WINDOW_MS};
 pub use backend::{DiskBackend, MemoryBackend};
+pub use cancellations::CancellationAge;
 pub use cluster_view::{
     ClusterView, CoordinatorView, GroupAvailability, Outage, OutageKind, SlowSignerView,
 };

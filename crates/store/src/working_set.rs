@@ -1,7 +1,7 @@
 //! The part of the stored state that is kept in memory. Its size does not depend on the number of
 //! finished requests (D3).
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{collections::BTreeMap, io, sync::Arc, time::Instant};
 
 use foldhash::HashMap;
 use frostproof_protocol::{Hash, Name, RequestId};
@@ -12,6 +12,7 @@ use crate::{
     Request, RequestOrigin, TokenRecord, Totals,
     activity::Activity,
     backend::{Backend, Order},
+    cancellations::CancellationHistory,
     group_binding::load_group_bindings,
     keys::{Table, parse_sequence},
     records::StoredHeader,
@@ -74,6 +75,7 @@ pub(crate) struct WorkingSet {
     pub(crate) bans: Vec<BanRecord>,
     pub(crate) tokens: HashMap<Hash, Arc<TokenRecord>>,
     pub(crate) activity: Activity,
+    pub(crate) cancellations: CancellationHistory,
     /// The writer takes these, and wakes their waiters and frees their payloads outside the lock.
     pub(crate) finished: Vec<(PendingRequest, Arc<Outcome>)>,
     subscriber: Option<mpsc::UnboundedSender<StoreEvent>>,
@@ -205,6 +207,9 @@ impl WorkingSet {
                 );
                 self.activity
                     .record_outcome(&pending.request.header, &outcome);
+                if outcome.is_cancellation() {
+                    (self.cancellations).record_cancellation(pending.sequence, Instant::now());
+                }
                 self.finished.push((pending, outcome));
             }
             StoreEvent::CaseOpened(record) => {

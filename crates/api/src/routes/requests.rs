@@ -19,6 +19,7 @@ use super::Page;
 use crate::{
     acceptance::{Acknowledged, CallSize},
     authentication::Caller,
+    cancellation_age::CANCELLATION_AGE_HEADER,
     context::Api,
     extract::{Path, Query, WaitQuery, validate_page_size},
     group_binding::resolve_request_group,
@@ -64,7 +65,15 @@ pub(super) async fn get_request(
     let mut answers = [Acknowledged::from_stored(stored, &api.get_manifest()).map(Box::new)];
     api.wait_for_outcomes(&caller, &mut answers, deadline).await;
     let [answer] = answers;
-    build_response(&api, &caller, *answer?, sequence, query.has_envelope()).await
+    let request = *answer?;
+    let is_cancelled = (request.outcome.as_ref()).is_some_and(Outcome::is_cancellation);
+    let mut response =
+        build_response(&api, &caller, request, sequence, query.has_envelope()).await?;
+    if is_cancelled {
+        let age = api.context.reader.get_cancellation_age(sequence);
+        (response.headers_mut()).insert(CANCELLATION_AGE_HEADER, api.readiness.format_age(age));
+    }
+    Ok(response)
 }
 
 /// Reads the statement at `sequence`. That comes last, so that waiting calls hold no payloads.

@@ -6,7 +6,7 @@ use frostproof_client::{
     Client, ClockReading, Error, RequestState, RequestStatus, SignRequest, SignedRequest,
 };
 use frostproof_formats::ExistingSignature;
-use frostproof_protocol::{Canonical, Hash, OpenpgpStatement, Statement};
+use frostproof_protocol::{Canonical, Hash, OpenpgpStatement, RequestId, Statement};
 use frostproof_store::{RefusalCode, derive_request_id};
 use tokio::sync::{OnceCell, Semaphore};
 
@@ -14,6 +14,8 @@ use tokio::sync::{OnceCell, Semaphore};
 const MAX_RETRY_COUNT: u32 = 100;
 /// Each reading of the gateways' clocks bounds the start of a run. The fastest gives the best bound.
 const CLOCK_READING_COUNT: usize = 3;
+/// The monotonic clocks of two machines differ in rate by less than this fraction.
+const MAX_CLOCK_DRIFT: f64 = 0.001;
 /// Covers the uncertainty of a run's start, so that a retry can directly follow a refusal. It does
 /// not apply to a cancellation.
 const REFUSAL_TOLERANCE_MS: u64 = 1000;
@@ -34,15 +36,18 @@ impl StartTime {
         }
     }
 
+    /// The monotonic clock stops while the machine is suspended, so the wall clock counts too.
+    fn get_age(&self) -> Duration {
+        (self.instant.elapsed()).max(self.system_time.elapsed().unwrap_or_default())
+    }
+
     /// Returns lower bounds of the start on the gateways' clocks, which may differ from this machine's.
     async fn get_gateway_times(&self, run: &Run<'_>) -> Result<ClockReading, Error> {
         let read_clocks = async || {
             let mut start = ClockReading::default();
             for _ in 0..CLOCK_READING_COUNT {
                 let reading = run.client.read_clock(run.get_remaining_timeout()).await?;
-                // The monotonic clock stops while the machine is suspended.
-                let age =
-                    (self.instant.elapsed()).max(self.system_time.elapsed().unwrap_or_default());
+                let age = self.get_age();
                 let subtract_age =
                     |unix_ms: u64| unix_ms.saturating_sub(age.as_millis() as u64 + 1);
                 start.unix_ms = start.unix_ms.max(subtract_age(reading.unix_ms));
@@ -164,6 +169,24 @@ impl Run<'_> {
             .await
     }
 
+    /// Returns whether the cancellation is older than this run, or `None` if only the wall clocks can
+    /// tell: the gateway has restarted or had an outage during this run, or runs release 0.2.0.
+    async fn compare_cancellation_age(&self, id: &RequestId) -> Result<Option<bool>, Error> {
+        let mut is_observed = false;
+        for _ in 0..CLOCK_READING_COUNT {
+            let timeout = self.get_remaining_timeout();
+            let Some(age) = self.client.read_cancellation_age(id, timeout).await? else {
+                continue;
+            };
+            let run_age = self.started_at.get_age();
+            if run_age.mul_f64(1.0 + MAX_CLOCK_DRIFT) < age.min_age {
+                return Ok(Some(true));
+            }
+            is_observed |= run_age < age.observed_duration && age.min_age < age.observed_duration;
+        }
+        Ok(is_observed.then_some(false))
+    }
+
     /// Reading large files or an outage can delay the look-up beyond a cancellation. So a
     /// cancellation counts only if it is certain to be earlier.
     async fn was_refused_before_run(&self, status: &RequestStatus) -> Result<bool, Error> {
@@ -171,8 +194,14 @@ impl Run<'_> {
             (status.other_fields.get("finished_at_unix_ms")).and_then(|value| value.as_u64());
         Ok(match (&status.state, finished_unix_ms) {
             (RequestState::Refused { code, .. }, Some(unix_ms)) => {
+                let is_cancelled = code == RefusalCode::Cancelled.as_str();
+                if is_cancelled
+                    && let Some(is_earlier) = self.compare_cancellation_age(&status.id).await?
+                {
+                    return Ok(is_earlier);
+                }
                 let start = self.started_at.get_gateway_times(self).await?;
-                match code == RefusalCode::Cancelled.as_str() {
+                match is_cancelled {
                     true => unix_ms < start.earliest_unix_ms,
                     false => {
                         unix_ms.saturating_sub(REFUSAL_TOLERANCE_MS)

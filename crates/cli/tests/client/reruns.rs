@@ -13,6 +13,7 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
+use frostproof::cluster::NodeRole;
 use frostproof_client::{Client, SignRequest, Statement};
 use frostproof_formats::create_openpgp_statement;
 use frostproof_protocol::{Canonical, Format, Hash};
@@ -40,16 +41,27 @@ fn start_filtering_proxy(
     listener: TcpListener,
     is_forwarded: impl Fn(&[u8]) -> bool + Clone + Send + 'static,
 ) {
+    start_editing_proxy(harness, listener, is_forwarded, |_| {});
+}
+
+fn start_editing_proxy(
+    harness: &Harness,
+    listener: TcpListener,
+    is_forwarded: impl Fn(&[u8]) -> bool + Clone + Send + 'static,
+    edit_response: fn(&mut [u8]),
+) {
     let address = harness.cluster.gateway_urls[0].replace("http://", "");
     thread::spawn(move || -> io::Result<()> {
         loop {
             let (client, gateway) = (listener.accept()?.0, TcpStream::connect(&address)?);
-            relay_bytes(
-                client.try_clone()?,
-                gateway.try_clone()?,
-                is_forwarded.clone(),
-            );
-            relay_bytes(gateway, client, |_| true);
+            let is_forwarded = is_forwarded.clone();
+            relay_bytes(client.try_clone()?, gateway.try_clone()?, move |bytes| {
+                is_forwarded(bytes)
+            });
+            relay_bytes(gateway, client, move |bytes| {
+                edit_response(bytes);
+                true
+            });
         }
     });
 }
@@ -239,6 +251,74 @@ fn retry_directly_after_a_cancellation_replaces_the_request() {
         .recv_timeout(TIMEOUT)
         .unwrap();
     harness.restart_signers();
+    assert_eq!(retry.wait().unwrap().code(), Some(0));
+}
+
+/// Replaces the first two digits of each finish time, as if a wrong clock had dated the outcome.
+fn edit_finish_times(bytes: &mut [u8], digits: &[u8; 2]) {
+    const FIELD: &[u8] = b"\"finished_at_unix_ms\":";
+    for index in FIELD.len()..bytes.len().saturating_sub(1) {
+        if bytes[..index].ends_with(FIELD) && bytes[index].is_ascii_digit() {
+            bytes[index..index + 2].copy_from_slice(digits);
+        }
+    }
+}
+
+/// Returns the exit status of a retry during which a clock that is behind dates a cancellation.
+fn retry_across_a_backdated_cancellation(restarts_gateway: bool) -> Option<i32> {
+    let mut harness = Harness::start_with(|options| options.dealer.gateway_count = 1);
+    harness.write_files("package", 1);
+    // After this first cancellation, the gateway has been ready for over a second.
+    submit_pending_request(&mut harness, SIGN);
+    harness.run_command("cancel --release v1", 0);
+    submit_pending_request(&mut harness, &format!("{SIGN} --retry-refused"));
+    let (mut retry, listener) = start_retry(&harness);
+    listener.accept().unwrap();
+    harness.run_command("cancel --release v1", 0);
+    if restarts_gateway {
+        harness.supervisor.kill_node("gateway-0").unwrap();
+        (harness.supervisor)
+            .start_nodes(|node| (node.role == NodeRole::Gateway).then(|| node.command.clone()))
+            .unwrap();
+    }
+    harness.restart_signers();
+    start_editing_proxy(
+        &harness,
+        listener,
+        |_| true,
+        |bytes| edit_finish_times(bytes, b"10"),
+    );
+    retry.wait().unwrap().code()
+}
+
+#[test]
+fn retry_keeps_a_later_cancellation_whose_finish_time_is_early() {
+    assert_eq!(retry_across_a_backdated_cancellation(false), Some(3));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a later cancellation was replaced")]
+fn known_issue_retry_trusts_the_finish_time_after_a_restart_of_its_gateway() {
+    let exit_status = retry_across_a_backdated_cancellation(true);
+    assert_ne!(
+        exit_status,
+        Some(0),
+        "known issue: a later cancellation was replaced"
+    );
+}
+
+#[test]
+fn retry_replaces_an_earlier_cancellation_whose_finish_time_is_late() {
+    let mut harness = start_with_pending_request();
+    harness.run_command("cancel --release v1", 0);
+    harness.restart_signers();
+    let (mut retry, listener) = start_retry(&harness);
+    start_editing_proxy(
+        &harness,
+        listener,
+        |_| true,
+        |bytes| edit_finish_times(bytes, b"99"),
+    );
     assert_eq!(retry.wait().unwrap().code(), Some(0));
 }
 

@@ -219,12 +219,12 @@ fn refusal_is_final_until_retry_refused_submits_one_new_request() {
 pub fn relay_bytes(
     mut input: TcpStream,
     mut output: TcpStream,
-    is_forwarded: impl Fn(&[u8]) -> bool + Send + 'static,
+    is_forwarded: impl Fn(&mut [u8]) -> bool + Send + 'static,
 ) {
     thread::spawn(move || -> io::Result<()> {
         let mut buffer = [0; 4096];
         while let byte_count @ 1.. = input.read(&mut buffer)?
-            && is_forwarded(&buffer[..byte_count])
+            && is_forwarded(&mut buffer[..byte_count])
         {
             output.write_all(&buffer[..byte_count])?;
         }
@@ -242,14 +242,14 @@ fn start_lossy_proxy(gateway_url: &str) -> String {
         loop {
             let (client, gateway) = (listener.accept()?.0, TcpStream::connect(&address)?);
             let posted = has_posted.clone();
-            let forward_call = move |bytes: &[u8]| {
+            let forward_call = move |bytes: &mut [u8]| {
                 posted.fetch_or(bytes.starts_with(b"POST"), SeqCst);
                 true
             };
             relay_bytes(client.try_clone()?, gateway.try_clone()?, forward_call);
             let (posted, dropped) = (has_posted.clone(), has_dropped.clone());
             let forward_response =
-                move |_: &[u8]| !posted.load(SeqCst) || dropped.swap(true, SeqCst);
+                move |_: &mut [u8]| !posted.load(SeqCst) || dropped.swap(true, SeqCst);
             relay_bytes(gateway, client, forward_response);
         }
     });
