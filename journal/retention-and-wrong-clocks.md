@@ -30,7 +30,8 @@ Skipping a stored finish time that is in the future: the cutoff would also delet
 which doubles its stored requests once. A single gateway also deletes nothing for that period after a restore, counts no downtime, and loses up to a minute at each stop. Each gateway writes up to 32 kB a minute.
 
 **What remains.** A gateway that has not yet received any peer's time stores its own; it redials
-every 200 ms. A leader of an earlier release behaves as before.
+every 200 ms. If its clock is behind, the others delete those requests early (`known_issue_gateway_without_clock_readings_stores_its_own_finish_time`).
+Not yet tried: such a gateway could commit `SetClockConfirmation` with its outcomes, as a single one does. A leader of an earlier release behaves as before.
 
 **Tests.** `retention_follows_the_clocks_of_a_majority`, `single_gateway_deletes_by_its_running_time`, `single_gateway_whose_clock_is_ahead_deletes_nothing_early`,
 `finish_times_are_unconfirmed_until_a_single_gateway_has_a_peer` and `finish_time_in_the_future_stalls_no_retention` on processes, and those in

@@ -422,6 +422,16 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: one clock dated an outcome early")]
+    fn known_issue_gateway_without_clock_readings_stores_its_own_finish_time() {
+        let readings = create_readings(WRONG_TIMES[0], &[None, None]);
+        assert!(
+            readings.get_event_unix_ms() >= START_UNIX_MS,
+            "known issue: one clock dated an outcome early"
+        );
+    }
+
+    #[test]
     fn no_time_is_confirmed_without_recent_readings_of_a_majority() {
         let readings = create_readings(START_UNIX_MS, &[None, None]);
         assert_eq!(readings.get_confirmed_unix_ms(), None);
