@@ -10,7 +10,7 @@ use std::{
 use frostproof_protocol::{Group, Name, PublicKey};
 use serde::{Deserialize, Serialize};
 
-use super::MAX_APPROVALS_BYTES;
+use super::{MAX_APPROVALS_BYTES, Review, Terms};
 use crate::{
     Result,
     files::{Access, FILE_VERSION, lock_directories, read_optional_json, write_json},
@@ -21,8 +21,17 @@ use crate::{
 pub struct Decisions {
     version: u32,
     skipped_groups: BTreeMap<PublicKey, Name>,
-    /// The highest serial under which a term was withdrawn. An earlier edition may list that term.
-    withdrawal_serial: u64,
+    /// By group key.
+    withdrawals: BTreeMap<PublicKey, Vec<Withdrawal>>,
+}
+
+/// An edition before `serial` may list `terms`. The serial may be that of a file that was never
+/// published, so it restricts no other term.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Withdrawal {
+    serial: u64,
+    terms: Terms,
 }
 
 impl Decisions {
@@ -38,7 +47,7 @@ impl Decisions {
             read_optional_json(path, MAX_APPROVALS_BYTES)?.unwrap_or(Self {
                 version: FILE_VERSION,
                 skipped_groups: BTreeMap::new(),
-                withdrawal_serial: 0,
+                withdrawals: BTreeMap::new(),
             }),
         )
     }
@@ -71,11 +80,26 @@ impl Decisions {
         }
     }
 
-    pub fn get_withdrawal_serial(&self) -> u64 {
-        self.withdrawal_serial
+    /// Returns the highest serial under which one of the terms that `review` adds was withdrawn.
+    pub fn find_withdrawal_serial(&self, review: &Review) -> Option<u64> {
+        let withdrawals = self.withdrawals.get(&review.group.descriptor.group_key)?;
+        let is_added = |terms: &Terms| {
+            !terms.formats.is_disjoint(&review.added.formats)
+                || !terms.requesters.is_disjoint(&review.added.requesters)
+                || terms.registry_gateways
+                    && !review.honoured.registry_gateways
+                    && !review.gateways.is_empty()
+        };
+        (withdrawals.iter())
+            .filter(|withdrawal| is_added(&withdrawal.terms))
+            .map(|withdrawal| withdrawal.serial)
+            .max()
     }
 
-    pub fn record_withdrawal(&mut self, serial: u64) {
-        self.withdrawal_serial = self.withdrawal_serial.max(serial);
+    pub fn record_withdrawals(&mut self, serial: u64, reviews: &[Review]) {
+        for review in reviews.iter().filter(|review| !review.withdrawn.is_empty()) {
+            let (key, terms) = (review.group.descriptor.group_key, review.withdrawn.clone());
+            (self.withdrawals.entry(key).or_default()).push(Withdrawal { serial, terms });
+        }
     }
 }

@@ -72,12 +72,16 @@ impl Arguments {
                 review.withdrawn = Terms::default();
             }
         }
-        // An invalid file blocks each addition, and no withdrawal.
+        // An invalid file, or a manifest that precedes a withdrawal, blocks each addition and no withdrawal.
         let decisions_path = Decisions::get_path(&config.key_file, &path);
-        let decisions = Decisions::load(&decisions_path);
-        if let Ok(decisions) = &decisions {
-            check_withdrawal_serial(&manifest, decisions, &decisions_path)?;
-        }
+        let load_decisions = || {
+            let decisions = Decisions::load(&decisions_path)?;
+            for review in &reviews {
+                check_withdrawal_serial(&manifest, review, &decisions, &decisions_path)?;
+            }
+            anyhow::Ok(decisions)
+        };
+        let decisions = load_decisions();
         for review in &mut reviews {
             match &decisions {
                 Ok(decisions) if !decisions.is_skipped(&review.group) => continue,
@@ -101,17 +105,18 @@ impl Arguments {
         }
         self.consent.confirm_changes(&changes)?;
         let has_withdrawal = changes.iter().any(|review| !review.withdrawn.is_empty());
-        Approvals::update_file(&path, changes)?;
+        Approvals::update_file(&path, changes.clone())?;
         println!(
             "Wrote {}. A running signer reads it by itself.",
             path.display()
         );
+        let record_result = match has_withdrawal {
+            true => Decisions::update_file(&decisions_path, |decisions| {
+                decisions.record_withdrawals(serial, &changes)
+            }),
+            false => Ok(()),
+        };
         decisions.context("only the withdrawals were applied")?;
-        if has_withdrawal {
-            Decisions::update_file(&decisions_path, |decisions| {
-                decisions.record_withdrawal(serial)
-            })?;
-        }
-        Ok(())
+        Ok(record_result?)
     }
 }

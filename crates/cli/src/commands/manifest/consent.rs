@@ -53,18 +53,21 @@ impl Consent {
     }
 }
 
-/// Fails if `manifest` precedes a withdrawal that `decisions`, loaded from `path`, records.
+/// Fails if `review` adds a term that `decisions`, loaded from `path`, records as withdrawn after `manifest`.
 pub fn check_withdrawal_serial(
     manifest: &Manifest,
+    review: &Review,
     decisions: &Decisions,
     path: &Path,
 ) -> Result<()> {
     let serial = manifest.get_document().serial;
-    let min_serial = decisions.get_withdrawal_serial();
+    let min_serial = decisions.find_withdrawal_serial(review).unwrap_or(0);
     ensure!(
         serial >= min_serial,
-        "the manifest has serial {serial}, but {} records that you withdrew terms under serial {min_serial}; use a file or a gateway that has the current edition",
-        path.display()
+        "the manifest has serial {serial}, but {} records that you withdrew terms under serial {min_serial} that it lists for group {}; \
+         use a file or a gateway that has the current edition, or delete that entry if serial {min_serial} was never published",
+        path.display(),
+        review.group.get_id()
     );
     Ok(())
 }

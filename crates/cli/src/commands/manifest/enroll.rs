@@ -9,7 +9,7 @@ use frostproof_protocol::{
 };
 use frostproof_provision::{
     EnrollmentFile,
-    approvals::{Approvals, Decisions, Terms},
+    approvals::{Approvals, Decisions, Review, Terms},
     check_extract_update, create_enrollment,
     files::{Access, create_file, lock_directories},
     load_key_shares, load_manifest, load_signing_key,
@@ -78,7 +78,8 @@ impl Arguments {
         // The registry may hold an enrollment in any accepted group, and an extract does not show that.
         accepted_hashes.extend(self.list_accepted_hashes(&approvals, &operator_key)?);
         self.record_skipped_groups(&self.find_skipped_groups(&manifest, &accepted_hashes)?)?;
-        let skipped_groups = self.apply_decisions(&manifest, &joined_groups)?;
+        let reviews = approvals.review_terms(&manifest, &operator_key);
+        let skipped_groups = self.apply_decisions(&manifest, &reviews, &joined_groups)?;
         let file = create_enrollment(
             &manifest,
             &self.organization,
@@ -88,7 +89,7 @@ impl Arguments {
             accepted_hashes,
         )
         .with_context(|| self.manifest.display().to_string())?;
-        self.approve_terms(&manifest, &approvals, &file.enrollment.body)?;
+        self.approve_terms(reviews, &file.enrollment.body)?;
         if !joined_groups.is_empty() {
             Decisions::update_file(&self.get_decisions_path(), |decisions| {
                 decisions.join_groups(&joined_groups)
@@ -214,11 +215,18 @@ impl Arguments {
         Ok(())
     }
 
-    /// Refuses an edition that precedes a withdrawal, and returns all declined groups.
-    fn apply_decisions(&self, manifest: &Manifest, joined_groups: &[&Group]) -> Result<Vec<Name>> {
+    /// Refuses an edition that would undo a later withdrawal, and returns all declined groups.
+    fn apply_decisions(
+        &self,
+        manifest: &Manifest,
+        reviews: &[Review],
+        joined_groups: &[&Group],
+    ) -> Result<Vec<Name>> {
         let path = self.get_decisions_path();
         let mut decisions = Decisions::load(&path)?;
-        check_withdrawal_serial(manifest, &decisions, &path)?;
+        for review in reviews {
+            check_withdrawal_serial(manifest, review, &decisions, &path)?;
+        }
         decisions.join_groups(joined_groups);
         let mut ids = Vec::new();
         for (id, group) in manifest.get_groups() {
@@ -261,14 +269,8 @@ impl Arguments {
             .collect())
     }
 
-    fn approve_terms(
-        &self,
-        manifest: &Manifest,
-        approvals: &Approvals,
-        enrollment: &Enrollment,
-    ) -> Result<()> {
+    fn approve_terms(&self, mut reviews: Vec<Review>, enrollment: &Enrollment) -> Result<()> {
         let path = self.get_approvals_path();
-        let mut reviews = approvals.review_terms(manifest, &enrollment.operator_key);
         let enrolled_hashes: HashSet<_> = enrollment.descriptor_hashes.iter().collect();
         reviews.retain(|review| enrolled_hashes.contains(&review.group.descriptor_hash));
         // The signer may still run an earlier edition, which needs its approvals.
