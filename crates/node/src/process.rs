@@ -6,6 +6,7 @@ use std::{
     process::{self, Command},
 };
 
+use nix::sys::signal::{SIGHUP, SigSet};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 /// Installs handlers for SIGTERM and SIGINT at once, and returns a future that completes on either.
@@ -26,6 +27,8 @@ pub fn wait_for_shutdown() -> impl Future<Output = ()> + Send + 'static {
 
 /// Executes this program again with the same arguments and process id, or exits with status 1.
 pub fn restart_process() -> ! {
+    // `exec` resets the handler and keeps the mask, so a SIGHUP stays pending until `ReloadSignal::install`.
+    let _ = SigSet::from(SIGHUP).thread_block();
     // The program's own path fails once an upgrade has replaced the file.
     let mut arguments = env::args_os();
     let error = Command::new("/proc/self/exe")
@@ -41,11 +44,16 @@ pub fn restart_process() -> ! {
 pub struct ReloadSignal(Signal);
 
 impl ReloadSignal {
+    /// Call it on a thread that does not end: after [`restart_process`], only that thread and those
+    /// that it spawns receive SIGHUP.
+    ///
     /// # Panics
     ///
     /// Outside a tokio runtime.
     pub fn install() -> Self {
-        Self(install_handler(SignalKind::hangup()))
+        let signal = install_handler(SignalKind::hangup());
+        (SigSet::from(SIGHUP).thread_unblock()).expect("SIGHUP can be unblocked");
+        Self(signal)
     }
 
     /// Completes if a signal has arrived since the last call completed. Cancel safe.
