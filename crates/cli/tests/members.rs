@@ -135,6 +135,42 @@ fn approve_does_not_undo_a_withdrawal_with_an_earlier_edition() {
 }
 
 #[test]
+fn mistyped_serial_blocks_only_the_terms_that_were_withdrawn_under_it() {
+    let mut shell = start_deployment();
+    shell.run(&format!(
+        r#"cp alpha/manifest.json original.json
+sed -e 's/"serial": [0-9]*/"serial": 33/' -e 's/"sshsig"/"openpgp"/' original.json > alpha/manifest.json
+{APPROVE}
+cp original.json alpha/manifest.json"#
+    ));
+    shell.run(REMOVE_REQUESTER_SCRIPT);
+    shell.assert_failure(APPROVE, "withdrew terms under serial 33");
+    let approvals = shell.run("cat alpha/node.approvals.json");
+    for term in ["sshsig", "openpgp", "gateway-2"] {
+        assert!(!approvals.contains(term), "{approvals}");
+    }
+    shell.run(&format!(
+        r#"sed -i 's/"sshsig"/"openpgp"/' registry/registry.toml; publish 4; wait_for_serial 4
+{APPROVE}; grep openpgp alpha/node.approvals.json
+cd alpha; frostproof manifest enroll --organization alpha.example --yes --online"#
+    ));
+}
+
+#[test]
+fn coordinator_runs_an_edition_that_it_cannot_save_and_saves_it_later() {
+    let mut shell = start_deployment();
+    shell.run(
+        r#"rm coordinator-0/data/delivered-manifest.json; mkdir coordinator-0/data/delivered-manifest.json
+publish 3
+until grep 'reload refused\|reloaded.*serial=3' coordinator-0/log; do sleep 0.1; done
+if grep 'keeping the previous manifest' coordinator-0/log; then false; fi
+wait_for_serial 3
+rmdir coordinator-0/data/delivered-manifest.json
+until grep -s '"serial": 3' coordinator-0/data/loaded-edition.json; do sleep 0.1; done"#,
+    );
+}
+
+#[test]
 fn rejected_skip_blocks_no_later_enrollment() {
     let mut shell = start_deployment();
     shell.run("cd alpha");

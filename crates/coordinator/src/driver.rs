@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, num::NonZeroUsize, rc::Rc, sync::Arc, time::Duration};
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use frostproof_distribution::{Reloads, Subscriber};
 use frostproof_flow::{Cost, ROUND_COST, SizeClass};
 use frostproof_node::{
@@ -13,7 +13,7 @@ use frostproof_protocol::{
     Manifest, PublicKey, Role, get_public_key,
     wire::{CoordinatorToSigner, MAX_FRAME_BYTES, SignBatch, decode_message},
 };
-use frostproof_provision::{load_node_manifest, load_signing_key};
+use frostproof_provision::load_signing_key;
 use frostproof_transport::{Identity, Link, LinkEvent, LinkOptions, ListenerGuard, spawn_listener};
 use prometheus_client::registry::Registry;
 use tokio::{
@@ -21,7 +21,10 @@ use tokio::{
     time::Instant,
 };
 
-use crate::{Config, Coordinator, HookedCoordinator, Hooks, Input, Job, JobResult, Output};
+use crate::{
+    Config, Coordinator, HookedCoordinator, Hooks, Input, Job, JobResult, Output,
+    editions::{load_initial_edition, reload_editions},
+};
 
 const MAX_DEFAULT_WORKER_COUNT: usize = 8;
 const EVENT_QUEUE_LENGTH: usize = 1024;
@@ -53,25 +56,22 @@ pub fn run(config: Config, hooks: impl Hooks<Coordinator>) -> anyhow::Result<()>
         .enable_all()
         .build()
         .context("cannot start the runtime")?;
+    let reload_signal = runtime.block_on(async { ReloadSignal::install() });
     // On a worker thread, the driver wakes link tasks and jobs without a system call.
-    runtime.block_on(runtime.spawn(serve(config, hooks)))?
+    runtime.block_on(runtime.spawn(serve(config, hooks, reload_signal)))?
 }
 
-async fn serve(config: Config, hooks: impl Hooks<Coordinator>) -> anyhow::Result<()> {
+async fn serve(
+    config: Config,
+    hooks: impl Hooks<Coordinator>,
+    reload_signal: ReloadSignal,
+) -> anyhow::Result<()> {
     let mut shutdown = std::pin::pin!(wait_for_shutdown());
-    let reload_signal = ReloadSignal::install();
     let vm_generation = VmGeneration::open(config.vmclock_device.as_deref())?;
     let key = load_signing_key(&config.key_file)?;
     let public_key = get_public_key(&key);
-    let manifest = load_node_manifest(&config.manifest, &config.data_dir, None, |manifest| {
-        ensure!(
-            (manifest.get_coordinator(&public_key)).is_some_and(|entry| !entry.retired),
-            "manifest {} lists no active coordinator with the key {public_key} of key_file {}",
-            config.manifest.display(),
-            config.key_file.display()
-        );
-        Ok(manifest)
-    })?;
+    let edition = load_initial_edition(&config, &public_key)?;
+    let manifest = edition.manifest.clone();
 
     let identity = Identity::new(&key);
     let (manifest_sender, mut manifests) = watch::channel(manifest.clone());
@@ -82,7 +82,7 @@ async fn serve(config: Config, hooks: impl Hooks<Coordinator>) -> anyhow::Result
     let listener = listen_for_signers(&config, &identity, manifests.clone(), signer_sender).await?;
     let reloads = Reloads::new(reload_signal, &config.key_file, manifest_sender);
     let subscriber = Subscriber::start_for_coordinator(reloads.get_installer());
-    tokio::spawn(reload_manifests(config.clone(), reloads));
+    tokio::spawn(reload_editions(config.clone(), reloads, edition.is_saved));
     let options = LinkOptions {
         max_frame_bytes: MAX_FRAME_BYTES,
         // A restarted gateway may become the leader at once.
@@ -188,17 +188,6 @@ async fn listen_for_signers(
         events,
     )
     .await
-}
-
-async fn reload_manifests(config: Config, mut reloads: Reloads) {
-    loop {
-        let reload = reloads.wait_for_reload().await;
-        tokio::task::block_in_place(|| {
-            let update = Some(&reload.update);
-            let result = load_node_manifest(&config.manifest, &config.data_dir, update, anyhow::Ok);
-            reload.finish(result);
-        });
-    }
 }
 
 struct Driver<H> {

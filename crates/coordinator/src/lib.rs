@@ -9,6 +9,7 @@ mod blame;
 mod config;
 mod covering;
 mod driver;
+mod editions;
 mod failure;
 mod gateways;
 mod groups;

@@ -9,7 +9,8 @@ use anyhow::{Context, Result, ensure};
 use frostproof_protocol::{Manifest, SigningKey, get_public_key};
 use frostproof_provision::{
     ManifestUpdate, SecretShare, SignerFiles, approvals::Approvals, load_key_shares,
-    load_signer_manifest, load_signing_key, mark_unsaved_edition, read_node_manifest,
+    load_signer_manifest, load_signing_key, mark_unsaved_edition, read_loaded_serial,
+    read_node_manifest,
 };
 use prometheus_client::metrics::counter::Counter;
 
@@ -142,7 +143,10 @@ impl KeyringLoader {
             },
         );
         let keyring = match result {
-            Err(error) if update.is_none() => return Err(error),
+            // A `data_dir` that has never taken a record is misconfigured rather than full.
+            Err(error) if update.is_none() && read_loaded_serial(&config.data_dir).is_none() => {
+                return Err(error);
+            }
             result => self.finish_load(keyring, result)?,
         };
         (self.config.policy, self.approvals) = (policy, approvals);

@@ -1,12 +1,13 @@
 //! Full, blocked and failing disks.
 
-use std::time::Duration;
+use std::{fs, time::Duration};
 
 use anyhow::{Result, ensure};
 use frostproof::cluster::NodeRole;
 use frostproof_lab::{
     faults::preload::set_sync_delay, harness::wait_until, http::create_client_builder,
 };
+use frostproof_provision::{read_loaded_serial, read_manifest};
 
 use super::cluster::{DiskState, FaultCluster};
 
@@ -179,4 +180,38 @@ async fn coordinator_with_a_full_disk_restarts_and_serves() {
         cluster.restart_nodes(&["coordinator-1"]).await
     };
     cluster.run_and_check(fill_disk).await;
+}
+
+/// The delivered edition has taken the last free space, so its records were not written.
+#[tokio::test(flavor = "multi_thread")]
+async fn node_with_a_full_disk_restarts_with_an_unrecorded_edition() {
+    let cluster = FaultCluster::start().await;
+    let restart_nodes = async {
+        let mut document = read_manifest(&cluster.cluster.manifest)?
+            .get_document()
+            .clone();
+        document.serial += 1;
+        for name in ["coordinator-0", "signer-0"] {
+            let data_dir = &cluster.cluster.get_node(name)?.data_dir;
+            let count_starts = || anyhow::Ok(cluster.read_log(name)?.matches(" started").count());
+            let start_count = count_starts()?;
+            cluster.set_disk_state(name, DiskState::Full)?;
+            fs::write(
+                data_dir.join("delivered-manifest.json"),
+                serde_json::to_vec(&document)?,
+            )?;
+            cluster.restart_node(name)?;
+            wait_until("the node has started", async || {
+                Ok((count_starts()? > start_count).then_some(()))
+            })
+            .await?;
+            cluster.set_disk_state(name, DiskState::Healthy)?;
+            wait_until("the edition is recorded", async || {
+                Ok((read_loaded_serial(data_dir) == Some(document.serial)).then_some(()))
+            })
+            .await?;
+        }
+        cluster.expect_progress().await
+    };
+    cluster.run_and_check(restart_nodes).await;
 }
