@@ -30,6 +30,8 @@ pub(crate) struct Reports {
 struct CoordinatorReport {
     ready_signer_count: u32,
     slow_signers: Vec<SlowSigner>,
+    /// For each group whose last failure here was `Unable`, when that arrived.
+    rejection_times: BTreeMap<Name, Duration>,
 }
 
 struct FailureReport {
@@ -60,6 +62,12 @@ impl Reports {
                 self.coordinators.entry(sender).or_default().slow_signers =
                     Vec::from_iter(signers.iter().copied().take(MAX_SLOW_SIGNER_COUNT));
             }
+            CoordinatorToGateway::Unable { request_id } => {
+                if let Some(request) = context.reader.get_pending_request(request_id) {
+                    (self.coordinators.entry(sender).or_default().rejection_times)
+                        .insert(request.header.group.clone(), context.now.monotonic);
+                }
+            }
             CoordinatorToGateway::Blocked {
                 request_id,
                 offline_mask,
@@ -71,6 +79,9 @@ impl Reports {
                 let Some(request) = context.reader.get_pending_request(request_id) else {
                     return;
                 };
+                if let Some(report) = self.coordinators.get_mut(&sender) {
+                    report.rejection_times.remove(&request.header.group);
+                }
                 let report = FailureReport {
                     sender,
                     received_at: context.now.monotonic,
@@ -111,15 +122,24 @@ impl Reports {
                     create_offline_outage(context.now.unix_ms),
                 )
             });
-        let stalled_groups = (dispatcher.list_stalled_groups())
-            .filter(|stalled| {
-                self.failures
-                    .get(&stalled.group)
-                    .is_some_and(|report| is_heard(&report.sender))
-            })
-            .filter_map(|stalled| {
-                Some((stalled.group.clone(), self.list_outages(context, &stalled)?))
-            });
+        let working_coordinators =
+            Vec::from_iter((self.coordinators.iter()).filter(|(key, report)| {
+                is_heard(key)
+                    && report.ready_signer_count > 0
+                    && !context.banned_coordinators.contains(*key)
+            }));
+        let stalled_groups = dispatcher.list_stalled_groups().filter_map(|stalled| {
+            let (failed_at, _) = measure_stall(context, &stalled)?;
+            let is_rejected = !working_coordinators.is_empty()
+                && working_coordinators.iter().all(|(_, report)| {
+                    (report.rejection_times.get(&stalled.group)).is_some_and(|at| *at >= failed_at)
+                });
+            if is_rejected {
+                return Some((stalled.group, BTreeMap::new()));
+            }
+            (self.failures.get(&stalled.group)).filter(|report| is_heard(&report.sender))?;
+            Some((stalled.group.clone(), self.list_outages(context, &stalled)?))
+        });
         let mut view = ClusterView {
             connected_signer_count: (context.connected_signers.iter())
                 .filter(|key| context.is_signer_reachable(key))
@@ -165,10 +185,9 @@ impl Reports {
         context: &Context,
         stalled: &StalledGroup,
     ) -> Option<BTreeMap<Name, Outage>> {
-        let (failed_at, preceding_wait) = stalled.first_failure?;
-        let stall_time = context.now.monotonic.saturating_sub(failed_at) + preceding_wait;
-        let report = (self.failures.get(&stalled.group))
-            .filter(|report| stall_time >= MIN_STALL_TIME && report.received_at >= failed_at)?;
+        let (failed_at, stall_time) = measure_stall(context, stalled)?;
+        let report =
+            (self.failures.get(&stalled.group)).filter(|report| report.received_at >= failed_at)?;
         let since_unix_ms = (context.now.unix_ms).saturating_sub(stall_time.as_millis() as u64);
         let group = context.manifest.get_group(&stalled.group)?;
         let outages = (group.descriptor.iter_members())
@@ -196,6 +215,13 @@ impl Reports {
             });
         Some(BTreeMap::from_iter(outages)).filter(|outages| !outages.is_empty())
     }
+}
+
+/// Returns the time of the first failure and the duration of the stall, unless that is short.
+fn measure_stall(context: &Context, stalled: &StalledGroup) -> Option<(Duration, Duration)> {
+    let (failed_at, preceding_wait) = stalled.first_failure?;
+    let stall_time = context.now.monotonic.saturating_sub(failed_at) + preceding_wait;
+    (stall_time >= MIN_STALL_TIME).then_some((failed_at, stall_time))
 }
 
 pub(crate) fn create_offline_outage(since_unix_ms: u64) -> Outage {

@@ -20,6 +20,7 @@ pub struct ClusterView {
     /// Signers without a link to the leader.
     pub offline_signers: BTreeMap<Name, Outage>,
     /// For each group whose requests keep failing, the further members that a coordinator names.
+    /// An entry without members means that every working coordinator rejects the group's requests.
     pub stalled_groups: BTreeMap<Name, BTreeMap<Name, Outage>>,
 }
 
@@ -151,6 +152,14 @@ impl GroupAvailability<'_> {
                 "no_coordinator",
                 "no coordinator is connected to the leader".to_owned(),
             ))
+        } else if (self.view.stalled_groups.get(self.group.get_id()))
+            .is_some_and(BTreeMap::is_empty)
+        {
+            let detail = format!(
+                "every coordinator rejects the requests of group {}: its manifest lacks the group (see `manifest status`), or its queue is full",
+                self.group.get_id()
+            );
+            Some(("no_coordinator", detail))
         } else {
             None
         }

@@ -67,3 +67,19 @@ fn stopped_coordinators_are_not_connected_and_blame_no_member() {
     harness.process_outputs();
     assert_eq!(find_obstacle(&mut harness), Some("no_coordinator"));
 }
+
+#[test]
+fn group_that_every_coordinator_rejects_cannot_sign() {
+    let (mut harness, mut model) = (Harness::new(), CoordinatorModel::default());
+    harness.submit_request("group-1", "a", NO_DEADLINE);
+    for (reply, duration_ms, expected) in [
+        (Reply::Unable, 4000, None),
+        (Reply::Unable, 2000, Some("no_coordinator")),
+        (Reply::SixMembersDecline, 3000, Some("members_unavailable")),
+        (Reply::Unable, 5000, Some("no_coordinator")),
+        (SIGN, 3000, None),
+    ] {
+        model.run(&mut harness, duration_ms, |_, _| reply);
+        assert_eq!(find_obstacle(&mut harness), expected);
+    }
+}

@@ -16,6 +16,7 @@ pub enum Reply {
     SixMembersAreSilent,
     SixMembersDeclineByPolicy,
     ReplayPolicyDeclines,
+    Unable,
 }
 
 pub const SIGN: Reply = Reply::Sign {
@@ -63,6 +64,14 @@ impl CoordinatorModel {
                 }
                 if reply == Reply::ReplayPolicyDeclines {
                     replay_policy_declines(harness, &dispatch, 0..6);
+                    continue;
+                }
+                if reply == Reply::Unable {
+                    let request_id = dispatch.1.request_id;
+                    harness.send_as_coordinator(
+                        dispatch.0,
+                        CoordinatorToGateway::Unable { request_id },
+                    );
                     continue;
                 }
                 let get_mask = |expected| if reply == expected { 0b11_1111 } else { 0 };
