@@ -19,8 +19,8 @@ use crate::{
 pub(crate) const SMALL_BODY_BYTES: usize = 64 << 10;
 
 /// A buffer grows to `Content-Length` once the rest is at most this multiple of the received bytes.
-/// Each doubling would leave a copy that stays resident, while reserved pages are not resident.
-const MAX_RESERVATION_FACTOR: u64 = 8;
+/// Each doubling would leave a copy that stays resident.
+const MAX_RESERVATION_FACTOR: usize = 8;
 
 impl Api {
     pub async fn read_body(
@@ -68,19 +68,48 @@ impl Api {
                 Problem::from_malformed(format!("cannot read the body: {error}"))
             })?;
             let chunk = frame.into_data().unwrap_or_default();
-            if !permit.try_grow((bytes.len() + chunk.len()).saturating_sub(SMALL_BODY_BYTES)) {
+            let remaining_bytes = body.size_hint().exact();
+            if !try_reserve(
+                &mut bytes,
+                &mut permit,
+                chunk.len(),
+                remaining_bytes,
+                max_bytes,
+            ) {
                 // Not 429: the request has not been read, so it may be a retry of a stored one.
                 let detail =
                     "other request bodies fill this token's part of http.max_buffered_body_bytes";
                 return Err(Problem::new(ErrorCode::Unavailable, detail));
             }
-            let remaining_bytes = body.size_hint().lower();
-            if remaining_bytes <= bytes.len() as u64 * MAX_RESERVATION_FACTOR {
-                bytes.reserve(chunk.len() + remaining_bytes as usize);
-            }
             bytes.extend_from_slice(&chunk);
         }
     }
+}
+
+/// Makes room for `chunk_bytes`, which precede `remaining_bytes`, unless `permit` cannot cover it.
+/// The whole capacity is charged, since transparent huge pages make untouched memory resident too.
+fn try_reserve(
+    bytes: &mut Vec<u8>,
+    permit: &mut MemoryPermit,
+    chunk_bytes: usize,
+    remaining_bytes: Option<u64>,
+    max_bytes: usize,
+) -> bool {
+    let required_bytes = bytes.len() + chunk_bytes;
+    if required_bytes <= bytes.capacity() {
+        return true;
+    }
+    let capacities = match remaining_bytes {
+        Some(remaining) if remaining <= (required_bytes * MAX_RESERVATION_FACTOR) as u64 => {
+            [required_bytes + remaining as usize; 2]
+        }
+        // The smaller step lets a body without `Content-Length` use nearly all of the budget.
+        _ => [2 * bytes.capacity(), required_bytes + required_bytes / 16],
+    };
+    let capacity = (capacities.into_iter())
+        .map(|capacity| capacity.min(max_bytes).max(required_bytes))
+        .find(|capacity| permit.try_grow(capacity.saturating_sub(SMALL_BODY_BYTES)));
+    (capacity.inspect(|capacity| bytes.reserve_exact(capacity - bytes.len()))).is_some()
 }
 
 /// Parses `bytes` as JSON whatever the `Content-Type`: `curl -d` sends another one by default.

@@ -337,3 +337,29 @@ async fn connection_whose_token_has_expired_is_replaced() {
         streams.push(stream);
     }
 }
+
+#[tokio::test]
+async fn partly_received_body_is_charged_for_its_whole_buffer() {
+    let options = HttpOptions {
+        max_buffered_body_bytes: 1_000_000,
+        ..Default::default()
+    };
+    let (_cluster, leader, _) = Cluster::start(options).await;
+    let call = leader.client.build_call(Method::GET, "/").build().unwrap();
+    let head = format!(
+        "POST /v1/groups/group-0/requests HTTP/1.1\r\nHost: gateway\r\nAuthorization: {}\r\nContent-Length: 1800000\r\n\r\n",
+        call.headers()["authorization"].to_str().unwrap()
+    );
+    let address = leader.server.get_local_address();
+    let mut stream = TcpStream::connect(address).await.unwrap();
+    stream.write_all(head.as_bytes()).await.unwrap();
+    stream.write_all(&vec![b' '; 800_000]).await.unwrap();
+    let mut response = String::new();
+    while !response.contains('}') {
+        let mut buffer = [0; 4096];
+        let read_bytes = stream.read(&mut buffer).await.unwrap();
+        assert_ne!(read_bytes, 0, "{response}");
+        response += &String::from_utf8_lossy(&buffer[..read_bytes]);
+    }
+    assert!(response.contains("max_buffered_body_bytes"), "{response}");
+}
