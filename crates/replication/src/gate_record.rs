@@ -88,6 +88,29 @@ impl GateRecord {
         })
     }
 
+    /// Deletes the records in `directory`, even damaged ones, and opens it.
+    pub fn reset(directory: &Path) -> io::Result<Self> {
+        for name in [
+            GATE_FILE_NAME,
+            KEY_FILE_NAME,
+            FORK_FILE_NAME,
+            LEARNERS_FILE_NAME,
+        ] {
+            match fs::remove_file(directory.join(name)) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                result => result?,
+            }
+        }
+        File::open(directory)?.sync_all()?;
+        Self::open(directory)
+    }
+
+    /// Returns false if the record in `directory` says that the disk lacks data, or is unreadable.
+    pub fn is_disk_complete(directory: &Path) -> bool {
+        read_value::<Record>(&directory.join(GATE_FILE_NAME))
+            .is_ok_and(|record| !record.unwrap_or_default().is_incomplete)
+    }
+
     pub fn get_record(&self) -> Record {
         self.durable.lock().clone()
     }

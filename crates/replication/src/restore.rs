@@ -29,10 +29,7 @@ pub fn has_complete_log(config: &ReplicaConfig) -> Result<bool, Error> {
         result => result?,
     };
     let has_identity = log.lock_index().metadata.identity.is_some();
-    Ok(has_identity
-        && !GateRecord::open(&config.data_dir)?
-            .get_record()
-            .is_incomplete)
+    Ok(has_identity && GateRecord::is_disk_complete(&config.data_dir))
 }
 
 fn open_log(config: &ReplicaConfig) -> std::io::Result<LogStore> {
@@ -109,8 +106,7 @@ pub async fn restore(
             .await?;
     }
     applier.persist_state()?;
-    let gate = GateRecord::open(&config.data_dir)?;
-    gate.update_record(|record| *record = Default::default())?;
+    let gate = GateRecord::reset(&config.data_dir)?;
     gate.set_disk_key(config.peers[config.node_index].public_key)?;
     Ok(log.write_records_blocking(&[
         Record::Reset {
