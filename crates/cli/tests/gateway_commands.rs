@@ -214,6 +214,56 @@ fn restore_refuses_a_directory_that_has_lost_its_log() {
 }
 
 #[test]
+fn restore_needs_no_damaged_record_but_that_of_the_boot_gate() {
+    let mut shell = Shell::start();
+    let mut supervisor = start_cluster(&mut shell, &[Format::Dsse]);
+    let cluster = supervisor.get_cluster().clone();
+    let gateways = &cluster.nodes[..cluster.gateway_urls.len()];
+    let (config, data_dir) = (gateways[0].config.display(), gateways[0].data_dir.display());
+    for node in gateways {
+        supervisor.kill_node(&node.name).unwrap();
+    }
+    shell.run(&format!("mv {data_dir} old"));
+    let restore = format!("frostproof gateway restore --config {config} --from old");
+    shell.run("for name in key fork removed-learners; do echo damaged > old/log/$name; done");
+    shell.run(&format!(
+        "{restore}; rm -r {data_dir}; echo damaged > old/log/gate"
+    ));
+    shell.assert_failure(&restore, "may lack acknowledged requests");
+    shell.run(&format!("{restore} --accept-data-loss"));
+    for node in &gateways[1..] {
+        fs::remove_dir_all(&node.data_dir).unwrap();
+    }
+    for node in gateways {
+        supervisor.restart_node(&node.name).unwrap();
+    }
+    supervisor.wait_until_ready(TIMEOUT).unwrap();
+}
+
+#[test]
+fn start_completes_a_restore_that_was_killed_between_its_renames() {
+    let mut shell = Shell::start();
+    let mut supervisor = start_cluster(&mut shell, &[Format::Dsse]);
+    let cluster = supervisor.get_cluster().clone();
+    let node = &cluster.nodes[0];
+    shell.run(&format!("config={}", node.config.display()));
+    shell.run("frostproof gateway backup --config $config --output backup");
+    for node in &cluster.nodes[..cluster.gateway_urls.len()] {
+        supervisor.kill_node(&node.name).unwrap();
+    }
+    fs::remove_dir_all(&node.data_dir).unwrap();
+    shell.run("frostproof gateway restore --config $config --from backup");
+    let staging = node.data_dir.join(".frostproof-staging-killed");
+    fs::create_dir(&staging).unwrap();
+    fs::write(staging.join("lock"), "").unwrap();
+    fs::rename(node.data_dir.join("log"), staging.join("restored-log")).unwrap();
+    fs::write(staging.join("restored-log/marker"), "").unwrap();
+    supervisor.restart_node(&node.name).unwrap();
+    wait_until(|| !staging.exists());
+    assert!(node.data_dir.join("log/marker").exists());
+}
+
+#[test]
 fn node_with_json_logs_reports_its_exit_error_as_json() {
     let mut shell = Shell::start();
     let supervisor = start_cluster(&mut shell, &[Format::Dsse]);

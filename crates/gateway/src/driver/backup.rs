@@ -22,9 +22,12 @@ use super::{
     operator::connect_to_gateway,
     running_time::RUNNING_TIME_FILE_NAME,
     setup::{LOG_DIRECTORY_NAME, STATE_DIRECTORY_NAME, load_replica_config},
-    staging::StagingDirectory,
+    staging::{StagingDirectory, list_staging_directories},
 };
 use crate::Config;
+
+/// The log's name in the staging directory, once the restore lacks only the renames into `data_dir`.
+const RESTORED_LOG_DIRECTORY_NAME: &str = "restored-log";
 
 pub struct BackupSummary {
     pub request_count: u64,
@@ -185,11 +188,35 @@ pub async fn restore_source(
     let summary = BackupSummary::read(&reader)?;
     // Closes the store.
     drop(reader);
-    for name in names {
-        fs::rename(staging.get_path().join(name), data_dir.join(name))?;
-        File::open(data_dir)?.sync_all()?;
-    }
+    let restored_log = staging.get_path().join(RESTORED_LOG_DIRECTORY_NAME);
+    rename_durably(&replica_config.data_dir, &restored_log)?;
+    rename_durably(&state_directory, &data_dir.join(STATE_DIRECTORY_NAME))?;
+    rename_durably(&restored_log, &data_dir.join(LOG_DIRECTORY_NAME))?;
     Ok((admin_token, summary))
+}
+
+/// Installs the log of a restore that was killed after it had installed the state. The caller holds
+/// the lock of `data_dir`.
+pub(super) fn finish_interrupted_restore(data_dir: &Path) -> io::Result<()> {
+    let [state, log] = [STATE_DIRECTORY_NAME, LOG_DIRECTORY_NAME].map(|name| data_dir.join(name));
+    if !state.try_exists()? || log.try_exists()? {
+        return Ok(());
+    }
+    for staging in list_staging_directories(data_dir)? {
+        let restored_log = staging.join(RESTORED_LOG_DIRECTORY_NAME);
+        if restored_log.exists() && !staging.join(STATE_DIRECTORY_NAME).try_exists()? {
+            tracing::warn!(
+                "completing an interrupted restore; `frostproof gateway recover-token` prints an admin token"
+            );
+            return rename_durably(&restored_log, &log);
+        }
+    }
+    Ok(())
+}
+
+fn rename_durably(source: &Path, target: &Path) -> io::Result<()> {
+    fs::rename(source, target)?;
+    File::open(std::path::absolute(target)?.with_file_name(""))?.sync_all()
 }
 
 /// An earlier manifest could make a stolen key a voter again. The restored log has been checked, but

@@ -59,6 +59,7 @@ pub fn run(config: Config, hooks: impl Hooks<Gateway>) -> anyhow::Result<()> {
     disable_core_dumps().context("cannot disable core dumps")?;
     raise_open_file_limit().context("cannot raise the open file limit")?;
     let _lock = lock_data_directory(&config.data_dir)?;
+    backup::finish_interrupted_restore(&config.data_dir)?;
     staging::remove_abandoned_directories(&config.data_dir)?;
     let default_worker_threads =
         std::thread::available_parallelism()?.min(MAX_DEFAULT_WORKER_THREADS);

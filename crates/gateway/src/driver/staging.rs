@@ -4,7 +4,7 @@ use std::{
     fs::{self, File, Permissions},
     io,
     os::unix::fs::PermissionsExt,
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use tempfile::{NamedTempFile, TempDir};
@@ -43,14 +43,42 @@ impl StagingDirectory {
     }
 }
 
-pub(super) fn remove_abandoned_directories(parent: &Path) -> io::Result<()> {
+impl Drop for StagingDirectory {
+    fn drop(&mut self) {
+        // `directory` then removes the rest.
+        let _ = remove_contents(self.get_path());
+    }
+}
+
+pub(super) fn list_staging_directories(parent: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut paths = Vec::new();
     for entry in fs::read_dir(parent)? {
         let entry = entry?;
         if entry.file_name().to_string_lossy().starts_with(NAME_PREFIX)
             && entry.file_type()?.is_dir()
         {
-            // It fails for a directory that is in use, or is another user's.
-            let _ = remove_unlocked_directory(&entry.path());
+            paths.push(entry.path());
+        }
+    }
+    Ok(paths)
+}
+
+pub(super) fn remove_abandoned_directories(parent: &Path) -> io::Result<()> {
+    for path in list_staging_directories(parent)? {
+        // It fails for a directory that is in use, or is another user's.
+        let _ = remove_unlocked_directory(&path);
+    }
+    Ok(())
+}
+
+/// Keeps the lock file, without which no later process would finish an interrupted removal.
+fn remove_contents(path: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(path)? {
+        let entry = entry?;
+        if entry.file_type()?.is_dir() {
+            fs::remove_dir_all(entry.path())?;
+        } else if entry.file_name() != LOCK_FILE_NAME {
+            fs::remove_file(entry.path())?;
         }
     }
     Ok(())
@@ -62,6 +90,50 @@ fn remove_unlocked_directory(path: &Path) -> io::Result<()> {
         .write(true)
         .open(path.join(LOCK_FILE_NAME))?;
     lock.try_lock()?;
+    remove_contents(path)?;
     drop(lock);
     fs::remove_dir_all(path)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::thread;
+
+    use super::*;
+
+    /// A process that is killed during the removal leaves what the observer sees.
+    fn assert_lock_file_is_removed_last(path: &Path, remove: impl FnOnce() + Send) {
+        let create_files = |prefix: &str| {
+            (0..500).for_each(|index| fs::write(path.join(format!("{prefix}{index}")), "").unwrap())
+        };
+        // A file system may list entries by age.
+        let [lock_path, moved_path] = [LOCK_FILE_NAME, "moved"].map(|name| path.join(name));
+        create_files("earlier-");
+        fs::rename(&lock_path, &moved_path).unwrap();
+        fs::rename(&moved_path, &lock_path).unwrap();
+        create_files("later-");
+        thread::scope(|scope| {
+            let removal = scope.spawn(remove);
+            while lock_path.exists() && !removal.is_finished() {}
+            assert_eq!(
+                fs::read_dir(path).into_iter().flatten().flatten().count(),
+                0
+            );
+        });
+    }
+
+    #[test]
+    fn directory_keeps_its_lock_file_until_it_is_empty() {
+        let parent = TempDir::new().unwrap();
+        let staging = StagingDirectory::create_in(parent.path()).unwrap();
+        let path = staging.get_path().to_owned();
+        assert_lock_file_is_removed_last(&path, || drop(staging));
+
+        fs::create_dir(&path).unwrap();
+        fs::write(path.join(LOCK_FILE_NAME), "").unwrap();
+        assert_lock_file_is_removed_last(&path, || {
+            remove_abandoned_directories(parent.path()).unwrap()
+        });
+        assert!(!path.exists());
+    }
 }
