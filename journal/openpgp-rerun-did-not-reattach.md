@@ -15,3 +15,20 @@ its signature, and verifies that signature over its own content. It looks for th
 
 **Tests.** `openpgp_rerun_reattaches_whatever_the_modification_time` failed before the fix.
 `openpgp_rerun_reattaches_to_a_request_of_release_0_2_0` guards the old key.
+
+## The rerun kept a creation time in the future
+
+**Found by** an independent model's check of this fix.
+
+**Symptom.** After one run with a clock that was a day ahead, a rerun with a correct clock succeeded with that signature, which `sqv` and `rnp` reject.
+
+**Cause.** The rerun adopted any creation time, of a stored request and of an existing file.
+
+**Fix.** A file that is dated over a minute ahead of the local clock is not reused. If the gateway's clock agrees that the stored signature is
+postdated, the rerun moves to the next idempotency key, as for a refusal. So all reruns share one replacement, and one with a slow clock makes none.
+
+**Option not taken.** A failure would leave the user with no way to sign under that release label.
+
+**Cost.** A machine whose clock is behind needs a gateway to confirm a recent signature file. Once the first signature's time has passed, a rerun without a file gets that one again.
+
+**Tests.** `openpgp_rerun_replaces_a_postdated_signature_once` and `openpgp_rerun_replaces_a_postdated_request_that_is_signed_while_it_waits`.

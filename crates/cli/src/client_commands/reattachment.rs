@@ -5,7 +5,7 @@ use std::time::{Duration, Instant, SystemTime};
 use frostproof_client::{
     Client, ClockReading, Error, RequestState, RequestStatus, SignRequest, SignedRequest,
 };
-use frostproof_formats::ExistingSignature;
+use frostproof_formats::{ExistingSignature, OPENPGP_KEY_UNIX_SECONDS};
 use frostproof_protocol::{Canonical, Hash, OpenpgpStatement, RequestId, Statement};
 use frostproof_store::{RefusalCode, derive_request_id};
 use tokio::sync::{OnceCell, Semaphore};
@@ -19,6 +19,8 @@ const MAX_CLOCK_DRIFT: f64 = 0.001;
 /// Covers the uncertainty of a run's start, so that a retry can directly follow a refusal. It does
 /// not apply to a cancellation.
 const REFUSAL_TOLERANCE_MS: u64 = 1000;
+/// A creation time may be ahead by this much, so that ordinary clock skew causes no second request.
+const MAX_CLOCK_SKEW: Duration = Duration::from_secs(60);
 
 /// The start of the command, before any file was read.
 pub struct StartTime {
@@ -86,7 +88,7 @@ impl Run<'_> {
     }
 
     /// Sets the idempotency key. With `retry_refused`, skips each key that another run has replaced,
-    /// or that was refused before this run.
+    /// or that was refused before this run. Always skips a key whose signature is postdated.
     pub async fn assign_key(
         &self,
         request: &mut SignRequest,
@@ -109,14 +111,18 @@ impl Run<'_> {
             return Ok(Step::Submit);
         };
         for retry_count in 1..=MAX_RETRY_COUNT {
-            if !self.retry_refused || !matches!(status.state, RequestState::Refused { .. }) {
+            let is_postdated = is_dated && self.is_postdated(&status).await?;
+            let is_refused = matches!(status.state, RequestState::Refused { .. });
+            if !(is_postdated || self.retry_refused && is_refused) {
                 break;
             }
             let next_key = format_key(key_hash, retry_count);
             let refused_key = std::mem::replace(&mut request.idempotency_key, next_key);
             match self.find_request(request).await? {
                 Some(replacement) => status = replacement,
-                None if self.was_refused_before_run(&status).await? => return Ok(Step::Submit),
+                None if is_postdated || self.was_refused_before_run(&status).await? => {
+                    return Ok(Step::Submit);
+                }
                 None => {
                     request.idempotency_key = refused_key;
                     break;
@@ -130,17 +136,33 @@ impl Run<'_> {
         }
     }
 
+    /// Returns `None` if the signature is postdated, so that `request` needs another key.
     pub async fn reattach_request(
         &self,
         request: &mut SignRequest,
         poll_permits: &Semaphore,
-    ) -> Result<SignedRequest, Error> {
+    ) -> Result<Option<SignedRequest>, Error> {
         let id = derive_request_id(&request.group, &request.idempotency_key);
         let status = self
             .client
             .wait_for_request_in_turns(&id, self.get_remaining_timeout(), poll_permits)
             .await?;
-        self.adopt_result(request, status).await
+        if self.is_postdated(&status).await? {
+            return Ok(None);
+        }
+        self.adopt_result(request, status).await.map(Some)
+    }
+
+    /// Returns whether the stored signature has a creation time in the future, for which some
+    /// verifiers reject it. The gateway must agree, since this machine's clock may be behind.
+    async fn is_postdated(&self, status: &RequestStatus) -> Result<bool, Error> {
+        let Some(unix_seconds) = parse_creation_time(status).filter(|&time| is_in_future(time))
+        else {
+            return Ok(false);
+        };
+        let start = self.started_at.get_gateway_times(self).await?;
+        let gateway_time = Duration::from_millis(start.unix_ms) + self.started_at.get_age();
+        Ok(is_ahead_of(unix_seconds, gateway_time))
     }
 
     /// Gives `request` the creation time of the stored signature, and verifies that signature.
@@ -149,10 +171,7 @@ impl Run<'_> {
         request: &mut SignRequest,
         status: RequestStatus,
     ) -> Result<SignedRequest, Error> {
-        let created_unix_seconds = (status.other_fields.get("signature_file")).and_then(|text| {
-            ExistingSignature::parse(text.as_str()?.into())?.get_created_unix_seconds()
-        });
-        if let Some(unix_seconds) = created_unix_seconds {
+        if let Some(unix_seconds) = parse_creation_time(&status) {
             set_creation_time(&mut request.statement, unix_seconds);
         }
         SignedRequest::verify(
@@ -222,6 +241,21 @@ fn compute_key_hash(statement: &Statement, label: &str) -> Hash {
 
 fn format_key(key_hash: Hash, retry_count: u32) -> String {
     format!("sign-{key_hash}-{retry_count}")
+}
+
+fn parse_creation_time(status: &RequestStatus) -> Option<u32> {
+    let text = status.other_fields.get("signature_file")?.as_str()?;
+    ExistingSignature::parse(text.into())?.get_created_unix_seconds()
+}
+
+/// Compares a creation time with this machine's clock. No signature can be older than its key.
+pub fn is_in_future(unix_seconds: u32) -> bool {
+    let local_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    unix_seconds > OPENPGP_KEY_UNIX_SECONDS && is_ahead_of(unix_seconds, local_time)
+}
+
+fn is_ahead_of(unix_seconds: u32, unix_time: Duration) -> bool {
+    Duration::from_secs(unix_seconds.into()) > unix_time + MAX_CLOCK_SKEW
 }
 
 /// Returns whether `statement` has a creation time.

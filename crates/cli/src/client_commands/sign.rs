@@ -30,7 +30,7 @@ use super::{
     group_key::KeyPin,
     input_file::{GivenDigest, InputFile},
     output::OutputOptions,
-    reattachment::{Run, StartTime, Step},
+    reattachment::{Run, StartTime, Step, is_in_future},
     sign_report::{FileReport, FileState, print_reports},
     signature_path::*,
 };
@@ -71,7 +71,13 @@ pub struct Arguments {
     #[arg(long)]
     retry_refused: bool,
     /// Authorize the requests with this key, which the manifest lists as a requester
-    #[arg(long, value_name = "FILE", requires = "manifest")]
+    // Clap waives a required argument that conflicts with a given one.
+    #[arg(
+        long,
+        value_name = "FILE",
+        requires = "manifest",
+        conflicts_with = "public_key"
+    )]
     requester_key: Option<PathBuf>,
     #[command(flatten)]
     key_pin: KeyPin,
@@ -295,7 +301,8 @@ impl Arguments {
         let file_name = file.get_name()?;
         let existing = read_signature_bytes(&signature_path)
             .ok()
-            .and_then(ExistingSignature::parse);
+            .and_then(ExistingSignature::parse)
+            .filter(|existing| !(existing.get_created_unix_seconds()).is_some_and(is_in_future));
         if let Some(algorithm) = existing
             .as_ref()
             .and_then(ExistingSignature::get_hash_algorithm)
@@ -403,7 +410,11 @@ async fn execute_jobs(
     let poll_permits = Semaphore::new(MAX_CONCURRENT_POLLS.min(run.max_concurrent_lookups));
     let reattachments = stored_jobs.for_each_concurrent(None, async |mut job: Job| {
         let result = run.reattach_request(&mut job.request, &poll_permits).await;
-        handle_result(job.file_index, &job.request, result);
+        match result.transpose() {
+            Some(result) => handle_result(job.file_index, &job.request, result),
+            None => (next_sender.unbounded_send(Job { step: None, ..job }))
+                .expect("an unfinished job keeps it open"),
+        }
     });
     tokio::join!(batch, reattachments);
 }

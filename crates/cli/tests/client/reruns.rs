@@ -15,7 +15,7 @@ use std::{
 
 use frostproof::cluster::NodeRole;
 use frostproof_client::{Client, SignRequest, Statement};
-use frostproof_formats::create_openpgp_statement;
+use frostproof_formats::{ExistingSignature, create_openpgp_statement, encode_signature_file};
 use frostproof_protocol::{Canonical, Format, Hash};
 
 use crate::{harness::*, signing::relay_bytes};
@@ -171,6 +171,69 @@ fn openpgp_rerun_reattaches_whatever_the_modification_time() {
             0,
         );
     }
+}
+
+/// Returns the request of `SIGN` on a machine whose clock is a day ahead.
+fn create_postdated_request() -> SignRequest {
+    let create_statement = |unix_seconds| {
+        let statement = create_openpgp_statement(false, unix_seconds, &b"package-0"[..]);
+        Statement::Openpgp(statement.unwrap())
+    };
+    let unix_seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() as u32 + 86_400;
+    let mut request = SignRequest::new("group-0".parse().unwrap(), create_statement(unix_seconds));
+    let undated_hash = create_statement(0).compute_hash();
+    let key_hash = Hash::digest(&[&undated_hash.0[..], b"package-0/v1"].concat());
+    request.idempotency_key = format!("sign-{key_hash}-0");
+    request
+}
+
+fn read_creation_time(harness: &Harness) -> Option<u32> {
+    let bytes = fs::read(harness.get_path("package-0.asc")).unwrap();
+    ExistingSignature::parse(bytes)?.get_created_unix_seconds()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn openpgp_rerun_replaces_a_postdated_signature_once() {
+    let harness = Harness::start_with_formats(&[Format::Openpgp]);
+    harness.write_files("package", 1);
+    let request = create_postdated_request();
+    let client = Client::new(harness.create_client_options()).unwrap();
+    let signed = client.sign(&request, TIMEOUT).await.unwrap();
+    let postdated = encode_signature_file(&request.statement, &signed.group_key, &signed.signature);
+    let path = harness.get_path("package-0.asc");
+    for (index, existing_bytes) in (0..).zip([Vec::new(), postdated]) {
+        fs::write(&path, existing_bytes).unwrap();
+        set_modified_time(&harness, MODIFIED_UNIX_SECONDS + index);
+        harness.run_command(&format!("{SIGN} --format openpgp"), 0);
+        assert_eq!(read_creation_time(&harness), Some(MODIFIED_UNIX_SECONDS));
+        assert_eq!(harness.list_request_ids("").len(), 2);
+    }
+    harness.run_command("verify --group group-0 package-0", 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn openpgp_rerun_replaces_a_postdated_request_that_is_signed_while_it_waits() {
+    let mut harness = Harness::start_with_formats(&[Format::Openpgp]);
+    harness.write_files("package", 1);
+    set_modified_time(&harness, MODIFIED_UNIX_SECONDS);
+    harness.kill_signers();
+    let client = Client::new(harness.create_client_options()).unwrap();
+    (client.submit(&create_postdated_request(), TIMEOUT).await).unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    let (sender, receiver) = mpsc::channel();
+    start_filtering_proxy(&harness, listener, move |bytes| {
+        if String::from_utf8_lossy(bytes).contains("wait=2") {
+            let _ = sender.send(());
+        }
+        true
+    });
+    let command = format!("{SIGN} --format openpgp --url http://{address}");
+    let mut rerun = harness.create_command(&command).spawn().unwrap();
+    receiver.recv_timeout(TIMEOUT).unwrap();
+    harness.restart_signers();
+    assert_eq!(rerun.wait().unwrap().code(), Some(0));
+    assert_eq!(read_creation_time(&harness), Some(MODIFIED_UNIX_SECONDS));
 }
 
 #[tokio::test(flavor = "multi_thread")]
