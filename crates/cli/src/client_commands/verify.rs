@@ -35,9 +35,9 @@ pub struct Arguments {
     /// dsse, sshsig, openpgp, minisign or raw [default: the first but raw whose signature file exists]
     #[arg(long)]
     format: Option<Format>,
-    /// The expected namespace of an sshsig signature
-    #[arg(long, default_value = FILE_NAMESPACE)]
-    namespace: String,
+    /// The expected namespace of an sshsig signature. Implies --format sshsig [default: file]
+    #[arg(long)]
+    namespace: Option<String>,
     /// The signature file, if it is not beside the one FILE
     #[arg(long, value_name = "FILE")]
     signature: Option<PathBuf>,
@@ -63,7 +63,16 @@ struct FileReport {
 }
 
 impl Arguments {
-    pub async fn run(self) -> Result<ExitCode> {
+    pub async fn run(mut self) -> Result<ExitCode> {
+        // A signature of any other format would verify without the namespace.
+        if self.namespace.is_some()
+            && let format = *self.format.get_or_insert(Format::Sshsig)
+            && format != Format::Sshsig
+        {
+            let message =
+                format!("--namespace needs --format sshsig, but the format is {format}\n");
+            clap::Error::raw(clap::error::ErrorKind::ArgumentConflict, message).exit();
+        }
         for (option, is_given) in [
             ("--signature", self.signature.is_some()),
             ("--digest", self.digest.is_some()),
@@ -136,6 +145,7 @@ impl Arguments {
             })?;
         let mut file = InputFile::new(path, self.digest.as_ref());
         let signature = read_signature_file(&signature_path, formats)?;
-        Ok(signature.verify(group_key, file.get_name()?, &self.namespace, &mut file)?)
+        let namespace = self.namespace.as_deref().unwrap_or(FILE_NAMESPACE);
+        Ok(signature.verify(group_key, file.get_name()?, namespace, &mut file)?)
     }
 }

@@ -178,3 +178,16 @@ fn altered_cleartext_signature_fails_beside_a_valid_envelope() {
         }
     }
 }
+
+#[test]
+fn requester_key_is_not_ignored_beside_a_public_key() {
+    let harness = Harness::start_default();
+    harness.write_files("package", 1);
+    let public_key = harness.run_command("public-key --group group-0", 0).stdout;
+    fs::write(harness.get_path("group.pem"), public_key).unwrap();
+    let output = harness.run_command(
+        "sign --group group-0 --public-key group.pem --requester-key requester.key package-0",
+        2,
+    );
+    assert_contains(&output.stderr, "--requester-key");
+}

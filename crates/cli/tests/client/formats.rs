@@ -92,3 +92,26 @@ fn openpgp_rerun_reattaches_and_no_other_key_is_certified() {
         });
     }
 }
+
+#[test]
+fn namespace_is_verified_only_by_an_ssh_signature() {
+    let harness = Harness::start_default();
+    harness.write_files("package", 1);
+    let verify = |options: &str, expected_status| {
+        let command = format!("verify --group group-0 --namespace {options} package-0");
+        harness.run_command(&command, expected_status)
+    };
+    harness.run_command("sign --group group-0 package-0", 0);
+    verify("production", 1);
+    verify("production --signature package-0.dsse.json", 1);
+    let output = verify("production --format dsse", 2);
+    assert_contains(&output.stderr, "--namespace needs --format sshsig");
+
+    harness.run_command(
+        "sign --group group-0 --format sshsig --namespace staging package-0",
+        0,
+    );
+    assert_contains(&verify("production", 1).stdout, "namespace \"staging\"");
+    verify("staging", 0);
+    verify("staging --format sshsig", 0);
+}
