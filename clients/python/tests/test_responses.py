@@ -375,3 +375,28 @@ def test_acknowledged_request_is_polled_before_the_remaining_uploads(start_serve
     with Client(url, pinned_keys=pinned_keys, response_timeout_seconds=60) as client:
         client.sign_batch([request] * 2, timeout_seconds=60)
     assert [body is None for _, body in server.calls] == [False, True, False]
+
+
+def test_stalled_group_yields_to_the_later_groups_of_a_batch(start_server, monkeypatch):
+    monkeypatch.setattr("frostproof._batch._MAX_CHUNK_ITEM_COUNT", 1)
+    groups = ["group-0"] * 3 + ["group-1"]
+    requests = [SignRequest(group, REQUEST.statement, REQUEST.idempotency_key) for group in groups]
+    pending_responses = [
+        create_signed_response(state="pending", group=group) for group in ["group-0", "group-1"]
+    ]
+    server = start_server(*pending_responses * 2, *[(400, {}, create_problem(400))] * len(groups))
+    url = f"http://127.0.0.1:{server.server_port}"
+    pinned_keys = dict.fromkeys(groups, bytes(32))
+    with Client(url, pinned_keys=pinned_keys, response_timeout_seconds=60) as client:
+        client.sign_batch(requests, timeout_seconds=60)
+    submitted_groups = [body["requests"][0]["group"] for _, body in server.calls]
+    assert submitted_groups[:4] == ["group-0", "group-1"] * 2
+
+
+def test_timeout_blames_no_gateway_for_a_request_that_was_not_sent(start_server, monkeypatch):
+    monkeypatch.setattr("frostproof._batch._MAX_CHUNK_ITEM_COUNT", 1)
+    server = start_server((200, {"Retry-After": "3600"}, {"results": [create_problem(429)]}))
+    url = f"http://127.0.0.1:{server.server_port}"
+    with Client(url, pinned_keys={"group-0": bytes(32)}, response_timeout_seconds=60) as client:
+        _, error = client.sign_batch([REQUEST] * 2, timeout_seconds=1)
+    assert error.cause == "the timeout expired before the call was sent"

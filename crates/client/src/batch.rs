@@ -158,6 +158,7 @@ impl Client {
                         on_result(item.index, item.request, result);
                     }
                     if let Some(retry_at) = outcome.retry_at {
+                        defer_groups(&mut queue, &outcome.unfinished);
                         delayed_chunks.push(async move {
                             sleep_until(retry_at.min(deadline)).await;
                             outcome.unfinished
@@ -398,6 +399,13 @@ impl<'a> Item<'a> {
             _ => error.attach_request_id(self.acknowledged_id),
         }
     }
+}
+
+/// Moves the groups of `unfinished` to the back of `queue`. Each further chunk of a stalled group
+/// would delay the other groups by a long poll.
+fn defer_groups(queue: &mut VecDeque<Item>, unfinished: &[Item]) {
+    let groups = BTreeSet::from_iter(unfinished.iter().map(|item| &item.request.group));
+    (queue.make_contiguous()).sort_by_key(|item| groups.contains(&item.request.group));
 }
 
 /// Returns the number of items in the next chunk, and the statement bytes that it uploads.

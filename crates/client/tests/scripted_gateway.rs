@@ -689,3 +689,36 @@ async fn pending_request_does_not_keep_the_only_permit() {
         result = client.wait_for_request_in_turns(&SIGNED_ID, TIMEOUT, &permits) => result.unwrap(),
     };
 }
+
+#[tokio::test]
+async fn stalled_group_yields_to_the_later_groups_of_a_batch() {
+    let (url, log) = start_gateway(|call, _| {
+        let create_result = |item: &Value| match item["group"].as_str() {
+            Some("group-0") => create_pending_body(),
+            _ => create_problem_body(422),
+        };
+        let items = call.body["requests"].as_array().unwrap();
+        let results = Vec::from_iter(items.iter().map(create_result));
+        create_response(json!({"status": 200, "results": results}))
+    })
+    .await;
+    let mut requests = Vec::from_iter((0..=5000).map(|_| create_request("a")));
+    requests[5000].group = "group-1".parse().unwrap();
+    let mut options = create_options(&[&url]);
+    let group_key = options.pinned_keys[&requests[0].group];
+    (options.pinned_keys).insert(requests[5000].group.clone(), group_key);
+    let client = Client::new(options).unwrap();
+    let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
+    let send_index = |index, _| sender.send(index).unwrap();
+    tokio::select! {
+        biased;
+        () = client.sign_batch(&requests, TIMEOUT, send_index) => panic!("the batch timed out"),
+        index = receiver.recv() => assert_eq!(index, Some(5000)),
+    };
+    // Its chunk directly follows the 8 concurrent chunks of 250 requests.
+    let log = log.lock().unwrap();
+    let items = (log.iter().map(|call| &call.body["requests"]))
+        .find(|items| items[0]["group"] == "group-1")
+        .unwrap();
+    assert_eq!(items[1]["idempotency_key"], requests[2000].idempotency_key);
+}

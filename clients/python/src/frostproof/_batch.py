@@ -2,8 +2,9 @@
 
 import time
 from collections import Counter, deque
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
+from itertools import chain
 
 from ._errors import (
     CertificateError,
@@ -84,7 +85,7 @@ def submit_requests(
         next_poll_at = time.monotonic() + _MIN_POLL_INTERVAL_SECONDS
         if not chunks:
             polled, chunks = _split_items(unfinished)
-            results.update(_poll_items(gateways, polled, deadline, is_waiting=True))
+            results.update(_poll_items(gateways, polled, deadline, is_waiting=not chunks))
             unfinished = [item for item in polled if item.index not in results]
             if not chunks:
                 next_call_at = next_poll_at
@@ -116,6 +117,10 @@ def submit_requests(
             unfinished.append(item)
             retry_at = time.monotonic() + retry_after_seconds
             next_call_at = max(next_call_at, next_poll_at, retry_at)
+        waiting_groups = {item.request.group for item in chunk if item.index not in results}
+        if waiting_groups and (keyless_items or _has_several_groups(chain(unfinished, *chunks))):
+            deferred, chunks = _defer_groups(chunks, waiting_groups)
+            unfinished = deferred + unfinished
         statuses = {body.status for body in bodies if isinstance(body, Problem)}
         # A gateway that has lost the leader answers the batch with 200 and each item with 503.
         is_unavailable = any(status >= 500 for status in statuses)
@@ -129,13 +134,34 @@ def submit_requests(
 
 def _split_items(items: list[_Item]) -> tuple[list[_Item], deque[list[_Item]]]:
     """Return the items that one round polls by id, and the chunks that it submits."""
-    chunks: deque[list[_Item]] = deque()
     if len(items) == 1 and items[0].acknowledged_id is not None:
-        return items, chunks
-    queue = deque(item for item in items if not item.is_polled_by_id())
+        return items, deque()
+    chunks = _build_chunks(item for item in items if not item.is_polled_by_id())
+    return [item for item in items if item.is_polled_by_id()], chunks
+
+
+def _has_several_groups(items: Iterable[_Item]) -> bool:
+    return len({item.request.group for item in items}) > 1
+
+
+def _defer_groups(
+    chunks: deque[list[_Item]], groups: set[str]
+) -> tuple[list[_Item], deque[list[_Item]]]:
+    """Return the items of `groups`, which wait for the next round, and the chunks of the others.
+
+    Each further chunk of a stalled group would delay the other groups by a long poll.
+    """
+    deferred = [item for item in chain(*chunks) if item.request.group in groups]
+    others = [item for item in chain(*chunks) if item.request.group not in groups]
+    return deferred, _build_chunks(others)
+
+
+def _build_chunks(items: Iterable[_Item]) -> deque[list[_Item]]:
+    queue = deque(items)
+    chunks: deque[list[_Item]] = deque()
     while queue:
         chunks.append(_take_chunk(queue))
-    return [item for item in items if item.is_polled_by_id()], chunks
+    return chunks
 
 
 def _take_chunk(queue: deque[_Item]) -> list[_Item]:

@@ -188,6 +188,8 @@ class Gateways:
     def _run_attempts(
         self, call: Call, execution: Execution[Response], deadline: float
     ) -> Response:
+        if time.monotonic() >= deadline:
+            raise ClientTimeoutError("the timeout expired before the call was sent")
         last_failure = "no gateway answered"
         certificate_failures: dict[int, str] = {}
         token_rejection, may_be_stored = None, False
