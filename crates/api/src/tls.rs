@@ -82,6 +82,7 @@ fn parse_file<T>(
     let create_error = |cause| ServeError::Setting { setting, cause };
     let bytes = read_file(path, access, MAX_PEM_BYTES)
         .map_err(|error| create_error(format!("{error:#}")))?;
-    parse(bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes))
-        .map_err(|error| create_error(format!("{}: {error}", path.display())))
+    // Each of several concatenated files can start with a byte order mark, which hides its first line.
+    let text = String::from_utf8_lossy(&bytes).replace('\u{feff}', "\n");
+    parse(text.as_bytes()).map_err(|error| create_error(format!("{}: {error}", path.display())))
 }

@@ -23,10 +23,10 @@ struct FileVerifier {
 }
 
 pub(crate) fn load_tls_config(ca_file: &Path) -> Result<ClientConfig, Box<dyn Error>> {
-    let text = fs::read_to_string(ca_file)?;
+    // Each of several concatenated files can start with a byte order mark, which hides its first line.
+    let text = String::from_utf8_lossy(&fs::read(ca_file)?).replace('\u{feff}', "\n");
     let certificates: Vec<_> =
-        CertificateDer::pem_slice_iter(text.trim_start_matches('\u{feff}').as_bytes())
-            .collect::<Result<_, _>>()?;
+        CertificateDer::pem_slice_iter(text.as_bytes()).collect::<Result<_, _>>()?;
     if certificates.is_empty() {
         return Err("the file holds no PEM certificate".into());
     }

@@ -9,8 +9,10 @@ use crate::{cluster::*, evidence};
 fn write_certificate(files: &TlsFiles) -> reqwest::Client {
     let generated = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
     let pem = format!("\u{feff}{}", generated.cert.pem().replace('\n', "\r\n"));
-    fs::write(&files.certificate_file, pem).unwrap();
-    fs::write(&files.key_file, generated.signing_key.serialize_pem()).unwrap();
+    fs::write(&files.certificate_file, &pem).unwrap();
+    // The concatenation of two files with byte order marks.
+    let key_pem = format!("{pem}\u{feff}{}", generated.signing_key.serialize_pem());
+    fs::write(&files.key_file, key_pem).unwrap();
     fs::set_permissions(&files.key_file, fs::Permissions::from_mode(0o600)).unwrap();
     let root = Certificate::from_der(generated.cert.der()).unwrap();
     create_client_builder()

@@ -125,6 +125,15 @@ fn signs_over_https_only_with_the_right_ca_file() {
     let output = harness.run_command("sign --group group-0 --ca-file other.pem package-0", 1);
     assert_contains(&output.stderr, "no gateway has a trusted certificate");
     harness.run_command("sign --group group-0 --ca-file trusted.pem package-0", 0);
+
+    // A Latin-1 comment, and the concatenation of files with byte order marks.
+    let [other_pem, trusted_pem] = [other, trusted].map(|generated| generated.cert.pem());
+    let bundle = format!("\u{feff}{}\u{feff}{trusted_pem}", other_pem.trim_end());
+    for comment in [&b""[..], b"# Z\xfcrich\n"] {
+        let bytes = [comment, bundle.as_bytes()].concat();
+        fs::write(harness.get_path("bundle.pem"), bytes).unwrap();
+        harness.run_command("groups --ca-file bundle.pem", 0);
+    }
 }
 
 #[test]
