@@ -11,3 +11,8 @@
 **Cost.** None.
 
 **Tests.** `damaged_signature_file_is_never_signed`.
+
+## A repaired envelope had another header
+
+The repair of an envelope's encoding sorted its fields, so a truncated copy lacked the known prefix and failed `sign *`. The repair now writes
+`payloadType` first. `repaired_envelope_is_replaced_once_it_is_truncated` failed before that.

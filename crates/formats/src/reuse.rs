@@ -1,6 +1,7 @@
 //! Whether an existing signature file makes a new request unnecessary.
 
 use frostproof_protocol::{OpenpgpStatement, PublicKey, Signature, Statement, verify_signature};
+use serde::Serialize;
 use serde_json::{Value, json};
 
 use crate::{
@@ -118,7 +119,23 @@ impl ExistingSignature {
         (entry.as_object_mut()?).extend(expected["signatures"][0].as_object()?.clone());
         Some(match serde_json::from_slice::<Value>(&self.bytes) {
             Ok(original) if original == envelope => self.bytes.clone(),
-            _ => format!("{envelope}\n").into(),
+            _ => encode_envelope(envelope)?,
         })
     }
+}
+
+/// Writes `payloadType` first, by which `is_signature_file` recognizes a truncated envelope.
+fn encode_envelope(mut envelope: Value) -> Option<Vec<u8>> {
+    #[derive(Serialize)]
+    struct OrderedEnvelope {
+        #[serde(rename = "payloadType")]
+        payload_type: Value,
+        #[serde(flatten)]
+        other_fields: Value,
+    }
+    let ordered = OrderedEnvelope {
+        payload_type: envelope.as_object_mut()?.remove("payloadType")?,
+        other_fields: envelope,
+    };
+    Some((serde_json::to_string(&ordered).ok()? + "\n").into())
 }

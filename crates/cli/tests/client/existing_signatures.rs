@@ -83,3 +83,23 @@ fn ssh_signature_of_the_sha256_digest_is_kept() {
     harness.run_command(&format!("{command} --digest sha256:{digest}"), 0);
     assert_contains(&harness.run_command(&command, 0).stderr, "1 already signed");
 }
+
+#[test]
+fn repaired_envelope_is_replaced_once_it_is_truncated() {
+    let harness = Harness::start_default();
+    harness.write_files("package", 1);
+    let command = "sign --group group-0 package-0 package-0.dsse.json";
+    let path = harness.get_path("package-0.dsse.json");
+    harness.run_command(command, 0);
+    let original = fs::read_to_string(&path).unwrap();
+    let changed = original.replacen('{', "\u{feff}{\"comment\":\"kept\",", 1);
+    fs::write(&path, changed).unwrap();
+    harness.run_command(command, 0);
+    let repaired = fs::read(&path).unwrap();
+    let envelope: Value = serde_json::from_slice(&repaired).unwrap();
+    assert_eq!(envelope["comment"], "kept");
+
+    fs::write(&path, &repaired[..repaired.len() / 2]).unwrap();
+    harness.run_command(command, 0);
+    assert_eq!(fs::read_to_string(&path).unwrap(), original);
+}
