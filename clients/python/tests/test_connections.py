@@ -7,7 +7,7 @@ import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
@@ -55,7 +55,9 @@ def test_closed_client_does_not_touch_the_files_that_are_opened_next(unanswered_
 def test_close_ends_the_connection_of_a_call_in_progress(unanswered_call):
     client, future, connection = unanswered_call
     client.close()
-    assert connection.recv(1) == b""
+    # The end can also arrive as a reset, as when the client has not read the session tickets.
+    with suppress(BrokenPipeError, ConnectionResetError):
+        assert connection.recv(1) == b""
     with pytest.raises(RuntimeError, match="closed"):
         future.result(TIMEOUT_SECONDS)
     with pytest.raises(RuntimeError, match="closed"):

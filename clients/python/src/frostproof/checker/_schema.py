@@ -271,5 +271,8 @@ def read_document(path: Path, model: type[ModelT], max_bytes: int) -> ModelT:
         first_error = error.errors()[0]
         location = ".".join(map(str, first_error["loc"]))
         raise UnreadableError(f"{path}: at {location!r}: {first_error['msg']}") from error
-    except (OSError, ValueError, RecursionError) as error:
+    # The interpreter's message differs between its versions.
+    except RecursionError as error:
+        raise UnreadableError(f"{path}: the JSON nesting exceeds the recursion limit") from error
+    except (OSError, ValueError) as error:
         raise UnreadableError(f"{path}: {error}") from error
