@@ -20,20 +20,26 @@ A second check by an independent model found two mistakes in that fix:
 
 A reading of that change found a third, which two tests then reproduced. A fork that had learners under the node ids of its cluster's voters passed the comparison, whether or not it had
 removed them again. It then overwrote the intact replicas' logs. On real processes it kept leading while they refused to start. No voter becomes a learner again, and the promotions in a membership's first voter set are committed. So a sole voter
-is also a fork if such a set holds an id that it has given only to a learner. A membership does not tell a removed learner from a removed voter, so the leader stores the former's id in the file `removed-learners`.
+is also a fork if such a set holds an id that it has given only to a learner. A membership does not tell a removed learner from a removed voter, so a sole voter stores the former's id in the file `removed-learners`.
+
+An independent model's check of the operator's procedures found the same loss. The file was then written after the commit, so a crash or a write error lost the id. It now precedes the entry.
+Those checks apply only while the fork has one voter, and need the file. So every replica in the gate also compares the payload of its last committed membership entry with the source's.
+That covers a removal by release 0.2.0, and a fork that has promoted other gateways. If the source has purged the entry, a node id under another key still shows the fork.
 
 | rejected | cause |
 | --- | --- |
 | Only the file | A crash or a full disk loses it, and a fork that has the later edition ignores notices. |
 | Comparing payloads with each peer, in place of the removed learners' ids | It fails once the fork has purged them. |
 | Those ids in the membership | Release 0.2.0 stores and sends that structure. |
+| A random history id for each start of a sole voter, in place of all checks | After a purge, only a list of all earlier ids tells a fork from a cluster that has shrunk. It would have to be in the snapshots, whose metadata release 0.2.0 parses, and histories of that release have none. |
+| Refusing every former member whose entries the source has purged | A gateway that is listed again, or re-keyed, may keep its `data_dir`. |
 | Comparing serials | A fork that loads the edition records its serial. |
 | The peers ignore the fork's log and go on | An uncommitted addition on a removed gateway looks the same, and its disk would then decide. |
 
 **What remains.** A fork without the file, whose peers have a higher log and have purged the entries to compare, recovers from a snapshot as a stale disk does. It then lacks what it acknowledged alone.
-A fork that adds enough empty gateways to form a majority is no sole voter any more; that takes a majority of stale disks.
-A learner's removal is not recorded by release 0.2.0, or if the leader stops or cannot write just after its commit.
+A fork is still copied if it has purged the entries to compare, and has removed the gateways that had its cluster's node ids, either as voters or under release 0.2.0.
+Such a fork, or one with several voters, also overwrites peers that have passed their gate before it lists them. With promoted gateways, each case takes a majority of stale or empty disks.
 
-**Cost.** A sole voter that restarts beside a learner first [compares their common log](sole-voter-fetched-the-common-log.md). The intact gateways wait for an operator if the fork has the highest log. A forged notice now stops a single gateway across restarts, until a restore.
+**Cost.** Each start fetches one more entry. A sole voter that cannot write the file removes no learner. A sole voter that restarts beside a learner first [compares their common log](sole-voter-fetched-the-common-log.md). The intact gateways wait for an operator if the fork has the highest log. A forged notice now stops a single gateway across restarts, until a restore.
 
-**Tests.** The unit tests in `crates/replication/src/fork.rs`. The `fork_*` tests, and `first_replica_restarts_beside_a_learner_and_completes_the_growth`, in `crates/replication/tests/operations/membership.rs`.
+**Tests.** The unit tests in `crates/replication/src/fork.rs`. The `fork_*` and `known_issue_fork_*` tests, `sole_voter_removes_no_learner_until_it_has_recorded_the_removal`, and `first_replica_restarts_beside_a_learner_and_completes_the_growth`, in `crates/replication/tests/operations/membership.rs`.

@@ -5,6 +5,7 @@
 //! the fork has given only to learners.
 
 use std::collections::BTreeSet;
+use std::io;
 
 use futures::future::try_join_all;
 
@@ -45,18 +46,25 @@ pub(crate) fn find_recorded_fork(node: &Node) -> Option<GateState> {
     })
 }
 
-/// Call it once `next` is committed: until then, another leader may promote these learners.
-pub(crate) async fn record_removed_learners(node: &Node, previous: &Membership, next: &Membership) {
-    let mut node_ids = Vec::from_iter(previous.members.keys().copied());
-    node_ids.retain(|id| previous.is_learner(*id) && !next.members.contains_key(id));
-    if let Some(incarnation) = node.peers.dialer.get_incarnation()
-        && !node_ids.is_empty()
-    {
-        let gate = node.storage.gate.clone();
-        let write = run_blocking(move || gate.add_removed_learners(incarnation, &node_ids));
-        if let Err(error) = write.await {
-            tracing::error!(%error, "cannot record the removed learners in the data directory");
+/// Call it before `next` is appended. Only a sole voter records anything, since no other leader can
+/// promote its learners: if `next` is lost, the next change that keeps them deletes their record.
+pub(crate) async fn record_removed_learners(
+    node: &Node,
+    previous: &Membership,
+    next: &Membership,
+) -> io::Result<()> {
+    let recorded_ids = get_removed_learner_ids(node);
+    let mut node_ids = recorded_ids.clone();
+    if previous.has_one_voter() {
+        node_ids.extend((previous.members.keys()).filter(|id| previous.is_learner(**id)));
+    }
+    node_ids.retain(|id| !next.members.contains_key(id));
+    match node.peers.dialer.get_incarnation() {
+        Some(incarnation) if node_ids != recorded_ids => {
+            let gate = node.storage.gate.clone();
+            run_blocking(move || gate.set_removed_learners(incarnation, node_ids)).await
         }
+        _ => Ok(()),
     }
 }
 

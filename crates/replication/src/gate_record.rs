@@ -53,7 +53,7 @@ pub(crate) struct ForkRecord {
     pub peer_name: String,
 }
 
-/// The node ids that this replica has removed as a leader, and that have never been voters.
+/// The node ids that this replica has removed as the sole voter, and that have never been voters.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 struct RemovedLearners {
     incarnation: u128,
@@ -160,17 +160,19 @@ impl GateRecord {
         }
     }
 
-    /// Blocks until the change is durable. After an error it holds until the replica stops.
-    pub fn add_removed_learners(&self, incarnation: u128, added_ids: &[u64]) -> io::Result<()> {
-        let mut node_ids = self.get_removed_learner_ids(Some(incarnation));
-        node_ids.extend(added_ids);
+    /// Blocks until the change is durable.
+    pub fn set_removed_learners(
+        &self,
+        incarnation: u128,
+        node_ids: BTreeSet<u64>,
+    ) -> io::Result<()> {
         let removed = RemovedLearners {
             incarnation,
             node_ids,
         };
-        let result = write_value(&self.directory, LEARNERS_FILE_NAME, &removed);
+        write_value(&self.directory, LEARNERS_FILE_NAME, &removed)?;
         *self.removed_learners.lock() = removed;
-        result
+        Ok(())
     }
 
     /// Nothing but probes passes between this replica and a fenced one. A fence applies only within

@@ -96,6 +96,14 @@ impl Membership {
         self.has_one_voter() && self.next_node_id < other.next_node_id && !is_superseded
     }
 
+    /// Returns whether one log can hold this membership after `earlier`. Node ids are never reused.
+    pub fn can_follow(&self, earlier: &Self) -> bool {
+        self.next_node_id >= earlier.next_node_id
+            && earlier.members.iter().all(|(node_id, peer)| {
+                (self.members.get(node_id)).is_none_or(|own| own.public_key == peer.public_key)
+            })
+    }
+
     /// A leaving voter may not campaign: a later sweep omits it, and would miss a vote that it holds.
     pub fn can_campaign(&self, node_id: u64) -> bool {
         self.voter_sets

@@ -78,7 +78,7 @@ pub(crate) async fn change_membership(node: &Node, raft: &Raft) -> Result<(), Er
                 || (checked_keys.as_ref())
                     .map_or_else(|| peers.is_connected(key), |keys| keys.contains(key))
         };
-        let step = match (is_leading, current.has_keys()) {
+        let mut step = match (is_leading, current.has_keys()) {
             (false, _) => None,
             (true, false) => (feature_version >= 2)
                 .then(|| Step::SetMembers(Membership::clone(&peers.initial_membership))),
@@ -92,6 +92,12 @@ pub(crate) async fn change_membership(node: &Node, raft: &Raft) -> Result<(), Er
             )
             .filter(|step| has_writable_majority || !matches!(step, Step::SetMembers(_))),
         };
+        if let Some(Step::SetMembers(next) | Step::Append(next)) = &step
+            && let Err(error) = record_removed_learners(node, &current, next).await
+        {
+            tracing::warn!(%error, "cannot record the removed learners, so the membership stays unchanged");
+            step = None;
+        }
         let precondition = Precondition::LastMembershipLogId {
             last_membership_log_id: *metrics.membership_config.log_id(),
         };
@@ -124,7 +130,6 @@ pub(crate) async fn change_membership(node: &Node, raft: &Raft) -> Result<(), Er
         };
         match result {
             Some((next, Ok(()))) => {
-                record_removed_learners(node, &current, next).await;
                 let list_names = |voters: &BTreeSet<u64>| {
                     Vec::from_iter(voters.iter().map(|node_id| &next.members[node_id].name))
                 };

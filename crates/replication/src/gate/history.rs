@@ -9,22 +9,27 @@ use sha2::{Digest, Sha256};
 use crate::blocking::run_blocking;
 use crate::error::CallError;
 use crate::log::{ENTRY_BATCH_BYTES, LogStore};
+use crate::membership::Membership;
 use crate::node::Node;
 use crate::rpc::messages::EntryHash;
 use crate::rpc::{FetchResponse, PeerClient, Request, Response};
 use crate::types::LogId;
 
-/// `target` is the highest log id of any peer, and `source` holds it. Purged entries count as equal.
+/// `target` is the highest log id of any peer, and `source` holds it.
 pub(super) async fn has_same_history(
     node: &Node,
     source: &PeerClient,
     target: LogId,
+    source_membership: Option<&Membership>,
 ) -> Result<bool, CallError> {
     if node.is_sole_voter() && !has_same_entries(node, source, target).await? {
         return Ok(false);
     }
     let log = &node.storage.log;
     if log.lock_index().get_last_log_id() <= Some(target) {
+        if !has_same_membership(node, source, source_membership).await? {
+            return Ok(false);
+        }
         let Some(applied) = node.storage.applier.get_applied_log_id() else {
             return Ok(true);
         };
@@ -42,6 +47,30 @@ pub(super) async fn has_same_history(
     Ok(target.index >= committed_end_index
         || target.index + 1 < index.get_first_index()
         || index.get_log_id(target.index) == Some(target))
+}
+
+/// Compares the payload of the last membership entry that is known to be committed. A fork may
+/// have reused its log id, but holds no promotion that its cluster made after the rollback point.
+/// If `source` has purged that entry, only its last membership can show a conflict.
+async fn has_same_membership(
+    node: &Node,
+    source: &PeerClient,
+    source_membership: Option<&Membership>,
+) -> Result<bool, CallError> {
+    let applied =
+        (node.storage.applier.get_applied_state()).and_then(|state| state.get_membership());
+    let retained = node.storage.log.lock_index().get_previous_membership();
+    let committed = applied.into_iter().chain(retained);
+    let Some((log_id, membership)) = committed.max_by_key(|(log_id, _)| *log_id) else {
+        return Ok(true);
+    };
+    Ok(match fetch_entries(source, log_id.index, log_id).await? {
+        FetchResponse::Entries { entries, .. } => {
+            (entries.first()).and_then(|entry| entry.payload.get_membership()) == Some(membership)
+        }
+        FetchResponse::Purged => source_membership.is_none_or(|last| last.can_follow(&membership)),
+        FetchResponse::TargetMissing => false,
+    })
 }
 
 /// A sole voter that has led after a rollback has used its log ids a second time, so only the

@@ -33,6 +33,7 @@ pub(crate) use self::probe::{answer_detailed_probe, answer_probe, probe_peer, pr
 use crate::catch_up::{CopyError, copy_log};
 use crate::fork::find_recorded_fork;
 use crate::log::{LogStore, Record};
+use crate::membership::Membership;
 use crate::node::Node;
 use crate::rpc::PeerClient;
 use crate::types::{Ballot, ClusterIdentity, LogId, Vote};
@@ -50,6 +51,8 @@ struct RecoveryPlan {
     ballot: Option<Ballot>,
     /// The log id to reach, and the peer that holds it.
     target: Option<(LogId, Arc<PeerClient>)>,
+    /// The last membership that the peer of `target` has reported.
+    source_membership: Option<Arc<Membership>>,
     /// The target was committed after this start (G5), so no entry on this disk may follow it.
     is_target_new: bool,
 }
@@ -90,7 +93,8 @@ async fn recover(node: &Node, plan: &RecoveryPlan) -> Result<bool, Error> {
     }
     let last_log_id = log.lock_index().get_last_log_id();
     if let Some((target, source)) = &plan.target {
-        let Ok(is_same) = history::has_same_history(node, source, *target).await else {
+        let membership = plan.source_membership.as_deref();
+        let Ok(is_same) = history::has_same_history(node, source, *target, membership).await else {
             return Ok(false);
         };
         if !is_same || (plan.is_target_new && last_log_id >= Some(*target)) {

@@ -76,6 +76,7 @@ async fn request_entry(
         return Ok(Some(RecoveryPlan {
             identity,
             ballot: Some(log_id.ballot),
+            source_membership: Some(membership.clone()),
             is_target_new: true,
             target: Some((log_id, client)),
         }));

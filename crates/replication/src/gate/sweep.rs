@@ -69,13 +69,14 @@ async fn sweep_twice(node: &Node, notice_deadline: Instant) -> Result<RecoveryPl
         });
     let identity = sweep.find_identity(node)?;
     sweep.check_highest_logs(node).await?;
+    let source = (sweep.peers.iter()).max_by_key(|(_, probe)| probe.summary.last_log_id);
     Ok(RecoveryPlan {
         identity,
         ballot: ballots.flatten().max(),
         is_target_new: false,
-        target: (sweep.peers.iter())
-            .filter_map(|(client, probe)| Some((probe.summary.last_log_id?, client.clone())))
-            .max_by_key(|(log_id, _)| *log_id),
+        target: source
+            .and_then(|(client, probe)| Some((probe.summary.last_log_id?, client.clone()))),
+        source_membership: source.and_then(|(_, probe)| probe.membership.clone()),
     })
 }
 

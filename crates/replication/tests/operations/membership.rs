@@ -1,6 +1,7 @@
 //! Adding, removing and replacing replicas.
 
 use std::collections::BTreeSet;
+use std::fs;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -559,6 +560,29 @@ async fn fork_that_meets_its_running_cluster_neither_follows_nor_overwrites_it()
     discard_fork(cluster, latest_config).await;
 }
 
+/// Returns a term that the replicas 0 to 2 do not exceed if they are stopped now.
+fn get_later_term(cluster: &Cluster) -> u64 {
+    let cluster_term = (0..3).map(|index| cluster.get_status(index).term).max();
+    // The replicas that stop last may hold a further election.
+    cluster_term.unwrap() + (2 << 16)
+}
+
+/// Stops all replicas, rolls replica 0 back, and restarts it until it leads above `min_term`.
+async fn start_fork(cluster: &mut Cluster, old_config: ReplicaConfig, min_term: Option<u64>) {
+    cluster.crash_all().await;
+    cluster.restore_disk(0);
+    cluster.configs[0] = old_config;
+    cluster.configs[0].settings.notice_timeout = Duration::ZERO;
+    loop {
+        cluster.start_node(0).await;
+        cluster.wait_for_gate(0, GateState::is_open).await;
+        if Some(cluster.get_status(0).term) > min_term {
+            break;
+        }
+        cluster.crash_node(0).await;
+    }
+}
+
 /// The cluster gives the node ids 1 and 2 to voters. Replica 0 is then rolled back, and gives them to
 /// the learners 3 and 4. Returns while it runs beside those, with a higher log than its cluster's.
 async fn fork_with_other_learners() -> Deployment {
@@ -570,22 +594,8 @@ async fn fork_with_other_learners() -> Deployment {
     deployment.publish_peers(&[0, 1, 2], &[0, 1, 2]);
     deployment.start_voters(&[0, 1, 2]).await;
     deployment.cluster.commit_commands(0, 5, 100).await;
-    let cluster = &mut deployment.cluster;
-    let cluster_term = (0..3).map(|index| cluster.get_status(index).term).max();
-    // The replicas that stop last may hold a further election.
-    let min_fork_term = cluster_term.unwrap() + (2 << 16);
-    cluster.crash_all().await;
-    cluster.restore_disk(0);
-    cluster.configs[0] = old_config;
-    cluster.configs[0].settings.notice_timeout = Duration::ZERO;
-    loop {
-        cluster.start_node(0).await;
-        cluster.wait_for_gate(0, GateState::is_open).await;
-        if cluster.get_status(0).term > min_fork_term {
-            break;
-        }
-        cluster.crash_node(0).await;
-    }
+    let min_fork_term = get_later_term(&deployment.cluster);
+    start_fork(&mut deployment.cluster, old_config, Some(min_fork_term)).await;
     // Three of seven are no majority, so nobody is promoted.
     deployment.publish_peers(&Vec::from_iter(0..7), &[0, 3, 4]);
     let cluster = &mut deployment.cluster;
@@ -657,6 +667,89 @@ async fn fork_that_has_removed_its_learners_stops_instead_of_adding_its_former_p
     cluster.erase_disk(0);
     deployment.start_voters(&[0, 1, 2]).await;
     deployment.cluster.assert_nothing_lost().await;
+}
+
+#[tokio::test]
+async fn sole_voter_removes_no_learner_until_it_has_recorded_the_removal() {
+    let mut deployment = Deployment::launch(5, &[0]).await;
+    deployment.publish_peers(&[0, 1, 2, 3, 4], &[0, 1]);
+    deployment.cluster.start_node(1).await;
+    deployment
+        .cluster
+        .wait_for_gate(1, GateState::is_open)
+        .await;
+    // A directory at the path of the record makes each write fail.
+    let record_path = deployment.cluster.configs[0]
+        .data_dir
+        .join("removed-learners");
+    fs::create_dir(&record_path).unwrap();
+    deployment.publish_peers(&[0], &[0]);
+    // Time for the step that the leader must not take.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    deployment.cluster.commit_commands(0, 1, 100).await;
+    let learner = deployment.cluster.get_replica(1);
+    assert!(
+        learner.read_barrier().await.is_ok(),
+        "the learner was removed"
+    );
+
+    fs::remove_dir(&record_path).unwrap();
+    wait_until("the record", || record_path.is_file()).await;
+}
+
+/// Replica 0 promotes the replicas 1 and 2, is rolled back, and promotes 3 and 4.
+/// It then goes on with `fork_indexes`, and lists replica 1. Returns whether that refuses the log.
+async fn is_grown_fork_refused(fork_indexes: &[usize], is_purged: bool) -> bool {
+    let mut deployment = Deployment::launch(5, &[0]).await;
+    deployment.cluster.shut_down_node(0).await;
+    deployment.cluster.back_up_disk(0);
+    let old_config = deployment.cluster.configs[0].clone();
+    deployment.start_voters(&[0]).await;
+    deployment.publish_peers(&[0, 1, 2], &[0, 1, 2]);
+    deployment.start_voters(&[0, 1, 2]).await;
+    // Without a purge, a higher term would already show in the log ids.
+    let min_fork_term = is_purged.then(|| get_later_term(&deployment.cluster));
+    start_fork(&mut deployment.cluster, old_config, min_fork_term).await;
+    deployment.publish_peers(&[0, 3, 4], &[0, 3, 4]);
+    deployment.start_voters(&[0, 3, 4]).await;
+    deployment.publish_peers(fork_indexes, &[0, 3, 4]);
+    deployment.start_voters(fork_indexes).await;
+    commit_forked_commands(&deployment.cluster, 40, 100).await;
+    for &index in fork_indexes {
+        let last_segment = deployment.cluster.list_segments(index).pop().unwrap();
+        while is_purged && last_segment.exists() {
+            commit_forked_commands(&deployment.cluster, 1, 16 << 10).await;
+        }
+    }
+    let indexes = [fork_indexes, &[1]].concat();
+    deployment.publish_peers(&indexes, &indexes);
+    let cluster = &mut deployment.cluster;
+    cluster.start_node(1).await;
+    let is_refused = |gate: &GateState| has_mismatch(gate, "different histories");
+    let has_passed = |gate: &GateState| gate.is_open() || *gate == GateState::WaitingForLeader;
+    cluster
+        .wait_for_gate(1, |gate| has_passed(gate) || is_refused(gate))
+        .await;
+    is_refused(&cluster.get_status(1).gate)
+}
+
+#[tokio::test]
+async fn fork_that_has_promoted_other_replicas_is_not_copied_after_a_purge() {
+    assert!(is_grown_fork_refused(&[0, 3, 4], true).await);
+}
+
+#[tokio::test]
+async fn fork_that_has_promoted_and_removed_other_replicas_is_not_copied() {
+    assert!(is_grown_fork_refused(&[0], false).await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a fork is copied after a growth, a shrink and a purge")]
+async fn known_issue_fork_that_has_promoted_and_removed_other_replicas_is_copied_after_a_purge() {
+    assert!(
+        is_grown_fork_refused(&[0], true).await,
+        "known issue: a fork is copied after a growth, a shrink and a purge"
+    );
 }
 
 #[tokio::test]
