@@ -43,9 +43,14 @@ impl Dialers {
     }
 
     /// Dials exactly these keys. The link to a key stays up until its new address answers.
+    /// Of several addresses for one key, the first is preferred.
     pub fn set_targets<'a>(&mut self, targets: impl Iterator<Item = (PublicKey, &'a String)>) {
         let mut obsolete_tasks = mem::take(&mut self.tasks);
         for (key, address) in targets {
+            if let Some((addresses, _)) = self.tasks.get(&key) {
+                addresses.send_modify(|addresses| addresses.push(address.clone()));
+                continue;
+            }
             let (addresses, task) = obsolete_tasks.remove(&key).unwrap_or_else(|| {
                 let addresses = watch::Sender::new(vec![address.clone()]);
                 let task = spawn_dialer_in_group(

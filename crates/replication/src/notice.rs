@@ -18,8 +18,8 @@ use crate::Error;
 use crate::fork::record_fork;
 use crate::membership::PublicKey;
 use crate::node::Node;
-use crate::rpc::PeerDialer;
 use crate::rpc::messages::{NOTIFICATION_ID, decode_frame, encode_frame};
+use crate::rpc::{PeerDialer, Request, Response};
 
 const KEY_TAG: &[u8; 16] = b"frostproof/notif";
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -52,18 +52,47 @@ pub(crate) fn derive_notice_key(incarnation: u128) -> SigningKey {
     SigningKey::from_bytes(&seed)
 }
 
-/// Keeps the notice with the highest serial.
+pub(crate) fn build_notice(node: &Node) -> MembershipNotice {
+    MembershipNotice {
+        sender_name: node.config.peers[node.config.node_index].name.clone(),
+        serial: node.peers.get_membership().serial,
+        payload: node.notice_payload.borrow().clone(),
+    }
+}
+
 pub(crate) fn receive_notice(node: &Node, frame: &[u8]) {
     if frame.len() <= MAX_NOTICE_BYTES
-        && let Ok((_, notice)) = decode_frame::<MembershipNotice>(frame)
+        && let Ok((_, notice)) = decode_frame(frame)
     {
-        node.received_notice.send_if_modified(|held| {
-            let is_new = notice.serial >= held.serial && notice != *held;
-            if is_new {
-                *held = notice;
-            }
-            is_new
-        });
+        store_notice(node, notice);
+    }
+}
+
+/// Keeps the notice with the highest serial.
+fn store_notice(node: &Node, notice: MembershipNotice) {
+    node.received_notice.send_if_modified(|held| {
+        let is_new = notice.serial >= held.serial && notice != *held;
+        if is_new {
+            *held = notice;
+        }
+        is_new
+    });
+}
+
+/// Asks the leader for its notice while the log has a later serial than the configured list, since no
+/// peer sends one beside a working link. Never returns.
+pub(crate) async fn fetch_notices(node: &Node) {
+    loop {
+        tokio::time::sleep(REPEAT_INTERVAL).await;
+        let configured_serial = node.peers.configured.borrow().serial;
+        let leader_index = node.status.borrow().leader_index;
+        if configured_serial < node.peers.get_membership().serial
+            && let Some(leader) = leader_index.and_then(|index| node.peers.get_member(index))
+            && leader.get_feature_version() >= 3
+            && let Ok(Response::Notice(notice)) = leader.call(Request::GetNotice).await
+        {
+            store_notice(node, notice);
+        }
     }
 }
 
@@ -94,11 +123,7 @@ pub(crate) async fn send_notices(node: &Node) {
         let Some(incarnation) = node.peers.dialer.get_incarnation() else {
             continue;
         };
-        notice.send_replace(MembershipNotice {
-            sender_name: node.config.peers[node.config.node_index].name.clone(),
-            serial: node.peers.get_membership().serial,
-            payload: node.notice_payload.borrow().clone(),
-        });
+        notice.send_replace(build_notice(node));
         let mut previous_tasks = std::mem::take(&mut tasks);
         for (_, client) in node.peers.list_members() {
             let key = client.public_key;

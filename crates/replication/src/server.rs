@@ -18,7 +18,7 @@ use crate::applier::Raft;
 use crate::compaction::check_apply_backlog;
 use crate::error::CallError;
 use crate::node::Node;
-use crate::notice::receive_notice;
+use crate::notice::{build_notice, receive_notice};
 use crate::proposal_queue::submit_proposal;
 use crate::rpc::RESPONSE_TIMEOUT;
 use crate::rpc::large_frames::{decode_large_request, encode_any_frame, is_large_request};
@@ -214,6 +214,7 @@ async fn answer_request(
         } => Ok(Response::EntryHash(
             Box::pin(gate::hash_entries(&node.storage.log, first_index, target)).await?,
         )),
+        Request::GetNotice => Ok(Response::Notice(build_notice(node))),
         Request::OpenSnapshot => session.snapshot.open(&node.storage.applier).await,
         Request::ReadSnapshot => session.snapshot.read_chunk().await,
         Request::LeaderReport(report) => {

@@ -15,7 +15,7 @@ use crate::gate::{pass_gate, probe_periodically};
 use crate::leader_report::broadcast_reports;
 use crate::membership_change::change_membership;
 use crate::node::{LEADER_RETRY_DELAY, Node};
-use crate::notice::{send_notices, wait_for_rollback_notice};
+use crate::notice::{fetch_notices, send_notices, wait_for_rollback_notice};
 use crate::proposal_queue::Proposal;
 use crate::proposals::commit_proposals;
 use crate::raft_network::RaftNetwork;
@@ -75,7 +75,7 @@ pub(crate) async fn run_tasks(
         None
     });
     spawn_task(&node, &mut tasks, |node| async move {
-        send_notices(&node).await;
+        tokio::join!(send_notices(&node), fetch_notices(&node));
         None
     });
     spawn_task(&node, &mut tasks, |node| async move {

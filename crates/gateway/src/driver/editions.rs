@@ -9,10 +9,12 @@ use frostproof_protocol::{FormerGateway, Manifest, ManifestDocument, PublicKey};
 use frostproof_provision::{ManifestUpdate, load_node_manifest, read_manifest, save_manifest};
 
 /// Loads the edition of `update`, or else the newer one of the gateway's files.
+/// `member_keys` are those of the voters and learners, and empty while they are unknown.
 pub(super) fn reload_manifest(
     manifest_path: &Path,
     data_dir: &Path,
     own_key: PublicKey,
+    member_keys: &[[u8; 32]],
     update: &ManifestUpdate,
 ) -> anyhow::Result<Arc<Manifest>> {
     load_node_manifest(manifest_path, data_dir, Some(update), |manifest| {
@@ -20,7 +22,10 @@ pub(super) fn reload_manifest(
         if update.delivered.is_none() || current.gateways == next.gateways {
             return Ok(manifest);
         }
-        check_gateway_remains(current, next)?;
+        // An added gateway may have missed the editions in between.
+        if next.gateways.iter().all(|entry| entry.key != own_key) {
+            check_gateway_remains(current, next, member_keys)?;
+        }
         let result = install_edition(manifest_path, data_dir, next);
         let is_only_gateway = matches!(&current.gateways[..], [entry] if entry.key == own_key);
         if is_only_gateway && next.gateways.len() > 1 {
@@ -48,18 +53,29 @@ pub(super) fn update_installed_manifest(manifest_path: &Path, data_dir: &Path, l
 }
 
 /// Nodes fetch editions only from listed gateways, so they could not receive a correction.
+/// A gateway accepts only listed keys until it is a member, so none could join a list without one.
 /// Revoking a stolen key takes precedence.
 fn check_gateway_remains(
     current: &ManifestDocument,
     next: &ManifestDocument,
+    member_keys: &[[u8; 32]],
 ) -> anyhow::Result<()> {
     let is_current = |key: PublicKey| current.gateways.iter().any(|entry| entry.key == key);
+    if (next.requesters.iter())
+        .any(|entry| entry.former_gateway == Some(FormerGateway::Stolen) && is_current(entry.key))
+    {
+        return Ok(());
+    }
     ensure!(
-        next.gateways.iter().any(|entry| is_current(entry.key))
-            || (next.requesters.iter())
-                .any(|entry| entry.former_gateway == Some(FormerGateway::Stolen)
-                    && is_current(entry.key)),
+        next.gateways.iter().any(|entry| is_current(entry.key)),
         "serial {} keeps no gateway key of serial {}: add the new gateways in one edition, and remove the old ones in the next",
+        next.serial,
+        current.serial
+    );
+    ensure!(
+        member_keys.is_empty()
+            || (next.gateways.iter()).any(|entry| member_keys.contains(&entry.key.0)),
+        "serial {} keeps no gateway that has joined the cluster: start the gateways of serial {}, and publish it again once they are ready",
         next.serial,
         current.serial
     );
@@ -146,7 +162,7 @@ mod tests {
         };
         fs::create_dir(&data_dir)?;
         save_manifest(&manifest_path, update.current.get_document())?;
-        reload_manifest(&manifest_path, &data_dir, own_key, &update)?;
+        reload_manifest(&manifest_path, &data_dir, own_key, &[], &update)?;
         let (manifest, _) = read_node_manifest(&manifest_path, &directory.path().join("empty"))?;
         Ok(manifest.get_document().serial)
     }
@@ -166,6 +182,14 @@ mod tests {
     #[test]
     fn added_gateway_accepts_an_edition_that_it_cannot_install() {
         deliver_edition_to("gateway-1", "data/manifest.json", 0..2).unwrap();
+    }
+
+    #[test]
+    fn added_gateway_accepts_an_edition_without_the_gateways_that_it_knows() {
+        assert_eq!(
+            deliver_edition_to("gateway-2", "manifest.json", 1..3).unwrap(),
+            2
+        );
     }
 
     #[test]

@@ -109,6 +109,13 @@ async fn serve(
         result = wait_for_replica_config(&config, &node_key, manifest.subscribe(), &mut reloads) => result?,
     };
 
+    if manifest.borrow().find_former_gateway(&own_key).is_some() {
+        tracing::warn!(
+            key_file = %config.key_file.display(),
+            "the manifest lists this gateway's key as replaced; it takes part only until it has left the voters"
+        );
+    }
+
     let describe_failure = || {
         format!(
             "cannot use the data in {}. If its disk is full, enlarge it and delete nothing in this directory. \
@@ -238,7 +245,8 @@ async fn serve(
             result = &mut driver_task => return Ok(result?),
             reload = reloads.wait_for_reload() => {
                 // This blocks only the main thread, which serves no traffic.
-                let result = editions::reload_manifest(&config.manifest, &config.data_dir, own_key, &reload.update);
+                let member_keys = replica.get_status().member_keys;
+                let result = editions::reload_manifest(&config.manifest, &config.data_dir, own_key, &member_keys, &reload.update);
                 reload.finish(result.inspect(|manifest| {
                     update_peers(&replica, manifest);
                 }));

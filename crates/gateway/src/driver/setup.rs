@@ -1,12 +1,12 @@
 //! Loads a gateway's files, and creates the cluster.
 
-use std::{sync::Arc, time::Duration};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::{Context, bail};
 use frostproof_api::{create_admin_token_command, generate_token};
 use frostproof_distribution::Reloads;
 use frostproof_node::lock_data_directory;
-use frostproof_protocol::{FormerGateway, Hash, Manifest, Role, SigningKey, get_public_key};
+use frostproof_protocol::{FormerGateway, Hash, Manifest, PublicKey, SigningKey, get_public_key};
 use frostproof_provision::{load_node_manifest, load_signing_key};
 use frostproof_replication::{Peer, Replica, ReplicaConfig, ReplicaSettings};
 use frostproof_store::{COMMAND_VERSION, Command, Store};
@@ -74,7 +74,8 @@ pub(super) fn load_replica_config(
     node_key: &SigningKey,
 ) -> anyhow::Result<(Arc<Manifest>, ReplicaConfig)> {
     load_node_manifest(&config.manifest, &config.data_dir, None, |manifest| {
-        let replica_config = build_replica_config(config, &manifest, node_key.clone())?;
+        let replica_config =
+            build_replica_config(config, &manifest, list_peers(&manifest), node_key.clone())?;
         Ok((manifest, replica_config))
     })
 }
@@ -87,7 +88,7 @@ pub(super) fn load_initial_manifest(
 ) -> anyhow::Result<Arc<Manifest>> {
     let mut unrecorded = None;
     let result = load_node_manifest(&config.manifest, &config.data_dir, None, |manifest| {
-        build_replica_config(config, &manifest, node_key.clone())
+        build_running_config(config, &manifest, node_key.clone())
             .inspect_err(|_| unrecorded = Some(manifest.clone()))?;
         update_installed_manifest(&config.manifest, &config.data_dir, &manifest);
         Ok(manifest)
@@ -95,7 +96,7 @@ pub(super) fn load_initial_manifest(
     unrecorded.map_or(result, Ok)
 }
 
-/// Loads editions until `manifest` lists this gateway, for at most [`EDITION_TIMEOUT`].
+/// Loads editions until `manifest` lists this gateway as current or replaced, for at most [`EDITION_TIMEOUT`].
 pub(super) async fn wait_for_replica_config(
     config: &Config,
     node_key: &SigningKey,
@@ -104,7 +105,7 @@ pub(super) async fn wait_for_replica_config(
 ) -> anyhow::Result<ReplicaConfig> {
     let deadline = Instant::now() + EDITION_TIMEOUT;
     loop {
-        let error = match build_replica_config(config, &manifest.borrow(), node_key.clone()) {
+        let error = match build_running_config(config, &manifest.borrow(), node_key.clone()) {
             Ok(replica_config) => return Ok(replica_config),
             Err(error) => error,
         };
@@ -117,7 +118,13 @@ pub(super) async fn wait_for_replica_config(
             );
         };
         let own_key = get_public_key(node_key);
-        let result = reload_manifest(&config.manifest, &config.data_dir, own_key, &reload.update);
+        let result = reload_manifest(
+            &config.manifest,
+            &config.data_dir,
+            own_key,
+            &[],
+            &reload.update,
+        );
         reload.finish(result);
     }
 }
@@ -145,16 +152,37 @@ fn list_peers(manifest: &Manifest) -> Vec<Peer> {
         .collect()
 }
 
-fn build_replica_config(
+/// A replaced gateway starts too, since a quorum may need it until it has left the voters.
+/// [`update_peers`] then takes it off the list, as in a gateway that has kept running.
+fn build_running_config(
     config: &Config,
     manifest: &Manifest,
     signing_key: SigningKey,
 ) -> anyhow::Result<ReplicaConfig> {
     let key = get_public_key(&signing_key);
-    let Some(own_entry) = manifest
-        .get_peer(&key)
-        .filter(|peer| peer.role == Role::Gateway)
-    else {
+    let mut peers = list_peers(manifest);
+    peers.extend(find_replaced_peer(manifest, key, config.replication_listen));
+    build_replica_config(config, manifest, peers, signing_key)
+}
+
+fn find_replaced_peer(manifest: &Manifest, key: PublicKey, address: SocketAddr) -> Option<Peer> {
+    let entry = (manifest.get_document().requesters.iter())
+        .find(|entry| entry.key == key && entry.former_gateway == Some(FormerGateway::Replaced))?;
+    Some(Peer {
+        name: entry.name.to_string(),
+        address: address.to_string(),
+        public_key: key.0,
+    })
+}
+
+fn build_replica_config(
+    config: &Config,
+    manifest: &Manifest,
+    peers: Vec<Peer>,
+    signing_key: SigningKey,
+) -> anyhow::Result<ReplicaConfig> {
+    let key = get_public_key(&signing_key);
+    let Some(node_index) = peers.iter().position(|peer| peer.public_key == key.0) else {
         bail!(
             "{} lists no gateway with the key {key} of {}",
             config.manifest.display(),
@@ -164,8 +192,8 @@ fn build_replica_config(
     let document = manifest.get_document();
     Ok(ReplicaConfig {
         data_dir: config.data_dir.join(LOG_DIRECTORY_NAME),
-        node_index: own_entry.index,
-        peers: list_peers(manifest),
+        node_index,
+        peers,
         peers_serial: document.serial,
         revoked_keys: list_stolen_keys(manifest),
         listen: config.replication_listen,
@@ -177,4 +205,30 @@ fn build_replica_config(
             ..ReplicaSettings::default()
         },
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use frostproof_evidence::fixture::{Fixture, derive_node_key};
+    use frostproof_protocol::RequesterEntry;
+
+    use super::*;
+
+    #[test]
+    fn replaced_key_starts_a_replica_and_a_stolen_one_does_not() {
+        let key = get_public_key(&derive_node_key("former"));
+        let fixture = Fixture::new(1, 15, 10, 15);
+        for cause in [FormerGateway::Replaced, FormerGateway::Stolen] {
+            let mut document = fixture.manifest.get_document().clone();
+            document.requesters.push(RequesterEntry {
+                name: "former".parse().unwrap(),
+                key,
+                retired: true,
+                former_gateway: Some(cause),
+            });
+            let manifest = Manifest::new(document).unwrap();
+            let peer = find_replaced_peer(&manifest, key, ([127, 0, 0, 1], 7001).into());
+            assert_eq!(peer.is_some(), cause == FormerGateway::Replaced);
+        }
+    }
 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use frostproof_distribution::{Publisher, Subscriber};
 use frostproof_node::{ClusterClock, Dialers};
 use frostproof_protocol::{
-    Manifest, PublicKey, SigningKey, get_public_key,
+    GatewayEntry, Manifest, PublicKey, SigningKey, get_public_key,
     wire::{decode_message, encode_message},
 };
 use frostproof_replication::MembershipNotice;
@@ -34,16 +34,19 @@ pub(super) fn encode_notice_payload(manifest: &Manifest) -> Bytes {
     ))
 }
 
-/// Returns the gateways of a later edition that `manifest` lacks. A notice proves nothing, but what
-/// they offer needs the registry's signature.
+/// Returns the gateways of a later edition that `manifest` lacks, or has at another address. A notice
+/// proves nothing, but what they offer needs the registry's signature.
 fn list_unknown_gateways(
     notice: &MembershipNotice,
     manifest: &Manifest,
 ) -> Vec<(PublicKey, String)> {
     let mut gateways: Vec<(PublicKey, String)> =
         decode_message(&notice.payload).unwrap_or_default();
-    gateways.retain(|(key, _)| {
-        notice.serial > manifest.get_document().serial && manifest.get_peer(key).is_none()
+    let document = manifest.get_document();
+    gateways.retain(|(key, address)| {
+        let has_moved = |entry: &GatewayEntry| entry.key == *key && entry.address != *address;
+        notice.serial > document.serial
+            && (manifest.get_peer(key).is_none() || document.gateways.iter().any(has_moved))
     });
     gateways.truncate(MAX_NOTICE_GATEWAY_COUNT);
     gateways
@@ -93,7 +96,8 @@ pub(super) async fn subscribe_to_gateways(
         }
         let manifest = manifests.borrow().clone();
         let peers = (manifest.get_document().gateways.iter()).filter(|entry| entry.key != own_key);
-        let unknown_gateways = list_unknown_gateways(&notices.borrow(), &manifest);
+        let mut unknown_gateways = list_unknown_gateways(&notices.borrow(), &manifest);
+        unknown_gateways.retain(|(key, _)| *key != own_key);
         clock.set_peers(peers.clone().map(|entry| entry.key));
         listed_gateways = Vec::from_iter(peers.map(|entry| (entry.key, entry.address.clone())));
         let listed_targets = [&listed_gateways[..], &unknown_gateways].concat();

@@ -11,6 +11,7 @@ use crate::applier::AppliedState;
 use crate::gate_record::{Fences, Record};
 use crate::heartbeat::Heartbeat;
 use crate::membership::Membership;
+use crate::notice::MembershipNotice;
 use crate::revocation::RevocationReport;
 use crate::types::{ClusterIdentity, CommandBatch, Entry, LogId, Vote};
 
@@ -91,6 +92,8 @@ pub(crate) enum Request {
     /// Feature version 3. Asks for a hash of the retained entries from `first_index` to `target`.
     /// Answered by `EntryHash`, also while the boot gate is closed.
     HashEntries { first_index: u64, target: LogId },
+    /// Feature version 3. Answered by `Notice`.
+    GetNotice,
 }
 
 /// What a listener compares with its own state before each request of the link.
@@ -159,6 +162,7 @@ pub(crate) enum Response {
     Revocations(RevocationReport),
     RemovedLearners(BTreeSet<u64>),
     EntryHash(EntryHash),
+    Notice(MembershipNotice),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -1,6 +1,6 @@
 //! The changes that a registry makes over the years, all under load.
 
-use std::{collections::BTreeSet, fs, time::Duration};
+use std::{collections::BTreeSet, fs, mem, time::Duration};
 
 use anyhow::{Result, ensure};
 use frostproof::cluster::Node;
@@ -249,6 +249,105 @@ async fn running_gateway_votes_again_after_its_removal_is_undone() -> Result<()>
     };
     wait_until("the gateway votes again", is_voter).await?;
     cluster.wait_until_ready().await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replaced_gateways_restart_while_they_are_voters() -> Result<()> {
+    let cluster = TestCluster::start(json!([])).await;
+    let nodes = ["gateway-3", "gateway-4"]
+        .map(|name| NewNode::create(&cluster, name, "gateway-0").unwrap());
+    let leaving_names = ["gateway-1", "gateway-2"];
+    // No voter changes while the added gateways are down. All gateways share the manifest file.
+    publish_edition(&cluster, |document| {
+        (leaving_names.iter()).for_each(|name| drop(remove_gateway(document, name)));
+        (nodes.iter()).for_each(|node| add_gateway(document, describe_gateway(node)))
+    })
+    .await?;
+    for name in leaving_names {
+        cluster.kill_node(name)?;
+    }
+    for name in leaving_names {
+        cluster.restart_node(name)?;
+    }
+    nodes.iter().try_for_each(|node| node.start(&cluster))?;
+    let client = connect(&nodes[0], &cluster.cluster.token)?;
+    let has_new_voters = async || {
+        let voters = client.get_status().await?.voters;
+        Ok(
+            (voters.len() == 3 && voters.iter().all(|name| !leaving_names.contains(&&**name)))
+                .then_some(()),
+        )
+    };
+    wait_until(
+        "the added gateways have replaced the voters",
+        has_new_voters,
+    )
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn edition_is_refused_until_a_gateway_that_it_keeps_has_joined() -> Result<()> {
+    let cluster = TestCluster::start(json!([])).await;
+    let added = NewNode::create(&cluster, "gateway-3", "gateway-0")?;
+    publish_edition(&cluster, |document| {
+        add_gateway(document, describe_gateway(&added))
+    })
+    .await?;
+    let edition = sign_edition(&cluster, |document| {
+        for name in ["gateway-0", "gateway-1", "gateway-2"] {
+            remove_gateway(document, name);
+        }
+    })?;
+    let is_loaded = async || {
+        let nodes = cluster.client.get_manifest_status().await?.nodes;
+        let has_edition = |name: &str| {
+            (nodes.iter())
+                .any(|node| *node.name == *name && node.serial == Some(edition.manifest.serial - 1))
+        };
+        Ok(["gateway-0", "gateway-1", "gateway-2"]
+            .into_iter()
+            .all(has_edition)
+            .then_some(()))
+    };
+    wait_until("the running gateways have loaded the addition", is_loaded).await?;
+    let error = cluster.client.publish_manifest(&edition).await.unwrap_err();
+    ensure!(
+        error
+            .to_string()
+            .contains("keeps no gateway that has joined"),
+        "{error}"
+    );
+
+    added.start(&cluster)?;
+    wait_for_voters(&cluster).await?;
+    cluster.client.publish_manifest(&edition).await?;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn gateway_that_restarts_under_mistaken_addresses_receives_the_correction() -> Result<()> {
+    let cluster = TestCluster::start(json!([])).await;
+    let swap_addresses = |document: &mut ManifestDocument| {
+        for entry in &mut document.gateways {
+            mem::swap(&mut entry.address, &mut entry.replication_address);
+        }
+    };
+    publish_edition(&cluster, swap_addresses).await?;
+    wait_for_serial(&cluster, 2).await?;
+    restart_gracefully(&cluster, "gateway-2").await?;
+    let urls = &cluster.cluster.gateway_urls;
+    let connect_to = |url| Client::new(ClientOptions::new([url], Some(&cluster.cluster.token)));
+    let correction = sign_edition(&cluster, swap_addresses)?;
+    connect_to(&urls[0])?.publish_manifest(&correction).await?;
+    let restarted = connect_to(&urls[2])?;
+    let is_corrected = async || {
+        Ok((restarted.get_status().await?.other_fields["manifest_serial"] == 3).then_some(()))
+    };
+    wait_until(
+        "the restarted gateway has loaded the correction",
+        is_corrected,
+    )
+    .await
 }
 
 #[tokio::test(flavor = "multi_thread")]
