@@ -22,17 +22,24 @@ Another model's check found that a second gateway, as for a re-key, made the clu
 A cluster still trusted the finish times that 0.2.0 had stored from one clock. No stored value shows whether that clock was behind, so the raise to command version 3 now puts all earlier requests
 under the running time too, as does the restore of an earlier release's backup. Below version 3 the leader proposes no `Prune`, which would trust them (`finish_time_from_before_the_upgrade_expires_no_request`).
 
-**Not chosen.** The running time alone, in every cluster: each restore and replaced disk would double the stored requests for a while.
+A gateway that reached no peer's `listen` address still dated outcomes by its own clock. On processes, one that was 40 days behind cancelled a request, which was deleted at once, and its key accepted other content.
+Unless two clocks with readings of the last 5 s support the time, a gateway now proposes `FinishWithUnconfirmedTime`. The store marks that request, and only the running time expires it.
+
+**Not chosen.** Distrusting a finish time that precedes a confirmed time in the log: a machine that boots with the time of its shutdown passes that check after an outage.
+`SetClockConfirmation` with each such outcome: it would put all stored requests under the running time.
+The running time alone, in every cluster: each restore and replaced disk would double the stored requests for a while.
 The running time in the replicated state: an idle cluster would write to its log forever. Coordinators as further clocks: they may be malicious, and often share the machine.
 Skipping a stored finish time that is in the future: the cutoff would also delete up to 999 later requests of any age.
 
 **Cost.** Deletion comes a minute later, and pauses until all gateways are upgraded and a majority reaches each other's `listen` address. A cluster deletes nothing for one retention period after the upgrade,
 which doubles its stored requests once. A single gateway also deletes nothing for that period after a restore, counts no downtime, and loses up to a minute at each stop. Each gateway writes up to 32 kB a minute.
+Later requests wait behind a marked one, after a restore or at a leader with a new disk for up to one retention period.
 
-**What remains.** A gateway that has not yet received any peer's time stores its own; it redials
-every 200 ms. If its clock is behind, the others delete those requests early (`known_issue_gateway_without_clock_readings_stores_its_own_finish_time`).
-Not yet tried: such a gateway could commit `SetClockConfirmation` with its outcomes, as a single one does. A leader of an earlier release behaves as before.
+**What remains.** A suspension that stops a machine's monotonic clock too makes old readings seem recent. An outcome that it dates within 5 s of resuming, before any new reading, is early by the
+suspension's length (`known_issue_resumed_gateway_confirms_an_early_finish_time`; not shown on processes). Marking every follower's cancellation would prevent most of it, at the cost of the running time alone.
+A leader of an earlier release behaves as before.
 
 **Tests.** `retention_follows_the_clocks_of_a_majority`, `single_gateway_deletes_by_its_running_time`, `single_gateway_whose_clock_is_ahead_deletes_nothing_early`,
+`signature_that_one_clock_dated_is_not_deleted_early`, `cancellation_that_one_clock_dated_is_not_deleted_early`,
 `finish_times_are_unconfirmed_until_a_single_gateway_has_a_peer` and `finish_time_in_the_future_stalls_no_retention` on processes, and those in
 `crates/node/src/cluster_clock.rs` and `crates/gateway/src/driver/running_time.rs`.

@@ -82,6 +82,12 @@ impl ClusterClock {
         self.update_readings().get_event_unix_ms()
     }
 
+    /// Returns whether neither the own clock nor a peer's alone can have made `unix_ms` earlier than
+    /// the present: two clocks with recent readings are at most the tolerance ahead of it.
+    pub fn is_event_time_confirmed(&self, unix_ms: u64) -> bool {
+        self.update_readings().is_event_time_confirmed(unix_ms)
+    }
+
     /// Returns the earliest time that any gateway would now store with an event, or 0 if the clocks
     /// of no majority are known.
     pub fn get_earliest_event_unix_ms(&self) -> u64 {
@@ -188,6 +194,12 @@ impl Readings {
             true => self.own.unix_ms,
             false => unix_ms,
         }
+    }
+
+    fn is_event_time_confirmed(&self, unix_ms: u64) -> bool {
+        let times = self.list_times(MAX_READING_AGE_MS);
+        !self.peers.is_empty()
+            && (times.get(1)).is_some_and(|time| time.saturating_sub(TOLERANCE_MS) <= unix_ms)
     }
 
     fn get_earliest_event_unix_ms(&self) -> u64 {
@@ -422,12 +434,36 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue: one clock dated an outcome early")]
-    fn known_issue_gateway_without_clock_readings_stores_its_own_finish_time() {
-        let readings = create_readings(WRONG_TIMES[0], &[None, None]);
+    fn event_time_is_confirmed_only_by_two_recent_clocks() {
+        let [right, slow] = [START_UNIX_MS, WRONG_TIMES[0]];
+        for (own, peer_times, is_confirmed) in [
+            (slow, &[][..], false),
+            (slow, &[None, None], false),
+            (slow, &[Some(right), None], true),
+            (right, &[Some(slow), None], true),
+            (right, &[Some(WRONG_TIMES[1]), Some(right)], true),
+            (slow, &[Some(right), None, None, None], true),
+        ] {
+            let mut readings = create_readings(own, peer_times);
+            let unix_ms = readings.get_event_unix_ms();
+            assert_eq!(readings.is_event_time_confirmed(unix_ms), is_confirmed);
+            assert!(!readings.is_event_time_confirmed(right - TOLERANCE_MS - 1));
+            advance_clock(&mut readings, MAX_READING_AGE_MS + 1, own);
+            assert!(!readings.is_event_time_confirmed(readings.get_event_unix_ms()));
+        }
+    }
+
+    /// Both local clocks stop while a machine is suspended, so its readings still seem recent.
+    #[test]
+    #[should_panic(expected = "known issue: readings from before a suspension confirmed a time")]
+    fn known_issue_resumed_gateway_confirms_an_early_finish_time() {
+        let suspended_at_unix_ms = START_UNIX_MS - 86_400_000;
+        let mut readings = create_readings(suspended_at_unix_ms, &[Some(suspended_at_unix_ms); 2]);
+        advance_clock(&mut readings, 1000, suspended_at_unix_ms);
+        let unix_ms = readings.get_event_unix_ms();
         assert!(
-            readings.get_event_unix_ms() >= START_UNIX_MS,
-            "known issue: one clock dated an outcome early"
+            unix_ms >= START_UNIX_MS || !readings.is_event_time_confirmed(unix_ms),
+            "known issue: readings from before a suspension confirmed a time"
         );
     }
 

@@ -47,7 +47,11 @@ impl Applier<'_> {
             Command::Finish {
                 request_id,
                 outcome,
-            } => self.finish_request(request_id, outcome)?,
+            } => self.finish_request(request_id, outcome, true)?,
+            Command::FinishWithUnconfirmedTime {
+                request_id,
+                outcome,
+            } => self.finish_request(request_id, outcome, false)?,
             Command::SavePublicShares(record) => return self.save_public_shares(&record),
             Command::SaveEnrollment(enrollment) => return self.save_enrollment(&enrollment),
             Command::OpenCase(record) => self.open_case(record)?,
@@ -80,16 +84,16 @@ impl Applier<'_> {
             Command::Prune {
                 finished_before_unix_ms,
             } => self.prune_requests(
-                |_, outcome| outcome.finished_at_unix_ms < finished_before_unix_ms,
+                |_, outcome, _| outcome.finished_at_unix_ms < finished_before_unix_ms,
                 |_, _| (),
             )?,
             Command::PruneAndKeepBindings {
                 finished_before_unix_ms,
             } => {
-                let key = Table::UnconfirmedEndSequence.get_prefix();
-                let unconfirmed_end_sequence: u64 = self.transaction.read(&key)?.unwrap_or(0);
-                let is_expired = |sequence, outcome: &Outcome| {
-                    sequence >= unconfirmed_end_sequence
+                let unconfirmed_end_sequence = self.read_unconfirmed_end_sequence()?;
+                let is_expired = |sequence, outcome: &Outcome, is_time_confirmed| {
+                    is_time_confirmed
+                        && sequence >= unconfirmed_end_sequence
                         && outcome.finished_at_unix_ms < finished_before_unix_ms
                 };
                 self.prune_requests(is_expired, save_authorization_binding)?
@@ -98,7 +102,7 @@ impl Applier<'_> {
                 self.set_clock_confirmation(is_confirmed)?
             }
             Command::PruneBySequence { end_sequence } => self.prune_requests(
-                |sequence, _| sequence < end_sequence,
+                |sequence, _, _| sequence < end_sequence,
                 save_authorization_binding,
             )?,
             Command::RaiseCommandVersion(version) => self.raise_command_version(version)?,
@@ -108,6 +112,11 @@ impl Applier<'_> {
         } else {
             Response::Unchanged
         })
+    }
+
+    fn read_unconfirmed_end_sequence(&self) -> io::Result<u64> {
+        let key = Table::UnconfirmedEndSequence.get_prefix();
+        Ok(self.transaction.read(&key)?.unwrap_or(0))
     }
 
     fn set_clock_confirmation(&mut self, is_confirmed: bool) -> io::Result<bool> {
@@ -197,10 +206,19 @@ impl Applier<'_> {
         Ok(descriptor_hash)
     }
 
-    fn finish_request(&mut self, request_id: RequestId, outcome: Outcome) -> io::Result<bool> {
+    fn finish_request(
+        &mut self,
+        request_id: RequestId,
+        outcome: Outcome,
+        is_time_confirmed: bool,
+    ) -> io::Result<bool> {
         let Some(sequence) = self.find_pending_sequence(&request_id)? else {
             return Ok(false);
         };
+        if !is_time_confirmed && sequence >= self.read_unconfirmed_end_sequence()? {
+            let key = Table::UnconfirmedFinishTime.build_sequence_key(sequence);
+            self.transaction.put(key, &());
+        }
         self.transaction
             .delete(Table::Pending.build_sequence_key(sequence));
         self.transaction
@@ -242,7 +260,7 @@ impl Applier<'_> {
     /// Calls `save_binding` for each deleted request of command version 1.
     fn prune_requests(
         &mut self,
-        is_expired: impl Fn(u64, &Outcome) -> bool,
+        is_expired: impl Fn(u64, &Outcome, bool) -> bool,
         save_binding: fn(&mut Transaction, &RequestHeader),
     ) -> io::Result<bool> {
         let first_sequence = self.totals.pruned_count;
@@ -250,8 +268,13 @@ impl Applier<'_> {
             let outcome: Option<Outcome> = self
                 .transaction
                 .read(&Table::Outcome.build_sequence_key(sequence))?;
-            if outcome.is_none_or(|outcome| !is_expired(sequence, &outcome)) {
+            let unconfirmed_key = Table::UnconfirmedFinishTime.build_sequence_key(sequence);
+            let is_time_confirmed = !self.transaction.contains(&unconfirmed_key)?;
+            if outcome.is_none_or(|outcome| !is_expired(sequence, &outcome, is_time_confirmed)) {
                 break;
+            }
+            if !is_time_confirmed {
+                self.transaction.delete(unconfirmed_key);
             }
             let StoredHeader { header, origin } = self
                 .transaction

@@ -97,6 +97,12 @@ pub enum Command {
         case_id: Hash,
         answers: CaseAnswers,
     },
+    /// Like `Finish`, for an outcome that one clock alone has dated. `PruneAndKeepBindings` stops
+    /// at its request.
+    FinishWithUnconfirmedTime {
+        request_id: RequestId,
+        outcome: Outcome,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -4,11 +4,11 @@ use std::io;
 
 use foldhash::HashMap;
 use frostproof_protocol::{
-    Authorization, Canonical, Hash, Name, RequesterSignature, verify_signature,
+    Authorization, Canonical, Hash, Name, RequestId, RequesterSignature, verify_signature,
 };
 
 use crate::{
-    Command, RequestHeader, RequestOrigin, StoreReader, Totals,
+    Command, Outcome, RequestHeader, RequestOrigin, StoreReader, Totals,
     backend::{Backend, Order},
     keys::{Table, append_sequence, get_prefix_range, parse_sequence},
     records::StoredHeader,
@@ -61,6 +61,25 @@ impl StoreReader {
     /// Returns the groups that have had a request, in no order.
     pub fn list_bound_groups(&self) -> Vec<Name> {
         self.lock().group_bindings.keys().cloned().collect()
+    }
+
+    /// Below command version 3, retention trusts no finish time anyway.
+    pub fn create_finish_command(
+        &self,
+        request_id: RequestId,
+        outcome: Outcome,
+        is_time_confirmed: bool,
+    ) -> Command {
+        match is_time_confirmed || self.get_command_version() < 3 {
+            true => Command::Finish {
+                request_id,
+                outcome,
+            },
+            false => Command::FinishWithUnconfirmedTime {
+                request_id,
+                outcome,
+            },
+        }
     }
 
     /// Returns `None` while the only command that all gateways know could delete a binding, and

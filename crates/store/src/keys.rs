@@ -56,6 +56,9 @@ pub(crate) enum Table {
     AuthorizationBinding = 18,
     /// `CaseKey` of an open case to `CaseAnswers`. Needs command version 3.
     CaseAnswers = 21,
+    /// Index by sequence of the outcomes that one clock alone has dated, beyond
+    /// `UnconfirmedEndSequence`. Needs command version 3.
+    UnconfirmedFinishTime = 22,
     /// One sequence: below it, one clock alone may have dated an outcome. `u64::MAX` while that
     /// lasts. Needs command version 3.
     UnconfirmedEndSequence = 23,

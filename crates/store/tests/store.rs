@@ -440,6 +440,42 @@ fn finish_time_from_a_single_clock_expires_no_request() {
 }
 
 #[test]
+fn unconfirmed_finish_time_keeps_only_its_request_from_expiring() {
+    let (directory, mut store) = open_store();
+    let requests = ["first", "second", "third"].map(|key| create_request("g", key, b""));
+    let reader = store.get_reader();
+    let Command::Finish { outcome, .. } = create_finish(&requests[0], 1) else {
+        unreachable!()
+    };
+    let create_command = |index: usize, is_time_confirmed| {
+        reader.create_finish_command(
+            requests[index].header.id,
+            outcome.clone(),
+            is_time_confirmed,
+        )
+    };
+    apply(&mut store, &[Command::RaiseCommandVersion(2)]);
+    assert_eq!(create_command(0, false), create_finish(&requests[0], 1));
+    apply(&mut store, &[Command::RaiseCommandVersion(3)]);
+    apply(&mut store, &requests.clone().map(Command::Submit));
+    // Only the first outcome of a request counts.
+    let commands = [(0, true), (0, false), (1, false), (1, true), (2, true)]
+        .map(|(index, is_time_confirmed)| create_command(index, is_time_confirmed));
+    apply(&mut store, &commands);
+    drop(reader);
+    let mut store = reopen_store(store, directory.path());
+    let prune = store.get_reader().create_prune_command(2).unwrap();
+    let expiry = store.get_reader().create_expiry_command(2).unwrap();
+    for (command, expected_pruned_count) in [(prune.clone(), 1), (expiry, 2), (prune, 3)] {
+        apply(&mut store, &[command]);
+        assert_eq!(
+            store.get_reader().get_totals().pruned_count,
+            expected_pruned_count
+        );
+    }
+}
+
+#[test]
 fn finish_time_from_before_the_upgrade_expires_no_request() {
     let (directory, mut store) = open_store();
     let [first, second] = ["first", "second"].map(|key| create_request("g", key, b""));
@@ -666,6 +702,24 @@ fn retention_keeps_the_binding_of_a_request_of_command_version_1() {
         assert_eq!(reader.get_group_binding("g"), Some(expected));
         assert_eq!(reader.get_totals().pruned_count, expected_pruned_count);
     }
+}
+
+/// A `Submit` can be in flight while the version is raised.
+#[test]
+fn retention_by_finish_time_keeps_the_binding_of_a_request_without_origin() {
+    let (directory, mut store) = open_store();
+    let request = create_request("g", "key", b"release");
+    let commands = [
+        Command::RaiseCommandVersion(3),
+        Command::Submit(request.clone()),
+        create_finish(&request, 1),
+    ];
+    apply(&mut store, &commands);
+    let prune = store.get_reader().create_prune_command(9).unwrap();
+    assert_eq!(apply(&mut store, &[prune]), [Response::Applied]);
+    let reader = reopen_store(store, directory.path()).get_reader();
+    let expected = GroupBinding::from_request(&request.header, None);
+    assert_eq!(reader.get_group_binding("g"), Some(expected));
 }
 
 #[test]

@@ -8,9 +8,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use frostproof_protocol::RequestId;
-use frostproof_store::{
-    Command, Outcome, RefusalCode, RequestFilter, RequestResult, RequestStatus,
-};
+use frostproof_store::{Outcome, RefusalCode, RequestFilter, RequestResult, RequestStatus};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use utoipa::{IntoParams, ToSchema};
@@ -133,14 +131,14 @@ pub(super) async fn cancel_request(
             finished_at_unix_ms: api.context.clock.get_event_unix_ms(),
             result,
         };
-        api.propose_command(
-            &caller,
-            Command::Finish {
-                request_id: stored.header.id,
-                outcome,
-            },
-        )
-        .await?;
+        let is_time_confirmed =
+            (api.context.clock).is_event_time_confirmed(outcome.finished_at_unix_ms);
+        let command = (api.context.reader).create_finish_command(
+            stored.header.id,
+            outcome,
+            is_time_confirmed,
+        );
+        api.propose_command(&caller, command).await?;
         // The first committed outcome wins, and this gateway may not have applied it.
         caller.received_at = Instant::now();
         stored = load_request(&api, &caller, &id).await?;

@@ -76,6 +76,23 @@ impl<H> DriverInputs<H> {
         }
     }
 
+    /// The state machine knows only this gateway's clock.
+    fn date_outcome(&self, command: Command) -> Command {
+        let Command::Finish {
+            request_id,
+            mut outcome,
+        } = command
+        else {
+            return command;
+        };
+        outcome.finished_at_unix_ms = self.clock.get_event_unix_ms();
+        let is_time_confirmed = self
+            .clock
+            .is_event_time_confirmed(outcome.finished_at_unix_ms);
+        self.reader
+            .create_finish_command(request_id, outcome, is_time_confirmed)
+    }
+
     fn create_standby(&self, links: &LinkTable) -> (Gateway, UnboundedReceiver<StoreEvent>) {
         let manifest = self.manifest.borrow().clone();
         let (reader, metrics) = (self.reader.clone(), self.metrics.clone());
@@ -447,13 +464,7 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
                         self.inputs.documents.queue_document(link, document);
                     }
                 }
-                Output::Propose(mut command) => {
-                    // The state machine knows only this gateway's clock.
-                    if let Command::Finish { outcome, .. } = &mut *command {
-                        outcome.finished_at_unix_ms = self.inputs.clock.get_event_unix_ms();
-                    }
-                    term.queue_command(&command);
-                }
+                Output::Propose(command) => term.queue_command(&self.inputs.date_outcome(*command)),
                 Output::Disconnect(peer) => self.links.close_link(&peer),
             }
         }

@@ -1,6 +1,6 @@
 //! Jumps of the wall clock.
 
-use std::fs;
+use std::{fs, net::TcpListener};
 
 use frostproof::cluster::NodeRole;
 use frostproof_lab::{
@@ -11,6 +11,7 @@ use frostproof_protocol::{
     Hash,
     wire::{decode_message, encode_message},
 };
+use frostproof_provision::{read_manifest, save_manifest};
 
 use super::cluster::{FaultCluster, FaultOptions};
 use crate::{operations::is_request_stored, support::create_request};
@@ -114,6 +115,80 @@ async fn retention_follows_the_clocks_of_a_majority() {
     for id in &retained {
         wait_for_deletion(id).await;
     }
+}
+
+/// On day 20 the gateways cannot compare their clocks, and one that is behind dates an outcome.
+async fn assert_unconfirmed_finish_time_expires_nothing(
+    is_cancellation: bool,
+) -> anyhow::Result<()> {
+    let cluster = FaultCluster::start().await;
+    let gateways = cluster.list_gateways().await?;
+    let request = create_request("group-0", "day 0");
+    let expired = cluster.client.sign(&request, WAIT_TIMEOUT).await?.id;
+
+    let mut silent_listeners = Vec::new();
+    let mut manifests = Vec::new();
+    for name in &gateways {
+        let config_path = &cluster.cluster.get_node(name)?.config;
+        let path = config_path.with_file_name("proxied.json");
+        let original = read_manifest(&path)?.get_document().clone();
+        let mut document = original.clone();
+        document.serial += 1;
+        for entry in (document.gateways.iter_mut()).filter(|entry| &*entry.name != name.as_str()) {
+            let listener = TcpListener::bind("127.0.0.1:0")?;
+            entry.address = listener.local_addr()?.to_string();
+            silent_listeners.push(listener);
+        }
+        cluster.kill_node(name)?;
+        save_manifest(&path, &document)?;
+        cluster.set_clock_offset(name, 20 * 24 * HOUR_S)?;
+        manifests.push((name, config_path, path, original));
+    }
+    cluster.restart_nodes(&gateways).await?;
+    let request = create_request("group-0", "day 20");
+    let names = cluster.list_gateways().await?;
+    let slow_name = &names[usize::from(is_cancellation)];
+    let retained = if is_cancellation {
+        cluster
+            .network
+            .block_traffic(|sender, _| sender.starts_with("signer"));
+        let id = cluster.client.submit(&request, WAIT_TIMEOUT).await?;
+        cluster.set_clock_offset(slow_name, -400 * 24 * HOUR_S)?;
+        cluster
+            .connect_to_gateway(slow_name)?
+            .cancel_request(&id)
+            .await?;
+        cluster.network.heal_partition();
+        id
+    } else {
+        cluster.set_clock_offset(slow_name, -400 * 24 * HOUR_S)?;
+        cluster.client.sign(&request, WAIT_TIMEOUT).await?.id
+    };
+
+    for (name, config_path, path, mut original) in manifests {
+        original.serial += 2;
+        cluster.kill_node(name)?;
+        save_manifest(path, &original)?;
+        cluster.set_clock_offset(name, 31 * 24 * HOUR_S)?;
+        let config = fs::read_to_string(config_path)?;
+        fs::write(config_path, format!("retention_days = 30\n{config}"))?;
+    }
+    cluster.restart_nodes(&gateways).await?;
+    let is_deleted =
+        async || Ok((!is_request_stored(&cluster.client, &expired).await).then_some(()));
+    wait_until("the request of day 0 is deleted", is_deleted).await?;
+    assert!(is_request_stored(&cluster.client, &retained).await);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn signature_that_one_clock_dated_is_not_deleted_early() -> anyhow::Result<()> {
+    assert_unconfirmed_finish_time_expires_nothing(false).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cancellation_that_one_clock_dated_is_not_deleted_early() -> anyhow::Result<()> {
+    assert_unconfirmed_finish_time_expires_nothing(true).await
 }
 
 /// The first request finishes `first_offset_s` from the true time, and the second at the true time.
