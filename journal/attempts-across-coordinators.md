@@ -23,3 +23,17 @@ whatever the sets. In 6,000 seeds, 44 requests had more than three spoiled attem
 Cost: hedged and inherited requests get no covering sets and the weight of `backfill` at their coordinator. After a silence of all coordinators, one that stays silent delays its requests by up to 5 s more.
 
 The tests are in `crates/gateway/tests/state_machine/cheater_attempts.rs`, with `proven_cheater_spoils_no_further_attempt_until_a_leader_repeats_the_dispatch` and `share_that_is_skipped_as_already_reported_counts_as_a_failure`.
+
+## Behind a backlog of reports
+
+An independent model's check of blame made one cheater necessary in 4,000 groups. The leader judges 500 shares a second, so it had no case for up to 23 s, and repeated each dispatch about once a second.
+Each repetition let the coordinator select the cheater again, although it held its own proof: up to 39 spoiled attempts of one request, whose transcripts lengthened the backlog.
+
+A coordinator now omits a member from the group's attempts until the leader acknowledges its report. That is recorded with the transcript, so it outlasts a cancellation and a leader change. The acknowledgement follows the case's announcement,
+whose limit then applies. A lost transcript is sent again, and a dismissed one is acknowledged, so the request goes on. The coordinator's own checks have the same backlog, so a known cheater is also omitted while its share of a failed attempt awaits its check.
+A cancellation ends that second wait.
+
+Omitting the member only from the requests that it had spoiled was not enough: each other request of the group still lost an attempt at each coordinator. The omission is no exclusion, since any answer of the leader ends it.
+The cost is a longer wait in a group that has no set without the cheater. Each coordinator still needs a proof of its own, so the backlog leaves at least one spoiled attempt for each that is tried.
+
+The tests are `proven_cheater_spoils_no_further_attempt_while_its_report_is_unacknowledged` and `known_cheater_spoils_no_further_attempt_while_its_share_awaits_a_check`.

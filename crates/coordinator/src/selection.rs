@@ -90,7 +90,10 @@ impl Candidates {
         let describe_member = |(member, signer_index): (MemberIndex, usize)| {
             let signer = &signers[signer_index];
             // P4: only a leader knows whether a cheater is still a member, and it repeats the dispatch.
-            if signer.is_cheater() && request.is_spoiled_by(member) {
+            // It cannot know of a share that still awaits its check.
+            if signer.is_cheater()
+                && (request.is_spoiled_by(member) || has_member(progress.suspected_mask, member))
+            {
                 return None;
             }
             let link = signer

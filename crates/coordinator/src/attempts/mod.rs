@@ -36,6 +36,8 @@ pub struct Progress {
     /// The members with `MAX_SET_COUNT` shares that are pending or unchecked. Any of them may be a
     /// cheater, and P4 allows a cheater no further attempt.
     pub unverified_mask: u64,
+    /// The members with an unchecked share in an attempt whose signature was invalid.
+    pub suspected_mask: u64,
 }
 
 #[derive(Default)]
@@ -179,6 +181,9 @@ impl Attempts {
             progress.is_awaiting_reply |= attempt.get_awaited_mask() != 0;
             progress.can_complete |= attempt.can_complete();
             progress.overdue_mask |= attempt.pending_mask & attempt.late_mask;
+            if attempt.aggregation == Aggregation::Failed {
+                progress.suspected_mask |= attempt.unchecked_mask;
+            }
             let mut carry_mask = attempt.pending_mask | attempt.unchecked_mask;
             for mask in &mut masks {
                 (*mask, carry_mask) = (*mask | carry_mask, *mask & carry_mask);

@@ -5,7 +5,7 @@ use std::{collections::HashMap, time::Duration};
 use frostproof_flow::{Cost, FairQueue, SizeClass, Timers, compute_cost};
 use frostproof_protocol::{Hash, Identifier, MemberIndex, ShareEnvelope, Signed, Transcript};
 
-use crate::{PreparedRound, blame::holds::HOLD_TIME};
+use crate::{PreparedRound, blame::holds::HOLD_TIME, member_mask::build_mask};
 
 /// By size class, so that a small report never waits for large ones. With one more transcript of the
 /// largest size, both fit the send queue of a link.
@@ -21,6 +21,8 @@ pub struct Transcripts {
     in_flight_costs: [Cost; 2],
     /// By descriptor hash and member index.
     recent_reports: Timers<(Hash, MemberIndex)>,
+    /// By descriptor hash: each transcript's package hash, with each member that it reports.
+    reported_members: HashMap<Hash, Vec<(Hash, MemberIndex)>>,
 }
 
 fn get_cost(transcript: &Transcript) -> Cost {
@@ -45,6 +47,11 @@ impl Transcripts {
     ) {
         self.recent_reports
             .set((prepared.package.descriptor_hash, member), now + HOLD_TIME);
+        (self
+            .reported_members
+            .entry(prepared.package.descriptor_hash))
+        .or_default()
+        .push((prepared.header.body.package_hash, member));
         let earlier = self.remove_transcript(prepared.header.body.package_hash);
         let envelopes = earlier
             .into_iter()
@@ -54,6 +61,13 @@ impl Transcripts {
             package: prepared.package.clone(),
             envelopes: envelopes.chain([envelope]).collect(),
         });
+    }
+
+    /// P4: returns the group's members whose reports are unacknowledged. The leader may have no case
+    /// about them yet, and then repeats its dispatches.
+    pub fn compute_omitted_mask(&self, descriptor_hash: &Hash) -> u64 {
+        let reports = self.reported_members.get(descriptor_hash);
+        build_mask(reports.into_iter().flatten().map(|(_, member)| *member))
     }
 
     /// Returns the cost of the transcripts that wait for the window.
@@ -82,7 +96,15 @@ impl Transcripts {
                 return false;
             }
         }
-        self.remove_transcript(package_hash);
+        if let Some(transcript) = self.remove_transcript(package_hash)
+            && let descriptor_hash = transcript.package.descriptor_hash
+            && let Some(reports) = self.reported_members.get_mut(&descriptor_hash)
+        {
+            reports.retain(|(other_hash, _)| *other_hash != package_hash);
+            if reports.is_empty() {
+                self.reported_members.remove(&descriptor_hash);
+            }
+        }
         true
     }
 

@@ -345,6 +345,7 @@ impl Coordinator {
         let request_id = request.dispatch.request_id;
         omitted_mask |=
             (self.open_cases).compute_omitted_mask(now, request.group_index, request_id);
+        omitted_mask |= (self.transcripts).compute_omitted_mask(&request.dispatch.descriptor_hash);
         if request.get_cost() > LARGE_PACKAGE_COST {
             // A second copy would only queue behind the first.
             omitted_mask |= self.attempts.compute_receiving_mask(now, serial);

@@ -123,6 +123,16 @@ fn resends_a_transcript_until_it_is_acknowledged() {
     assert_eq!(list_transcripts(&network).len(), 3);
 }
 
+pub fn acknowledge_transcripts(network: &mut Network) {
+    for transcript in list_transcripts(network) {
+        let envelopes = transcript.envelopes.iter();
+        network.broadcast_from_gateway(GatewayToCoordinator::TranscriptAcknowledged {
+            package_hash: transcript.header.body.package_hash,
+            identifiers: envelopes.map(|item| item.body.identifier).collect(),
+        });
+    }
+}
+
 fn acknowledge_first_envelope(network: &mut Network) {
     let transcript = list_transcripts(network).remove(0);
     network.broadcast_from_gateway(GatewayToCoordinator::TranscriptAcknowledged {
@@ -214,8 +224,77 @@ fn proven_cheater_spoils_no_further_attempt_until_a_leader_repeats_the_dispatch(
     for expected_count in 1..=2 {
         network.run_for(ms(20_000));
         assert_eq!(network.signers[0].package_count, expected_count);
+        acknowledge_transcripts(&mut network);
+        network.run_for(ms(20_000));
+        assert_eq!(network.signers[0].package_count, expected_count);
         network.dispatch_request(0, 0);
     }
+}
+
+#[test]
+fn proven_cheater_spoils_no_further_attempt_while_its_report_is_unacknowledged() {
+    for is_cancelled in [false, true] {
+        let mut network = start_network();
+        network.set_behavior(0..1, Behavior::InvalidShare);
+        network.set_behavior(10..15, Behavior::Decline);
+        // One transcript covers the shares of both requests.
+        let request_indices = network.submit_requests(0, 2);
+        let repeat_dispatches = |network: &mut Network| {
+            network.run_for(ms(1500));
+            for index in request_indices.clone() {
+                let request_id = network.requests[index].dispatch.request_id;
+                if is_cancelled {
+                    network.broadcast_from_gateway(GatewayToCoordinator::Cancel { request_id });
+                }
+                network.dispatch_request(0, index);
+            }
+        };
+        for term in 10..20 {
+            repeat_dispatches(&mut network);
+            network.broadcast_from_gateway(GatewayToCoordinator::Leader { term });
+        }
+        assert_eq!(network.signers[0].package_count, 2);
+
+        network.set_behavior(0..1, Behavior::Honest);
+        network.submit_requests(0, 1);
+        network.run_for(ms(5000));
+        assert_eq!(network.signers[0].package_count, 2);
+        // The leader opens no case, and sends no further dispatch.
+        acknowledge_transcripts(&mut network);
+        network.wait_until_signed();
+    }
+}
+
+#[test]
+fn known_cheater_spoils_no_further_attempt_while_its_share_awaits_a_check() {
+    const REQUEST_COUNT: usize = 1000;
+    let config = create_single_set_config();
+    let mut network = Network::with_groups(config, 2, 15, Cryptography::Modelled);
+    network.start();
+    // Unlike a proof, a malformed envelope needs no real cryptography.
+    network.set_behavior(0..1, Behavior::InvalidEnvelope);
+    network.broadcast_from_gateway(GatewayToCoordinator::Excluded {
+        descriptor_hash: network.get_group(0).descriptor_hash,
+        member: 0,
+    });
+    for index in 10..15 {
+        network.deliver_input(0, Input::Disconnected(network.get_signer_key(index)));
+    }
+    let request_indices = network.submit_requests(1, REQUEST_COUNT);
+    for _ in 0..8 {
+        network.run_for(ms(200));
+        for index in request_indices.clone() {
+            network.dispatch_request(0, index);
+        }
+    }
+    let check_count = network.share_check_delays.len();
+    assert!(check_count < REQUEST_COUNT, "{check_count} checks");
+    // Each further attempt of a request follows the check of its last one.
+    let attempt_count = network.list_attempts().len();
+    assert!(
+        attempt_count <= REQUEST_COUNT + check_count,
+        "{attempt_count} attempts, {check_count} checks"
+    );
 }
 
 /// A late member makes the check precede the aggregation, which then has no suspect's share to explain it.
@@ -228,6 +307,7 @@ fn share_that_is_skipped_as_already_reported_counts_as_a_failure() {
     }
     network.submit_requests(0, 1);
     network.run_for(ms(50));
+    acknowledge_transcripts(&mut network);
     network.signers[1].busy_until = network.now + ms(200);
     network.submit_requests(0, 1);
     network.run_for(ms(5000));

@@ -3,6 +3,7 @@
 use frostproof_protocol::{Hash, RequestId, wire::GatewayToCoordinator};
 
 use super::{
+    blame::acknowledge_transcripts,
     network::{Network, ms},
     scripted_signer::Behavior,
     unreported_shares::start_network,
@@ -33,6 +34,7 @@ fn repeat_dispatches(network: &mut Network, request_index: usize) {
             network.dispatch_request(coordinator_index, request_index);
         }
         network.run_for(ms(1000));
+        acknowledge_transcripts(network);
     }
 }
 
