@@ -50,7 +50,8 @@ impl Signer {
         if let Some(leader) = self.get_leader()
             && let Some(evidence_ids) = self.deferred_listings.remove(&leader)
         {
-            self.stored_bundles.set_listing(&evidence_ids);
+            let operator_key = self.get_operator_key();
+            (self.stored_bundles).set_listing(&evidence_ids, &operator_key);
             self.evidence_sync.set_listing(evidence_ids);
             self.resend_to_leader();
         }

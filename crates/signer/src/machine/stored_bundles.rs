@@ -4,6 +4,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
+    mem,
     time::Duration,
 };
 
@@ -16,6 +17,10 @@ use super::{Output, Signer, Time};
 /// A leader that does not commit a bundle may be busy, or may never be able to verify it.
 const MIN_RETURN_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_RETURN_TIMEOUT: Duration = Duration::from_secs(60);
+/// Between two bundles of one pass, unless the leader commits the first sooner.
+const MIN_RETURN_INTERVAL: Duration = Duration::from_millis(100);
+/// Keeps large bundles that the leader does not commit from filling the link.
+const RETURN_BYTES_PER_SECOND: u32 = 256 << 10;
 
 /// A request to the driver, by evidence id. Operations run in order, and nothing waits for them.
 #[derive(Debug)]
@@ -52,8 +57,10 @@ pub(super) struct StoredBundles {
     evidence_ids: BTreeSet<Hash>,
     /// Of the bundles that this process has received or loaded.
     ids_by_subject: BTreeMap<Subject, Hash>,
-    /// Those that the leader lacks. They are returned one at a time, in rotation.
-    unlisted_ids: VecDeque<Hash>,
+    /// Those that the leader lacks, before and after their turn in the current pass over all of them.
+    unreturned_ids: VecDeque<Hash>,
+    returned_ids: VecDeque<Hash>,
+    /// Follows a whole pass, so that a bundle which the leader cannot commit delays no other by it.
     return_timeout: Duration,
     next_return_at: Duration,
 }
@@ -67,33 +74,60 @@ impl StoredBundles {
     }
 
     pub fn get_deadline(&self) -> Option<Duration> {
-        (!self.unlisted_ids.is_empty()).then_some(self.next_return_at)
+        (!self.unreturned_ids.is_empty() || !self.returned_ids.is_empty())
+            .then_some(self.next_return_at)
     }
 
-    pub fn set_listing(&mut self, listed_ids: &[Hash]) {
+    /// Each `operator_key` yields another order, so the members of a group share a long pass.
+    pub fn set_listing(&mut self, listed_ids: &[Hash], operator_key: &PublicKey) {
         let listed_ids = listed_ids.iter().copied().collect();
-        self.unlisted_ids = self.evidence_ids.difference(&listed_ids).copied().collect();
-        self.reset_timeout();
+        self.unreturned_ids = self.evidence_ids.difference(&listed_ids).copied().collect();
+        let first_index = (self.unreturned_ids).partition_point(|id| id.0 < operator_key.0);
+        self.unreturned_ids.rotate_left(first_index);
+        self.returned_ids.clear();
+        (self.next_return_at, self.return_timeout) = (Duration::ZERO, MIN_RETURN_TIMEOUT);
     }
 
     /// Stops returning a bundle. The leader's announcement of it is the acknowledgement.
     pub fn mark_listed(&mut self, evidence_id: &Hash) {
-        if self.unlisted_ids.back() == Some(evidence_id) {
-            self.reset_timeout();
+        if self.returned_ids.back() == Some(evidence_id) {
+            self.next_return_at = Duration::ZERO;
         }
-        self.unlisted_ids.retain(|other| other != evidence_id);
-    }
-
-    fn reset_timeout(&mut self) {
-        (self.next_return_at, self.return_timeout) = (Duration::ZERO, MIN_RETURN_TIMEOUT);
+        if self.returned_ids.contains(evidence_id) {
+            self.return_timeout = MIN_RETURN_TIMEOUT;
+        }
+        self.unreturned_ids.retain(|other| other != evidence_id);
+        self.returned_ids.retain(|other| other != evidence_id);
     }
 
     fn take_due_id(&mut self, now: Duration) -> Option<Hash> {
         self.get_deadline().filter(|deadline| *deadline <= now)?;
-        self.next_return_at = now + self.return_timeout;
-        self.return_timeout = (2 * self.return_timeout).min(MAX_RETURN_TIMEOUT);
-        self.unlisted_ids.rotate_left(1);
-        self.unlisted_ids.back().copied()
+        if self.unreturned_ids.is_empty() {
+            mem::swap(&mut self.unreturned_ids, &mut self.returned_ids);
+        }
+        let evidence_id = self.unreturned_ids.pop_front()?;
+        self.returned_ids.push_back(evidence_id);
+        if self.unreturned_ids.is_empty() {
+            self.next_return_at = now + self.return_timeout;
+            self.return_timeout = (2 * self.return_timeout).min(MAX_RETURN_TIMEOUT);
+        } else {
+            // Applies only if the bundle is unreadable, or the disk slow.
+            self.next_return_at = now + MIN_RETURN_TIMEOUT;
+        }
+        Some(evidence_id)
+    }
+
+    fn schedule_next_return(&mut self, now: Duration, sent: &Evidence) {
+        let size_bytes = match sent {
+            Evidence::Exclusion(bundle) => bundle.proof.package.message.len(),
+            Evidence::Equivocation(_) => 0,
+        };
+        let interval = (Duration::from_secs(size_bytes as u64) / RETURN_BYTES_PER_SECOND)
+            .clamp(MIN_RETURN_INTERVAL, MAX_RETURN_TIMEOUT);
+        self.next_return_at = match self.unreturned_ids.is_empty() {
+            true => self.next_return_at.max(now + interval),
+            false => now + interval,
+        };
     }
 }
 
@@ -102,13 +136,14 @@ impl Signer {
     pub fn handle_loaded_bundle(&mut self, now: Time, evidence: Evidence) {
         self.advance_time(now);
         let (bundles, evidence_id) = (&mut self.stored_bundles, evidence.compute_hash());
-        if !bundles.unlisted_ids.contains(&evidence_id) {
+        if !bundles.returned_ids.contains(&evidence_id) {
             return;
         }
         let entry = bundles.ids_by_subject.entry(Subject::from(&evidence));
         if *entry.or_insert(evidence_id) != evidence_id {
             return self.delete_bundle(evidence_id);
         }
+        bundles.schedule_next_return(now.monotonic, &evidence);
         self.send_to_leader(match evidence {
             Evidence::Exclusion(bundle) => SignerToGateway::Exclusion(bundle),
             Evidence::Equivocation(proof) => SignerToGateway::Equivocation(proof),

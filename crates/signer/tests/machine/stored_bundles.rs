@@ -54,6 +54,27 @@ fn returns_unlisted_bundles_in_turn_until_the_leader_announces_them() {
 }
 
 #[test]
+fn unanswered_bundles_delay_no_other_and_are_repeated_with_a_backoff() {
+    let mut harness = start_signer();
+    let bundles = [1, 2, 3, 4, 5].map(|accused| announce_exclusion(&mut harness, accused));
+    harness.announce_leader(0, 2);
+    let mut advance_and_take_bundles = |step_count| {
+        for _ in 0..step_count {
+            harness.advance_time(Duration::from_millis(100));
+        }
+        take_returned_bundles(&mut harness)
+    };
+    let returned = advance_and_take_bundles(9);
+    assert_eq!(returned.len(), bundles.len());
+    assert!(bundles.iter().all(|bundle| returned.contains(bundle)));
+
+    advance_and_take_bundles(1000);
+    let returned = advance_and_take_bundles(610);
+    assert!(returned.len() <= 2 * bundles.len(), "{}", returned.len());
+    assert!(bundles.iter().all(|bundle| returned.contains(bundle)));
+}
+
+#[test]
 fn keeps_one_bundle_for_each_exclusion() {
     let mut harness = start_signer();
     let [_, newer] = [1, 1].map(|accused| announce_exclusion(&mut harness, accused));
