@@ -48,7 +48,7 @@ use self::{
     hook_queue::HookQueue,
     link::CoordinatorLink,
     nonce_pool::NonceSource,
-    proof_checks::{Convictions, ProofQueue},
+    proof_checks::{Convictions, MAX_CONVICTION_COUNT, ProofQueue},
     rate_limiter::RateLimiter,
     recent_declines::RecentDeclines,
     recent_map::RecentMap,
@@ -213,7 +213,7 @@ impl Signer {
             bans: BTreeMap::new(),
             exclusions: BTreeSet::new(),
             case_verdicts: RecentMap::new(256),
-            convictions: RecentMap::new(256),
+            convictions: RecentMap::new(MAX_CONVICTION_COUNT),
             accused_groups: BTreeSet::new(),
         };
         signer.set_policy(options.policy);
@@ -265,6 +265,7 @@ impl Signer {
             self.start_hook_queries();
         }
         self.process_deliveries();
+        self.check_next_small_proof();
         self.serve_links();
         self.load_unlisted_bundle();
         if is_due(self.evidence_sync.get_retry_deadline()) {
@@ -315,7 +316,10 @@ impl Signer {
     /// Returns the monotonic time of the next [`Signer::handle_timeout`] call. It is never earlier
     /// than the time of the last input.
     pub fn get_next_timeout(&self) -> Option<Duration> {
-        if self.has_link_work() || !self.actions.inputs.is_empty() {
+        if self.has_link_work()
+            || self.proof_queue.has_small_proofs()
+            || !self.actions.inputs.is_empty()
+        {
             return Some(self.now.monotonic);
         }
         let deadlines = [

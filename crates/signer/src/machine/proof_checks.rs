@@ -1,5 +1,5 @@
 //! The checks of a case or a bundle that hash its message. Those of a large one run on another
-//! thread, so that no round waits for them (P9).
+//! thread, and those of a small one between two slices, so that no round waits for a backlog (P9).
 
 use std::sync::Arc;
 
@@ -13,8 +13,11 @@ use frostproof_protocol::{Canonical, Case, CommitmentPackage, Evidence, Hash};
 use super::{Output, Signer, VerificationJob, recent_map::RecentMap, scheduler::SLICE_COST};
 use crate::{Keyring, Metrics};
 
-/// Bounds the memory. Beyond it the signing thread does the checks, and so stops reading the link.
+/// Bounds the memory of each queue. Beyond it the signing thread does the checks, and so stops reading the link.
 const MAX_QUEUED_COST: Cost = 128 << 20;
+
+/// The leader sends 250 cases a second, and one with a silent member is open for over 4 s.
+pub(super) const MAX_CONVICTION_COUNT: usize = 4096;
 
 /// By case id. `None` is a share that is not proven invalid.
 pub(super) type Convictions = RecentMap<Hash, Option<ProvenInvalid>>;
@@ -46,6 +49,14 @@ pub(super) struct ProofQueue {
     /// By descriptor hash, so that one group's proofs delay no other's exclusion.
     proofs: FairQueue<Hash, Proof>,
     is_job_running: bool,
+    /// Also by descriptor hash.
+    small_proofs: FairQueue<Hash, Proof>,
+}
+
+impl ProofQueue {
+    pub fn has_small_proofs(&self) -> bool {
+        !self.small_proofs.is_empty()
+    }
 }
 
 impl Proof {
@@ -120,20 +131,35 @@ impl Proof {
 
 impl Signer {
     pub(super) fn handle_proof(&mut self, proof: Proof) {
+        let Some(package) = proof.get_package() else {
+            return self.check_proof(proof);
+        };
+        let (descriptor_hash, cost) =
+            (package.descriptor_hash, compute_cost(package.message.len()));
         let queue = &mut self.proof_queue;
-        if let Some(package) = proof.get_package()
-            && let cost = compute_cost(package.message.len())
-            && cost > SLICE_COST
-            && queue.proofs.get_total_cost() < MAX_QUEUED_COST
-        {
-            if queue.is_job_running {
-                queue.proofs.push_back(package.descriptor_hash, proof, cost);
-            } else {
-                self.start_proof_job(proof);
+        if cost <= SLICE_COST {
+            queue.small_proofs.push_back(descriptor_hash, proof, cost);
+            while self.proof_queue.small_proofs.get_total_cost() > MAX_QUEUED_COST {
+                self.check_next_small_proof();
             }
+        } else if queue.proofs.get_total_cost() >= MAX_QUEUED_COST {
+            self.check_proof(proof);
+        } else if queue.is_job_running {
+            queue.proofs.push_back(descriptor_hash, proof, cost);
         } else {
-            self.apply_proof(proof.run_checks(&self.keyring, &self.convictions, &self.metrics));
+            self.start_proof_job(proof);
         }
+    }
+
+    /// Takes about as long as a slice.
+    pub(super) fn check_next_small_proof(&mut self) {
+        if let Some((_, proof)) = self.proof_queue.small_proofs.pop() {
+            self.check_proof(proof);
+        }
+    }
+
+    fn check_proof(&mut self, proof: Proof) {
+        self.apply_proof(proof.run_checks(&self.keyring, &self.convictions, &self.metrics));
     }
 
     fn start_proof_job(&mut self, proof: Proof) {

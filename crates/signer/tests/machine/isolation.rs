@@ -7,8 +7,11 @@ use std::{
     time::Duration,
 };
 
-use frostproof_protocol::{Statement, wire::SignRequest};
-use frostproof_signer::{PolicyVerdict, fixture::create_statement};
+use frostproof_protocol::{
+    Statement,
+    wire::{GatewayToSigner, SignRequest},
+};
+use frostproof_signer::{Incoming, PolicyVerdict, fixture::create_statement};
 use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
 
 use super::*;
@@ -424,4 +427,38 @@ fn replaying_coordinator_leaves_another_its_part_of_the_burst() {
     }
     // The burst, and 10 s at 10 statements a second.
     assert!((135..=140).contains(&harness.metrics.shares.get()));
+}
+
+#[test]
+fn round_does_not_wait_for_a_backlog_of_small_cases_and_each_share_is_verified_once() {
+    const CASE_COUNT: usize = 300;
+    let mut harness = start_with_policy("");
+    let commitment = harness.get_pool(0).pop_front().unwrap();
+    let cases = Vec::from_iter((0..CASE_COUNT).map(|number| {
+        let statement = create_statement(&number.to_string());
+        let request = harness.peers.create_request(0, 0, commitment, statement);
+        harness.peers.create_case(&request, 1).unwrap()
+    }));
+    let bundle = harness.peers.create_exclusion(cases[0].proof.clone());
+    let messages = (cases.into_iter())
+        .map(|case| GatewayToSigner::Case(Box::new(case)))
+        .chain([GatewayToSigner::Evidence(bundle)]);
+    let gateway_key = harness.peers.get_gateway(0);
+    for message in messages {
+        let message = Incoming::Gateway(message);
+        (harness.signer).handle_message(harness.now, gateway_key, message);
+    }
+    let counters = queue_files(&mut harness, (0, 1), 0..1);
+    assert!(harness.signer.has_queued_requests());
+    while harness.signer.has_queued_requests() {
+        harness.signer.handle_timeout(harness.now);
+        let verification_count = harness.metrics.share_verifications.get();
+        assert!(verification_count < 10, "{verification_count}");
+    }
+
+    harness.run_until_idle();
+    assert!(find_share_index(&harness, counters[0]).is_some());
+    assert_eq!(harness.metrics.accusations.get(), CASE_COUNT as u64);
+    assert_eq!(harness.bundles.len(), 1);
+    assert_eq!(harness.metrics.share_verifications.get(), CASE_COUNT as u64);
 }
