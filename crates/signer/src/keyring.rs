@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, HashMap, hash_map::Entry},
+    path::Path,
     sync::Arc,
 };
 
@@ -12,7 +13,7 @@ use frostproof_protocol::{
 };
 use frostproof_provision::{
     SecretShare,
-    approvals::{Approvals, Requester, Terms},
+    approvals::{Approvals, Decisions, Requester, Terms},
 };
 
 #[derive(Debug, thiserror::Error)]
@@ -57,7 +58,8 @@ pub struct Keyring {
     pub(crate) requesters: HashMap<PublicKey, Principal>,
     /// Those that are not retired.
     pub(crate) coordinators: HashMap<PublicKey, Principal>,
-    pub(crate) unapproved_group_count: usize,
+    /// Those whose terms wait for the operator's approval.
+    pub(crate) unapproved_groups: Vec<Arc<Group>>,
 }
 
 impl Keyring {
@@ -79,14 +81,13 @@ impl Keyring {
 
         let mut memberships = BTreeMap::new();
         let mut requesters = HashMap::new();
-        let mut unapproved_group_count = 0;
+        let mut unapproved_groups = Vec::new();
         for review in approvals.review_terms(&manifest, &public_key) {
             let group = &review.group;
             let (member_index, member) = (group.descriptor.find_operator(&public_key))
                 .expect("only the signer's own groups are reviewed");
             if !review.added.is_empty() {
-                unapproved_group_count += 1;
-                tracing::warn!(group = %group.get_id(), "declining the requesters or formats that are not approved; run `frostproof manifest approve`");
+                unapproved_groups.push(group.clone());
             }
             let group_key = group.descriptor.group_key;
             let key_share = match shares.get(&group_key) {
@@ -132,8 +133,20 @@ impl Keyring {
             memberships,
             requesters,
             coordinators,
-            unapproved_group_count,
+            unapproved_groups,
         })
+    }
+
+    /// Drops the groups that the operator has declined from `unapproved_groups`, and logs the rest.
+    /// An unreadable `decisions_path` declines no group, and affects nothing that is signed.
+    pub(crate) fn report_unapproved_groups(&mut self, decisions_path: &Path) {
+        match Decisions::load(decisions_path) {
+            Ok(decisions) => (self.unapproved_groups).retain(|group| !decisions.is_skipped(group)),
+            Err(error) => tracing::warn!(%error, "cannot read the declined groups"),
+        }
+        for group in &self.unapproved_groups {
+            tracing::warn!(group = %group.get_id(), "declining the requesters or formats that are not approved; run `frostproof manifest approve`");
+        }
     }
 
     /// Signs `body` with the operator key.

@@ -1,6 +1,7 @@
 //! What a signer's operator has refused, so that no later command accepts it by default.
 //!
-//! Only the setup commands read this file. A signer of release 0.2.0 would reject these fields in its approvals.
+//! A signer reads this file only to report which groups await approval.
+//! A signer of release 0.2.0 would reject these fields in its approvals.
 
 use std::{
     collections::BTreeMap,

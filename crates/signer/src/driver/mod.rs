@@ -26,7 +26,7 @@ use frostproof_node::{
     serve_metrics, wait_for_shutdown,
 };
 use frostproof_protocol::{Manifest, get_public_key, wire::MAX_FRAME_BYTES};
-use frostproof_provision::EnrollmentFile;
+use frostproof_provision::{EnrollmentFile, approvals::Decisions};
 use frostproof_transport::{Identity, LinkOptions};
 use tokio::sync::{mpsc, watch};
 
@@ -62,9 +62,12 @@ async fn serve(
     let reload_signal = ReloadSignal::install();
     let vm_generation = VmGeneration::open(config.vmclock_device.as_deref())?;
     let mut approvals_watch = FileWatch::new(config.get_approvals_path());
+    let decisions_path = Decisions::get_path(&config.key_file, &config.get_approvals_path());
+    let mut decisions_watch = FileWatch::new(decisions_path.clone());
     let metrics = Metrics::default();
-    let (loader, keyring) =
+    let (loader, mut keyring) =
         KeyringLoader::load_at_start(config.clone(), metrics.reload_errors.clone())?;
+    keyring.report_unapproved_groups(&decisions_path);
     let manifest = keyring.manifest.clone();
     let operator_key = get_public_key(&keyring.operator_key);
     let storage = Storage::start(
@@ -160,11 +163,19 @@ async fn serve(
             let (cause, reload) = tokio::select! {
                 reload = reloads.wait_for_reload() => (ReloadCause::Request, reload),
                 () = approvals_watch.wait_for_change() => (ReloadCause::ApprovalsChange, reloads.start_reload()),
+                () = decisions_watch.wait_for_change() => (ReloadCause::ApprovalsChange, reloads.start_reload()),
                 () = tokio::time::sleep(RELOAD_RETRY_DELAY), if loader.needs_retry() => {
                     (ReloadCause::Retry, reloads.start_reload())
                 }
             };
-            let load = move || (loader.load_update(cause, &reload.update), reload, loader);
+            let decisions_path = decisions_path.clone();
+            let load = move || {
+                let mut update = loader.load_update(cause, &reload.update);
+                if let Ok(keyring) = &mut update {
+                    keyring.report_unapproved_groups(&decisions_path);
+                }
+                (update, reload, loader)
+            };
             let (update, reload);
             (update, reload, loader) = match tokio::task::spawn_blocking(load).await {
                 Ok(result) => result,

@@ -457,7 +457,7 @@ impl Signer {
         let metrics = &self.metrics;
         let serial = self.keyring.manifest.get_document().serial;
         metrics.manifest_serial.set(serial.cast_signed());
-        (metrics.unapproved_groups).set(self.keyring.unapproved_group_count as i64);
+        (metrics.unapproved_groups).set(self.keyring.unapproved_groups.len() as i64);
         metrics.connected_coordinators.set(self.links.len() as i64);
         metrics.banned_coordinators.set(self.bans.len() as i64);
         metrics.ready.set(self.is_ready().into());

@@ -18,7 +18,7 @@ use frostproof_protocol::{
         SignerToGateway, decode_message, encode_message,
     },
 };
-use frostproof_provision::{save_key_shares, save_manifest};
+use frostproof_provision::{approvals::Decisions, save_key_shares, save_manifest};
 use frostproof_signer::{Config, fixture::write_vm_generation};
 use rustix::process::Signal;
 
@@ -403,4 +403,27 @@ async fn keeps_the_bundle_of_its_own_exclusion() {
         parse_bundle_json(&fs::read(path).unwrap()).unwrap(),
         evidence
     );
+}
+
+#[tokio::test]
+async fn skipped_group_does_not_count_as_unapproved() {
+    let mut cluster = Cluster::create("");
+    fs::remove_file(cluster.get_path("key.approvals.json")).unwrap();
+    let manifest = cluster.peers.manifest.clone();
+    let groups = Vec::from_iter(manifest.get_groups().values().map(|group| &**group));
+    let path = cluster.get_path("key.decisions.json");
+    Decisions::update_file(&path, |decisions| decisions.skip_groups(&groups)).unwrap();
+    // The warnings are in this order, so any other would come first.
+    let last_group = groups[groups.len() - 1];
+    Decisions::update_file(&path, |decisions| decisions.join_groups(&[last_group])).unwrap();
+    cluster.spawn_signer();
+    for group in [last_group, groups[1]] {
+        let line = cluster.wait_for_log("frostproof manifest approve").await;
+        assert!(line.ends_with(&group.get_id().to_string()), "{line}");
+        Decisions::update_file(&path, |decisions| {
+            decisions.skip_groups(&groups);
+            decisions.join_groups(&groups[1..2]);
+        })
+        .unwrap();
+    }
 }
