@@ -37,3 +37,5 @@ Omitting the member only from the requests that it had spoiled was not enough: e
 The cost is a longer wait in a group that has no set without the cheater. Each coordinator still needs a proof of its own, so the backlog leaves at least one spoiled attempt for each that is tried.
 
 The tests are `proven_cheater_spoils_no_further_attempt_while_its_report_is_unacknowledged` and `known_cheater_spoils_no_further_attempt_while_its_share_awaits_a_check`.
+
+In that scenario, on a starved host, the worst request then had 5 spoiled attempts in one run and 9 in another. At most 3 shares came over a second after that coordinator's proof, where an open case allows 2. The third was not traced; a slow cheater's attempt in flight would explain it.
