@@ -2,8 +2,8 @@
 //!
 //! The driver's contract: pass link events and messages to the `handle_*` methods; call
 //! [`Signer::handle_timeout`] whenever [`Signer::get_next_timeout`] is due; and after each call,
-//! carry out every [`Output`] in order. Rounds are queued on arrival and served in slices by
-//! `handle_timeout`, so a timeout is due at once while work remains.
+//! carry out every [`Output`] in order. Rounds, cases and bundles are queued on arrival and served in
+//! slices by `handle_timeout`, so a timeout is due at once while work remains.
 
 mod audit_buffer;
 mod envelope;
@@ -48,7 +48,7 @@ use self::{
     hook_queue::HookQueue,
     link::CoordinatorLink,
     nonce_pool::NonceSource,
-    proof_checks::{Convictions, MAX_CONVICTION_COUNT, ProofQueue},
+    proof_checks::{Convictions, ProofQueue, RECENT_CASE_COUNT},
     rate_limiter::RateLimiter,
     recent_declines::RecentDeclines,
     recent_map::RecentMap,
@@ -212,8 +212,8 @@ impl Signer {
             headers: HeaderHistory::restore(&options.stored_headers),
             bans: BTreeMap::new(),
             exclusions: BTreeSet::new(),
-            case_verdicts: RecentMap::new(256),
-            convictions: RecentMap::new(MAX_CONVICTION_COUNT),
+            case_verdicts: RecentMap::new(RECENT_CASE_COUNT),
+            convictions: RecentMap::new(RECENT_CASE_COUNT),
             accused_groups: BTreeSet::new(),
         };
         signer.set_policy(options.policy);
@@ -265,8 +265,8 @@ impl Signer {
             self.start_hook_queries();
         }
         self.process_deliveries();
-        self.check_next_small_proof();
         self.serve_links();
+        self.check_small_proofs();
         self.load_unlisted_bundle();
         if is_due(self.evidence_sync.get_retry_deadline()) {
             self.evidence_sync.forget_requests();

@@ -107,6 +107,18 @@ impl Signer {
         Some(proof)
     }
 
+    /// Records a verified header, and returns any known proof of an equivocation in its round.
+    pub(super) fn find_conflict(
+        &mut self,
+        header: &Signed<RoundHeader>,
+    ) -> Option<EquivocationProof> {
+        let round_id = header.body.round_id;
+        self.record_header(header).or_else(|| {
+            let ban = self.bans.get(&round_id.coordinator_key)?;
+            (ban.proof.first.body.round_id == round_id).then(|| ban.proof.clone())
+        })
+    }
+
     fn resend_to_leader(&mut self) {
         let proofs: Vec<_> = (self.bans.values())
             .filter(|ban| !ban.is_committed)
@@ -132,12 +144,7 @@ impl Signer {
         let case_id = check.case_id;
         self.convictions.insert(case_id, check.conviction.clone());
         // P6: a conflict in this round blames the coordinator and no member.
-        let round_id = case.header.body.round_id;
-        let conflict = self.record_header(&case.header).or_else(|| {
-            let ban = self.bans.get(&round_id.coordinator_key)?;
-            (ban.proof.first.body.round_id == round_id).then(|| ban.proof.clone())
-        });
-        if let Some(proof) = conflict {
+        if let Some(proof) = self.find_conflict(&case.header) {
             return CaseAnswer::Equivocation(Box::new(proof));
         }
         if self.case_verdicts.get(&case_id).is_none()

@@ -1,5 +1,5 @@
 //! The checks of a case or a bundle that hash its message. Those of a large one run on another
-//! thread, and those of a small one between two slices, so that no round waits for a backlog (P9).
+//! thread, and those of small ones alternate with slices of rounds, so that no round waits long (P9).
 
 use std::sync::Arc;
 
@@ -7,21 +7,23 @@ use frostproof_evidence::{
     ExclusionError, ProvenExclusion, ProvenInvalid, Verdict, judge_share,
     verify_exclusion_of_known_proof, verify_header,
 };
-use frostproof_flow::{Cost, FairQueue, compute_cost};
+use frostproof_flow::{Cost, FairQueue, ROUND_COST, compute_cost};
 use frostproof_protocol::{Canonical, Case, CommitmentPackage, Evidence, Hash};
 
 use super::{Output, Signer, VerificationJob, recent_map::RecentMap, scheduler::SLICE_COST};
 use crate::{Keyring, Metrics};
 
-/// Bounds the memory of each queue. Beyond it the signing thread does the checks, and so stops reading the link.
+/// Bounds each queue's memory. Beyond it the checks run on arrival, which stops reading the link.
 const MAX_QUEUED_COST: Cost = 128 << 20;
-
-/// The leader sends 250 cases a second, and one with a silent member is open for over 4 s.
-pub(super) const MAX_CONVICTION_COUNT: usize = 4096;
+/// A bundle can wait behind a full queue, and should still find the verdict of its case.
+pub(super) const RECENT_CASE_COUNT: usize = (MAX_QUEUED_COST / ROUND_COST) as usize;
+/// The leader waits for answers and not for bundles, of which a slice checks one.
+const CASES_PER_SLICE: usize = 2;
 
 /// By case id. `None` is a share that is not proven invalid.
 pub(super) type Convictions = RecentMap<Hash, Option<ProvenInvalid>>;
 
+#[derive(PartialEq)]
 pub(super) enum Proof {
     Case(Box<Case>),
     Bundle(Evidence),
@@ -46,16 +48,16 @@ enum CheckedProof {
 
 #[derive(Default)]
 pub(super) struct ProofQueue {
-    /// By descriptor hash, so that one group's proofs delay no other's exclusion.
-    proofs: FairQueue<Hash, Proof>,
+    /// Each is by descriptor hash, so that one group's proofs delay no other's exclusion.
+    large_proofs: FairQueue<Hash, Proof>,
+    small_cases: FairQueue<Hash, Proof>,
+    small_bundles: FairQueue<Hash, Proof>,
     is_job_running: bool,
-    /// Also by descriptor hash.
-    small_proofs: FairQueue<Hash, Proof>,
 }
 
 impl ProofQueue {
     pub fn has_small_proofs(&self) -> bool {
-        !self.small_proofs.is_empty()
+        !self.small_cases.is_empty() || !self.small_bundles.is_empty()
     }
 }
 
@@ -134,27 +136,42 @@ impl Signer {
         let Some(package) = proof.get_package() else {
             return self.check_proof(proof);
         };
-        let (descriptor_hash, cost) =
-            (package.descriptor_hash, compute_cost(package.message.len()));
-        let queue = &mut self.proof_queue;
-        if cost <= SLICE_COST {
-            queue.small_proofs.push_back(descriptor_hash, proof, cost);
-            while self.proof_queue.small_proofs.get_total_cost() > MAX_QUEUED_COST {
-                self.check_next_small_proof();
+        let (owner, cost) = (package.descriptor_hash, compute_cost(package.message.len()));
+        let queue = match &proof {
+            _ if cost > SLICE_COST && !self.proof_queue.is_job_running => {
+                return self.start_proof_job(proof);
             }
-        } else if queue.proofs.get_total_cost() >= MAX_QUEUED_COST {
-            self.check_proof(proof);
-        } else if queue.is_job_running {
-            queue.proofs.push_back(descriptor_hash, proof, cost);
+            _ if cost > SLICE_COST => &mut self.proof_queue.large_proofs,
+            // P6: the leader waits only 4 s for a second header, so that waits in no queue.
+            Proof::Case(case)
+                if verify_header(&self.keyring.manifest, &case.header, package).is_ok()
+                    && self.find_conflict(&case.header).is_some() =>
+            {
+                return self.check_proof(proof);
+            }
+            Proof::Case(_) => &mut self.proof_queue.small_cases,
+            Proof::Bundle(_) => &mut self.proof_queue.small_bundles,
+        };
+        // The leader resends a case until it is answered.
+        if cost <= SLICE_COST && queue.iter_items(&owner).any(|other| *other == proof) {
+            return;
+        }
+        if queue.get_total_cost() < MAX_QUEUED_COST {
+            queue.push_back(owner, proof, cost);
         } else {
-            self.start_proof_job(proof);
+            self.check_proof(proof);
         }
     }
 
-    /// Takes about as long as a slice.
-    pub(super) fn check_next_small_proof(&mut self) {
-        if let Some((_, proof)) = self.proof_queue.small_proofs.pop() {
-            self.check_proof(proof);
+    /// Runs the share of one slice.
+    pub(super) fn check_small_proofs(&mut self) {
+        for _ in 0..CASES_PER_SLICE {
+            if let Some((_, case)) = self.proof_queue.small_cases.pop() {
+                self.check_proof(case);
+            }
+        }
+        if let Some((_, bundle)) = self.proof_queue.small_bundles.pop() {
+            self.check_proof(bundle);
         }
     }
 
@@ -176,7 +193,11 @@ impl Signer {
                 let next = match checked {
                     _ if Arc::ptr_eq(&keyring, &signer.keyring) => {
                         signer.apply_proof(checked);
-                        signer.proof_queue.proofs.pop().map(|(_, proof)| proof)
+                        signer
+                            .proof_queue
+                            .large_proofs
+                            .pop()
+                            .map(|(_, proof)| proof)
                     }
                     CheckedProof::Case(case, _) => Some(Proof::Case(case)),
                     CheckedProof::Bundle(evidence, _) => Some(Proof::Bundle(evidence)),

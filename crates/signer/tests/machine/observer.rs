@@ -413,3 +413,93 @@ fn large_cases_of_one_group_delay_neither_rounds_nor_the_case_of_another() {
         matches!(message, SignerToGateway::CaseAnswer { case_id, .. } if *case_id == case_ids[20])
     }));
 }
+
+/// Delivers the messages as one read of the link does, and runs no queued work.
+fn queue_from_leader(harness: &mut Harness, messages: impl IntoIterator<Item = GatewayToSigner>) {
+    let leader = harness.peers.get_gateway(0);
+    for message in messages {
+        (harness.signer).handle_message(harness.now, leader, Incoming::Gateway(message));
+    }
+}
+
+fn create_cases(peers: &Peers, case_count: usize) -> Vec<Case> {
+    Vec::from_iter((0..case_count).map(|_| create_case(peers, 1, 3)))
+}
+
+fn wrap_case(case: &Case) -> GatewayToSigner {
+    GatewayToSigner::Case(Box::new(case.clone()))
+}
+
+#[test]
+fn round_does_not_wait_for_a_backlog_of_small_cases_and_bundles() {
+    let mut harness = start_signer();
+    let peers = harness.peers.clone();
+    let cases = create_cases(&peers, 20);
+    let bundles = (create_cases(&peers, 20).into_iter())
+        .map(|case| GatewayToSigner::Evidence(peers.create_exclusion(case.proof)));
+    queue_from_leader(&mut harness, bundles);
+    // The leader resends each case that it has no answer to.
+    queue_from_leader(&mut harness, cases.iter().chain(&cases).map(wrap_case));
+    let request = harness.create_request(0, "a");
+    harness.queue_request(0, &request);
+    for _ in 0..3 {
+        harness.run_slice();
+    }
+    expect_share(&harness.replies[0]);
+    assert!(harness.metrics.share_verifications.get() < 10);
+    assert!(harness.metrics.accusations.get() > 0);
+    assert!(!harness.bundles.is_empty());
+
+    harness.run_until_idle();
+    assert_eq!(harness.metrics.share_verifications.get(), 40);
+    let accused_ids = take_messages(&mut harness).into_iter().map(|message| {
+        let SignerToGateway::CaseAnswer {
+            case_id,
+            answer: CaseAnswer::Accuse(_),
+        } = message
+        else {
+            panic!("expected an accusation, got {message:?}");
+        };
+        case_id
+    });
+    assert!(accused_ids.eq(cases.iter().map(|case| case.proof.compute_hash())));
+}
+
+#[test]
+fn second_header_does_not_wait_for_a_backlog_of_cases() {
+    for is_case_first in [false, true] {
+        let mut harness = start_signer();
+        let peers = harness.peers.clone();
+        let request = harness.create_request(0, "a");
+        let case = (peers.create_case(&create_conflicting_request(&peers, &request), 3)).unwrap();
+        if !is_case_first {
+            expect_share(&harness.submit_request(0, &request));
+        }
+        let backlog = create_cases(&peers, 20);
+        queue_from_leader(&mut harness, backlog.iter().chain([&case]).map(wrap_case));
+        if is_case_first {
+            harness.queue_request(0, &request);
+        }
+        harness.run_slice();
+        assert!(harness.metrics.accusations.get() < 5);
+        assert!(
+            (take_messages(&mut harness).iter())
+                .any(|message| matches!(message, SignerToGateway::Equivocation(_)))
+        );
+        harness.run_until_idle();
+        assert_eq!(harness.metrics.accusations.get(), 20);
+    }
+}
+
+#[test]
+fn bundle_needs_no_second_share_verification_after_300_cases() {
+    let mut harness = start_signer();
+    let peers = harness.peers.clone();
+    let cases = create_cases(&peers, 300);
+    queue_from_leader(&mut harness, cases.iter().map(wrap_case));
+    harness.run_until_idle();
+    let evidence = peers.create_exclusion(cases[0].proof.clone());
+    harness.send_from_gateway(0, GatewayToSigner::Evidence(evidence));
+    assert_eq!(harness.bundles.len(), 1);
+    assert_eq!(harness.metrics.share_verifications.get(), 300);
+}
