@@ -80,6 +80,8 @@ pub(super) struct ClusterMonitor {
     outlier_since: Option<Duration>,
     slow_until: Duration,
     last_led_at: Option<Duration>,
+    /// When this replica's current leadership began.
+    elected_at: Option<Duration>,
     /// Until this time, a leader that has lost only its majority still claims to lead. The replicas
     /// that hear it probably lack the same peer, so an election would only prolong the gap.
     claim_ends_at: Duration,
@@ -109,6 +111,7 @@ impl ClusterMonitor {
             outlier_since: None,
             slow_until: Duration::ZERO,
             last_led_at: None,
+            elected_at: None,
             claim_ends_at: Duration::ZERO,
             catch_up_horizon: Duration::ZERO,
             returned_at: Duration::ZERO,
@@ -286,6 +289,7 @@ impl ClusterMonitor {
             .fold(state.vote.ballot, Ord::max);
         (self.election).record_ballot(now, highest_ballot, state.has_leader);
         self.handover.record_speed(now, state.is_slow);
+        self.elected_at = local.is_leader.then(|| self.elected_at.unwrap_or(now));
         let request = self.handover_request;
         (self.handover_request).take_if(|cause| *cause != HandoverCause::Shutdown);
 
@@ -301,13 +305,16 @@ impl ClusterMonitor {
         }
         // Beyond the duration of an election, each commit loses more time than a handover takes.
         let is_load_peak = (self.delay_history).is_load_peak(now, self.get_election_duration());
+        // The followers' disks are idle during the winner's last write, and so seem faster for a window.
+        let write_duration = local.storage.last_write_duration.min(DISK_TIMEOUT);
+        let is_comparable = now >= self.elected_at? + write_duration + WINDOW_DURATION;
         let causes = [
             request,
             local
                 .storage
                 .is_blocked
                 .then_some(HandoverCause::DiskBlocked),
-            (state.is_slow && !is_load_peak).then_some(HandoverCause::Slow),
+            (state.is_slow && is_comparable && !is_load_peak).then_some(HandoverCause::Slow),
         ];
         let (successor, cause) = (causes.into_iter().flatten())
             .filter(|cause| self.handover.is_allowed(now, *cause))

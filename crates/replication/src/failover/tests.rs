@@ -30,6 +30,7 @@ const SLOW_HANDOVER: Option<Action> = Some(Action::HandOver {
 struct Leader {
     monitor: ClusterMonitor,
     now: Duration,
+    is_elected: bool,
     storage: StorageSample,
     /// As the peers report it.
     committed_end_index: u64,
@@ -43,6 +44,7 @@ impl Leader {
         let mut leader = Self {
             monitor: ClusterMonitor::new(0, SECOND / 20..=SECOND / 2),
             now: Duration::ZERO,
+            is_elected: true,
             storage: StorageSample::default(),
             committed_end_index: 0,
             link_state: LinkState::Monitored,
@@ -67,7 +69,7 @@ impl Leader {
         self.now += HEARTBEAT_INTERVAL;
         let local = LocalState {
             vote: VOTE,
-            is_leader: true,
+            is_leader: self.is_elected,
             last_log_id: None,
             committed_end_index: 0,
             voter_sets: &[BTreeSet::from([0, 1, 2])],
@@ -294,6 +296,21 @@ fn slow_leader_hands_over_to_the_fastest_follower() {
         cause: HandoverCause::Slow,
     };
     assert_eq!(leader.run_with_round_trip(100, SECOND), Some(expected));
+}
+
+#[test]
+fn winner_of_an_election_hands_over_only_if_the_followers_write_faster() {
+    for (follower_delay_us, expected) in [(500_000, None), (0, SLOW_HANDOVER)] {
+        let mut leader = Leader::start();
+        leader.is_elected = false;
+        (leader.storage.write_age, leader.storage.last_write_duration) = (SECOND / 2, SECOND / 2);
+        leader.run_for(SECOND);
+        leader.is_elected = true;
+        // The followers write after the winner has, and their median follows half a window later.
+        assert_eq!(leader.run_for(SECOND), None);
+        leader.follower_delays_us = [follower_delay_us; 2];
+        assert_eq!(leader.run_for(SECOND), expected);
+    }
 }
 
 #[test]

@@ -1,0 +1,14 @@
+# The winner of an election handed over as slow
+
+**Found by** an independent model's check of histories under disk faults.
+
+**Symptom.** With an fsync of 500 ms on all gateways, the winner of an election handed over 400 ms later, in one of six failovers. Signing stopped for 4.1 s in that run, and for 8 s in the finder's.
+
+**Cause.** The winner writes its vote twice while the followers' disks are idle. Their median delay of the last second was near zero, so the winner was an outlier.
+
+**Fix.** A leader hands over for slowness only after it has led for one write and one sample window of a second. A blocked disk, a shutdown and a request are not delayed.
+
+**Cost.** A winner that is really slow leads for that much longer. A failover on such disks still takes about 3 s, since its writes follow each other.
+In 18 failovers after the fix no winner handed over. Once the earlier leader did, at the moment when all disks turned slow.
+
+**Test.** `winner_of_an_election_hands_over_only_if_the_followers_write_faster`.
