@@ -10,6 +10,16 @@
 A case's header is still verified and recorded on arrival, and a conflict is answered at once. So a second header reaches the leader sooner than before, when it waited behind all earlier cases.
 Only accusations and abstentions wait. A late one can delay an exclusion, but cannot cause one.
 
+**Result.** At load averages of 60 to 140, with the programs before the fix in a release build and those after it in a development build:
+
+| | healthy group's longest wait | `/healthz` | all 1,856 exclusions |
+| --- | --- | --- | --- |
+| before, 4 runs | 30 to 40 s | 9 to 26 s | 49 and 69 s |
+| after, 10 runs | 3 to 20 s | under 1 s | 38 to 65 s |
+| the same failed attempts without cases, 2 runs | 4 and 10 s | under 1 s | |
+
+So a signer that lacks CPU time still signs several times more slowly during such a backlog. The probable cause is that cases get the larger part of its thread, which is deliberate.
+
 **Rejected.** The thread for large proofs has a low priority, so on a busy machine answers would have missed the leader's 4 s.
 
 **Cost.** One more header verification for each case. A signer that is saturated by rounds answers cases more slowly, since they no longer have the whole thread. Beyond about 8,000 queued cases or bundles, further ones are judged on arrival again.

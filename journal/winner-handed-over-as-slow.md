@@ -9,6 +9,6 @@
 **Fix.** A leader hands over for slowness only after it has led for one write and one sample window of a second. A blocked disk, a shutdown and a request are not delayed.
 
 **Cost.** A winner that is really slow leads for that much longer. A failover on such disks still takes about 3 s, since its writes follow each other.
-In 18 failovers after the fix no winner handed over. Once the earlier leader did, at the moment when all disks turned slow.
+In 18 failovers after the fix no winner handed over. In two of those runs the earlier leader did, when all disks turned slow at once, which stopped signing for about 2 s. That is not fixed.
 
 **Test.** `winner_of_an_election_hands_over_only_if_the_followers_write_faster`.

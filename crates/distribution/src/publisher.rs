@@ -21,7 +21,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     Installer,
-    message::{ToPublisher, ToSubscriber, decode_frame, send_message},
+    message::{Offer, ToPublisher, ToSubscriber, decode_frame, send_message},
     publication::Publication,
 };
 
@@ -45,8 +45,8 @@ pub struct Publisher {
 
 struct State {
     publication: Option<Arc<Publication>>,
-    /// The gateway and its last offered signature, for each link that this gateway has dialed.
-    offered_signatures: BTreeMap<LinkId, (PublicKey, PartSignature)>,
+    /// The gateway and its last offer, for each link that this gateway has dialed.
+    offers: BTreeMap<LinkId, (PublicKey, Offer)>,
     peers: BTreeMap<LinkId, Peer>,
     enrollments: HashMap<PublicKey, Signed<Enrollment>>,
 }
@@ -90,7 +90,7 @@ impl Publisher {
             runtime: Handle::current(),
             state: Mutex::new(State {
                 publication: publication.map(Arc::new),
-                offered_signatures: BTreeMap::new(),
+                offers: BTreeMap::new(),
                 peers: BTreeMap::new(),
                 enrollments: HashMap::new(),
             }),
@@ -170,8 +170,8 @@ impl Publisher {
         // Release 0.2.0 confirms no signatures, but it offers those that it has stored.
         let has_signatures = |peer: &Peer| {
             peer.has_signatures
-                || (state.offered_signatures.values()).any(|(key, offered)| {
-                    key.0 == peer.link.get_peer_key() && Some(*offered) == signature
+                || (state.offers.values()).any(|(key, offer)| {
+                    key.0 == peer.link.get_peer_key() && Some(offer.signature) == signature
                 })
         };
         (state.peers.values())
@@ -183,13 +183,29 @@ impl Publisher {
             .collect()
     }
 
-    pub(crate) fn record_offer(&self, link: &Link, signature: PartSignature) {
-        let entry = (PublicKey(link.get_peer_key()), signature);
-        (self.lock_state().offered_signatures).insert(link.get_id(), entry);
+    /// Returns the gateways that offer another edition under `serial`, if that is the published one.
+    pub fn list_conflicting_gateways(&self, serial: u64) -> HashSet<PublicKey> {
+        let state = self.lock_state();
+        let (publication, offers) = (state.publication.clone(), state.offers.clone());
+        drop(state);
+        let publication = publication.filter(|publication| publication.get_serial() == serial);
+        (offers.into_values())
+            .filter(|(_, offer)| {
+                publication
+                    .as_ref()
+                    .is_some_and(|own| own.has_conflict(offer))
+            })
+            .map(|(key, _)| key)
+            .collect()
+    }
+
+    pub(crate) fn record_offer(&self, link: &Link, offer: Offer) {
+        let entry = (PublicKey(link.get_peer_key()), offer);
+        (self.lock_state().offers).insert(link.get_id(), entry);
     }
 
     pub(crate) fn remove_offer(&self, link_id: LinkId) {
-        self.lock_state().offered_signatures.remove(&link_id);
+        self.lock_state().offers.remove(&link_id);
     }
 
     /// Returns the serial that each node with a link to this gateway reported last.

@@ -171,7 +171,7 @@ impl Subscriber {
             ToSubscriber::Offer(offer) => {
                 if let Some(link) = state.links.get(&link_id) {
                     if let Recipient::Gateway(publisher) = &self.recipient {
-                        publisher.record_offer(link, offer.signature);
+                        publisher.record_offer(link, offer.clone());
                     }
                     state.offers.insert(link_id, (offer, Instant::now()));
                     self.offer_received.notify_one();

@@ -30,6 +30,8 @@ pub(super) struct ManifestStatus {
     published_serial: Option<u64>,
     /// Every node that is not retired.
     nodes: Vec<NodeSerial>,
+    /// The gateways that have loaded another edition under the same serial. Any node may have either one.
+    conflicting_gateways: Vec<String>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -65,10 +67,16 @@ impl ManifestStatus {
                     serial: serials.get(&key).copied(),
                 })
             });
+        let conflicting_keys = publisher.list_conflicting_gateways(document.serial);
+        let conflicting_gateways = (document.gateways.iter())
+            .filter(|node| conflicting_keys.contains(&node.key))
+            .filter(|node| serials.get(&node.key) <= Some(&document.serial))
+            .map(|node| node.name.to_string());
         Self {
             serial: document.serial,
             published_serial: publisher.get_published_serial(),
             nodes: nodes.collect(),
+            conflicting_gateways: conflicting_gateways.collect(),
         }
     }
 
@@ -252,6 +260,7 @@ mod tests {
             serial: 2,
             published_serial: Some(2),
             nodes: nodes.collect(),
+            conflicting_gateways: Vec::new(),
         };
         assert!(status.has_majority(2, &[&names[0]], &[]));
         assert!(!status.has_majority(2, &names.each_ref(), &[]));

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, path::PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use frostproof_client::ManifestStatus;
 use frostproof_formats::compute_key_id;
 use frostproof_provision::{
@@ -73,9 +73,10 @@ impl PublishArguments {
             manifest: manifest.get_document(),
             signatures,
         };
-        call_gateways(&self.connection, None, async |client| {
+        let status = call_gateways(&self.connection, None, async |client| {
             client.publish_manifest(&edition).await
         })?;
+        check_conflicts(&status)?;
         println!(
             "Published serial {}. `manifest status` shows which nodes have loaded it.",
             edition.manifest.serial
@@ -97,7 +98,19 @@ impl StatusArguments {
         let status = call_gateways(&self.connection, None, async |client| {
             client.get_manifest_status().await
         })?;
-        self.output.print_result(&status, || format_status(&status))
+        self.output
+            .print_result(&status, || format_status(&status))?;
+        check_conflicts(&status)
+    }
+}
+
+fn check_conflicts(status: &ManifestStatus) -> Result<()> {
+    match summarize_names(&status.conflicting_gateways) {
+        None => Ok(()),
+        Some(names) => bail!(
+            "serial {} names two editions: that of {names} differs from the answering gateway's, and any node may have either; publish the intended one under a higher serial",
+            status.serial
+        ),
     }
 }
 
@@ -109,7 +122,7 @@ fn format_status(status: &ManifestStatus) -> String {
             .or_default()
             .push(&node.name);
     }
-    if names_by_serial.keys().eq([&Some(status.serial)]) {
+    if names_by_serial.keys().eq([&Some(status.serial)]) && status.conflicting_gateways.is_empty() {
         return format!(
             "All {} nodes have loaded serial {}.\n",
             status.nodes.len(),

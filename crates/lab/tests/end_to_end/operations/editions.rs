@@ -1,5 +1,7 @@
 //! Published editions and uploaded enrollments.
 
+use std::fs;
+
 use frostproof_check::Checker;
 use frostproof_client::{Client, ClientOptions, Error};
 use frostproof_evidence::parse_bundle_json;
@@ -9,7 +11,11 @@ use frostproof_lab::{
 };
 use frostproof_node::get_unix_ms;
 use frostproof_protocol::{Manifest, Signed, get_public_key};
-use frostproof_provision::{load_signing_key, publication::Signatures, read_manifest};
+use frostproof_provision::{
+    load_signing_key,
+    publication::{RegistryKeys, Signatures},
+    read_manifest,
+};
 use serde_json::json;
 
 use super::{create_request, registry::*};
@@ -66,6 +72,83 @@ async fn nodes_keep_an_edition_and_fetch_it_again_after_losing_their_disks() {
     cluster.wait_until_ready().await.unwrap();
     wait_for_serial(&cluster, 2).await.unwrap();
     cluster.sign_release("group-0", 5).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn status_names_a_gateway_with_another_edition_of_the_same_serial() {
+    let cluster = TestCluster::start(json!([])).await;
+    let options = ClientOptions::new(
+        &cluster.cluster.gateway_urls[..1],
+        Some(&cluster.cluster.token),
+    );
+    let client = Client::new(options).unwrap();
+    let wait_for_conflicts = async |serial, expected_names: &[&str]| {
+        let has_status = async || {
+            let status = client.get_manifest_status().await?;
+            let names = status.conflicting_gateways.iter().map(ToString::to_string);
+            let is_loaded = (status.nodes.iter()).all(|node| node.serial == Some(serial));
+            Ok((is_loaded && names.eq(expected_names.iter().copied())).then_some(()))
+        };
+        wait_until("the status has the expected conflicts", has_status)
+            .await
+            .unwrap();
+    };
+    // The first publication reaches only gateway-0, since the others pin no registry key.
+    let other_names = ["gateway-1", "gateway-2"];
+    let key_paths = other_names
+        .map(|name| RegistryKeys::get_path(&cluster.cluster.get_node(name).unwrap().key_file));
+    for path in &key_paths {
+        fs::rename(path, path.with_extension("old")).unwrap();
+    }
+    let first = sign_edition(&cluster, |document| document.groups[0].retired = true).unwrap();
+    let is_published = async || {
+        let status = client.get_manifest_status().await?;
+        Ok(status.published_serial.filter(|serial| *serial == 2))
+    };
+    tokio::select! {
+        result = client.publish_manifest(&first) => panic!("{result:?}"),
+        result = wait_until("gateway-0 offers the edition", is_published) => result.unwrap(),
+    };
+    cluster.kill_node("gateway-0").unwrap();
+    for path in &key_paths {
+        fs::rename(path.with_extension("old"), path).unwrap();
+    }
+    let second = sign_edition(&cluster, |_| ()).unwrap();
+    cluster.client.publish_manifest(&second).await.unwrap();
+    cluster.restart_node("gateway-0").unwrap();
+    wait_for_conflicts(2, &other_names).await;
+
+    let correction = publish_edition(&cluster, |document| document.serial = 3);
+    correction.await.unwrap();
+    wait_for_conflicts(3, &[]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the gateways refuse the retired signer")]
+async fn known_issue_retired_signer_does_not_receive_the_edition() {
+    let cluster = TestCluster::start(json!([])).await;
+    cluster.kill_node("signer-0").unwrap();
+    let retirement = publish_edition(&cluster, |document| document.signers[0].retired = true);
+    retirement.await.unwrap();
+    wait_for_serial(&cluster, 2).await.unwrap();
+    let log_path = &cluster.cluster.get_node("signer-0").unwrap().log;
+    let offset = fs::read(log_path).unwrap().len();
+    cluster.restart_node("signer-0").unwrap();
+    let manifest = read_manifest(&cluster.cluster.manifest).unwrap();
+    let get_result = async || {
+        let log = String::from_utf8_lossy(&fs::read(log_path)?[offset..]).into_owned();
+        let is_refused = manifest.get_document().gateways.iter().all(|gateway| {
+            (log.lines())
+                .any(|line| line.contains(&gateway.address) && line.contains("CertificateUnknown"))
+        });
+        let is_loaded = log.contains("the manifest retires this signer");
+        Ok((is_loaded || is_refused).then_some(is_loaded))
+    };
+    let is_loaded = wait_until("the signer has the edition or is refused", get_result);
+    assert!(
+        is_loaded.await.unwrap(),
+        "known issue: the gateways refuse the retired signer"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]

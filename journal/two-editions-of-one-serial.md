@@ -1,0 +1,15 @@
+# Two editions of one serial were reported as loaded
+
+**Found by** an independent model's check of the operator's tools, as a suspicion.
+
+**Symptom.** A publication reached one gateway and failed. While that gateway was cut off, other content was published under the same serial. `manifest status` then said that all nodes had loaded it,
+while one gateway refused a group as retired and the others accepted its requests.
+
+**Cause.** Nodes report only their serial, and rightly refuse a change without a higher one.
+
+**Fix.** A gateway compares the header and the content digest of its peers' offers with its own, and lists those that differ as `conflicting_gateways`. `manifest status` and `manifest publish` then exit with 1 and ask for a higher serial.
+The nodes do not converge by themselves, since the registry signed both editions and nothing orders them.
+
+**Limit.** The comparison needs both gateways' signed editions. It sees nothing once the gateway with the first edition is wiped, though signers and coordinators may still have that edition. Nodes would have to report a digest, which is not built.
+
+**Test.** `status_names_a_gateway_with_another_edition_of_the_same_serial`.
