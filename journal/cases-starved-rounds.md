@@ -20,8 +20,9 @@ Only accusations and abstentions wait. A late one can delay an exclusion, but ca
 
 So a signer that lacks CPU time still signs several times more slowly during such a backlog. The probable cause is that cases get the larger part of its thread, which is deliberate.
 
-**Rejected.** The thread for large proofs has a low priority, so on a busy machine answers would have missed the leader's 4 s.
+**Rejected.** A first fix had one queue for both, and checked one item in each slice. A second header then waited behind the whole backlog.
+The thread for large proofs has a low priority, so on a busy machine answers would have missed the leader's 4 s.
 
 **Cost.** One more header verification for each case. A signer that is saturated by rounds answers cases more slowly, since they no longer have the whole thread. Beyond about 8,000 queued cases or bundles, further ones are judged on arrival again.
 
-**Tests.** `round_does_not_wait_for_a_backlog_of_small_cases_and_bundles`, `second_header_does_not_wait_for_a_backlog_of_cases` and `bundle_needs_no_second_share_verification_after_300_cases`.
+**Tests.** `round_does_not_wait_for_a_backlog_of_small_cases_and_each_share_is_verified_once`, `round_does_not_wait_for_a_backlog_of_small_cases_and_bundles`, `second_header_does_not_wait_for_a_backlog_of_cases` and `bundle_needs_no_second_share_verification_after_300_cases`.
