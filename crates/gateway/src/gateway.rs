@@ -304,8 +304,17 @@ impl Gateway {
             SignerToGateway::Transcript(transcript) => {
                 self.blame.submit_transcript(context, sender, *transcript)
             }
-            SignerToGateway::DeclineStatus { query, decline } => {
-                let answer = decline.map_or(DeclineAnswer::NotDeclined, DeclineAnswer::Declined);
+            SignerToGateway::DeclineStatus {
+                query,
+                sent_at_us,
+                decline,
+            } => {
+                let answer = decline.map_or(DeclineAnswer::NotDeclined, |decline| {
+                    DeclineAnswer::Declined {
+                        decline,
+                        query_sent_at: Duration::from_micros(sent_at_us),
+                    }
+                });
                 (self.dispatcher).handle_decline_answer(context, &sender, &query, &answer)
             }
             SignerToGateway::SlowDenial(id) => {

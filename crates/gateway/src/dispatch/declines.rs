@@ -17,7 +17,11 @@ use super::{
 use crate::{Output, context::Context};
 
 pub(crate) enum DeclineAnswer {
-    Declined(CurrentDecline),
+    Declined {
+        decline: CurrentDecline,
+        /// The member measured `age_ms` no earlier than this.
+        query_sent_at: Duration,
+    },
     NotDeclined,
     /// The member's release knows no query, so its reported decline counts.
     Unsupported,
@@ -28,6 +32,8 @@ pub(super) struct Confirmation {
     reported_declines: Vec<(MemberIndex, PolicyReason)>,
     confirmed_declines: BTreeMap<MemberIndex, PolicyReason>,
     awaited_mask: u64,
+    /// The members whose denying hook may have started before `request_received_at`.
+    early_denial_mask: u64,
     /// A hook's verdict can change without its signer's knowledge, so an earlier one does not count.
     /// It stays valid for the hook's duration, since a repetition would be as old as that.
     min_verdict_time: Duration,
@@ -146,7 +152,7 @@ impl Dispatcher {
         Some(())
     }
 
-    /// Refuses the request or fails the dispatch at `index`, unless outstanding answers may still decide that.
+    /// Refuses the request or ends the dispatch at `index`, unless outstanding answers may still decide that.
     fn try_finish_confirmation(
         &mut self,
         context: &mut Context,
@@ -166,12 +172,21 @@ impl Dispatcher {
             confirmation.awaited_mask | context.get_excluded_mask(&group.descriptor_hash),
             |mask, (member_index, _)| mask | 1 << member_index,
         );
-        if result.is_none()
-            && possible_mask.count_ones() as usize > group.descriptor.get_fault_tolerance()
-        {
+        let is_sufficient =
+            |mask: u64| mask.count_ones() as usize > group.descriptor.get_fault_tolerance();
+        if result.is_none() && is_sufficient(possible_mask) {
             return None;
         }
+        let needs_new_hook_runs =
+            result.is_none() && is_sufficient(possible_mask | confirmation.early_denial_mask);
         *entry = None;
+        // A hook that runs for longer fails the dispatch anyway. The limit also ends a series of replays.
+        if needs_new_hook_runs
+            && pending.find_dispatch(index?)?.sent_at < pending.received_at + SLOW_HOOK_DURATION
+        {
+            self.repeat_dispatch(context, id, index?);
+            return Some(());
+        }
         let is_requester_declined =
             (declines.iter()).any(|entry| entry.1 == PolicyReason::RequesterNotAllowed);
         let Some(result) = result
@@ -203,7 +218,10 @@ impl Confirmation {
         started_at: Duration,
         reported_declines: Vec<(MemberIndex, PolicyReason)>,
     ) -> Box<Self> {
-        let query = GatewayToSigner::QueryDecline(pending.create_decline_query(group));
+        let query = GatewayToSigner::QueryDecline {
+            query: pending.create_decline_query(group),
+            sent_at_us: context.now.monotonic.as_micros() as u64,
+        };
         let excluded_mask = context.get_excluded_mask(&group.descriptor_hash);
         let mut awaited_mask = 0;
         for (member_index, member) in group.descriptor.iter_members() {
@@ -217,6 +235,7 @@ impl Confirmation {
             reported_declines,
             confirmed_declines: BTreeMap::new(),
             awaited_mask,
+            early_denial_mask: 0,
             min_verdict_time: started_at.saturating_sub(FULL_TIMEOUT),
             request_received_at: pending.received_at,
             expires_at: context.now.monotonic + FULL_TIMEOUT,
@@ -242,16 +261,19 @@ impl Confirmation {
         }
         self.awaited_mask &= !(1 << member_index);
         let reason = match answer {
-            DeclineAnswer::Declined(CurrentDecline {
-                reason,
-                age_ms,
-                hook_duration_ms,
-            }) => {
-                let [age, hook_duration] = [*age_ms, *hook_duration_ms].map(Duration::from_millis);
-                let is_recent = age.saturating_add(hook_duration) <= now - self.request_received_at
-                    && age.saturating_sub(hook_duration) <= now - self.min_verdict_time;
-                (is_recent || *reason != PolicyReason::DeniedByHook).then_some(*reason)
+            DeclineAnswer::Declined {
+                decline,
+                query_sent_at,
+            } if decline.reason == PolicyReason::DeniedByHook => {
+                let [age, hook_duration] =
+                    [decline.age_ms, decline.hook_duration_ms].map(Duration::from_millis);
+                let min_start_time = query_sent_at.checked_sub(age.saturating_add(hook_duration));
+                let is_early = min_start_time < Some(self.request_received_at);
+                self.early_denial_mask |= u64::from(is_early) << member_index;
+                let is_recent = age.saturating_sub(hook_duration) <= now - self.min_verdict_time;
+                (is_recent && !is_early).then_some(decline.reason)
             }
+            DeclineAnswer::Declined { decline, .. } => Some(decline.reason),
             DeclineAnswer::NotDeclined => None,
             DeclineAnswer::Unsupported => (self.reported_declines.iter())
                 .find_map(|(index, reason)| (*index == member_index).then_some(*reason)),

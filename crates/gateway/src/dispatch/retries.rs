@@ -146,6 +146,23 @@ impl Dispatcher {
         self.refuse_expired_requests(context, group_index);
     }
 
+    /// Closes a dispatch and queues its request again, with no failure of the group or the coordinator.
+    pub(super) fn repeat_dispatch(
+        &mut self,
+        context: &mut Context,
+        request_id: RequestId,
+        index: CoordinatorIndex,
+    ) {
+        let message = GatewayToCoordinator::Cancel { request_id };
+        context.send_to_coordinator(self.coordinators[index].key, message);
+        self.set_dispatch_state(request_id, index, DispatchState::Closed);
+        let pending = &self.requests[&request_id];
+        if pending.is_running_at(index) || pending.stage == Stage::Suspended {
+            let is_probe = pending.was_suspended;
+            self.set_stage(context, request_id, Stage::Queued { is_probe });
+        }
+    }
+
     /// Stops waiting for the coordinator at `index`, if the request does.
     fn retry_request(&mut self, context: &Context, id: RequestId, index: CoordinatorIndex) {
         let pending = &self.requests[&id];

@@ -443,7 +443,7 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
                 Output::SendToCoordinator(peer, message) => self
                     .links
                     .send_message(&peer, &EncodedMessage::new(message)),
-                Output::SendToSigner(peer, GatewayToSigner::QueryDecline(query))
+                Output::SendToSigner(peer, GatewayToSigner::QueryDecline { query, .. })
                     if (self.links.get_link(&peer))
                         .is_some_and(|link| link.get_version() < LinkVersion::V3) =>
                 {

@@ -23,7 +23,7 @@ fn start_confirmation(harness: &mut Harness, delay_ms: u64) -> DeclineQuery {
 
 fn find_query(harness: &Harness) -> Option<DeclineQuery> {
     harness.outputs.iter().find_map(|output| match output {
-        Output::SendToSigner(_, GatewayToSigner::QueryDecline(query)) => Some(*query),
+        Output::SendToSigner(_, GatewayToSigner::QueryDecline { query, .. }) => Some(*query),
         _ => None,
     })
 }
@@ -32,6 +32,25 @@ fn list_member_keys(harness: &Harness, members: Range<usize>) -> Vec<PublicKey> 
     let group = harness.manifest.get_group("group-1").unwrap();
     let members = group.descriptor.members[members].iter();
     members.map(|member| member.operator_key).collect()
+}
+
+/// Answers a query that was sent `query_age_ms` ago.
+fn send_status(
+    harness: &mut Harness,
+    key: PublicKey,
+    query: DeclineQuery,
+    decline: Option<CurrentDecline>,
+    query_age_ms: u64,
+) {
+    let sent_at_us = harness.get_now().monotonic.as_micros() as u64 - 1000 * query_age_ms;
+    harness.send_as_signer(
+        key,
+        SignerToGateway::DeclineStatus {
+            query,
+            sent_at_us,
+            decline,
+        },
+    );
 }
 
 fn confirm_declines(
@@ -47,7 +66,7 @@ fn confirm_declines(
         hook_duration_ms: 0,
     });
     for key in list_member_keys(harness, members) {
-        harness.send_as_signer(key, SignerToGateway::DeclineStatus { query, decline });
+        send_status(harness, key, query, decline, 0);
     }
 }
 
@@ -135,7 +154,7 @@ fn slow_denials_refuse_a_request_without_a_report_while_they_are_valid() {
             hook_duration_ms,
         });
         let key = list_member_keys(&harness, 0..1)[0];
-        harness.send_as_signer(key, SignerToGateway::DeclineStatus { query, decline });
+        send_status(&mut harness, key, query, decline, 0);
         assert_eq!(harness.reader.get_totals().refused_count, expected_count);
     }
 }
@@ -153,10 +172,54 @@ fn denial_counts_only_if_its_hook_started_after_the_acceptance() {
             hook_duration_ms,
         });
         for key in list_member_keys(&harness, 0..6) {
-            harness.send_as_signer(key, SignerToGateway::DeclineStatus { query, decline });
+            send_status(&mut harness, key, query, decline, 0);
         }
         assert_eq!(harness.reader.get_totals().refused_count, expected_count);
     }
+}
+
+#[test]
+fn transit_time_of_an_answer_validates_no_earlier_hook_run() {
+    for (hook_duration_ms, expected_count) in [(40, 1), (41, 0)] {
+        let mut harness = Harness::new();
+        harness.advance_clock(100);
+        let query = start_confirmation(&mut harness, 50);
+        harness.advance_clock(1000);
+        let decline = Some(CurrentDecline {
+            reason: PolicyReason::DeniedByHook,
+            age_ms: 10,
+            hook_duration_ms,
+        });
+        for key in list_member_keys(&harness, 0..6) {
+            send_status(&mut harness, key, query, decline, 1000);
+        }
+        assert_eq!(harness.reader.get_totals().refused_count, expected_count);
+    }
+}
+
+#[test]
+fn denials_of_earlier_hook_runs_repeat_a_dispatch_without_a_failure_for_a_limited_time() {
+    let mut harness = Harness::new();
+    (harness.gateway).handle_disconnect(harness.get_now(), harness.coordinators[1]);
+    harness.is_answering_queries = false;
+    harness.submit_request("group-1", "a", NO_DEADLINE);
+    // The dispatches are sent 0, 2.5 and 5 s after the acceptance. A failure suspends the request.
+    for expected_count in [1, 1, 0] {
+        let dispatch = harness.dispatches.pop_front().unwrap();
+        replay_policy_declines(&mut harness, &dispatch, 0..6);
+        let query = find_query(&harness).unwrap();
+        harness.advance_clock(2500);
+        harness.dispatches.clear();
+        confirm_declines(
+            &mut harness,
+            query,
+            0..15,
+            PolicyReason::DeniedByHook,
+            10_000,
+        );
+        assert_eq!(harness.dispatches.len(), expected_count);
+    }
+    assert_eq!(harness.reader.get_totals().refused_count, 0);
 }
 
 #[test]

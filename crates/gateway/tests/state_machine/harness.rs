@@ -315,11 +315,16 @@ impl Harness {
                 Some(Output::SendToCoordinator(key, GatewayToCoordinator::Dispatch(dispatch))) => {
                     self.dispatches.push_back((key, *dispatch))
                 }
-                Some(Output::SendToSigner(key, GatewayToSigner::QueryDecline(query)))
-                    if self.is_answering_queries =>
-                {
+                Some(Output::SendToSigner(
+                    key,
+                    GatewayToSigner::QueryDecline { query, sent_at_us },
+                )) if self.is_answering_queries => {
                     let decline = self.current_declines.get(&(key, query)).copied();
-                    let message = SignerToGateway::DeclineStatus { query, decline };
+                    let message = SignerToGateway::DeclineStatus {
+                        query,
+                        sent_at_us,
+                        decline,
+                    };
                     (self.gateway).handle_signer_message(self.get_now(), key, message)
                 }
                 Some(output) => self.outputs.push(output),

@@ -40,7 +40,11 @@ pub enum GatewayToSigner {
     /// From the leader if a case is overdue, and from a follower while the leader does not reach the signer.
     Ping,
     /// Precedes a refusal by policy. Since link version 3.
-    QueryDecline(DeclineQuery),
+    QueryDecline {
+        query: DeclineQuery,
+        /// By the leader's monotonic clock.
+        sent_at_us: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -65,6 +69,8 @@ pub enum SignerToGateway {
     /// Goes to the sender of the `QueryDecline`. All other messages go to the leader.
     DeclineStatus {
         query: DeclineQuery,
+        /// Copied from the `QueryDecline`, since the answers to several can be in flight.
+        sent_at_us: u64,
         decline: Option<CurrentDecline>,
     },
     /// The hook took `SLOW_HOOK_DURATION` or more to deny the request, whose dispatch may have ended

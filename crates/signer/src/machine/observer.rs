@@ -30,9 +30,13 @@ impl Signer {
             GatewayToSigner::Ping => {
                 self.send_message(peer, Outgoing::Gateway(SignerToGateway::Pong), None)
             }
-            GatewayToSigner::QueryDecline(query) => {
+            GatewayToSigner::QueryDecline { query, sent_at_us } => {
                 let decline = self.find_current_decline(&query);
-                let message = SignerToGateway::DeclineStatus { query, decline };
+                let message = SignerToGateway::DeclineStatus {
+                    query,
+                    sent_at_us,
+                    decline,
+                };
                 self.send_message(peer, Outgoing::Gateway(message), None)
             }
             GatewayToSigner::Case(case) => self.handle_proof(Proof::Case(case)),

@@ -85,9 +85,17 @@ fn query_decline(harness: &mut Harness, reply: &Reply) -> Option<CurrentDecline>
         panic!("expected a policy decline, got {reply:?}");
     };
     let query = DeclineQuery::from(&decline.body);
-    harness.send_from_gateway(0, GatewayToSigner::QueryDecline(query));
+    let sent_at_us = 7;
+    harness.send_from_gateway(0, GatewayToSigner::QueryDecline { query, sent_at_us });
     match harness.gateway_messages.pop() {
-        Some((_, SignerToGateway::DeclineStatus { decline, .. })) => decline,
+        Some((
+            _,
+            SignerToGateway::DeclineStatus {
+                decline,
+                sent_at_us: 7,
+                ..
+            },
+        )) => decline,
         message => panic!("expected a decline status, got {message:?}"),
     }
 }
