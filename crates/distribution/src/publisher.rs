@@ -11,7 +11,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use frostproof_protocol::{Enrollment, PublicKey, Role, Signed, json::parse_json};
 use frostproof_provision::publication::{PartSignature, RegistryKeys, Signatures, SignedManifest};
-use frostproof_transport::{Link, LinkEvent, LinkId};
+use frostproof_transport::{Link, LinkEvent, LinkId, LinkVersion};
 use tokio::{
     runtime::Handle,
     sync::{self, Notify, Semaphore},
@@ -57,6 +57,8 @@ struct Peer {
     loaded_serial: Option<u64>,
     /// It has confirmed the published signatures since they were last offered.
     has_signatures: bool,
+    /// The published signature at its last fetch, if its release sends no `Stored`.
+    fetched_signature: Option<PartSignature>,
     /// Started by the first fetch, and notified of each.
     transfers: Option<(Arc<Notify>, AbortOnDropHandle<()>)>,
 }
@@ -167,12 +169,15 @@ impl Publisher {
     pub fn list_confirmed_peers(&self, serial: u64) -> HashSet<PublicKey> {
         let state = self.lock_state();
         let signature = state.publication.as_deref().map(Publication::get_signature);
-        // Release 0.2.0 confirms no signatures, but it offers those that it has stored.
+        // Release 0.2.0 confirms no signatures, but it offers those that it has stored. Without a
+        // link for its offers, its fetch shows them: it fetches only a serial of which it has none.
         let has_signatures = |peer: &Peer| {
-            peer.has_signatures
-                || (state.offers.values()).any(|(key, offer)| {
-                    key.0 == peer.link.get_peer_key() && Some(offer.signature) == signature
-                })
+            let last_offer =
+                (state.offers.values()).rfind(|(key, _)| key.0 == peer.link.get_peer_key());
+            let held = last_offer
+                .map(|(_, offer)| offer.signature)
+                .or(peer.fetched_signature);
+            peer.has_signatures || (held.is_some() && held == signature)
         };
         (state.peers.values())
             .filter(|peer| {
@@ -202,6 +207,13 @@ impl Publisher {
     pub(crate) fn record_offer(&self, link: &Link, offer: Offer) {
         let entry = (PublicKey(link.get_peer_key()), offer);
         (self.lock_state().offers).insert(link.get_id(), entry);
+    }
+
+    pub(crate) fn record_fetch(&self, link_id: LinkId) {
+        let state = &mut *self.lock_state();
+        if let Some(peer) = state.peers.get_mut(&link_id) {
+            peer.fetched_signature = state.publication.as_deref().map(Publication::get_signature);
+        }
     }
 
     pub(crate) fn remove_offer(&self, link_id: LinkId) {
@@ -239,6 +251,7 @@ impl Publisher {
                     link: link.clone(),
                     loaded_serial: None,
                     has_signatures: false,
+                    fetched_signature: None,
                     transfers: None,
                 };
                 self.lock_state().peers.insert(link.get_id(), peer);
@@ -301,6 +314,9 @@ impl Publisher {
     async fn serve_fetches(self: Arc<Self>, link: Link, fetches: Arc<Notify>) {
         loop {
             fetches.notified().await;
+            if link.get_version() < LinkVersion::V3 {
+                self.record_fetch(link.get_id());
+            }
             let json = self.encode_part(PublicKey(link.get_peer_key())).await;
             send_chunks(&link, json.unwrap_or_default()).await;
             tokio::time::sleep(MIN_TRANSFER_INTERVAL).await;

@@ -296,7 +296,8 @@ async fn gateway_replaces_its_signatures_only_with_those_of_a_later_registry_key
 
 /// A gateway of 0.2.0 sends no `Stored`. It offers the signatures that it holds on the opposite link.
 #[tokio::test]
-async fn gateway_that_confirms_nothing_counts_only_while_it_offers_the_published_signatures() {
+async fn gateway_that_confirms_nothing_counts_only_if_it_offers_or_has_fetched_the_published_signatures()
+ {
     let edition = generate_edition(1, 1);
     let (node_key, old_key) = (&edition.gateway_keys[0], SigningKey::from_bytes(&[2; 32]));
     let (recipient, manifest) = (get_public_key(node_key), Arc::new(edition.to_manifest()));
@@ -331,5 +332,12 @@ async fn gateway_that_confirms_nothing_counts_only_while_it_offers_the_published
         assert_eq!(publisher.list_confirmed_peers(1).len(), expected_count);
     }
     subscriber.filter_event(LinkEvent::Disconnected(link.get_id()));
+    assert!(publisher.list_confirmed_peers(1).is_empty());
+
+    // Without that link its fetch counts, but an offer of other signatures takes precedence.
+    publisher.record_fetch(link.get_id());
+    assert_eq!(publisher.list_confirmed_peers(1).len(), 1);
+    let offer = sign_edition(&edition, &old_key).create_offer(&recipient, 1);
+    publisher.record_offer(link, offer.unwrap());
     assert!(publisher.list_confirmed_peers(1).is_empty());
 }

@@ -174,7 +174,7 @@ pub(super) async fn publish_manifest(
         tokio::time::sleep(REPLICATION_POLL_INTERVAL).await;
     }
     let detail = format!(
-        "this gateway has loaded serial {serial} and offers it, but no majority of gateways has; each must run, pin the registry key, and hold no signatures of this serial by a key that it pins later"
+        "this gateway has loaded serial {serial} and offers it, but no majority of gateways has; each must run, pin the registry key, and hold no signatures of this serial by a key that it pins later; one of release 0.2.0 must also be reachable at its `address`"
     );
     Err(Problem::new(ErrorCode::Unavailable, detail))
 }
