@@ -17,6 +17,14 @@ wait_for_serial() {
     sleep 0.1
   done
 }
+wait_for_unsaved_serial() {
+  until grep "reloaded.*serial=$2" $1/log && frostproof manifest status | grep -E "^$2 +6 "; do
+    if grep 'cannot install the offered manifest' */log; then return 1; fi
+    if frostproof manifest status | grep "All 7 nodes have loaded serial $2"; then return 1; fi
+    sleep 0.1
+  done
+  frostproof manifest status | grep -E "^$(($2 - 1)) +1 +$1"
+}
 restart_signer() {
   kill "$(cat $1/pid)"; wait "$(cat $1/pid)"; rm $1/log
   start signer $1
@@ -40,6 +48,14 @@ publish 3
 wait_for_serial 3
 "#;
 
+/// Makes `script` expect that `node` runs the edition, and that `manifest status` does not count it.
+fn expect_unsaved_edition(script: &str, node: &str) -> String {
+    script.replace(
+        "wait_for_serial",
+        &format!("wait_for_unsaved_serial {node}"),
+    )
+}
+
 #[test]
 fn policy_that_names_a_removed_requester_blocks_no_edition_approval_or_start() {
     let mut shell = start_deployment();
@@ -60,9 +76,10 @@ fn invalid_local_files_block_no_delivered_edition() {
 done
 mkdir gamma/data/delivered-manifest.json",
     );
-    shell.run(REMOVE_REQUESTER_SCRIPT);
+    shell.run(&expect_unsaved_edition(REMOVE_REQUESTER_SCRIPT, "gamma"));
     shell.run(
         r#"rmdir gamma/data/delivered-manifest.json
+wait_for_serial 3
 until grep -s '"serial": 3' gamma/data/loaded-edition.json; do sleep 0.1; done
 kill "$(cat gamma/pid)"; wait "$(cat gamma/pid)"
 echo text > file; FROSTPROOF_URL=${FROSTPROOF_URL%%,*} frostproof sign --group left-pad file"#,
@@ -79,19 +96,20 @@ const APPROVE: &str = "frostproof manifest approve --config alpha/config.toml --
 fn approve_fails_while_the_edition_in_force_is_in_no_file() {
     let mut shell = start_deployment();
     shell.run(BLOCK_WRITES_SCRIPT);
-    shell.run(REMOVE_FORMAT_SCRIPT);
+    shell.run(&expect_unsaved_edition(REMOVE_FORMAT_SCRIPT, "alpha"));
     shell.assert_failure(APPROVE, "cannot save");
     let output = shell.run(&format!(
         "cp registry/edition-3/signers/alpha.json alpha/manifest.json; until {APPROVE}; do sleep 0.2; done"
     ));
     assert!(output.contains("Withdraw the format sshsig"), "{output}");
+    shell.run("wait_for_serial 3");
 }
 
 #[test]
 fn unwritable_data_directory_blocks_no_reload() {
     let mut shell = start_deployment();
     shell.run(BLOCK_WRITES_SCRIPT);
-    shell.run(REMOVE_REQUESTER_SCRIPT);
+    shell.run(&expect_unsaved_edition(REMOVE_REQUESTER_SCRIPT, "alpha"));
     shell.run(
         r#"reload_alpha() {
   count=$(grep -c "reloaded.*serial=$1" alpha/log || true)
@@ -164,8 +182,9 @@ fn coordinator_runs_an_edition_that_it_cannot_save_and_saves_it_later() {
 publish 3
 until grep 'reload refused\|reloaded.*serial=3' coordinator-0/log; do sleep 0.1; done
 if grep 'keeping the previous manifest' coordinator-0/log; then false; fi
-wait_for_serial 3
+wait_for_unsaved_serial coordinator-0 3
 rmdir coordinator-0/data/delivered-manifest.json
+wait_for_serial 3
 until grep -s '"serial": 3' coordinator-0/data/loaded-edition.json; do sleep 0.1; done"#,
     );
 }

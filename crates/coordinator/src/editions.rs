@@ -5,7 +5,9 @@ use std::{sync::Arc, time::Duration};
 use anyhow::{Result, ensure};
 use frostproof_distribution::Reloads;
 use frostproof_protocol::{Manifest, PublicKey};
-use frostproof_provision::{ManifestUpdate, load_node_manifest, read_loaded_serial};
+use frostproof_provision::{
+    ManifestUpdate, is_edition_in_files, load_node_manifest, read_loaded_serial,
+};
 use tokio::task::block_in_place;
 
 use crate::Config;
@@ -31,11 +33,16 @@ pub(crate) fn load_initial_edition(config: &Config, public_key: &PublicKey) -> R
 
 /// `is_saved` applies to the edition in force.
 pub(crate) async fn reload_editions(config: Config, mut reloads: Reloads, mut is_saved: bool) {
+    let is_in_files =
+        |edition: &Manifest| is_edition_in_files(&config.manifest, &config.data_dir, edition);
     loop {
         tokio::select! {
             reload = reloads.wait_for_reload() => block_in_place(|| {
                 let result = load_edition(&config, Some(&reload.update), |_| Ok(()));
                 is_saved = result.as_ref().map_or(is_saved, |edition| edition.is_saved);
+                if let Ok(edition) = &result {
+                    reloads.set_memory_only(!is_saved && !is_in_files(&edition.manifest));
+                }
                 reload.finish(result.map(|edition| edition.manifest));
             }),
             () = tokio::time::sleep(SAVE_RETRY_DELAY), if !is_saved => {
@@ -43,6 +50,7 @@ pub(crate) async fn reload_editions(config: Config, mut reloads: Reloads, mut is
                 update.delivered = Some(update.current.clone());
                 let result = block_in_place(|| load_edition(&config, Some(&update), |_| Ok(())));
                 is_saved = result.is_ok_and(|edition| edition.is_saved);
+                reloads.set_memory_only(!is_saved && !block_in_place(|| is_in_files(&update.current)));
             }
         }
     }

@@ -14,7 +14,8 @@ const FRAME_TAG: u8 = u8::MAX;
 
 #[derive(Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum ToPublisher {
-    /// Sent when a link starts and after each reload. An `Offer` may follow.
+    /// Sent when a link starts and after each reload, with the last serial that survives a restart.
+    /// An `Offer` may follow.
     Loaded { serial: u64 },
     /// Asks for the sender's part of the newest edition, as the JSON of a `SignedManifest`.
     Fetch,
@@ -23,6 +24,8 @@ pub(crate) enum ToPublisher {
     Enrollment(Box<Signed<Enrollment>>),
     /// A gateway's answer to an `Offer` whose signatures it has stored. Since link version 3.
     Stored(PartSignature),
+    /// Precedes `Loaded` while the node runs a later edition from memory. Since link version 3.
+    Unsaved { serial: u64 },
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -287,6 +287,8 @@ impl Publisher {
                 peer.has_signatures =
                     state.publication.as_deref().map(Publication::get_signature) == Some(signature);
             }
+            // Only the survey before a restore needs it.
+            ToPublisher::Unsaved { .. } => {}
             ToPublisher::Enrollment(enrollment) => {
                 let key = PublicKey(peer.link.get_peer_key());
                 if enrollment.body.operator_key == key

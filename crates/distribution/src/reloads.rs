@@ -25,6 +25,8 @@ pub struct Reloads {
 pub struct Installer {
     pub(crate) registry_keys_path: PathBuf,
     manifest: watch::Sender<Arc<Manifest>>,
+    /// The last serial that reached the node's files, while the loaded edition is in none of them.
+    restart_serial: watch::Sender<Option<u64>>,
     deliveries: mpsc::Sender<Delivery>,
 }
 
@@ -45,6 +47,7 @@ impl Reloads {
         let installer = Installer {
             registry_keys_path: RegistryKeys::get_path(key_file),
             manifest,
+            restart_serial: watch::Sender::new(None),
             deliveries: sender,
         };
         Self {
@@ -67,6 +70,14 @@ impl Reloads {
         let mut reload = self.start_reload();
         (reload.update.delivered, reload.result_sender) = delivery.unzip();
         reload
+    }
+
+    /// States whether a restart would lose the edition that is in force after the current reload.
+    /// Call it before [`Reload::finish`], so that no gateway counts such an edition as loaded.
+    pub fn set_memory_only(&self, is_memory_only: bool) {
+        let serial = is_memory_only.then(|| self.installer.get_saved_serial());
+        (self.installer.restart_serial)
+            .send_if_modified(|current| std::mem::replace(current, serial) != serial);
     }
 
     /// Returns a reload of the node's files, as SIGHUP does.
@@ -107,6 +118,17 @@ impl Installer {
 
     pub(crate) fn get_serial(&self) -> u64 {
         self.manifest.borrow().get_document().serial
+    }
+
+    /// Returns the serial of the last loaded edition that survives a restart.
+    pub(crate) fn get_saved_serial(&self) -> u64 {
+        // Read first, since `restart_serial` is set before the manifest changes.
+        let loaded_serial = self.get_serial();
+        self.restart_serial.borrow().unwrap_or(loaded_serial)
+    }
+
+    pub(crate) fn watch_restart_serial(&self) -> watch::Receiver<Option<u64>> {
+        self.restart_serial.subscribe()
     }
 
     pub(crate) fn watch_manifest(&self) -> watch::Receiver<Arc<Manifest>> {

@@ -90,6 +90,7 @@ impl Subscriber {
 
     fn start(installer: Installer, recipient: Recipient) -> Arc<Self> {
         let mut manifests = installer.watch_manifest();
+        let mut restart_serials = installer.watch_restart_serial();
         let subscriber = Arc::new(Self {
             installer,
             recipient,
@@ -99,7 +100,10 @@ impl Subscriber {
         tokio::spawn(subscriber.clone().process_offers());
         let reporter = subscriber.clone();
         tokio::spawn(async move {
-            while manifests.changed().await.is_ok() {
+            while let Ok(()) = tokio::select! {
+                result = manifests.changed() => result,
+                result = restart_serials.changed() => result,
+            } {
                 let state = reporter.lock_state();
                 state
                     .links
@@ -147,7 +151,16 @@ impl Subscriber {
     }
 
     fn report_serial(&self, link: &Link) {
-        let serial = self.installer.get_serial();
+        let serial = self.installer.get_saved_serial();
+        let running_serial = self.installer.get_serial();
+        if running_serial > serial && link.get_version() >= LinkVersion::V3 {
+            send_message(
+                link,
+                &ToPublisher::Unsaved {
+                    serial: running_serial,
+                },
+            );
+        }
         send_message(link, &ToPublisher::Loaded { serial });
     }
 

@@ -57,10 +57,13 @@ pub async fn find_later_edition(
             LinkEvent::Connected(link) => drop(links.insert(link.get_id(), link)),
             LinkEvent::Disconnected(link_id) => drop(links.remove(&link_id)),
             LinkEvent::Frame(link_id, frame) => {
-                if let (Some(link), Some(ToPublisher::Loaded { serial })) =
-                    (links.get(&link_id), decode_frame(&frame))
+                if let (
+                    Some(link),
+                    Some(ToPublisher::Loaded { serial } | ToPublisher::Unsaved { serial }),
+                ) = (links.get(&link_id), decode_frame(&frame))
                 {
-                    serials.insert(PublicKey(link.get_peer_key()), serial);
+                    let highest = serials.entry(PublicKey(link.get_peer_key())).or_default();
+                    *highest = serial.max(*highest);
                 }
             }
         }

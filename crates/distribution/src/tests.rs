@@ -187,6 +187,36 @@ async fn new_coordinator_needs_no_transfer() {
 }
 
 #[tokio::test]
+async fn unsaved_edition_is_reported_apart_from_the_saved_serial() {
+    let mut signer = Signer::start();
+    let mut gateway = signer.connect_gateway().await;
+    let edition = generate_edition(1, 2);
+    gateway.send_offer(
+        &sign_edition(&edition, &edition.registry_key),
+        &get_public_key(&signer.key),
+    );
+    let reload = signer.reloads.wait_for_reload().await;
+    let manifest = reload.update.delivered.clone().unwrap();
+    signer.reloads.set_memory_only(true);
+    reload.finish(Ok(manifest));
+    for expected in [
+        ToPublisher::Unsaved { serial: 2 },
+        ToPublisher::Loaded { serial: 1 },
+    ] {
+        gateway.expect_message(expected).await;
+    }
+    signer.reloads.set_memory_only(false);
+    while let Some(LinkEvent::Frame(_, frame)) =
+        timeout(TIMEOUT, gateway.events.recv()).await.unwrap()
+    {
+        if decode_frame(&frame) == Some(ToPublisher::Loaded { serial: 2 }) {
+            return;
+        }
+    }
+    panic!("the link ended before serial 2 was reported");
+}
+
+#[tokio::test]
 async fn gateway_that_lies_or_stalls_only_delays_an_edition() {
     let edition = generate_edition(2, 2);
     let publication = sign_edition(&edition, &edition.registry_key);

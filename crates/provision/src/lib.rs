@@ -31,8 +31,8 @@ pub use key_files::{
     SecretShare, load_key_shares, load_signing_key, save_key_shares, save_signing_key,
 };
 pub use loader::{
-    LOADED_EDITION_FILE_NAME, MAX_MANIFEST_BYTES, ManifestUpdate, SignerFiles, load_manifest,
-    load_node_manifest, load_signer_manifest, read_loaded_serial, read_manifest,
+    LOADED_EDITION_FILE_NAME, MAX_MANIFEST_BYTES, ManifestUpdate, SignerFiles, is_edition_in_files,
+    load_manifest, load_node_manifest, load_signer_manifest, read_loaded_serial, read_manifest,
     read_node_manifest, save_manifest,
 };
 pub use parallel::map_in_parallel;

@@ -60,6 +60,12 @@ pub fn read_node_manifest(path: &Path, data_directory: &Path) -> Result<(Manifes
     Ok((installed, path.to_owned()))
 }
 
+/// Returns whether [`read_node_manifest`] yields `edition` or a later one.
+pub fn is_edition_in_files(path: &Path, data_directory: &Path, edition: &Manifest) -> bool {
+    read_node_manifest(path, data_directory)
+        .is_ok_and(|(saved, _)| saved.get_document().serial >= edition.get_document().serial)
+}
+
 /// Returns the serial that the node with `data_directory` loaded last, if its record is readable.
 pub fn read_loaded_serial(data_directory: &Path) -> Option<u64> {
     #[derive(Deserialize)]

@@ -8,9 +8,9 @@ use std::{collections::HashSet, fs::File, sync::Arc};
 use anyhow::{Context, Result, ensure};
 use frostproof_protocol::{Manifest, SigningKey, get_public_key};
 use frostproof_provision::{
-    ManifestUpdate, SecretShare, SignerFiles, approvals::Approvals, load_key_shares,
-    load_signer_manifest, load_signing_key, mark_unsaved_edition, read_loaded_serial,
-    read_node_manifest,
+    ManifestUpdate, SecretShare, SignerFiles, approvals::Approvals, is_edition_in_files,
+    load_key_shares, load_signer_manifest, load_signing_key, mark_unsaved_edition,
+    read_loaded_serial,
 };
 use prometheus_client::metrics::counter::Counter;
 
@@ -34,7 +34,9 @@ pub(super) struct KeyringLoader {
     approvals: Approvals,
     /// The edition in force, while it cannot be written to `data_dir`.
     unsaved_edition: Option<Arc<Manifest>>,
-    /// Held while `config.manifest` does not have that edition either.
+    /// Whether `config.manifest` does not have that edition either.
+    pub is_memory_only: bool,
+    /// Held while `is_memory_only`.
     unsaved_edition_mark: Option<File>,
     has_unread_file: bool,
     errors: Counter,
@@ -48,6 +50,7 @@ impl KeyringLoader {
             shares: Vec::new(),
             approvals: Approvals::default(),
             unsaved_edition: None,
+            is_memory_only: false,
             unsaved_edition_mark: None,
             has_unread_file: false,
             errors,
@@ -84,14 +87,13 @@ impl KeyringLoader {
     /// Returns the edition in force, if reading the files would yield neither it nor a later one.
     fn find_memory_only_edition(&self) -> Option<Arc<Manifest>> {
         self.unsaved_edition.clone().filter(|edition| {
-            !read_node_manifest(&self.config.manifest, &self.config.data_dir).is_ok_and(
-                |(saved, _)| saved.get_document().serial >= edition.get_document().serial,
-            )
+            !is_edition_in_files(&self.config.manifest, &self.config.data_dir, edition)
         })
     }
 
     fn update_unsaved_edition_mark(&mut self) {
-        if self.find_memory_only_edition().is_none() {
+        self.is_memory_only = self.find_memory_only_edition().is_some();
+        if !self.is_memory_only {
             self.unsaved_edition_mark = None;
         } else if self.unsaved_edition_mark.is_none() {
             self.unsaved_edition_mark = mark_unsaved_edition(&self.config.key_file)

@@ -182,6 +182,7 @@ async fn serve(
                 Err(error) => break error,
             };
             metrics.reload_errors.inc_by(update.is_err().into());
+            reloads.set_memory_only(loader.is_memory_only);
             reload.finish(update.map(|keyring| {
                 let manifest = keyring.manifest.clone();
                 event_loop.apply_reload(keyring, loader.get_policy());
