@@ -8,8 +8,10 @@
 
 **Fix.** The finished log is first renamed to `restored-log` within the staging directory. A start that finds it, and `state` without `log`, does the last rename.
 
+An I/O error at that step made the command itself remove `restored-log`, as a reader of this fix noticed. It now keeps the directory, and its error says to start the gateway.
+
 **Rejected.** Undoing the first rename would delete a `state` on indirect evidence.
 
 **Cost.** The admin token was not printed, so the operator runs `recover-token`.
 
-**Test.** `start_completes_a_restore_that_was_killed_between_its_renames`.
+**Tests.** `start_completes_a_restore_that_was_killed_between_its_renames`, `start_completes_a_restore_whose_last_rename_failed`.

@@ -188,11 +188,27 @@ pub async fn restore_source(
     let summary = BackupSummary::read(&reader)?;
     // Closes the store.
     drop(reader);
-    let restored_log = staging.get_path().join(RESTORED_LOG_DIRECTORY_NAME);
-    rename_durably(&replica_config.data_dir, &restored_log)?;
-    rename_durably(&state_directory, &data_dir.join(STATE_DIRECTORY_NAME))?;
-    rename_durably(&restored_log, &data_dir.join(LOG_DIRECTORY_NAME))?;
+    install_restored_directories(staging, data_dir)?;
     Ok((admin_token, summary))
+}
+
+fn install_restored_directories(staging: StagingDirectory, data_dir: &Path) -> anyhow::Result<()> {
+    let [state, log, restored_log] = [
+        STATE_DIRECTORY_NAME,
+        LOG_DIRECTORY_NAME,
+        RESTORED_LOG_DIRECTORY_NAME,
+    ]
+    .map(|name| staging.get_path().join(name));
+    rename_durably(&log, &restored_log)?;
+    let result = rename_durably(&state, &data_dir.join(STATE_DIRECTORY_NAME))
+        .and_then(|()| rename_durably(&restored_log, &data_dir.join(LOG_DIRECTORY_NAME)));
+    if result.is_err() && !state.exists() {
+        staging.keep();
+        return result.context(
+            "the state is installed: repair the disk, start the gateway to complete the restore, and run `frostproof gateway recover-token`",
+        );
+    }
+    Ok(result?)
 }
 
 /// Installs the log of a restore that was killed after it had installed the state. The caller holds
@@ -280,6 +296,22 @@ fn copy_directory(source: &Path, target: &Path) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn start_completes_a_restore_whose_last_rename_failed() {
+        let directory = tempfile::tempdir().unwrap();
+        let (data_dir, log) = (directory.path(), directory.path().join(LOG_DIRECTORY_NAME));
+        let staging = StagingDirectory::create_in(data_dir).unwrap();
+        for name in [STATE_DIRECTORY_NAME, LOG_DIRECTORY_NAME] {
+            fs::create_dir_all(staging.get_path().join(name).join("marker")).unwrap();
+        }
+        // A directory cannot replace a file.
+        fs::write(&log, "").unwrap();
+        install_restored_directories(staging, data_dir).unwrap_err();
+        fs::remove_file(&log).unwrap();
+        finish_interrupted_restore(data_dir).unwrap();
+        assert!(log.join("marker").exists());
+    }
 
     #[test]
     fn root_cannot_restore_into_the_directory_of_another_user() {

@@ -19,6 +19,7 @@ pub(super) struct StagingDirectory {
     /// because NFS cannot remove a directory with an open file.
     _lock: File,
     directory: TempDir,
+    is_kept: bool,
 }
 
 impl StagingDirectory {
@@ -35,18 +36,27 @@ impl StagingDirectory {
         Ok(Self {
             directory,
             _lock: lock,
+            is_kept: false,
         })
     }
 
     pub(super) fn get_path(&self) -> &Path {
         self.directory.path()
     }
+
+    /// Leaves the directory as a killed process does.
+    pub(super) fn keep(mut self) {
+        self.is_kept = true;
+        self.directory.disable_cleanup(true);
+    }
 }
 
 impl Drop for StagingDirectory {
     fn drop(&mut self) {
-        // `directory` then removes the rest.
-        let _ = remove_contents(self.get_path());
+        if !self.is_kept {
+            // `directory` then removes the rest.
+            let _ = remove_contents(self.get_path());
+        }
     }
 }
 
