@@ -8,6 +8,8 @@
 
 **Fix.** Once a group has stalled for 5 s and each working coordinator's last failure for it is `Unable`, `stalled_groups` lists it without members, and its cause is `no_coordinator`. The view's encoding is unchanged.
 
+**Regression.** Only `Blocked` ended the report, so it outlasted the cause while overlapping requests were refused by policy, as a second check found. `PolicyDeclined` ends it too. A signature ends the stall itself.
+
 **Cost.** As with no coordinator at all, the counts of spare members and unavailable groups are unaffected. A follower of release 0.2.0 still answers `in_progress`.
 
-**Test.** `group_that_every_coordinator_rejects_cannot_sign`.
+**Tests.** `group_that_every_coordinator_rejects_cannot_sign`, `policy_refusal_shows_that_a_coordinator_has_learned_the_group`.

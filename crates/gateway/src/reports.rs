@@ -68,6 +68,13 @@ impl Reports {
                         .insert(request.header.group.clone(), context.now.monotonic);
                 }
             }
+            CoordinatorToGateway::PolicyDeclined { request_id, .. } => {
+                if let Some(report) = self.coordinators.get_mut(&sender)
+                    && let Some(request) = context.reader.get_pending_request(request_id)
+                {
+                    report.rejection_times.remove(&request.header.group);
+                }
+            }
             CoordinatorToGateway::Blocked {
                 request_id,
                 offline_mask,

@@ -83,3 +83,19 @@ fn group_that_every_coordinator_rejects_cannot_sign() {
         assert_eq!(find_obstacle(&mut harness), expected);
     }
 }
+
+#[test]
+fn policy_refusal_shows_that_a_coordinator_has_learned_the_group() {
+    let (mut harness, mut model) = (Harness::new(), CoordinatorModel::default());
+    for key in ["a", "b"] {
+        harness.submit_request("group-1", key, NO_DEADLINE);
+    }
+    model.run(&mut harness, 6000, |_, _| Reply::Unable);
+    assert_eq!(find_obstacle(&mut harness), Some("no_coordinator"));
+    // The other request stays pending, so the stall does not end.
+    let mut refusal = Some(Reply::SixMembersDeclineByPolicy);
+    model.run(&mut harness, 5000, |_, _| {
+        refusal.take().unwrap_or(Reply::Sign { latency_ms: 60_000 })
+    });
+    assert_eq!(find_obstacle(&mut harness), None);
+}
