@@ -51,7 +51,7 @@ An independent model compared the limits that the manual of 0.2.0 admits with th
 
 | limit | state |
 | --- | --- |
-| Floods by a peer, a token holder or anyone who reaches a port can slow other groups. | Partly fixed: [idle connections](idle-connections-block-links.md), [the API's memory](api-memory-outside-budgets.md), [list calls](abandoned-lists-block-gateway.md) and [forged headers](forged-header-debt.md). Further limits for each client are possible, not built. No node can prevent a flood that fills its link. |
+| Floods by a peer, a token holder or anyone who reaches a port can slow other groups. | Partly fixed: [idle connections](idle-connections-block-links.md), [the API's memory](api-memory-outside-budgets.md), [unread HTTP/2 bodies](unread-http2-bodies.md), [list calls](abandoned-lists-block-gateway.md) and [forged headers](forged-header-debt.md). Further limits for each client are possible, not built. No node can prevent a flood that fills its link. |
 | Requests that members keep declining delay others of the same group, requester and format. | [Partly fixed](remaining-delays.md): a new request is dispatched at once behind up to 15 others. Dispatching each is possible, not built, and would give up the bound on the dispatches of a group that cannot sign. `known_issue_transient_declines_of_16_requests_delay_another` |
 | 0.2.0 ran on at most 400 machines, and misses some of its own targets. | Possible, not done. Only 0.1.0 ran on 1,000 machines, and the fixes since 0.2.0 were tested on one. |
 

@@ -32,15 +32,9 @@ use tokio::{net::TcpStream, runtime::Handle, time::timeout};
 use tokio_util::{sync::DropGuard, task::TaskTracker};
 
 use crate::{
-    ApiContext, HttpConfig,
-    connection_monitor::ConnectionMonitor,
-    context::Api,
-    extract::MAX_WAIT_SECONDS,
-    lingering_stream::LingeringStream,
-    response_meter::SLICE_BYTES,
-    threads::start_threads,
-    tls::TlsServer,
-    unread_body::{discard_body, recover_unread_body},
+    ApiContext, HttpConfig, connection_monitor::ConnectionMonitor, context::Api,
+    extract::MAX_WAIT_SECONDS, lingering_stream::LingeringStream, response_meter::SLICE_BYTES,
+    threads::start_threads, tls::TlsServer, unread_body::discard_body_on_drop,
 };
 
 /// How long a client may make no progress: in the TLS handshake, before its first request, in a
@@ -240,15 +234,15 @@ impl Server {
             let mut request = request.map(Body::new);
             let has_body = !request.body().is_end_stream();
             let is_http1 = request.version() < Version::HTTP_2;
-            let unread_body =
-                (has_body && !is_http1).then(|| recover_unread_body(request.body_mut()));
+            let progress_callback =
+                (has_body && !is_http1).then(|| discard_body_on_drop(request.body_mut()));
             self.service.call(request).map_ok(move |mut response| {
                 if has_body && is_http1 {
                     close_after_rejection(&mut response);
                 }
                 let (response, record_progress) = call.track_response(response);
-                if let Some(body) = unread_body.and_then(|mut receiver| receiver.try_recv().ok()) {
-                    tokio::spawn(discard_body(body, record_progress));
+                if let Some(callback) = progress_callback {
+                    callback.get_or_init(|| Box::new(record_progress));
                 }
                 response
             })

@@ -1,45 +1,53 @@
-//! Discards the rest of a rejected HTTP/2 request's body.
+//! Discards the part of an HTTP/2 request's body that its handler does not read.
 //!
 //! Dropping the body resets its stream, and curl then reports the reset instead of the 401 or 413.
 
 use std::{
     mem,
     pin::Pin,
+    sync::{Arc, OnceLock},
     task::{Context, Poll},
 };
 
 use axum::body::{Body, Bytes, HttpBody};
 use http_body_util::BodyExt;
 use hyper::body::{Frame, SizeHint};
-use tokio::{sync::oneshot, time::timeout};
+use tokio::{runtime::Handle, time::timeout};
 
 use crate::{lingering_stream::LINGER_TIMEOUT, server::IDLE_TIMEOUT};
 
-struct RecoverableBody {
+/// Set once the call has a response, and then called for each discarded frame.
+pub(crate) type ProgressCallback = Arc<OnceLock<Box<dyn Fn() + Send + Sync>>>;
+
+struct DiscardingBody {
     body: Body,
-    sender: Option<oneshot::Sender<Body>>,
+    runtime: Handle,
+    record_progress: ProgressCallback,
 }
 
-/// The receiver gets the rest of `body` if a handler drops it before its end.
-pub(crate) fn recover_unread_body(body: &mut Body) -> oneshot::Receiver<Body> {
-    let (sender, receiver) = oneshot::channel();
-    *body = Body::new(RecoverableBody {
+/// Discards the rest of `body` as soon as a handler drops it: no budget covers what h2 buffers.
+pub(crate) fn discard_body_on_drop(body: &mut Body) -> ProgressCallback {
+    let record_progress = ProgressCallback::default();
+    *body = Body::new(DiscardingBody {
         body: mem::take(body),
-        sender: Some(sender),
+        runtime: Handle::current(),
+        record_progress: record_progress.clone(),
     });
-    receiver
+    record_progress
 }
 
-pub(crate) async fn discard_body(mut body: Body, record_progress: impl Fn()) {
+async fn discard_body(mut body: Body, record_progress: ProgressCallback) {
     let discard = async {
         while let Ok(Some(Ok(_))) = timeout(LINGER_TIMEOUT, body.frame()).await {
-            record_progress();
+            if let Some(record_progress) = record_progress.get() {
+                record_progress();
+            }
         }
     };
     let _ = timeout(IDLE_TIMEOUT, discard).await;
 }
 
-impl HttpBody for RecoverableBody {
+impl HttpBody for DiscardingBody {
     type Data = Bytes;
     type Error = axum::Error;
 
@@ -55,10 +63,11 @@ impl HttpBody for RecoverableBody {
     }
 }
 
-impl Drop for RecoverableBody {
+impl Drop for DiscardingBody {
     fn drop(&mut self) {
-        if let Some(sender) = self.sender.take_if(|_| !self.body.is_end_stream()) {
-            drop(sender.send(mem::take(&mut self.body)));
+        if !self.body.is_end_stream() {
+            let body = mem::take(&mut self.body);
+            (self.runtime).spawn(discard_body(body, self.record_progress.clone()));
         }
     }
 }

@@ -1,5 +1,6 @@
 use std::{fs, os::unix::fs::PermissionsExt, sync::atomic::Ordering};
 
+use bytes::Bytes;
 use frostproof_api::{HttpConfig, HttpOptions, ServeError, TlsFiles};
 use reqwest::{Certificate, Version};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -231,9 +232,7 @@ async fn rejects_large_headers() {
 #[tokio::test]
 async fn early_rejection_over_http2_does_not_reset_the_upload() {
     let (_cluster, leader, _) = Cluster::start(Default::default()).await;
-    let stream = tokio::net::TcpStream::connect(leader.server.get_local_address());
-    let (mut sender, connection) = h2::client::handshake(stream.await.unwrap()).await.unwrap();
-    tokio::spawn(connection);
+    let mut sender = connect_http2(&leader).await;
     let request = hyper::Request::post(format!("{}/v1/batches", leader.client.url));
     let (response, mut upload) = sender
         .send_request(request.body(()).unwrap(), false)
@@ -241,12 +240,78 @@ async fn early_rejection_over_http2_does_not_reset_the_upload() {
     let response = response.await.unwrap();
     assert_eq!(response.status(), 401);
     // More than the stream's window.
-    for _ in 0..200 {
-        upload.reserve_capacity(16 << 10);
+    upload_spaces(&mut upload, 200 * (16 << 10)).await;
+}
+
+async fn connect_http2(gateway: &Gateway) -> h2::client::SendRequest<Bytes> {
+    let stream = tokio::net::TcpStream::connect(gateway.server.get_local_address());
+    let (sender, connection) = h2::client::handshake(stream.await.unwrap()).await.unwrap();
+    tokio::spawn(connection);
+    sender
+}
+
+/// Keeps to flow control, and leaves the stream open.
+async fn upload_spaces(upload: &mut h2::SendStream<Bytes>, mut remaining_bytes: usize) {
+    while remaining_bytes > 0 {
+        upload.reserve_capacity(remaining_bytes.min(16 << 10));
         let capacity = std::future::poll_fn(|context| upload.poll_capacity(context)).await;
         let size_bytes = capacity.expect("the stream is open").unwrap();
         upload
             .send_data(vec![b' '; size_bytes].into(), false)
             .unwrap();
+        remaining_bytes -= size_bytes;
     }
+}
+
+fn build_http2_call(method: &str, gateway: &Gateway, path: &str) -> hyper::Request<()> {
+    hyper::Request::builder()
+        .method(method)
+        .uri(format!("{}{path}", gateway.client.url))
+        .header("authorization", format!("Bearer {ADMIN_TOKEN}"))
+        .body(())
+        .unwrap()
+}
+
+#[tokio::test]
+async fn waiting_call_over_http2_buffers_no_unread_body() {
+    let (cluster, leader, _) = Cluster::start(Default::default()).await;
+    let submission = leader
+        .client
+        .post("/v1/groups/group-0/requests", create_dsse_body("a"));
+    let request = submission.await.expect_status(202);
+    let path = format!("/v1/requests/{}?wait=60", get_id(&request));
+    let (response, mut upload) = (connect_http2(&leader).await)
+        .send_request(build_http2_call("GET", &leader, &path), false)
+        .unwrap();
+    // More than the stream's window, so a buffered body would block this until the wait has ended.
+    upload_spaces(&mut upload, 2 << 20).await;
+    cluster.sign_request(get_id(&request));
+    assert_eq!(response.await.unwrap().status(), 200);
+}
+
+#[tokio::test]
+#[should_panic(
+    expected = "known issue: an HTTP/2 body exceeds the budgets while authentication waits"
+)]
+async fn known_issue_http2_body_is_uncharged_while_authentication_waits() {
+    let options = HttpOptions {
+        max_buffered_body_bytes: 200_000,
+        max_call_memory_bytes: 200_000,
+        ..Default::default()
+    };
+    let (_cluster, leader, _) = Cluster::start(options).await;
+    let _barrier = leader.replica.barrier_lock.lock().await;
+    let (mut response, mut upload) = (connect_http2(&leader).await)
+        .send_request(build_http2_call("POST", &leader, "/v1/batches"), false)
+        .unwrap();
+    tokio::select! {
+        biased;
+        () = upload_spaces(&mut upload, 900_000) => {}
+        _ = &mut response => return,
+    }
+    let problem = response.await.unwrap().into_body().data().await;
+    assert!(
+        !String::from_utf8_lossy(&problem.unwrap().unwrap()).contains("no leader answered"),
+        "known issue: an HTTP/2 body exceeds the budgets while authentication waits"
+    );
 }
