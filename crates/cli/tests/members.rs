@@ -153,6 +153,18 @@ fn approve_does_not_undo_a_withdrawal_with_an_earlier_edition() {
 }
 
 #[test]
+fn withdrawal_is_recorded_while_the_decisions_are_invalid() {
+    let mut shell = start_deployment();
+    shell.run(REMOVE_FORMAT_SCRIPT);
+    shell.run("echo '{' > alpha/node.decisions.json");
+    shell.assert_failure(APPROVE, "only the withdrawals were applied");
+    shell.run("cd alpha; rm node.decisions.json");
+    let enroll = "frostproof manifest enroll --organization alpha.example --yes";
+    shell.assert_failure(enroll, "withdrew terms under serial 3");
+    assert!(!shell.run("cat node.approvals.json").contains("sshsig"));
+}
+
+#[test]
 fn mistyped_serial_blocks_only_the_terms_that_were_withdrawn_under_it() {
     let mut shell = start_deployment();
     shell.run(&format!(

@@ -42,6 +42,11 @@ impl Decisions {
         path.with_extension("decisions.json")
     }
 
+    /// Returns the file that takes the withdrawals while the one at `path` is unusable.
+    pub fn get_fallback_path(path: &Path) -> PathBuf {
+        path.with_extension("fallback.json")
+    }
+
     /// A missing file refuses nothing.
     pub fn load(path: &Path) -> Result<Self> {
         Ok(

@@ -1,6 +1,6 @@
 //! `frostproof manifest approve`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use frostproof_protocol::{Name, get_public_key};
@@ -10,7 +10,7 @@ use frostproof_provision::{
 };
 use frostproof_signer::Config;
 
-use super::consent::{Consent, check_withdrawal_serial, describe_skipped_group};
+use super::consent::{Consent, describe_skipped_group, load_checked_decisions};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -74,14 +74,7 @@ impl Arguments {
         }
         // An invalid file, or a manifest that precedes a withdrawal, blocks each addition and no withdrawal.
         let decisions_path = Decisions::get_path(&config.key_file, &path);
-        let load_decisions = || {
-            let decisions = Decisions::load(&decisions_path)?;
-            for review in &reviews {
-                check_withdrawal_serial(&manifest, review, &decisions, &decisions_path)?;
-            }
-            anyhow::Ok(decisions)
-        };
-        let decisions = load_decisions();
+        let decisions = load_checked_decisions(&manifest, &reviews, &decisions_path);
         for review in &mut reviews {
             match &decisions {
                 Ok(decisions) if !decisions.is_skipped(&review.group) => continue,
@@ -105,18 +98,24 @@ impl Arguments {
         }
         self.consent.confirm_changes(&changes)?;
         let has_withdrawal = changes.iter().any(|review| !review.withdrawn.is_empty());
-        Approvals::update_file(&path, changes.clone())?;
+        let record_withdrawals = |path: &Path| {
+            Decisions::update_file(path, |decisions| {
+                decisions.record_withdrawals(serial, &changes)
+            })
+        };
+        // Recorded first: once the approvals are written, no later run sees these withdrawals.
+        let record_result = match has_withdrawal {
+            true => record_withdrawals(&decisions_path)
+                .or_else(|_| record_withdrawals(&Decisions::get_fallback_path(&decisions_path))),
+            false => Ok(()),
+        };
+        Approvals::update_file(&path, changes)?;
         println!(
             "Wrote {}. A running signer reads it by itself.",
             path.display()
         );
-        let record_result = match has_withdrawal {
-            true => Decisions::update_file(&decisions_path, |decisions| {
-                decisions.record_withdrawals(serial, &changes)
-            }),
-            false => Ok(()),
-        };
+        record_result.context("the withdrawals were applied, but not recorded")?;
         decisions.context("only the withdrawals were applied")?;
-        Ok(record_result?)
+        Ok(())
     }
 }

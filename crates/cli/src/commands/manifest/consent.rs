@@ -53,8 +53,25 @@ impl Consent {
     }
 }
 
+/// Loads the decisions at `path`, and fails if `reviews` would undo a later withdrawal.
+pub fn load_checked_decisions(
+    manifest: &Manifest,
+    reviews: &[Review],
+    path: &Path,
+) -> Result<Decisions> {
+    let load = |path: &Path| {
+        let decisions = Decisions::load(path)?;
+        for review in reviews {
+            check_withdrawal_serial(manifest, review, &decisions, path)?;
+        }
+        anyhow::Ok(decisions)
+    };
+    load(&Decisions::get_fallback_path(path))?;
+    load(path)
+}
+
 /// Fails if `review` adds a term that `decisions`, loaded from `path`, records as withdrawn after `manifest`.
-pub fn check_withdrawal_serial(
+fn check_withdrawal_serial(
     manifest: &Manifest,
     review: &Review,
     decisions: &Decisions,

@@ -17,7 +17,7 @@ use frostproof_provision::{
     read_manifest, save_manifest, validate_manifest,
 };
 
-use super::consent::{Consent, check_withdrawal_serial, describe_skipped_group};
+use super::consent::{Consent, describe_skipped_group, load_checked_decisions};
 use crate::{
     client_commands::connection::Connection,
     commands::{
@@ -223,10 +223,7 @@ impl Arguments {
         joined_groups: &[&Group],
     ) -> Result<Vec<Name>> {
         let path = self.get_decisions_path();
-        let mut decisions = Decisions::load(&path)?;
-        for review in reviews {
-            check_withdrawal_serial(manifest, review, &decisions, &path)?;
-        }
+        let mut decisions = load_checked_decisions(manifest, reviews, &path)?;
         decisions.join_groups(joined_groups);
         let mut ids = Vec::new();
         for (id, group) in manifest.get_groups() {
