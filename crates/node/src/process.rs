@@ -4,10 +4,21 @@ use std::{
     env, io,
     os::unix::process::CommandExt,
     process::{self, Command},
+    sync::{
+        Arc, LazyLock, Once,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
 use nix::sys::signal::{SIGHUP, SigSet};
+use signal_hook::{
+    consts::{SIGINT, SIGTERM},
+    flag,
+};
 use tokio::signal::unix::{Signal, SignalKind, signal};
+
+static HAS_SHUTDOWN_SIGNAL: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
+static IS_RESTARTING: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
 
 /// Installs handlers for SIGTERM and SIGINT at once, and returns a future that completes on either.
 ///
@@ -17,6 +28,15 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 pub fn wait_for_shutdown() -> impl Future<Output = ()> + Send + 'static {
     let mut terminate = install_handler(SignalKind::terminate());
     let mut interrupt = install_handler(SignalKind::interrupt());
+    static REGISTRATION: Once = Once::new();
+    REGISTRATION.call_once(|| {
+        for signal in [SIGTERM, SIGINT] {
+            // The opposite order of `restart_process`, so that one side sees the other's flag.
+            flag::register(signal, HAS_SHUTDOWN_SIGNAL.clone())
+                .and_then(|_| flag::register_conditional_shutdown(signal, 0, IS_RESTARTING.clone()))
+                .expect("SIGTERM and SIGINT can be handled");
+        }
+    });
     async move {
         tokio::select! {
             _ = terminate.recv() => {}
@@ -26,7 +46,12 @@ pub fn wait_for_shutdown() -> impl Future<Output = ()> + Send + 'static {
 }
 
 /// Executes this program again with the same arguments and process id, or exits with status 1.
+/// After a SIGTERM or SIGINT, which `exec` would forget, it exits with status 0 instead.
 pub fn restart_process() -> ! {
+    IS_RESTARTING.store(true, Ordering::SeqCst);
+    if HAS_SHUTDOWN_SIGNAL.load(Ordering::SeqCst) {
+        process::exit(0);
+    }
     // `exec` resets the handler and keeps the mask, so a SIGHUP stays pending until `ReloadSignal::install`.
     let _ = SigSet::from(SIGHUP).thread_block();
     // The program's own path fails once an upgrade has replaced the file.
