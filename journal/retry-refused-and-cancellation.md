@@ -20,22 +20,26 @@ A later check restarted a gateway whose clock was 30 s ahead and that could not 
 Now an unknown clock counts as a minute behind the median, the most at which it still dates outcomes, and the field is 0 unless the clocks of a majority are known.
 
 That order still rested on wall clocks: a step forward during the run, or a cancelling gateway that was behind and knew no other clock, let a later cancellation be replaced.
-Now each gateway remembers when it applied the last 65,536 cancellations, on its monotonic clock, and the look-up's `Frostproof-Cancellation-Age` gives a lower bound of the age. The run replaces a cancellation that is older than itself,
-and keeps any other if the gateway has been ready since the run's start. The wall clocks decide only in the remaining case.
+Now each gateway remembers when it applied the last 65,536 cancellations, on its monotonic clock, and the look-up's `Frostproof-Cancellation-Age` gives a lower bound of the age. The run replaces a cancellation that is a quarter older than itself.
+It keeps one that is younger, if the gateway has been ready since the run's start and the wall clocks differ from that age by over 5 s. In all other cases the wall clocks decide (`cancellation_order.rs`).
 
 **Failed attempts.** The first fix took the refusal's age from the `Date` header and resolved doubt in favour of the retry, so a cancellation in the first second of a run was still replaced.
 The client's wall clock would disable the option on a machine whose clock is behind. A log position as the run's marker needs no clock, but the call that fetches it can be late too. So can the run's first look-up.
 Deciding by the age alone is always safe, but ignores the option after a restart of the gateways, which is the second symptom.
+Letting the age decide whenever the gateway had no outage caused three regressions, which an independent model's check of the clocks found. NTP slews monotonic clocks too, so at 8% a later cancellation was replaced.
+A pause of 2 s made an earlier one seem later, and so did a slow response.
 
-**Cost.** `cancel` takes 1 s longer. A run that finds a refusal without a replacement makes up to three further look-ups, and may read the status three times. A gateway keeps up to 4 MB of ages.
-If it applies a cancellation over 1 s late, in a stall of under 3 s, a retry that starts meanwhile keeps it, and the next one works.
+**Cost.** `cancel` takes 1 s longer. A run that finds a refusal without a replacement reads the status three times, and makes up to three further look-ups for each cancellation. A gateway keeps up to 4 MB of ages.
+If the gateways' clocks differ by over 1 s, a retry directly after `cancel` can keep a cancellation that it looks up after 4 s or more.
 A refusal other than a cancellation that a wrong clock dated in the future is kept until that time; another `--release` label gives new keys.
 
 **What remains.** If the responding gateway restarts or has an outage during the run, only wall clocks span the gap: to both sides, a cancellation just before the start looks like one just after it whose finish time is early.
 There, and at a gateway of 0.2.0, a clock that steps forward or that dated the cancellation early can still let it be replaced (`known_issue_retry_trusts_the_finish_time_after_a_restart_of_its_gateway`).
-If the gateway then lacks a peer's clock, the run keeps a cancellation of the last minute, or any while no majority is known.
+So can an error of up to 5 s at any gateway, which resembles a pause (`known_issue_small_step_of_the_wall_clocks_resembles_a_pause`), and a slew that speeds up the clocks of all gateways, as it does a single one's.
+Where the wall clocks decide and the gateway lacks a peer's clock, the run keeps a cancellation of the last minute, or any while no majority is known.
 
 **Tests.** `cancellation_ends_a_waiting_retry`, `after_an_outage_only_a_retry_that_began_after_the_cancellation_replaces_the_request` and
 `retry_with_slow_lookups_keeps_a_cancellation_that_follows_its_start` failed before the fix. `retry_directly_after_a_cancellation_replaces_the_request` guards the other direction.
 `earliest_event_time_allows_for_unknown_clocks` failed before the later fix.
 `retry_keeps_a_later_cancellation_whose_finish_time_is_early` and `retry_replaces_an_earlier_cancellation_whose_finish_time_is_late` failed before the age was reported.
+Those in `cancellation_order.rs` cover the three regressions.

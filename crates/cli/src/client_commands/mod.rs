@@ -1,6 +1,7 @@
 //! The commands that call the HTTP API or verify its results, one file each.
 
 mod cancel;
+mod cancellation_order;
 pub(crate) mod connection;
 mod evidence;
 mod exclusions;

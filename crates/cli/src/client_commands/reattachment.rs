@@ -10,12 +10,12 @@ use frostproof_protocol::{Canonical, Hash, OpenpgpStatement, RequestId, Statemen
 use frostproof_store::{RefusalCode, derive_request_id};
 use tokio::sync::{OnceCell, Semaphore};
 
+use super::cancellation_order::compare_cancellation_age;
+
 /// How often `--retry-refused` can replace the request of one statement, over all runs.
 const MAX_RETRY_COUNT: u32 = 100;
 /// Each reading of the gateways' clocks bounds the start of a run. The fastest gives the best bound.
 const CLOCK_READING_COUNT: usize = 3;
-/// The monotonic clocks of two machines differ in rate by less than this fraction.
-const MAX_CLOCK_DRIFT: f64 = 0.001;
 /// Covers the uncertainty of a run's start, so that a retry can directly follow a refusal. It does
 /// not apply to a cancellation.
 const REFUSAL_TOLERANCE_MS: u64 = 1000;
@@ -188,22 +188,23 @@ impl Run<'_> {
             .await
     }
 
-    /// Returns whether the cancellation is older than this run, or `None` if only the wall clocks can
-    /// tell: the gateway has restarted or had an outage during this run, or runs release 0.2.0.
-    async fn compare_cancellation_age(&self, id: &RequestId) -> Result<Option<bool>, Error> {
-        let mut is_observed = false;
+    /// `wall_clock_lead` is 0 unless the wall clocks date the cancellation before this run.
+    async fn was_cancelled_before_run(
+        &self,
+        id: &RequestId,
+        wall_clock_lead: Duration,
+    ) -> Result<bool, Error> {
         for _ in 0..CLOCK_READING_COUNT {
-            let timeout = self.get_remaining_timeout();
-            let Some(age) = self.client.read_cancellation_age(id, timeout).await? else {
-                continue;
-            };
-            let run_age = self.started_at.get_age();
-            if run_age.mul_f64(1.0 + MAX_CLOCK_DRIFT) < age.min_age {
-                return Ok(Some(true));
+            let (timeout, run_age) = (self.get_remaining_timeout(), self.started_at.get_age());
+            let age = self.client.read_cancellation_age(id, timeout).await?;
+            let run_ages = run_age..self.started_at.get_age();
+            if let Some(is_earlier) =
+                age.and_then(|age| compare_cancellation_age(age, run_ages, wall_clock_lead))
+            {
+                return Ok(is_earlier);
             }
-            is_observed |= run_age < age.observed_duration && age.min_age < age.observed_duration;
         }
-        Ok(is_observed.then_some(false))
+        Ok(!wall_clock_lead.is_zero())
     }
 
     /// Reading large files or an outage can delay the look-up beyond a cancellation. So a
@@ -213,15 +214,13 @@ impl Run<'_> {
             (status.other_fields.get("finished_at_unix_ms")).and_then(|value| value.as_u64());
         Ok(match (&status.state, finished_unix_ms) {
             (RequestState::Refused { code, .. }, Some(unix_ms)) => {
-                let is_cancelled = code == RefusalCode::Cancelled.as_str();
-                if is_cancelled
-                    && let Some(is_earlier) = self.compare_cancellation_age(&status.id).await?
-                {
-                    return Ok(is_earlier);
-                }
                 let start = self.started_at.get_gateway_times(self).await?;
-                match is_cancelled {
-                    true => unix_ms < start.earliest_unix_ms,
+                match code == RefusalCode::Cancelled.as_str() {
+                    true => {
+                        let lead_ms = start.earliest_unix_ms.saturating_sub(unix_ms);
+                        self.was_cancelled_before_run(&status.id, Duration::from_millis(lead_ms))
+                            .await?
+                    }
                     false => {
                         unix_ms.saturating_sub(REFUSAL_TOLERANCE_MS)
                             < start.unix_ms.max(start.earliest_unix_ms)
