@@ -20,11 +20,16 @@ the median nor by the own clock; where the clocks disagree about that, the call 
 **Cost.** A gateway whose clock is ahead answers 503 to tokens that have expired only by its clock. So does a correct one that knows only one other clock, if that is ahead.
 
 **A gateway that had read no other clock** still checked by its own, after its start or for as long as it could not dial its peers. Now a call whose token has an expiry waits up to 5 s for one reading, and then gets 503
-(`gateway_without_clock_readings_accepts_no_expired_token`). The last reading of a removed peer counts, so an edition that replaces all peers rejects no token (`token_stays_valid_when_an_edition_replaces_all_other_gateways`).
+(`gateway_without_clock_readings_accepts_no_expired_token`). An edition that replaces all peers keeps the earlier median, so it rejects no token (`token_stays_valid_when_an_edition_replaces_all_other_gateways`).
+At first the last reading of any peer was kept, forever. A check of the clocks showed that a removed gateway's wrong clock then gave 503 to valid tokens. An edition without peers now clears the median
+(`wrong_clock_of_a_removed_gateway_rejects_no_token`, `outvoted_clock_of_a_replaced_gateway_rejects_no_token`).
 The cost: such tokens do not work at a gateway that cannot reach any peer's `address`, or that has restarted while all its listed peers have yet to start. An expiry that the leader commits would avoid this,
 but needs a further command and table, comes a second late, and leaves the final 401 of a gateway whose clock is ahead.
 
 **What remains.** A gateway checks by its own clock where no other exists: a sole voter, and one whose peers may run 0.2.0, which sends no time
 (`known_issue_gateway_among_gateways_of_release_0_2_accepts_an_expired_token`). The only alternative is to reject all such tokens there. Without a leader, it also does so for `/v1/status` and `/metrics`.
+
+A gateway that restarts after an edition has replaced all its peers answers 503 to tokens with an expiry until a new one starts (`known_issue_restarted_gateway_reads_no_clock_of_a_replaced_voter`).
+The replaced voters still run, but the log has only their `replication_address`, and that link carries no time. Checking by the own clock there would accept expired tokens again, just after a boot, when a clock is likeliest to be wrong.
 
 **Tests.** `lifetime_starts_at_the_time_of_the_majority`, `no_lifetime_starts_without_an_agreeing_majority_of_clocks`, `gateway_whose_clock_is_behind_accepts_no_expired_token`, `one_wrong_clock_extends_no_lifetime`.

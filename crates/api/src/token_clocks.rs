@@ -31,7 +31,7 @@ impl Api {
     }
 
     pub async fn wait_for_peer_clock(&self, token: &TokenRecord) -> Result<(), Problem> {
-        let detail = "the token has an expiry, and this gateway has read no other gateway's clock; it must reach another gateway's `address`";
+        let detail = "the token has an expiry, and this gateway has read no other gateway's clock; it must reach the `address` of another gateway that the current edition lists";
         wait_for_readings(|| (!self.needs_peer_clock(token)).then_some(()), detail).await
     }
 

@@ -33,8 +33,8 @@ struct Reading {
 struct Readings {
     /// The last reading of each other gateway's clock.
     peers: BTreeMap<PublicKey, Option<Reading>>,
-    /// Outlasts the removal of that peer.
-    last_peer_reading: Option<Reading>,
+    /// The median's range before an edition replaced all known peers.
+    previous_median_range: Option<[Reading; 2]>,
     own: Reading,
     /// The first own reading after the start or the last step.
     last_step: Reading,
@@ -53,17 +53,17 @@ impl Default for ClusterClock {
 
 impl ClusterClock {
     pub fn set_peers(&self, keys: impl Iterator<Item = PublicKey>) {
-        let peers = &mut self.update_readings().peers;
-        *peers = (keys.map(|key| (key, peers.remove(&key).flatten()))).collect();
+        self.update_readings().set_peers(keys);
     }
 
     pub fn has_peers(&self) -> bool {
         !self.update_readings().peers.is_empty()
     }
 
-    /// Returns whether any other gateway's clock has been read since the start.
+    /// Returns whether any other gateway's clock has been read since this one last had no peers.
     pub fn has_peer_reading(&self) -> bool {
-        self.update_readings().last_peer_reading.is_some()
+        let readings = self.update_readings();
+        readings.has_known_peer() || readings.previous_median_range.is_some()
     }
 
     /// Returns whether the peer's clock agrees with the own one.
@@ -144,7 +144,7 @@ impl Readings {
         };
         Self {
             peers: BTreeMap::new(),
-            last_peer_reading: None,
+            previous_median_range: None,
             own,
             last_step: own,
             reference: own,
@@ -160,13 +160,30 @@ impl Readings {
         }
     }
 
+    fn set_peers(&mut self, keys: impl Iterator<Item = PublicKey>) {
+        if self.has_known_peer() {
+            let range = <[u64; 2]>::from(self.get_median_range());
+            self.previous_median_range = Some(range.map(|unix_ms| Reading {
+                unix_ms,
+                ..self.own
+            }));
+        }
+        self.peers = (keys.map(|key| (key, self.peers.remove(&key).flatten()))).collect();
+        if self.peers.is_empty() {
+            self.previous_median_range = None;
+        }
+    }
+
+    fn has_known_peer(&self) -> bool {
+        self.peers.values().any(Option::is_some)
+    }
+
     fn record_peer_time(&mut self, key: &PublicKey, unix_ms: u64) -> bool {
         if let Some(reading) = self.peers.get_mut(key) {
             *reading = Some(Reading {
                 unix_ms,
                 ..self.own
             });
-            self.last_peer_reading = *reading;
         }
         self.own.agrees_with(unix_ms)
     }
@@ -247,11 +264,11 @@ impl Readings {
     }
 
     fn has_passed(&self, unix_ms: u64) -> Option<bool> {
-        let (earliest_unix_ms, latest_unix_ms) = match self.last_peer_reading {
+        let (earliest_unix_ms, latest_unix_ms) = match self.previous_median_range {
             // An edition has replaced all known peers with gateways that have not started.
-            Some(reading) if self.list_times(i64::MAX).len() == 1 => {
-                let peer_unix_ms = reading.extrapolate_unix_ms(self.own);
-                (peer_unix_ms.min(self.own.unix_ms), peer_unix_ms)
+            Some(range) if !self.has_known_peer() => {
+                let [earliest, latest] = range.map(|reading| reading.extrapolate_unix_ms(self.own));
+                (earliest.min(self.own.unix_ms), latest)
             }
             _ => self.get_median_range(),
         };
@@ -428,7 +445,7 @@ mod tests {
             .zip([START_UNIX_MS, START_UNIX_MS + 1])
         {
             let mut readings = create_readings(own_unix_ms, &[Some(START_UNIX_MS)]);
-            readings.peers = BTreeMap::from([(PublicKey([9; 32]), None)]);
+            readings.set_peers([PublicKey([9; 32])].into_iter());
             assert_eq!(readings.has_passed(unix_ms), None);
         }
     }

@@ -442,6 +442,44 @@ async fn token_stays_valid_when_an_edition_replaces_all_other_gateways() {
     client.get("/v1/groups").await.expect_status(200);
 }
 
+/// Returns the status that a valid token gets once an edition lists only a new peer.
+async fn get_status_after_replacement(
+    offsets_ms: [Option<i64>; 2],
+    prepare: impl FnOnce(&Gateway),
+) -> u16 {
+    let (_cluster, leader, _) = Cluster::start(Default::default()).await;
+    let (client, _) = issue_token(&leader.client, json!({"expires_in_seconds": 3600})).await;
+    set_peer_clocks(&leader, offsets_ms);
+    prepare(&leader);
+    let added_key = frostproof_protocol::PublicKey([3; 32]);
+    leader.clock.set_peers([added_key].into_iter());
+    client.get("/v1/groups").await.status
+}
+
+#[tokio::test]
+async fn wrong_clock_of_a_removed_gateway_rejects_no_token() {
+    let remove_peers = |leader: &Gateway| {
+        leader.clock.set_peers(std::iter::empty());
+        leader.replica.voter_count.store(1, Ordering::Relaxed);
+    };
+    let status = get_status_after_replacement([None, Some(DAY_MS)], remove_peers).await;
+    assert_eq!(status, 200);
+}
+
+#[tokio::test]
+async fn outvoted_clock_of_a_replaced_gateway_rejects_no_token() {
+    let status = get_status_after_replacement([Some(0), Some(DAY_MS)], |_| ()).await;
+    assert_eq!(status, 200);
+}
+
+/// After a restart, the gateway has no `address` of the voters that the edition has replaced.
+#[tokio::test]
+#[should_panic(expected = "known issue: a valid token was rejected")]
+async fn known_issue_restarted_gateway_reads_no_clock_of_a_replaced_voter() {
+    let status = get_status_after_replacement([None; 2], |_| ()).await;
+    assert_eq!(status, 200, "known issue: a valid token was rejected");
+}
+
 #[tokio::test]
 #[should_panic(expected = "known issue: an expired token was accepted")]
 async fn known_issue_gateway_among_gateways_of_release_0_2_accepts_an_expired_token() {
