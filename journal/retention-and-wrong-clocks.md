@@ -39,6 +39,9 @@ Later requests wait behind a marked one, after a restore or at a leader with a n
 suspension's length (`known_issue_resumed_gateway_confirms_an_early_finish_time`; not shown on processes). Marking every follower's cancellation would prevent most of it, at the cost of the running time alone.
 A leader of an earlier release behaves as before.
 
+A check of the clocks found that a leader with a new disk deletes nothing for up to one more period after the upgrade, although its followers have counted one (`known_issue_leader_with_a_new_disk_delays_retention`).
+It now logs why. Followers could propose the expiry themselves, but then one with a shorter `retention_days` would delete at once, without ever leading.
+
 **Tests.** `retention_follows_the_clocks_of_a_majority`, `single_gateway_deletes_by_its_running_time`, `single_gateway_whose_clock_is_ahead_deletes_nothing_early`,
 `signature_that_one_clock_dated_is_not_deleted_early`, `cancellation_that_one_clock_dated_is_not_deleted_early`,
 `finish_times_are_unconfirmed_until_a_single_gateway_has_a_peer` and `finish_time_in_the_future_stalls_no_retention` on processes, and those in

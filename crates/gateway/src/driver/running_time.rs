@@ -27,6 +27,7 @@ const TICK_INTERVAL: Duration = Duration::from_secs(1);
 /// A longer tick counts only for this much, so a jump of the monotonic clock expires nothing.
 const MAX_TICK_DURATION: Duration = Duration::from_secs(10);
 const SAVE_INTERVAL_MS: u64 = 60_000;
+const WARNING_INTERVAL_MS: u64 = 3_600_000;
 /// The interval between two marks grows to this fraction of their age, which bounds their number.
 const AGE_PER_INTERVAL: u64 = 100;
 
@@ -112,6 +113,14 @@ fn create_confirmation_command(reader: &StoreReader, clock: &ClusterClock) -> Op
         .then_some(Command::SetClockConfirmation { is_confirmed })
 }
 
+/// Returns whether the wall clocks would delete the oldest request if its finish time were confirmed.
+fn is_retention_delayed(reader: &StoreReader, clock: &ClusterClock, retention: Duration) -> bool {
+    let now_unix_ms = clock.get_confirmed_unix_ms().unwrap_or(0);
+    let cutoff_unix_ms = now_unix_ms.saturating_sub(retention.as_millis() as u64);
+    let finish_time = reader.read_oldest_unconfirmed_finish_unix_ms();
+    matches!(finish_time, Ok(Some(unix_ms)) if unix_ms < cutoff_unix_ms)
+}
+
 /// Also counts without `retention`, so that a later setting applies at once. Never returns.
 pub(super) async fn expire_requests(
     path: PathBuf,
@@ -121,7 +130,7 @@ pub(super) async fn expire_requests(
     clock: Arc<ClusterClock>,
 ) {
     let mut running_time = RunningTime::load(&path);
-    let mut next_save_ms = 0;
+    let (mut next_save_ms, mut next_warning_ms) = (0, 0);
     let mut last_tick_at = Instant::now();
     loop {
         sleep(TICK_INTERVAL).await;
@@ -143,12 +152,21 @@ pub(super) async fn expire_requests(
         if is_leading && let Some(command) = create_confirmation_command(&reader, &clock) {
             let _ = replica.propose(command.encode()).await;
         }
-        if let Some(retention) = retention.filter(|_| is_leading)
-            && let Some(command) =
-                reader.create_expiry_command(running_time.get_expired_end_sequence(retention))
-        {
+        let Some(retention) = retention.filter(|_| is_leading) else {
+            continue;
+        };
+        let expired_end_sequence = running_time.get_expired_end_sequence(retention);
+        if let Some(command) = reader.create_expiry_command(expired_end_sequence) {
             // The next tick repeats a failed proposal.
             let _ = replica.propose(command.encode()).await;
+        } else if running_time.running_ms >= next_warning_ms
+            && is_retention_delayed(&reader, &clock, retention)
+        {
+            next_warning_ms = running_time.running_ms + WARNING_INTERVAL_MS;
+            tracing::warn!(
+                running_hours = running_time.running_ms / 3_600_000,
+                "retention deletes nothing: no second clock confirmed the oldest request's finish time, so it expires once the leader has run for `retention_days` since it saw that request; a leader with an older data directory may delete it sooner"
+            );
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Jumps of the wall clock.
 
-use std::{fs, net::TcpListener};
+use std::{fs, net::TcpListener, time::Duration};
 
 use frostproof::cluster::NodeRole;
 use frostproof_lab::{
@@ -8,7 +8,7 @@ use frostproof_lab::{
     load::Workload,
 };
 use frostproof_protocol::{
-    Hash,
+    Hash, RequestId,
     wire::{decode_message, encode_message},
 };
 use frostproof_provision::{read_manifest, save_manifest};
@@ -118,9 +118,10 @@ async fn retention_follows_the_clocks_of_a_majority() {
 }
 
 /// On day 20 the gateways cannot compare their clocks, and one that is behind dates an outcome.
+/// Returns the cluster on day 31, and that request.
 async fn assert_unconfirmed_finish_time_expires_nothing(
     is_cancellation: bool,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<(FaultCluster, RequestId)> {
     let cluster = FaultCluster::start().await;
     let gateways = cluster.list_gateways().await?;
     let request = create_request("group-0", "day 0");
@@ -177,18 +178,57 @@ async fn assert_unconfirmed_finish_time_expires_nothing(
     let is_deleted =
         async || Ok((!is_request_stored(&cluster.client, &expired).await).then_some(()));
     wait_until("the request of day 0 is deleted", is_deleted).await?;
+    let has_warning = async || {
+        let log = cluster.read_log(&cluster.wait_for_leader().await?)?;
+        Ok(log.contains("retention deletes nothing").then_some(()))
+    };
+    wait_until("the leader logs why it deletes nothing", has_warning).await?;
     assert!(is_request_stored(&cluster.client, &retained).await);
-    Ok(())
+    Ok((cluster, retained))
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn signature_that_one_clock_dated_is_not_deleted_early() -> anyhow::Result<()> {
-    assert_unconfirmed_finish_time_expires_nothing(false).await
+    assert_unconfirmed_finish_time_expires_nothing(false)
+        .await
+        .map(drop)
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn cancellation_that_one_clock_dated_is_not_deleted_early() -> anyhow::Result<()> {
-    assert_unconfirmed_finish_time_expires_nothing(true).await
+    assert_unconfirmed_finish_time_expires_nothing(true)
+        .await
+        .map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the running time of a majority expired nothing")]
+async fn known_issue_leader_with_a_new_disk_delays_retention() {
+    let result = assert_unconfirmed_finish_time_expires_nothing(false).await;
+    let (cluster, id) = result.unwrap();
+    for name in &cluster.list_gateways().await.unwrap()[1..] {
+        cluster.kill_node(name).unwrap();
+        let node = cluster.cluster.get_node(name).unwrap();
+        // So that a change of leader cannot delete the request.
+        let config = fs::read_to_string(&node.config).unwrap();
+        fs::write(&node.config, config.replace("retention_days = 30", "")).unwrap();
+        let bytes = encode_running_time(31 * 86_400_000, vec![(0, 2)]);
+        fs::write(node.data_dir.join("log/running-time"), bytes).unwrap();
+        cluster.restart_nodes(&[name]).await.unwrap();
+    }
+    let is_deleted = async || Ok((!is_request_stored(&cluster.client, &id).await).then_some(()));
+    let deletion = wait_until("the request is deleted", is_deleted);
+    let result = tokio::time::timeout(Duration::from_secs(5), deletion).await;
+    assert!(
+        result.is_ok(),
+        "known issue: the running time of a majority expired nothing"
+    );
+}
+
+/// Each of `marks` is a running time and the end sequence of the requests that had finished by then.
+fn encode_running_time(running_ms: u64, marks: Vec<(u64, u64)>) -> Vec<u8> {
+    let content = encode_message(&(1_u8, running_ms, marks));
+    [&content[..], &Hash::digest(&content).0].concat()
 }
 
 /// The first request finishes `first_offset_s` from the true time, and the second at the true time.
@@ -231,8 +271,7 @@ async fn assert_retention_follows_the_running_time(
         fs::write(&node.config, format!("retention_days = 1\n{config}")).unwrap();
         // The gateway has run for a day less 2 s since the first request, and not since the second.
         let running_ms = 86_398_000_u64;
-        let content = encode_message(&(1_u8, running_ms, vec![(0, 1_u64), (running_ms, 2)]));
-        let bytes = [&content[..], &Hash::digest(&content).0].concat();
+        let bytes = encode_running_time(running_ms, vec![(0, 1), (running_ms, 2)]);
         fs::write(node.data_dir.join("log/running-time"), bytes).unwrap();
     }
     cluster.restart_nodes(&gateways).await.unwrap();
