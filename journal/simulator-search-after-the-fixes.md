@@ -42,6 +42,8 @@ One of three full-size waves failed the old count with six shares, on a starved 
 In them 1,027 requests got an invalid share after f + 1 accusations, up to three each. Every one of those attempts had started before the accusations, in one case by 12 s: a paused cheater answers its whole backlog at once.
 The other candidate is an exclusion that took longer than the suspension, as that wave's p99 of 6 s did. The limit above covers it.
 
+One of those three waves, on a starved host, had a p99 wait of 19.9 s, which was not traced. Three waves at fb11eb4, whose host took at most 5% of the CPU time, showed neither that nor a failed check.
+
 ## The next search
 
 With these changes and [stored answers](accusations-lost-with-a-leader.md), 100,000 seeds from 8,000,000 and 60 isolation seeds passed. An earlier pass over the first 25,000 had found seed 8005047, which that entry describes.
