@@ -32,3 +32,17 @@ postdated, the rerun moves to the next idempotency key, as for a refusal. So all
 **Cost.** A machine whose clock is behind needs a gateway to confirm a recent signature file. Once the first signature's time has passed, a rerun without a file gets that one again.
 
 **Tests.** `openpgp_rerun_replaces_a_postdated_signature_once` and `openpgp_rerun_replaces_a_postdated_request_that_is_signed_while_it_waits`.
+
+## A slow clock discarded a valid signature file
+
+**Found by** an independent model's check of the previous fix.
+
+**Symptom.** With a clock 5 minutes behind, a rerun reported a signed file as refused, or signed it again and replaced its signature file.
+
+**Cause.** The local clock alone discarded the file. The gateway's clock was compared only with the request under this run's key, which need not be the file's.
+
+**Fix.** A valid file that is ahead of the local clock is compared with the gateway's clock too.
+
+**Cost.** None beyond the previous fix's.
+
+**Test.** `stock_tool_openpgp_rerun_with_a_slow_clock_keeps_the_signature_file`.

@@ -153,11 +153,14 @@ impl Run<'_> {
         self.adopt_result(request, status).await.map(Some)
     }
 
-    /// Returns whether the stored signature has a creation time in the future, for which some
-    /// verifiers reject it. The gateway must agree, since this machine's clock may be behind.
     async fn is_postdated(&self, status: &RequestStatus) -> Result<bool, Error> {
-        let Some(unix_seconds) = parse_creation_time(status).filter(|&time| is_in_future(time))
-        else {
+        self.is_future_time(parse_creation_time(status)).await
+    }
+
+    /// Returns whether a signature has a creation time in the future, for which some
+    /// verifiers reject it. The gateway must agree, since this machine's clock may be behind.
+    pub async fn is_future_time(&self, unix_seconds: Option<u32>) -> Result<bool, Error> {
+        let Some(unix_seconds) = unix_seconds.filter(|&time| is_in_future(time)) else {
             return Ok(false);
         };
         let start = self.started_at.get_gateway_times(self).await?;

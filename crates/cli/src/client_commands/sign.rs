@@ -97,6 +97,13 @@ struct GroupContext {
     requester: Option<(Hash, SigningKey)>,
 }
 
+/// The request for a file that is not known to be signed.
+struct PreparedRequest {
+    request: SignRequest,
+    /// The creation time of a valid signature file that is ahead of this machine's clock.
+    existing_unix_seconds: Option<u32>,
+}
+
 /// A request that a file needs.
 struct Job {
     file_index: usize,
@@ -211,20 +218,6 @@ impl Arguments {
             request
         });
         progress.finish_and_clear();
-        let mut jobs = Vec::new();
-        for (file_index, request) in prepared.into_iter().enumerate() {
-            match request {
-                Ok(Some(request)) => jobs.push(Job {
-                    file_index,
-                    request,
-                    step: None,
-                }),
-                Ok(None) => reports[file_index].state = FileState::AlreadySigned,
-                Err(error) => reports[file_index].record_failure(&error),
-            }
-        }
-
-        let progress = create_progress_bar("signing", jobs.len());
         let run = Run {
             client,
             retry_refused: self.retry_refused,
@@ -233,6 +226,30 @@ impl Arguments {
             signing_started_at: Instant::now(),
             signing_timeout: self.connection.get_signing_timeout(),
         };
+        let mut jobs = Vec::new();
+        for (file_index, prepared) in prepared.into_iter().enumerate() {
+            let report = &mut reports[file_index];
+            match prepared {
+                Ok(Some(PreparedRequest {
+                    request,
+                    existing_unix_seconds,
+                })) => match run.is_future_time(existing_unix_seconds).await {
+                    Ok(false) if existing_unix_seconds.is_some() => {
+                        report.state = FileState::AlreadySigned
+                    }
+                    Ok(_) => jobs.push(Job {
+                        file_index,
+                        request,
+                        step: None,
+                    }),
+                    Err(error) => report.record_error(&error),
+                },
+                Ok(None) => report.state = FileState::AlreadySigned,
+                Err(error) => report.record_failure(&error),
+            }
+        }
+
+        let progress = create_progress_bar("signing", jobs.len());
         let mut writes = JoinSet::new();
         let handle_result =
             |file_index: usize, request: &SignRequest, result: Result<SignedRequest, Error>| {
@@ -294,15 +311,18 @@ impl Arguments {
     }
 
     /// Returns `None` if the signature file already holds the signature that the request would get.
-    fn prepare_request(&self, path: &Path, group: &GroupContext) -> Result<Option<SignRequest>> {
+    fn prepare_request(
+        &self,
+        path: &Path,
+        group: &GroupContext,
+    ) -> Result<Option<PreparedRequest>> {
         let signature_path = build_signature_path(path, self.format);
         let namespace = self.namespace.as_deref().unwrap_or(FILE_NAMESPACE);
         let mut file = InputFile::new(path, self.digest.as_ref());
         let file_name = file.get_name()?;
         let existing = read_signature_bytes(&signature_path)
             .ok()
-            .and_then(ExistingSignature::parse)
-            .filter(|existing| !(existing.get_created_unix_seconds()).is_some_and(is_in_future));
+            .and_then(ExistingSignature::parse);
         if let Some(algorithm) = existing
             .as_ref()
             .and_then(ExistingSignature::get_hash_algorithm)
@@ -323,6 +343,7 @@ impl Arguments {
             create_statement(self.format, file_name, namespace, &mut file)?
         };
         validate_statement(&statement)?;
+        let mut existing_unix_seconds = None;
         if let Some(existing) = existing
             && let Some(bytes) =
                 existing.encode_verified(statement.clone(), &group.key, file_name, &mut file)
@@ -330,9 +351,15 @@ impl Arguments {
             if bytes != existing.get_bytes() {
                 write_signature_file(&signature_path, &bytes)?;
             }
-            return Ok(None);
+            existing_unix_seconds = existing.get_created_unix_seconds();
+            if !existing_unix_seconds.is_some_and(is_in_future) {
+                return Ok(None);
+            }
         }
-        Ok(Some(self.create_request(statement, group)))
+        Ok(Some(PreparedRequest {
+            request: self.create_request(statement, group),
+            existing_unix_seconds,
+        }))
     }
 
     fn create_request(&self, statement: Statement, group: &GroupContext) -> SignRequest {

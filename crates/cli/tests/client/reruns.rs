@@ -4,7 +4,7 @@ use std::{
     fs::{self, File},
     io,
     net::{TcpListener, TcpStream},
-    process::{Child, Stdio},
+    process::{Child, Command, Stdio},
     sync::{
         Arc, OnceLock,
         mpsc::{self, Receiver},
@@ -209,6 +209,32 @@ async fn openpgp_rerun_replaces_a_postdated_signature_once() {
         assert_eq!(harness.list_request_ids("").len(), 2);
     }
     harness.run_command("verify --group group-0 package-0", 0);
+}
+
+#[test]
+#[ignore = "needs faketime"]
+fn stock_tool_openpgp_rerun_with_a_slow_clock_keeps_the_signature_file() {
+    let harness = Harness::start_with_formats(&[Format::Openpgp]);
+    harness.write_files("package", 1);
+    let arguments = format!("{SIGN} --format openpgp");
+    harness.run_command(&arguments.replace("v1", "rc1"), 0);
+    let path = harness.get_path("package-0.asc");
+    let expected_bytes = fs::read(&path).unwrap();
+    let preload = Command::new("faketime")
+        .args(["-m", "-f", "+0", "printenv", "LD_PRELOAD"])
+        .output()
+        .unwrap();
+    let status = (harness.create_command(&arguments))
+        .env(
+            "LD_PRELOAD",
+            str::from_utf8(&preload.stdout).unwrap().trim(),
+        )
+        .envs([("FAKETIME", "-1d"), ("FAKETIME_DONT_FAKE_MONOTONIC", "1")])
+        .status()
+        .unwrap();
+    assert_eq!(status.code(), Some(0));
+    assert_eq!(harness.list_request_ids("").len(), 1);
+    assert_eq!(fs::read(&path).unwrap(), expected_bytes);
 }
 
 #[tokio::test(flavor = "multi_thread")]
