@@ -11,3 +11,15 @@
 **Cost.** None.
 
 **Tests.** `signs_over_https_only_with_the_right_ca_file` and `serves_https_and_reloads_certificate`.
+
+## The Python client deleted the marks
+
+**Found by** an independent model's check of this fix.
+
+**Symptom.** `ca_file` raised `ValueError` for such a concatenation if the first file had no final line end.
+
+**Cause.** Deleting the mark joined the `END` and `BEGIN` lines.
+
+**Fix.** Each mark counts as a line end there too.
+
+**Test.** `test_ca_file_may_concatenate_files_with_byte_order_marks`.

@@ -3,6 +3,7 @@
 import os
 
 import pytest
+import trustme
 
 from frostproof import (
     Client,
@@ -12,6 +13,7 @@ from frostproof import (
     parse_public_key,
     read_requester_key,
 )
+from frostproof._gateways import _create_tls_context
 
 URL = "https://127.0.0.1"
 
@@ -38,6 +40,13 @@ def test_empty_ca_file_does_not_select_the_system_roots(tmp_path):
     ca_file.touch()
     with pytest.raises(ValueError, match="ca_file"):
         Client(URL, ca_file=ca_file)
+
+
+def test_ca_file_may_concatenate_files_with_byte_order_marks(tmp_path):
+    ca_file = tmp_path / "ca.pem"
+    certificates = [trustme.CA().cert_pem.bytes().strip() for _ in range(2)]
+    ca_file.write_bytes(b"".join(b"\xef\xbb\xbf" + certificate for certificate in certificates))
+    assert len(_create_tls_context(ca_file).get_ca_certs()) == 2
 
 
 def test_key_file_that_others_can_read_is_refused(tmp_path):

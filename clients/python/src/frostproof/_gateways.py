@@ -6,6 +6,7 @@ import os
 import ssl
 import threading
 import time
+from codecs import BOM_UTF8
 from collections.abc import Mapping, Sequence
 from concurrent.futures import Future
 from dataclasses import dataclass, field
@@ -296,8 +297,11 @@ def _create_tls_context(ca_file: str | PathLike[str] | None) -> ssl.SSLContext:
     # Not create_default_context(cadata=...), which trusts the system's roots if the file is empty.
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     try:
+        # Each of several concatenated files can start with a byte order mark.
+        content = Path(ca_file).read_bytes().replace(BOM_UTF8, b"\n")
         # The library accepts only ASCII, and other bytes occur only outside the PEM blocks.
-        context.load_verify_locations(cadata=Path(ca_file).read_text("ascii", errors="ignore"))
+        lines = b"\n".join(content.splitlines())
+        context.load_verify_locations(cadata=lines.decode("ascii", errors="ignore"))
     except (OSError, ValueError) as error:
         raise ValueError(f"ca_file {ca_file}: {error}") from error
     return context
