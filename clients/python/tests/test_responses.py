@@ -385,12 +385,37 @@ def test_stalled_group_yields_to_the_later_groups_of_a_batch(start_server, monke
         create_signed_response(state="pending", group=group) for group in ["group-0", "group-1"]
     ]
     server = start_server(*pending_responses * 2, *[(400, {}, create_problem(400))] * len(groups))
+    server.responses_by_path["/v1/requests/" + "0" * 32] = 400, {}, create_problem(400)
     url = f"http://127.0.0.1:{server.server_port}"
     pinned_keys = dict.fromkeys(groups, bytes(32))
     with Client(url, pinned_keys=pinned_keys, response_timeout_seconds=60) as client:
         client.sign_batch(requests, timeout_seconds=60)
-    submitted_groups = [body["requests"][0]["group"] for _, body in server.calls]
+    submitted_groups = [body["requests"][0]["group"] for _, body in server.calls if body]
     assert submitted_groups[:4] == ["group-0", "group-1"] * 2
+
+
+@pytest.mark.parametrize("statement", [REQUEST.statement, RawStatement(bytes(2**12))])
+def test_slow_group_precedes_stalled_groups_until_it_stalls(start_server, monkeypatch, statement):
+    monkeypatch.setattr("frostproof._batch._MAX_CHUNK_ITEM_COUNT", 1)
+    groups = ["group-0"] * 8 + ["group-1"] * 3
+    requests = [SignRequest(group, statement, REQUEST.idempotency_key) for group in groups]
+    # Only the first request is signed, after its acknowledgement.
+    expected_groups = ["group-0", "group-1"] + ["group-0"] * 5 + ["group-1"]
+    responses = [
+        create_signed_response(state="pending", group=group, id=f"{index:032}")
+        for index, group in enumerate(expected_groups)
+    ]
+    rejection = 400, {}, create_problem(400)
+    server = start_server(*responses, *[rejection] * len(groups))
+    server.responses_by_path = {f"/v1/requests/{index:032}": rejection for index in range(8)}
+    [signed] = create_signed_response(GROUP_KEY.sign(statement.payload))[2]["results"]
+    server.responses_by_path[f"/v1/requests/{0:032}"] = 200, {}, signed
+    url = f"http://127.0.0.1:{server.server_port}"
+    pinned_keys = dict.fromkeys(groups, GROUP_KEY.public_key().public_bytes_raw())
+    with Client(url, pinned_keys=pinned_keys, response_timeout_seconds=60) as client:
+        client.sign_batch(requests, timeout_seconds=60)
+    submitted_groups = [body["requests"][0]["group"] for _, body in server.calls if body]
+    assert submitted_groups[: len(expected_groups)] == expected_groups
 
 
 def test_timeout_blames_no_gateway_for_a_request_that_was_not_sent(start_server, monkeypatch):

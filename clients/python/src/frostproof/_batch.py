@@ -1,7 +1,7 @@
 """Submits requests and polls them until each has a result."""
 
 import time
-from collections import Counter, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from itertools import chain
@@ -24,6 +24,8 @@ _MAX_CHUNK_BYTES = 4 * 2**20
 # An acknowledged request with a larger message is polled by its id.
 _MAX_RESUBMITTED_MESSAGE_BYTES = 2 * 2**10
 _MAX_POLLS_BETWEEN_CHUNKS = 32
+# A group that signs a pending request is slow, not stalled, for this many unfinished chunks.
+_SLOW_GROUP_CHUNK_BUDGET = 4
 # The least time between two calls for one request, should a gateway answer early.
 _MIN_POLL_INTERVAL_SECONDS = 0.1
 _AUTHORIZATION_REQUIRED = "authorization_required"
@@ -32,10 +34,17 @@ _REPEATED_REJECTION_DELAY_SECONDS = 1
 
 
 @dataclass
+class _GroupState:
+    chunk_budget: int = 0
+    """The number of unfinished chunks that do not defer the group."""
+
+
+@dataclass
 class _Item:
     index: int
     request: SignRequest
     message_bytes: int
+    group_state: _GroupState
     acknowledged_id: str | None = None
     timeout_cause: str | None = None
     has_failed: bool = False
@@ -44,10 +53,12 @@ class _Item:
     """The indexes of the gateways that returned `authorization_required`."""
     may_be_stored: bool = False
     """An earlier submission ended with a 5xx for this item."""
+    is_probe: bool = False
+    """It is polled by id to detect that its group signs, before the group's next chunk."""
 
     def is_polled_by_id(self) -> bool:
         is_large = self.message_bytes > _MAX_RESUBMITTED_MESSAGE_BYTES
-        return is_large and self.acknowledged_id is not None
+        return (is_large or self.is_probe) and self.acknowledged_id is not None
 
 
 def submit_requests(
@@ -67,8 +78,10 @@ def submit_requests(
     keyless_items: dict[str, list[_Item]] = {
         group: [] for group in (key_lookups.groups if key_lookups else ())
     }
+    group_states: defaultdict[str, _GroupState] = defaultdict(_GroupState)
     for index, request in enumerate(requests):
-        item = _Item(index, request, len(request.statement.build_message()))
+        message_bytes = len(request.statement.build_message())
+        item = _Item(index, request, message_bytes, group_states[request.group])
         keyless_items.get(request.group, unfinished).append(item)
     chunks: deque[list[_Item]] = deque()
     next_call_at = 0.0
@@ -96,6 +109,7 @@ def submit_requests(
             results.update(_poll_items(gateways, polled, deadline, is_waiting=False))
             unfinished = [item for item in unfinished if item.index not in results]
         chunk = chunks.popleft()
+        new_items = [item for item in chunk if item.acknowledged_id is None]
         try:
             response, bodies = _submit_chunk(gateways, chunk, deadline, wait_for_result)
         except FrostproofError as error:
@@ -119,7 +133,8 @@ def submit_requests(
             next_call_at = max(next_call_at, next_poll_at, retry_at)
         waiting_groups = {item.request.group for item in chunk if item.index not in results}
         if waiting_groups and (keyless_items or _has_several_groups(chain(unfinished, *chunks))):
-            deferred, chunks = _defer_groups(chunks, waiting_groups)
+            _select_probe([item for item in new_items if item.index not in results], chunks)
+            deferred, chunks = _defer_groups(chunks, _charge_budgets(group_states, waiting_groups))
             unfinished = deferred + unfinished
         statuses = {body.status for body in bodies if isinstance(body, Problem)}
         # A gateway that has lost the leader answers the batch with 200 and each item with 503.
@@ -136,12 +151,28 @@ def _split_items(items: list[_Item]) -> tuple[list[_Item], deque[list[_Item]]]:
     """Return the items that one round polls by id, and the chunks that it submits."""
     if len(items) == 1 and items[0].acknowledged_id is not None:
         return items, deque()
-    chunks = _build_chunks(item for item in items if not item.is_polled_by_id())
+    submitted = [item for item in items if not item.is_polled_by_id()]
+    chunks = _build_chunks(sorted(submitted, key=lambda item: not item.group_state.chunk_budget))
     return [item for item in items if item.is_polled_by_id()], chunks
 
 
 def _has_several_groups(items: Iterable[_Item]) -> bool:
     return len({item.request.group for item in items}) > 1
+
+
+def _select_probe(items: list[_Item], chunks: deque[list[_Item]]) -> None:
+    """Mark the first of `items` whose group has further requests in `chunks`."""
+    groups = {item.request.group for item in chain(*chunks)}
+    if probe := next((item for item in items if item.request.group in groups), None):
+        probe.is_probe = True
+
+
+def _charge_budgets(group_states: dict[str, _GroupState], groups: set[str]) -> set[str]:
+    """Charge each of `groups` for one chunk, and return those that had no budget."""
+    stalled_groups = {group for group in groups if not group_states[group].chunk_budget}
+    for group in groups - stalled_groups:
+        group_states[group].chunk_budget -= 1
+    return stalled_groups
 
 
 def _defer_groups(
@@ -236,6 +267,9 @@ def _handle_body(
     expected = item.request.group, item.request.idempotency_key
     if (actual := (body.group, body.idempotency_key)) != expected:
         return InvalidResponseError(f"group and idempotency_key are {actual}, expected {expected}")
+    # A request that is signed on its first submission may have been signed before this batch.
+    if body.state == "signed" and item.acknowledged_id is not None:
+        item.group_state.chunk_budget = _SLOW_GROUP_CHUNK_BUDGET
     if body.state != "pending" or not wait_for_result:
         return body
     item.acknowledged_id = body.id
