@@ -8,7 +8,7 @@ stopped all further deletion.
 
 **Cause.** An irreversible command compared two raw readings: the leader's cutoff, and the finish time from the leader or the cancelling gateway.
 
-**Fix.** Each gateway sends its wall time every second on the links that carry editions between gateways, where 0.2.0 drops unknown frames. The
+**Fix.** Each gateway queries the others' wall times every second on the links that carry editions between gateways. The
 cutoff is a time that a majority of recent readings has passed. A stored time is the own clock's unless the majority differs by a minute; without a majority
 a finish time is the latest known. At first acceptance times were too; a second model's check showed that this postponed deadlines after a clock's correction.
 

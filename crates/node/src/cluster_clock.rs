@@ -15,6 +15,8 @@ use crate::get_unix_ms;
 const TOLERANCE_MS: u64 = 60_000;
 /// An older reading of a peer permits no deletion, since that clock may have been corrected.
 const MAX_READING_AGE_MS: i64 = 5_000;
+/// A later answer is discarded: a pause or a stalled link may have made it that much too early.
+const MAX_ROUND_TRIP_MS: i64 = 5_000;
 /// Without peers, a step of the clock must hold for this long.
 const STEP_CONFIRMATION_MS: i64 = 3_600_000;
 
@@ -66,9 +68,15 @@ impl ClusterClock {
         readings.has_known_peer() || readings.previous_median_range.is_some()
     }
 
-    /// Returns whether the peer's clock agrees with the own one.
-    pub fn record_peer_time(&self, key: &PublicKey, unix_ms: u64) -> bool {
-        self.update_readings().record_peer_time(key, unix_ms)
+    /// Returns the value that a query carries, and that its answer repeats as `queried_at_ms`.
+    pub fn get_monotonic_ms(&self) -> i64 {
+        self.started_at.elapsed().as_millis() as i64
+    }
+
+    /// Returns whether the peer's clock agrees with the own one, or `None` if the answer is too late.
+    pub fn record_answer(&self, key: &PublicKey, queried_at_ms: i64, unix_ms: u64) -> Option<bool> {
+        self.update_readings()
+            .record_answer(key, queried_at_ms, unix_ms)
     }
 
     /// Returns the own clock's time unless a majority of the clocks contradicts it.
@@ -115,7 +123,7 @@ impl ClusterClock {
     fn update_readings(&self) -> MutexGuard<'_, Readings> {
         let mut readings = self.readings.lock().expect("lock is not poisoned");
         readings.record_own_reading(Reading {
-            monotonic_ms: self.started_at.elapsed().as_millis() as i64,
+            monotonic_ms: self.get_monotonic_ms(),
             unix_ms: get_unix_ms(),
         });
         readings
@@ -176,6 +184,12 @@ impl Readings {
 
     fn has_known_peer(&self) -> bool {
         self.peers.values().any(Option::is_some)
+    }
+
+    fn record_answer(&mut self, key: &PublicKey, queried_at_ms: i64, unix_ms: u64) -> Option<bool> {
+        let round_trip_ms = self.own.monotonic_ms.saturating_sub(queried_at_ms);
+        ((0..=MAX_ROUND_TRIP_MS).contains(&round_trip_ms))
+            .then(|| self.record_peer_time(key, unix_ms))
     }
 
     fn record_peer_time(&mut self, key: &PublicKey, unix_ms: u64) -> bool {
@@ -272,7 +286,7 @@ impl Readings {
             }
             _ => self.get_median_range(),
         };
-        // Readings that waited in a socket during a pause are behind, so the own clock counts too.
+        // Readings are behind by their delay on the link, so the own clock counts too.
         let latest_unix_ms = latest_unix_ms.max(self.own.unix_ms);
         if latest_unix_ms < unix_ms {
             return Some(false);
@@ -467,6 +481,27 @@ mod tests {
             assert!(!readings.is_event_time_confirmed(right - TOLERANCE_MS - 1));
             advance_clock(&mut readings, MAX_READING_AGE_MS + 1, own);
             assert!(!readings.is_event_time_confirmed(readings.get_event_unix_ms()));
+        }
+    }
+
+    #[test]
+    fn answer_that_a_pause_delayed_neither_dates_nor_confirms_an_event() {
+        let keys = [0, 1].map(|index| PublicKey([index; 32]));
+        for peer_time in [Some(START_UNIX_MS), None] {
+            for pause_ms in [240_000, MAX_ROUND_TRIP_MS + 1] {
+                let mut readings = create_readings(START_UNIX_MS, &[peer_time; 2]);
+                let unix_ms = advance_clock(&mut readings, pause_ms, START_UNIX_MS);
+                for key in &keys {
+                    readings.record_answer(key, 0, START_UNIX_MS);
+                }
+                assert_eq!(readings.get_event_unix_ms(), unix_ms);
+                assert!(!readings.is_event_time_confirmed(unix_ms));
+
+                let queried_at_ms = pause_ms - MAX_ROUND_TRIP_MS;
+                let result = readings.record_answer(&keys[0], queried_at_ms, unix_ms);
+                assert_eq!(result, Some(true));
+                assert!(readings.is_event_time_confirmed(unix_ms));
+            }
         }
     }
 

@@ -317,7 +317,8 @@ fn set_peer_clocks(gateway: &Gateway, offsets_ms: [Option<i64>; 2]) {
     gateway.replica.voter_count.store(3, Ordering::Relaxed);
     for (key, offset_ms) in peer_keys.iter().zip(offsets_ms) {
         if let Some(offset_ms) = offset_ms {
-            (gateway.clock).record_peer_time(key, get_unix_ms().saturating_add_signed(offset_ms));
+            let unix_ms = get_unix_ms().saturating_add_signed(offset_ms);
+            (gateway.clock).record_answer(key, gateway.clock.get_monotonic_ms(), unix_ms);
         }
     }
 }

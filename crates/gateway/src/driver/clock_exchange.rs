@@ -1,5 +1,5 @@
-//! Each gateway sends its wall time on the links over which the others subscribe to its editions.
-//! A subscriber of release 0.2.0 drops these frames.
+//! Each gateway queries the others' wall times on the links over which it subscribes to their
+//! editions. An answer repeats the query's monotonic time, which bounds the age of the reading.
 
 use std::{
     collections::{HashMap, HashSet},
@@ -11,10 +11,15 @@ use frostproof_protocol::{
     Manifest, PublicKey, Role,
     wire::{decode_message, encode_message},
 };
-use frostproof_transport::{Link, LinkEvent, LinkId};
+use frostproof_transport::{Link, LinkEvent, LinkId, LinkVersion};
 
-/// It precedes the Unix time in milliseconds, and differs from the tag of an edition's frames.
+/// It differs from the tag of an edition's frames.
 const FRAME_TAG: u8 = 0;
+
+/// The tag and the sender's monotonic time in milliseconds. Since link version 3.
+type Query = (u8, i64);
+/// The query and the Unix time in milliseconds.
+type Answer = (Query, u64);
 
 #[derive(Default)]
 pub(super) struct ClockSender {
@@ -23,7 +28,7 @@ pub(super) struct ClockSender {
 
 pub(super) struct ClockReceiver {
     clock: Arc<ClusterClock>,
-    peers: HashMap<LinkId, PublicKey>,
+    links: HashMap<LinkId, Link>,
     differing_peers: HashSet<PublicKey>,
 }
 
@@ -34,18 +39,18 @@ impl ClockSender {
                 let peer = manifest.get_peer(&PublicKey(link.get_peer_key()));
                 if peer.is_some_and(|peer| peer.role == Role::Gateway) {
                     self.links.insert(link.get_id(), link.clone());
-                    self.send_time();
                 }
             }
             LinkEvent::Disconnected(link_id) => drop(self.links.remove(link_id)),
-            LinkEvent::Frame(..) => {}
-        }
-    }
-
-    pub(super) fn send_time(&self) {
-        for link in self.links.values() {
-            // The next call replaces a lost frame.
-            let _ = link.send(encode_message(&(FRAME_TAG, get_unix_ms())));
+            LinkEvent::Frame(link_id, frame) => {
+                if let Some(link) = self.links.get(link_id)
+                    && let Ok(query @ (FRAME_TAG, _)) = decode_message::<Query>(frame)
+                {
+                    let answer: Answer = (query, get_unix_ms());
+                    // The next query replaces a lost answer.
+                    let _ = link.send(encode_message(&answer));
+                }
+            }
         }
     }
 }
@@ -54,25 +59,46 @@ impl ClockReceiver {
     pub(super) fn new(clock: Arc<ClusterClock>) -> Self {
         Self {
             clock,
-            peers: HashMap::new(),
+            links: HashMap::new(),
             differing_peers: HashSet::new(),
+        }
+    }
+
+    pub(super) fn send_queries(&self) {
+        self.links.values().for_each(|link| self.send_query(link));
+    }
+
+    fn send_query(&self, link: &Link) {
+        if link.get_version() >= LinkVersion::V3 {
+            let query: Query = (FRAME_TAG, self.clock.get_monotonic_ms());
+            // The next query replaces a lost one.
+            let _ = link.send(encode_message(&query));
         }
     }
 
     pub(super) fn handle_link_event(&mut self, event: LinkEvent, manifest: &Manifest) {
         match event {
             LinkEvent::Connected(link) => {
-                (self.peers).insert(link.get_id(), PublicKey(link.get_peer_key()));
+                self.send_query(&link);
+                self.links.insert(link.get_id(), link);
             }
-            LinkEvent::Disconnected(link_id) => drop(self.peers.remove(&link_id)),
+            LinkEvent::Disconnected(link_id) => drop(self.links.remove(&link_id)),
             LinkEvent::Frame(link_id, frame) => {
                 let mut gateways = manifest.get_document().gateways.iter();
-                let sender = gateways.find(|entry| self.peers.get(&link_id) == Some(&entry.key));
-                let (Some(sender), Ok((FRAME_TAG, unix_ms))) = (sender, decode_message(&frame))
+                let key = (self.links.get(&link_id)).map(|link| PublicKey(link.get_peer_key()));
+                let sender = gateways.find(|entry| Some(entry.key) == key);
+                let (Some(sender), Ok(((FRAME_TAG, queried_at_ms), unix_ms))) =
+                    (sender, decode_message::<Answer>(&frame))
                 else {
                     return;
                 };
-                if self.clock.record_peer_time(&sender.key, unix_ms) {
+                let Some(agrees) = self
+                    .clock
+                    .record_answer(&sender.key, queried_at_ms, unix_ms)
+                else {
+                    return;
+                };
+                if agrees {
                     self.differing_peers.remove(&sender.key);
                 } else if self.differing_peers.insert(sender.key) {
                     tracing::warn!(

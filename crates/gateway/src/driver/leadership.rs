@@ -107,7 +107,7 @@ impl<H> DriverInputs<H> {
     }
 }
 
-fn create_ticker(period: Duration) -> Interval {
+pub(super) fn create_ticker(period: Duration) -> Interval {
     let mut ticker = tokio::time::interval(period);
     ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
     ticker
@@ -317,7 +317,6 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
 
     fn handle_tick(&mut self) {
         self.withdraw_announced_term();
-        self.clock_sender.send_time();
         let (Some(retention), Some(term)) = (self.inputs.retention, &mut self.term) else {
             return;
         };

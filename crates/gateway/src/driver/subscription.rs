@@ -16,12 +16,13 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use super::clock_exchange::ClockReceiver;
+use super::{clock_exchange::ClockReceiver, leadership::create_ticker};
 
 /// Short, so that the clocks are compared before a restarted cluster signs.
 const MAX_RECONNECT_BACKOFF: Duration = Duration::from_millis(200);
 /// A removed gateway may be the one that published the edition, and waits for this one's serial.
 const REMOVED_GATEWAY_LINK_DURATION: Duration = Duration::from_secs(10);
+const CLOCK_QUERY_INTERVAL: Duration = Duration::from_secs(1);
 const EVENT_CHANNEL_CAPACITY: usize = 16;
 /// Bounds the dialers that a forged notice can start.
 const MAX_NOTICE_GATEWAY_COUNT: usize = 16;
@@ -77,6 +78,7 @@ pub(super) async fn subscribe_to_gateways(
     let mut notices = watch::channel(MembershipNotice::default()).1;
     let (mut listed_gateways, mut removed_gateways) = (Vec::new(), Vec::new());
     let mut removal_deadline = Instant::now();
+    let mut query_ticker = create_ticker(CLOCK_QUERY_INTERVAL);
     manifests.mark_changed();
     loop {
         tokio::select! {
@@ -84,6 +86,10 @@ pub(super) async fn subscribe_to_gateways(
                 if let Some(event) = subscriber.filter_event(event) {
                     clock_receiver.handle_link_event(event, &manifests.borrow());
                 }
+                continue;
+            }
+            _ = query_ticker.tick() => {
+                clock_receiver.send_queries();
                 continue;
             }
             Ok(receiver) = &mut replica_notices, if !replica_notices.is_terminated() => notices = receiver,
