@@ -20,7 +20,7 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Installer,
+    EditionSource, Installer,
     message::{Offer, ToPublisher, ToSubscriber, decode_frame, send_message},
     publication::Publication,
 };
@@ -109,16 +109,27 @@ impl Publisher {
         json: Bytes,
         authorization: impl Future<Output = Result<()>> + Send + 'static,
     ) -> Result<u64> {
+        self.spawn_installation(json, EditionSource::Operator, authorization)
+            .await
+    }
+
+    pub(crate) async fn spawn_installation(
+        self: &Arc<Self>,
+        json: Bytes,
+        source: EditionSource,
+        authorization: impl Future<Output = Result<()>> + Send + 'static,
+    ) -> Result<u64> {
         let publisher = self.clone();
         (self
             .runtime
-            .spawn(async move { publisher.install_edition(json, authorization).await }))
+            .spawn(async move { publisher.install_edition(json, source, authorization).await }))
         .await?
     }
 
     async fn install_edition(
         &self,
         json: Bytes,
+        source: EditionSource,
         authorization: impl Future<Output = Result<()>>,
     ) -> Result<u64> {
         let _publishing = self.publishing.lock().await;
@@ -130,7 +141,9 @@ impl Publisher {
         .await??;
         authorization.await?;
         let manifest = Arc::new(manifest);
-        self.installer.install_manifest(manifest.clone()).await?;
+        self.installer
+            .install_manifest(manifest.clone(), source)
+            .await?;
         let directory = self.data_directory.clone();
         let publication = spawn_blocking(move || {
             signatures.save(&directory)?;

@@ -11,7 +11,15 @@ use frostproof_protocol::Manifest;
 use frostproof_provision::{ManifestUpdate, publication::RegistryKeys};
 use tokio::sync::{mpsc, oneshot, watch};
 
-type Delivery = (Arc<Manifest>, oneshot::Sender<Result<()>>);
+type Delivery = (Arc<Manifest>, EditionSource, oneshot::Sender<Result<()>>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EditionSource {
+    /// A publication at this gateway, or the node's files.
+    Operator,
+    /// A gateway that has already loaded the edition.
+    Gateway,
+}
 
 /// The driver finishes one reload before it waits for the next.
 pub struct Reloads {
@@ -32,6 +40,7 @@ pub struct Installer {
 
 pub struct Reload {
     pub update: ManifestUpdate,
+    pub source: EditionSource,
     manifest: watch::Sender<Arc<Manifest>>,
     result_sender: Option<oneshot::Sender<Result<()>>>,
 }
@@ -68,7 +77,10 @@ impl Reloads {
             delivery = self.deliveries.recv() => delivery,
         };
         let mut reload = self.start_reload();
-        (reload.update.delivered, reload.result_sender) = delivery.unzip();
+        if let Some((manifest, source, result_sender)) = delivery {
+            reload.update.delivered = Some(manifest);
+            (reload.source, reload.result_sender) = (source, Some(result_sender));
+        }
         reload
     }
 
@@ -88,6 +100,7 @@ impl Reloads {
                 delivered: None,
             },
             manifest: self.installer.manifest.clone(),
+            source: EditionSource::Operator,
             result_sender: None,
         }
     }
@@ -136,10 +149,14 @@ impl Installer {
     }
 
     /// Returns once the driver has stored and loaded `manifest`, whose signature is verified.
-    pub(crate) async fn install_manifest(&self, manifest: Arc<Manifest>) -> Result<()> {
+    pub(crate) async fn install_manifest(
+        &self,
+        manifest: Arc<Manifest>,
+        source: EditionSource,
+    ) -> Result<()> {
         const STOPPING: &str = "the node is stopping";
         let (sender, result) = oneshot::channel();
-        (self.deliveries.send((manifest, sender)).await).map_err(|_| anyhow!(STOPPING))?;
+        (self.deliveries.send((manifest, source, sender)).await).map_err(|_| anyhow!(STOPPING))?;
         result.await.context(STOPPING)?
     }
 }

@@ -23,7 +23,7 @@ use tokio::{
 };
 
 use crate::{
-    Installer, Publisher,
+    EditionSource, Installer, Publisher,
     message::{Offer, ToPublisher, ToSubscriber, decode_frame, send_message},
 };
 
@@ -282,7 +282,8 @@ impl Subscriber {
                 return Ok(());
             }
             let json = self.fetch_part(link, offer).await?;
-            let publication = publisher.publish_edition(json.into(), async { Ok(()) });
+            let publication =
+                publisher.spawn_installation(json.into(), EditionSource::Gateway, async { Ok(()) });
             confirm_signature(link, publisher.get_published_signature(publication.await?));
             return Ok(());
         }
@@ -299,7 +300,9 @@ impl Subscriber {
                 spawn_blocking(verify).await??.0
             }
         };
-        self.installer.install_manifest(Arc::new(manifest)).await
+        self.installer
+            .install_manifest(Arc::new(manifest), EditionSource::Gateway)
+            .await
     }
 
     async fn fetch_part(&self, link: &Link, offer: &Offer) -> Result<Vec<u8>> {

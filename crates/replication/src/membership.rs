@@ -90,10 +90,16 @@ impl Membership {
     ///
     /// An addition by voters that this membership has removed does not count: it was never committed.
     pub fn is_sole_voter_behind(&self, other: &Self) -> bool {
+        self.has_one_voter()
+            && self.next_node_id < other.next_node_id
+            && !self.supersedes_voters(other)
+    }
+
+    /// Returns whether this membership has assigned the ids of all voters of `other`, and has removed one.
+    pub fn supersedes_voters(&self, other: &Self) -> bool {
         let voter_ids = || other.voter_sets.iter().flatten();
-        let is_superseded = voter_ids().all(|node_id| *node_id < self.next_node_id)
-            && voter_ids().any(|node_id| !self.members.contains_key(node_id));
-        self.has_one_voter() && self.next_node_id < other.next_node_id && !is_superseded
+        voter_ids().all(|node_id| *node_id < self.next_node_id)
+            && voter_ids().any(|node_id| !self.members.contains_key(node_id))
     }
 
     /// Returns whether one log can hold this membership after `earlier`. Node ids are never reused.

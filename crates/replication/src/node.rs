@@ -42,6 +42,8 @@ pub(crate) struct Node {
     pub notice_payload: watch::Sender<Bytes>,
     /// Its serial is 0 until a notice has arrived.
     pub received_notice: watch::Sender<MembershipNotice>,
+    /// Like `received_notice`, but only of notices that can show a rollback of this replica.
+    pub rollback_notice: watch::Sender<MembershipNotice>,
     /// Held while a snapshot from the leader is downloaded and installed.
     pub snapshot_installation: Mutex<()>,
     pub failover: Arc<FailoverHandle>,
@@ -75,6 +77,7 @@ impl Node {
             leader_report: watch::Sender::default(),
             notice_payload: watch::Sender::default(),
             received_notice: watch::Sender::default(),
+            rollback_notice: watch::Sender::default(),
             snapshot_installation: Mutex::default(),
             staging_window: ByteWindow::new(),
             staged_batches: IncomingBatches::default(),

@@ -4,19 +4,20 @@
 //! keys. So a notice is sent under a key that every replica derives from the incarnation. Former
 //! replicas know that key too, so a notice never makes its receiver trust anyone.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use ed25519_dalek::SigningKey;
 use frostproof_transport::LinkEvent;
+use futures::future::join_all;
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Error;
-use crate::fork::record_fork;
-use crate::membership::PublicKey;
+use crate::fork::{get_removed_learner_ids, record_fork};
+use crate::membership::{Membership, PublicKey};
 use crate::node::Node;
 use crate::rpc::messages::{NOTIFICATION_ID, decode_frame, encode_frame};
 use crate::rpc::{PeerDialer, Request, Response};
@@ -32,11 +33,32 @@ pub struct MembershipNotice {
     pub sender_name: String,
     /// The `peers_serial` in the sender's log.
     pub serial: u64,
+    /// The voters of the same log entry, which may be uncommitted.
+    pub voter_sets: Vec<BTreeSet<u64>>,
+    /// The `peers_serial` that the sender was configured with last.
+    pub configured_serial: u64,
     /// What the sender has passed to `Replica::set_notice_payload`.
     pub payload: Bytes,
 }
 
 impl MembershipNotice {
+    /// Returns the highest `peers_serial` that the sender knows of.
+    pub fn get_latest_serial(&self) -> u64 {
+        self.serial.max(self.configured_serial)
+    }
+
+    /// Returns whether the sole voter of `own` has removed the voters of this notice. A later serial
+    /// of theirs was then never committed.
+    fn is_superseded(&self, own: &Membership, removed_learner_ids: &BTreeSet<u64>) -> bool {
+        let other = Membership {
+            voter_sets: self.voter_sets.clone(),
+            ..Membership::default()
+        };
+        own.has_one_voter()
+            && own.supersedes_voters(&other)
+            && !own.is_sole_voter_without_promotion(removed_learner_ids, &other)
+    }
+
     pub(crate) fn describe_rollback(&self) -> String {
         format!(
             "it reports that the cluster has other replicas since serial {}, so this replica's data directory and list of replicas are both out of date",
@@ -53,9 +75,12 @@ pub(crate) fn derive_notice_key(incarnation: u128) -> SigningKey {
 }
 
 pub(crate) fn build_notice(node: &Node) -> MembershipNotice {
+    let membership = node.peers.get_membership();
     MembershipNotice {
         sender_name: node.config.peers[node.config.node_index].name.clone(),
-        serial: node.peers.get_membership().serial,
+        serial: membership.serial,
+        voter_sets: membership.voter_sets.clone(),
+        configured_serial: node.peers.configured.borrow().serial,
         payload: node.notice_payload.borrow().clone(),
     }
 }
@@ -68,44 +93,67 @@ pub(crate) fn receive_notice(node: &Node, frame: &[u8]) {
     }
 }
 
-/// Keeps the notice with the highest serial.
+/// Keeps the notices with the highest serials. A superseded one hides no evidence of a rollback.
 fn store_notice(node: &Node, notice: MembershipNotice) {
-    node.received_notice.send_if_modified(|held| {
-        let is_new = notice.serial >= held.serial && notice != *held;
-        if is_new {
-            *held = notice;
+    let replace_if = |channel: &watch::Sender<MembershipNotice>, is_preferred: bool| {
+        if is_preferred && notice != *channel.borrow() {
+            channel.send_replace(notice.clone());
         }
-        is_new
-    });
+    };
+    let held_serial = node.received_notice.borrow().get_latest_serial();
+    replace_if(
+        &node.received_notice,
+        notice.get_latest_serial() >= held_serial,
+    );
+    let held_serial = find_later_notice(node).map_or(0, |held| held.serial);
+    replace_if(
+        &node.rollback_notice,
+        notice.serial >= held_serial && !is_superseded(node, &notice),
+    );
 }
 
-/// Asks the leader for its notice while the log has a later serial than the configured list, since no
-/// peer sends one beside a working link. Never returns.
+fn is_superseded(node: &Node, notice: &MembershipNotice) -> bool {
+    (node.storage.get_membership())
+        .is_some_and(|own| notice.is_superseded(&own, &get_removed_learner_ids(node)))
+}
+
+/// Asks for notices, since no peer sends one beside a working link: the leader while the log has a later
+/// serial than the configured list, and each member that this list removes, since a later one may
+/// have been published there. Never returns.
 pub(crate) async fn fetch_notices(node: &Node) {
     loop {
         tokio::time::sleep(REPEAT_INTERVAL).await;
-        let configured_serial = node.peers.configured.borrow().serial;
+        let configured = node.peers.configured.borrow().clone();
+        let is_outdated = configured.serial < node.peers.get_membership().serial;
         let leader_index = node.status.borrow().leader_index;
-        if configured_serial < node.peers.get_membership().serial
-            && let Some(leader) = leader_index.and_then(|index| node.peers.get_member(index))
-            && leader.get_feature_version() >= 3
-            && let Ok(Response::Notice(notice)) = leader.call(Request::GetNotice).await
-        {
-            store_notice(node, notice);
-        }
+        let mut members = node.peers.list_members();
+        members.retain(|(index, client)| {
+            let key = client.public_key;
+            let is_removed = configured.peers.iter().all(|peer| peer.public_key != key);
+            (is_removed || (is_outdated && leader_index == Some(*index)))
+                && client.get_feature_version() >= 3
+                && !node.peers.dialer.is_revoked(&key)
+        });
+        join_all(members.iter().map(|(_, client)| async {
+            if let Ok(Response::Notice(notice)) = client.call(Request::GetNotice).await {
+                store_notice(node, notice);
+            }
+        }))
+        .await;
     }
 }
 
-/// Returns a notice of a serial above those of this replica's log and configuration.
+/// Returns a notice of a serial above those of this replica's log and configuration, unless it is superseded.
 pub(crate) fn find_later_notice(node: &Node) -> Option<MembershipNotice> {
     let stored_serial = (node.storage.get_membership()).map_or(0, |membership| membership.serial);
     let known_serial = stored_serial.max(node.peers.configured.borrow().serial);
-    Some(node.received_notice.borrow().clone()).filter(|notice| notice.serial > known_serial)
+    let notice = node.rollback_notice.borrow().clone();
+    (notice.serial > known_serial && !is_superseded(node, &notice)).then_some(notice)
 }
 
 /// Only a sole voter can have created a later membership, so a notice of one shows its rollback.
 pub(crate) async fn wait_for_rollback_notice(node: &Node) -> Error {
-    let mut notices = node.received_notice.subscribe();
+    let mut notices = node.rollback_notice.subscribe();
     loop {
         if let Some(notice) = find_later_notice(node).filter(|_| node.is_sole_voter()) {
             return record_fork(node, notice.sender_name).await;
@@ -158,5 +206,35 @@ async fn repeat_notice(
         }
         drop(task);
         tokio::time::sleep(REPEAT_INTERVAL).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Peer;
+
+    #[test]
+    fn only_a_notice_of_removed_voters_is_superseded() {
+        let peer = Peer {
+            name: String::new(),
+            address: String::new(),
+            public_key: [0; 32],
+        };
+        let shrunk = Membership {
+            next_node_id: 4,
+            ..Membership::new(&[peer], 2)
+        };
+        let is_superseded = |voter_ids: &[u64]| {
+            let notice = MembershipNotice {
+                voter_sets: Membership::from_voter_ids(voter_ids).voter_sets,
+                ..MembershipNotice::default()
+            };
+            notice.is_superseded(&shrunk, &[3].into())
+        };
+        assert!(is_superseded(&[0, 1, 2]));
+        assert!(!is_superseded(&[0]));
+        assert!(!is_superseded(&[0, 1, 3]));
+        assert!(!is_superseded(&[0, 1, 4]));
     }
 }

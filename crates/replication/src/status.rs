@@ -77,8 +77,8 @@ pub struct Status {
     pub leader_index: Option<usize>,
     /// The names of the voters, by node id.
     pub voter_names: Arc<BTreeMap<usize, String>>,
-    /// The public keys of the voters and learners. Empty until the replica takes part in Raft.
-    pub member_keys: Arc<Vec<[u8; 32]>>,
+    /// The public keys of the voters. Empty until the replica takes part in Raft.
+    pub voter_keys: Arc<Vec<[u8; 32]>>,
     /// Increases with every election, by varying steps. No two leaders share a term.
     pub term: u64,
     /// `Some(term)` while this replica leads and has applied the entries of all earlier terms.

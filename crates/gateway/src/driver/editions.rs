@@ -2,29 +2,51 @@
 //!
 //! That list tells the boot gate whom to ask, so it must survive a rollback or loss of `data_dir`.
 
-use std::{path::Path, sync::Arc};
+use std::{path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
+use frostproof_distribution::{EditionSource, Reload};
 use frostproof_protocol::{FormerGateway, Manifest, ManifestDocument, PublicKey};
 use frostproof_provision::{ManifestUpdate, load_node_manifest, read_manifest, save_manifest};
+use frostproof_replication::Status;
+use tokio::{sync::watch, time::timeout};
+
+/// A learner is ready up to 2 s before its promotion.
+const PROMOTION_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Delays a publication that only the promotion of a learner can make acceptable.
+pub(super) async fn wait_for_kept_voter(reload: &Reload, mut status: watch::Receiver<Status>) {
+    let (Some(next), EditionSource::Operator) = (&reload.update.delivered, reload.source) else {
+        return;
+    };
+    let (current, next) = (reload.update.current.get_document(), next.get_document());
+    let is_accepted = |keys: &[[u8; 32]]| check_gateway_remains(current, next, keys).is_ok();
+    if current.gateways != next.gateways && is_accepted(&[]) {
+        let promotion = status.wait_for(|status| is_accepted(&status.voter_keys));
+        let _ = timeout(PROMOTION_TIMEOUT, promotion).await;
+    }
+}
 
 /// Loads the edition of `update`, or else the newer one of the gateway's files.
-/// `member_keys` are those of the voters and learners, and empty while they are unknown.
+/// `voter_keys` are empty while they are unknown.
 pub(super) fn reload_manifest(
     manifest_path: &Path,
     data_dir: &Path,
     own_key: PublicKey,
-    member_keys: &[[u8; 32]],
+    voter_keys: &[[u8; 32]],
     update: &ManifestUpdate,
+    source: EditionSource,
 ) -> anyhow::Result<Arc<Manifest>> {
     load_node_manifest(manifest_path, data_dir, Some(update), |manifest| {
         let (current, next) = (update.current.get_document(), manifest.get_document());
         if update.delivered.is_none() || current.gateways == next.gateways {
             return Ok(manifest);
         }
-        // An added gateway may have missed the editions in between.
-        if next.gateways.iter().all(|entry| entry.key != own_key) {
-            check_gateway_remains(current, next, member_keys)?;
+        // An added gateway that fetches an edition may have missed those in between.
+        if source == EditionSource::Operator
+            || next.gateways.iter().all(|entry| entry.key != own_key)
+        {
+            check_gateway_remains(current, next, voter_keys)?;
         }
         let result = install_edition(manifest_path, data_dir, next);
         let is_only_gateway = matches!(&current.gateways[..], [entry] if entry.key == own_key);
@@ -53,12 +75,12 @@ pub(super) fn update_installed_manifest(manifest_path: &Path, data_dir: &Path, l
 }
 
 /// Nodes fetch editions only from listed gateways, so they could not receive a correction.
-/// A gateway accepts only listed keys until it is a member, so none could join a list without one.
+/// A gateway accepts only listed keys until it has copied the log, so none could join a list without a voter.
 /// Revoking a stolen key takes precedence.
 fn check_gateway_remains(
     current: &ManifestDocument,
     next: &ManifestDocument,
-    member_keys: &[[u8; 32]],
+    voter_keys: &[[u8; 32]],
 ) -> anyhow::Result<()> {
     let is_current = |key: PublicKey| current.gateways.iter().any(|entry| entry.key == key);
     if (next.requesters.iter())
@@ -73,8 +95,8 @@ fn check_gateway_remains(
         current.serial
     );
     ensure!(
-        member_keys.is_empty()
-            || (next.gateways.iter()).any(|entry| member_keys.contains(&entry.key.0)),
+        voter_keys.is_empty()
+            || (next.gateways.iter()).any(|entry| voter_keys.contains(&entry.key.0)),
         "serial {} keeps no gateway that has joined the cluster: start the gateways of serial {}, and publish it again once they are ready",
         next.serial,
         current.serial
@@ -142,7 +164,12 @@ mod tests {
     }
 
     fn deliver_edition(manifest_name: &str, gateway_indexes: Range<u16>) -> anyhow::Result<u64> {
-        deliver_edition_to("gateway-0", manifest_name, gateway_indexes)
+        deliver_edition_to(
+            "gateway-0",
+            manifest_name,
+            gateway_indexes,
+            EditionSource::Operator,
+        )
     }
 
     /// Delivers serial 2 after a serial 1 that lists only `gateway-0`, and returns the serial that an
@@ -151,6 +178,7 @@ mod tests {
         receiver_name: &str,
         manifest_name: &str,
         gateway_indexes: Range<u16>,
+        source: EditionSource,
     ) -> anyhow::Result<u64> {
         let own_key = get_public_key(&derive_node_key(receiver_name));
         let directory = TempDir::new()?;
@@ -162,7 +190,7 @@ mod tests {
         };
         fs::create_dir(&data_dir)?;
         save_manifest(&manifest_path, update.current.get_document())?;
-        reload_manifest(&manifest_path, &data_dir, own_key, &[], &update)?;
+        reload_manifest(&manifest_path, &data_dir, own_key, &[], &update, source)?;
         let (manifest, _) = read_node_manifest(&manifest_path, &directory.path().join("empty"))?;
         Ok(manifest.get_document().serial)
     }
@@ -181,15 +209,29 @@ mod tests {
 
     #[test]
     fn added_gateway_accepts_an_edition_that_it_cannot_install() {
-        deliver_edition_to("gateway-1", "data/manifest.json", 0..2).unwrap();
+        deliver_edition_to(
+            "gateway-1",
+            "data/manifest.json",
+            0..2,
+            EditionSource::Gateway,
+        )
+        .unwrap();
     }
 
     #[test]
     fn added_gateway_accepts_an_edition_without_the_gateways_that_it_knows() {
         assert_eq!(
-            deliver_edition_to("gateway-2", "manifest.json", 1..3).unwrap(),
+            deliver_edition_to("gateway-2", "manifest.json", 1..3, EditionSource::Gateway).unwrap(),
             2
         );
+    }
+
+    #[test]
+    fn publication_that_keeps_no_gateway_is_refused_by_one_that_it_lists() {
+        let result =
+            deliver_edition_to("gateway-2", "manifest.json", 1..3, EditionSource::Operator);
+        let error = result.unwrap_err();
+        assert!(error.to_string().contains("keeps no gateway"), "{error}");
     }
 
     #[test]

@@ -244,9 +244,10 @@ async fn serve(
             error = &mut damage => return Err(error).with_context(describe_failure),
             result = &mut driver_task => return Ok(result?),
             reload = reloads.wait_for_reload() => {
+                editions::wait_for_kept_voter(&reload, replica.watch_status()).await;
                 // This blocks only the main thread, which serves no traffic.
-                let member_keys = replica.get_status().member_keys;
-                let result = editions::reload_manifest(&config.manifest, &config.data_dir, own_key, &member_keys, &reload.update);
+                let voter_keys = replica.get_status().voter_keys;
+                let result = editions::reload_manifest(&config.manifest, &config.data_dir, own_key, &voter_keys, &reload.update, reload.source);
                 reload.finish(result.inspect(|manifest| {
                     update_peers(&replica, manifest);
                 }));

@@ -124,6 +124,7 @@ pub(super) async fn wait_for_replica_config(
             own_key,
             &[],
             &reload.update,
+            reload.source,
         );
         reload.finish(result);
     }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use frostproof_distribution::{Publisher, Subscriber};
 use frostproof_node::{ClusterClock, Dialers};
 use frostproof_protocol::{
-    GatewayEntry, Manifest, PublicKey, SigningKey, get_public_key,
+    FormerGateway, GatewayEntry, Manifest, PublicKey, SigningKey, get_public_key,
     wire::{decode_message, encode_message},
 };
 use frostproof_replication::MembershipNotice;
@@ -35,8 +35,8 @@ pub(super) fn encode_notice_payload(manifest: &Manifest) -> Bytes {
     ))
 }
 
-/// Returns the gateways of a later edition that `manifest` lacks, or has at another address. A notice
-/// proves nothing, but what they offer needs the registry's signature.
+/// Returns the gateways of a later edition that `manifest` lacks, has replaced, or has at another address.
+/// A notice proves nothing, but what they offer needs the registry's signature.
 fn list_unknown_gateways(
     notice: &MembershipNotice,
     manifest: &Manifest,
@@ -46,8 +46,11 @@ fn list_unknown_gateways(
     let document = manifest.get_document();
     gateways.retain(|(key, address)| {
         let has_moved = |entry: &GatewayEntry| entry.key == *key && entry.address != *address;
-        notice.serial > document.serial
-            && (manifest.get_peer(key).is_none() || document.gateways.iter().any(has_moved))
+        let is_replaced = manifest.find_former_gateway(key) == Some(FormerGateway::Replaced);
+        notice.get_latest_serial() > document.serial
+            && (manifest.get_peer(key).is_none()
+                || is_replaced
+                || document.gateways.iter().any(has_moved))
     });
     gateways.truncate(MAX_NOTICE_GATEWAY_COUNT);
     gateways

@@ -123,10 +123,11 @@ impl FailoverDriver<'_> {
         }
         let voter_names = (metrics.membership_config.voter_ids())
             .map(|node_id| (node_id as usize, membership.members[&node_id].name.clone()));
-        let member_keys = membership.members.values().map(|peer| peer.public_key);
+        let voter_keys = (metrics.membership_config.voter_ids())
+            .map(|node_id| membership.members[&node_id].public_key);
         self.status.update(|status| {
             status.voter_names = Arc::new(voter_names.collect());
-            status.member_keys = Arc::new(member_keys.collect());
+            status.voter_keys = Arc::new(voter_keys.collect());
         });
         Ok(())
     }

@@ -119,6 +119,18 @@ async fn cluster_grows_shrinks_and_replaces_every_member_under_load() {
 }
 
 #[tokio::test]
+async fn status_does_not_list_a_learner_as_a_voter() {
+    let mut deployment = Deployment::launch(5, &[0]).await;
+    // Two of five are no majority, so nobody is promoted.
+    deployment.publish_peers(&[0, 1, 2, 3, 4], &[0, 1]);
+    let cluster = &mut deployment.cluster;
+    cluster.start_node(1).await;
+    cluster.wait_for_gate(1, GateState::is_open).await;
+    let voter_keys = cluster.get_status(0).voter_keys;
+    assert_eq!(*voter_keys, [deployment.machines[0].public_key]);
+}
+
+#[tokio::test]
 async fn removed_key_is_refused_and_an_older_list_does_not_bring_it_back() {
     let mut deployment = Deployment::launch(5, &[0, 1, 2, 3, 4]).await;
     // Replica 3 keeps the older list, and replica 4 ignores the newer one.

@@ -286,6 +286,46 @@ async fn replaced_gateways_restart_while_they_are_voters() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn correction_that_is_published_at_a_replaced_voter_reaches_the_kept_gateway() -> Result<()> {
+    let cluster = TestCluster::start(json!([])).await;
+    let urls = &cluster.cluster.gateway_urls;
+    let connect_to = |url| Client::new(ClientOptions::new([url], Some(&cluster.cluster.token)));
+    let nodes = ["gateway-3", "gateway-4"]
+        .map(|name| NewNode::create(&cluster, name, "gateway-0").unwrap());
+    let mut entries = Vec::new();
+    publish_edition(&cluster, |document| {
+        entries.extend(["gateway-1", "gateway-2"].map(|name| remove_gateway(document, name)));
+        (nodes.iter()).for_each(|node| add_gateway(document, describe_gateway(node)))
+    })
+    .await?;
+    let kept = connect_to(&urls[0])?;
+    let get_serial =
+        async || anyhow::Ok(kept.get_status().await?.other_fields["manifest_serial"].clone());
+    wait_until("the mistaken edition", async || {
+        Ok((get_serial().await? == 2).then_some(()))
+    })
+    .await?;
+    // The restart ends its subscriptions to the replaced gateways.
+    restart_gracefully(&cluster, "gateway-0").await?;
+    let correction = sign_edition(&cluster, |document| {
+        for name in ["gateway-3", "gateway-4"] {
+            remove_gateway(document, name);
+        }
+        for requester in &mut document.requesters {
+            if entries.iter().any(|entry| entry.key == requester.key) {
+                (requester.retired, requester.former_gateway) = (false, None);
+            }
+        }
+        document.gateways.extend(entries);
+    })?;
+    connect_to(&urls[1])?.publish_manifest(&correction).await?;
+    wait_until("the correction", async || {
+        Ok((get_serial().await? == 3).then_some(()))
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn edition_is_refused_until_a_gateway_that_it_keeps_has_joined() -> Result<()> {
     let cluster = TestCluster::start(json!([])).await;
     let added = NewNode::create(&cluster, "gateway-3", "gateway-0")?;
