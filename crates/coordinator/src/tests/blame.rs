@@ -265,8 +265,9 @@ fn proven_cheater_spoils_no_further_attempt_while_its_report_is_unacknowledged()
     }
 }
 
-#[test]
-fn known_cheater_spoils_no_further_attempt_while_its_share_awaits_a_check() {
+/// Repeats the dispatches of requests that need a known cheater, while their checks are queued.
+/// Returns the attempts beyond one for each request and one for each completed check.
+fn count_excess_attempts(is_cancelled: bool) -> usize {
     const REQUEST_COUNT: usize = 1000;
     let config = create_single_set_config();
     let mut network = Network::with_groups(config, 2, 15, Cryptography::Modelled);
@@ -284,16 +285,31 @@ fn known_cheater_spoils_no_further_attempt_while_its_share_awaits_a_check() {
     for _ in 0..8 {
         network.run_for(ms(200));
         for index in request_indices.clone() {
+            if is_cancelled {
+                let request_id = network.requests[index].dispatch.request_id;
+                network.broadcast_from_gateway(GatewayToCoordinator::Cancel { request_id });
+            }
             network.dispatch_request(0, index);
         }
     }
     let check_count = network.share_check_delays.len();
     assert!(check_count < REQUEST_COUNT, "{check_count} checks");
     // Each further attempt of a request follows the check of its last one.
-    let attempt_count = network.list_attempts().len();
+    (network.list_attempts().len()).saturating_sub(REQUEST_COUNT + check_count)
+}
+
+#[test]
+fn known_cheater_spoils_no_further_attempt_while_its_share_awaits_a_check() {
+    assert_eq!(count_excess_attempts(false), 0);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a cancellation readmits a known cheater")]
+fn known_issue_cancellation_readmits_a_known_cheater_whose_share_awaits_a_check() {
+    let excess_count = count_excess_attempts(true);
     assert!(
-        attempt_count <= REQUEST_COUNT + check_count,
-        "{attempt_count} attempts, {check_count} checks"
+        excess_count == 0,
+        "known issue: a cancellation readmits a known cheater: excess_count is {excess_count}"
     );
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use frostproof_protocol::{
-    Canonical, Evidence, ExclusionBundle,
+    Canonical, Evidence, ExclusionBundle, Statement,
     wire::{GatewayToSigner, SignerToGateway},
 };
 use frostproof_signer::fixture::Harness;
@@ -72,6 +72,45 @@ fn unanswered_bundles_delay_no_other_and_are_repeated_with_a_backoff() {
     let returned = advance_and_take_bundles(610);
     assert!(returned.len() <= 2 * bundles.len(), "{}", returned.len());
     assert!(bundles.iter().all(|bundle| returned.contains(bundle)));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a large unanswered bundle delays a small one")]
+fn known_issue_large_unanswered_bundle_delays_a_small_one() {
+    let mut harness = start_signer();
+    let create_bundle = |accused, size_bytes| {
+        let statement = Statement::Dsse {
+            payload_type: "text/plain".to_owned(),
+            payload: vec![1; size_bytes].into(),
+        };
+        let peers = &harness.peers;
+        let request = peers.create_request(0, 0, peers.member_commitments[14], statement);
+        peers.create_exclusion(peers.create_case(&request, accused).unwrap().proof)
+    };
+    // A pass follows the order of evidence ids, starting at the operator key.
+    let operator_key = harness.signer.get_operator_key();
+    let bundles = std::iter::repeat_with(|| [create_bundle(1, 1 << 20), create_bundle(2, 1)])
+        .find(|bundles| {
+            let ids = bundles.iter().map(|bundle| bundle.compute_hash().0);
+            ids.is_sorted_by_key(|id| (id < operator_key.0, id))
+        })
+        .unwrap();
+    for bundle in bundles.clone() {
+        harness.send_from_gateway(0, GatewayToSigner::Evidence(bundle));
+    }
+    assert_eq!(harness.bundles.len(), 2);
+
+    harness.announce_leader(0, 2);
+    for _ in 0..30 {
+        harness.advance_time(Duration::from_millis(100));
+    }
+    let returned = take_returned_bundles(&mut harness);
+    let [large, small] = bundles;
+    assert!(returned.contains(&large));
+    assert!(
+        returned.contains(&small),
+        "known issue: a large unanswered bundle delays a small one by over 3 s"
+    );
 }
 
 #[test]
