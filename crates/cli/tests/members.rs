@@ -520,3 +520,30 @@ grep -c 8388608 fourth/manifest.json",
     );
     assert_eq!(limit_count, "2\n");
 }
+
+#[test]
+#[should_panic(expected = "known issue: no gateway reports the conflict")]
+fn known_issue_edition_installed_as_a_file_hides_a_conflict() {
+    let mut shell = start_deployment();
+    let output = shell.run(
+        r#"sed 's/^serial = .*/serial = 3/; s/, "gateway-2"\]/]/' registry/registry.toml > registry/other.toml
+frostproof manifest build registry/other.toml --previous registry/edition-2/manifest.json --output-directory other
+cp other/manifest.json gateway-0/manifest.json
+kill -HUP "$(cat gateway-0/pid)"
+until grep 'reloaded.*serial=3' gateway-0/log; do sleep 0.1; done
+FROSTPROOF_URL=$(echo $FROSTPROOF_URL | cut -d, -f2) publish 3 || true
+if cmp other/manifest.json registry/edition-3/manifest.json; then false; fi
+for node in gateway-1 gateway-2; do
+  until grep 'reloaded.*serial=3' $node/log; do sleep 0.1; done
+done
+for url in $(echo $FROSTPROOF_URL | tr , ' '); do
+  until (frostproof manifest status --url $url 2>&1 || true) | grep 'All 7 nodes have loaded serial 3\|names two editions'; do
+    sleep 0.1
+  done
+done"#,
+    );
+    assert!(
+        output.contains("names two editions"),
+        "known issue: no gateway reports the conflict"
+    );
+}

@@ -2,7 +2,7 @@
 
 use frostproof_evidence::{PackageJudge, Verdict, verify_header};
 use frostproof_protocol::{
-    Hash, MemberIndex, RequestId, Transcript,
+    Hash, MemberIndex, Priority, RequestId, Statement, Transcript,
     wire::{CoordinatorToGateway, GatewayToCoordinator},
 };
 
@@ -121,6 +121,28 @@ fn resends_a_transcript_until_it_is_acknowledged() {
     acknowledge_first_envelope(&mut network);
     network.run_for(ms(5000));
     assert_eq!(list_transcripts(&network).len(), 3);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a transcript is resent during its transfer")]
+fn known_issue_large_transcript_is_resent_during_its_transfer() {
+    let mut network = start_network();
+    network.set_behavior(0..1, Behavior::InvalidShare);
+    let request_index = network.create_request(0, Priority::Normal);
+    network.requests[request_index].dispatch.statement = Statement::Dsse {
+        payload_type: "text/plain".to_owned(),
+        payload: vec![0; 8_000_000].into(),
+    };
+    network.dispatch_request(0, request_index);
+    network.wait_until_signed();
+    // The transfer time of one copy at 5 Mbit/s, before which no acknowledgement can arrive.
+    network.run_for(ms(12_800));
+    let copy_count = list_transcripts(&network).len();
+    assert_ne!(copy_count, 0);
+    assert!(
+        copy_count <= 4,
+        "known issue: a transcript is resent during its transfer, copy_count is {copy_count}"
+    );
 }
 
 pub fn acknowledge_transcripts(network: &mut Network) {
