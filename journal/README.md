@@ -132,10 +132,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [body-buffer-copies](body-buffer-copies.md) | A large body's earlier buffers stayed resident |
 | [browser-tests-fail-during-elections](browser-tests-fail-during-elections.md) | End-to-end tests that failed now and then |
 | [browser-tests-hid-server-errors](browser-tests-hid-server-errors.md) | The browser tests hid server errors |
+| [byte-order-mark-inside-a-pem-file](byte-order-mark-inside-a-pem-file.md) | A byte order mark inside a PEM file hid a certificate |
 | [cancel-stopped-at-its-first-error](cancel-stopped-at-its-first-error.md) | `cancel` stopped at its first error |
+| [cancellation-readmits-a-cheater](cancellation-readmits-a-cheater.md) | A cancelled dispatch lets a known cheater spoil further attempts |
 | [case-behind-dead-links](case-behind-dead-links.md) | A leader that was cut off from the signers held its cases |
 | [case-burst-on-connect](case-burst-on-connect.md) | A connecting signer got all open cases at once |
 | [cases-after-a-ban](cases-after-a-ban.md) | A ban dismissed the cases of correct rounds |
+| [cases-starved-rounds](cases-starved-rounds.md) | Cases and bundles delayed the rounds of other groups |
 | [changed-requester-key](changed-requester-key.md) | Nodes loaded an edition that changed or deleted a requester's key |
 | [chown-under-the-systemd-filter](chown-under-the-systemd-filter.md) | A redundant `fchown` blocked editions and imports |
 | [clock-jump-refusals](clock-jump-refusals.md) | A short jump of the leader's clock refused a stalled group's backlog |
@@ -145,22 +148,26 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [concurrent-uploads](concurrent-uploads.md) | Overlapping uploads lost a public share |
 | [console-keeps-old-requests](console-keeps-old-requests.md) | The console showed requests as pending after they had finished |
 | [console-misreports-recovery](console-misreports-recovery.md) | The console misreported groups while gateways recovered |
+| [correction-at-a-replaced-voter](correction-at-a-replaced-voter.md) | A correction that was published at a replaced voter reached no other node |
+| [cosign-reads-only-sha256](cosign-reads-only-sha256.md) | cosign rejected an envelope with another digest than SHA-256 |
 | [current-names-a-partial-generation](current-names-a-partial-generation.md) | A wrong `CURRENT` could select a partial generation |
 | [cursor-reveals-other-groups](cursor-reveals-other-groups.md) | A cursor revealed other groups' release labels |
 | [damaged-index-files](damaged-index-files.md) | A damaged index was served as a complete store |
 | [declaration-during-a-change](declaration-during-a-change.md) | `declare-lost` during a membership change |
 | [declaration-raced-with-probes](declaration-raced-with-probes.md) | Declaring a former name lost on a peer stopped the re-keyed gateway |
+| [declined-group-counted-as-unapproved](declined-group-counted-as-unapproved.md) | A declined group counted as waiting for approval |
 | [declined-groups-and-withdrawn-terms](declined-groups-and-withdrawn-terms.md) | Later commands undid an operator's refusal |
 | [deleted-request-answers-for-its-successor](deleted-request-answers-for-its-successor.md) | A deleted request answered for the next one with its key |
 | [dependency-audit](dependency-audit.md) | A second audit of the dependencies, with an old database |
 | [distant-gateway-never-caught-up](distant-gateway-never-caught-up.md) | Under load, a distant gateway never counted as caught up |
 | [double-rekey-shrank-the-quorum](double-rekey-shrank-the-quorum.md) | Re-keying two of five gateways acknowledged requests on two disks |
 | [dropped-share-checks](dropped-share-checks.md) | A coordinator dropped invalid shares unchecked |
+| [edition-kept-no-joined-gateway](edition-kept-no-joined-gateway.md) | An edition kept only a gateway that had never run |
 | [edition-on-full-disks](edition-on-full-disks.md) | On full disks, an edition and a restart of the leader stopped all reads |
 | [edition-signed-again](edition-signed-again.md) | An edition that was signed again reached only one gateway |
 | [edition-without-a-remaining-gateway](edition-without-a-remaining-gateway.md) | Re-keying a single gateway stopped the service |
 | [editions-rolled-back-with-the-disk](editions-rolled-back-with-the-disk.md) | The list of gateways rolled back with `data_dir` |
-| [elections-on-slow-links](elections-on-slow-links.md) | Links of over 700 ms cause elections, and none opens above 1 s |
+| [elections-on-slow-links](elections-on-slow-links.md) | Links of over 700 ms caused elections, and none opened above 1 s |
 | [empty-pools-stalled-a-group](empty-pools-stalled-a-group.md) | Members that kept emptying their pools stopped their group |
 | [envelope-false-drops-digest](envelope-false-drops-digest.md) | `envelope=false` dropped the documented digest fields |
 | [exclusion-on-stored-answers](exclusion-on-stored-answers.md) | Stored answers excluded a member for an equivocated round |
@@ -184,11 +191,14 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [idle-connections-block-links](idle-connections-block-links.md) | Idle connections kept restarted members offline |
 | [ignored-withdrawal](ignored-withdrawal.md) | A running signer ignored a withdrawn approval |
 | [init-beside-a-store](init-beside-a-store.md) | `gateway init` accepted a directory with a store |
+| [interrupted-cleanup-leaves-payloads](interrupted-cleanup-leaves-payloads.md) | An interrupted cleanup left a staging directory for ever |
 | [key-lookup-blocked-a-batch](key-lookup-blocked-a-batch.md) | One group's failing key look-up timed out a whole batch |
+| [large-bundles-delay-bans](large-bundles-delay-bans.md) | Large bundles that the leader cannot commit delay the return of bans |
+| [large-request-caused-an-election](large-request-caused-an-election.md) | A request of 8 MiB caused an election |
 | [large-requests-were-resent](large-requests-were-resent.md) | Large requests were resent without end |
 | [large-round-counters](large-round-counters.md) | A round counter that JSON tools change |
 | [leader-with-an-earlier-edition](leader-with-an-earlier-edition.md) | A leader with an earlier edition stopped all signing |
-| [learner-issues-by-its-own-clock](learner-issues-by-its-own-clock.md) | A learner issues a token's lifetime by its own clock |
+| [learner-issues-by-its-own-clock](learner-issues-by-its-own-clock.md) | A learner issued a token's lifetime by its own clock |
 | [leaving-voter-blocked-the-election](leaving-voter-blocked-the-election.md) | A leaving voter blocked the election |
 | [limits-weaker-than-the-brief](limits-weaker-than-the-brief.md) | Documented limits that are weaker than the brief |
 | [link-before-its-edition](link-before-its-edition.md) | A coordinator ignored a signer that connected during a reload |
@@ -202,6 +212,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [lowered-payload-limit](lowered-payload-limit.md) | A lower payload limit hid cheaters |
 | [misleading-group-status](misleading-group-status.md) | `can_sign` and the coordinators' states were wrong |
 | [mistaken-addresses-stopped-the-cluster](mistaken-addresses-stopped-the-cluster.md) | An edition with mistaken addresses stopped the cluster |
+| [mistyped-serial-blocks-withdrawals](mistyped-serial-blocks-withdrawals.md) | A mistyped serial blocked every later withdrawal |
 | [no-handover-during-an-upgrade](no-handover-during-an-upgrade.md) | A partition during an upgrade from 0.1.0 stopped all signing |
 | [nonce-grace-cut-short](nonce-grace-cut-short.md) | A short nonce lifetime cut the grace period |
 | [objection-timeout](objection-timeout.md) | A member was excluded for an equivocated round |
@@ -209,8 +220,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [omitted-gateway-had-joined](omitted-gateway-had-joined.md) | A sweep omitted a gateway that had joined |
 | [one-file-delayed-the-others](one-file-delayed-the-others.md) | Some files of a `sign` command delayed the others |
 | [openpgp-rerun-did-not-reattach](openpgp-rerun-did-not-reattach.md) | An `openpgp` rerun signed a cancelled release |
+| [options-dropped-silently](options-dropped-silently.md) | `verify` and `sign` dropped an option silently |
 | [oversized-bundle](oversized-bundle.md) | A bundle that fitted no frame |
 | [path-of-a-later-release](path-of-a-later-release.md) | `manifest publish` stopped at a gateway of 0.1.0 |
+| [paused-gateway-confirms-a-stale-time](paused-gateway-confirms-a-stale-time.md) | A paused gateway backdated cancellations although all clocks were correct |
 | [payload-limit-not-undone](payload-limit-not-undone.md) | Publishing the old settings did not undo `max_payload_bytes` |
 | [ping-behind-a-large-case](ping-behind-a-large-case.md) | A large case on slow links caused endless handovers |
 | [piped-input-signed-as-empty](piped-input-signed-as-empty.md) | `sign` signed the empty document in place of piped input |
@@ -227,38 +240,47 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [python-ignored-no-proxy-entries](python-ignored-no-proxy-entries.md) | The Python client ignored entries of `no_proxy` |
 | [python-proxy-variables](python-proxy-variables.md) | Unrelated proxy variables broke the Python client |
 | [python-refused-a-mounted-key](python-refused-a-mounted-key.md) | The Python client refused a mounted requester key |
+| [python-tests-on-other-interpreters](python-tests-on-other-interpreters.md) | Two Python tests failed on other interpreters |
 | [redefined-group-replaces-approval](redefined-group-replaces-approval.md) | Approving a draft withdrew a running group's terms |
+| [rejected-group-reported-as-healthy](rejected-group-reported-as-healthy.md) | A group that no coordinator knew was reported as healthy |
 | [rejected-skip-blocks-enrollments](rejected-skip-blocks-enrollments.md) | A rejected `--skip-group` blocked later enrollments |
 | [rejection-after-a-lost-response](rejection-after-a-lost-response.md) | A request was signed after its final rejection |
 | [rekey-beside-a-full-disk](rekey-beside-a-full-disk.md) | A re-key beside a full disk stopped all commits |
 | [relay-to-a-restarted-leader](relay-to-a-restarted-leader.md) | A leaving voter could make a restarted leader lead again |
 | [remaining-delays](remaining-delays.md) | Delays that lose nothing |
+| [removed-voter-could-not-restart](removed-voter-could-not-restart.md) | A removed gateway could not restart while it was a voter |
 | [reordered-appends](reordered-appends.md) | The leader reported a reverted log after a link was reset |
 | [repeated-handover-to-an-old-follower](repeated-handover-to-an-old-follower.md) | Leaders kept handing over to a follower of 0.1.0 that could not lead |
+| [repeated-rounds-filled-hook-slots](repeated-rounds-filled-hook-slots.md) | Repeated rounds of denied requests filled their group's hook processes |
 | [replaced-file-loses-owner](replaced-file-loses-owner.md) | `keys import` took `shares.json` from the signer's user |
 | [replaced-key-and-an-unlisted-leader](replaced-key-and-an-unlisted-leader.md) | A replaced key's request was authorized again only if its group accepted the leader |
 | [replaced-voter-followed-a-stolen-key](replaced-voter-followed-a-stolen-key.md) | A replaced voter kept a stolen key in the lead |
 | [replication-suspicions](replication-suspicions.md) | Suspicions about replication that remain as they are |
-| [rerun-ignores-its-replacement](rerun-ignores-its-replacement.md) | A rerun of `--retry-refused` ignores its signed replacement |
+| [rerun-ignores-its-replacement](rerun-ignores-its-replacement.md) | A rerun of `--retry-refused` ignored its signed replacement |
 | [rerun-signed-a-damaged-signature-file](rerun-signed-a-damaged-signature-file.md) | A rerun signed a truncated signature file |
 | [restart-after-replaced-program](restart-after-replaced-program.md) | A node whose program was replaced could not execute itself again |
 | [restart-during-a-rekey](restart-during-a-rekey.md) | A restart during a re-key stopped three gateways |
 | [restore-as-root](restore-as-root.md) | A restore by root left files that the gateway could not use |
+| [restore-killed-between-renames](restore-killed-between-renames.md) | A restore that was killed between its renames left no log |
 | [restore-loses-enrollments](restore-loses-enrollments.md) | A restore lost enrollments |
 | [restore-of-an-incomplete-disk](restore-of-an-incomplete-disk.md) | `restore` accepted a disk that had lost its log |
+| [restore-refuses-damaged-record](restore-refuses-damaged-record.md) | `restore` refused a directory for a record that it replaces |
 | [restore-under-an-earlier-edition](restore-under-an-earlier-edition.md) | A restore undid the editions after its backup |
 | [retention-and-wrong-clocks](retention-and-wrong-clocks.md) | One wrong clock deleted finished requests on all gateways |
 | [retention-drops-group-binding](retention-drops-group-binding.md) | Retention deleted the binding of a group that only 0.1.0 had used |
 | [retired-group-enrolled-unseen](retired-group-enrolled-unseen.md) | `manifest enroll` accepted a retired group unseen |
 | [retired-requester-left-requests-pending](retired-requester-left-requests-pending.md) | Requests of a retired client key stayed pending for a day |
-| [retry-joins-earlier-hook-runs](retry-joins-earlier-hook-runs.md) | A retry is refused by the hook runs of an earlier request |
+| [retired-signer-misses-its-edition](retired-signer-misses-its-edition.md) | A retired signer does not receive the edition that retires it |
+| [retry-joins-earlier-hook-runs](retry-joins-earlier-hook-runs.md) | A retry was refused by the hook runs of an earlier request |
 | [retry-refused-and-cancellation](retry-refused-and-cancellation.md) | `sign --retry-refused` undid a cancellation, or was ignored |
 | [revocation-reported-as-failure](revocation-reported-as-failure.md) | `tokens revoke` reported a failure for its own revocation |
 | [revoked-token-calls-in-progress](revoked-token-calls-in-progress.md) | Calls in progress outlived the revocation of their token |
 | [setup-lock-in-the-data-directory](setup-lock-in-the-data-directory.md) | Setup commands waited for a running signer |
-| [shared-hook-queries-are-not-preempted](shared-hook-queries-are-not-preempted.md) | Hung hook queries that two coordinators share are not preempted |
+| [shared-hook-queries-are-not-preempted](shared-hook-queries-are-not-preempted.md) | Hung hook queries that two coordinators shared were not preempted |
 | [shares-after-the-last-flush](shares-after-the-last-flush.md) | A stopping signer sent shares that its audit log did not count |
 | [shares-lost-with-a-coordinator](shares-lost-with-a-coordinator.md) | A killed coordinator takes its unreported shares with it |
+| [sighup-ends-self-restart](sighup-ends-self-restart.md) | A SIGHUP terminated a node that was restarting itself |
+| [sigterm-lost-in-self-restart](sigterm-lost-in-self-restart.md) | A SIGTERM was lost when a node restarted itself |
 | [silently-lost-http2-connection](silently-lost-http2-connection.md) | The Rust client kept a silently lost connection for 20 s |
 | [simulator-search-after-the-fixes](simulator-search-after-the-fixes.md) | Seven simulator seeds failed the stricter count of spoiled attempts |
 | [skipped-group-kept-its-approval](skipped-group-kept-its-approval.md) | A group that was reported as declined kept its approval |
@@ -267,9 +289,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [slow-denials-never-refused](slow-denials-never-refused.md) | Slow hooks never got a request refused |
 | [slow-followers-grew-logs](slow-followers-grew-logs.md) | One slow follower made a log grow without bound |
 | [slow-links-between-gateways](slow-links-between-gateways.md) | A round trip of 400 ms between gateways failed every call |
+| [slow-uploads-exceed-memory-budget](slow-uploads-exceed-memory-budget.md) | Slow uploads held five times their charged memory |
+| [sole-voter-fetched-the-common-log](sole-voter-fetched-the-common-log.md) | A sole voter fetched its learner's whole log at each start |
 | [spaces-around-an-idempotency-key](spaces-around-an-idempotency-key.md) | One idempotency key named two requests |
 | [stale-gateway-misreports-groups](stale-gateway-misreports-groups.md) | A stale gateway served a wrong key, or denied a group that had signed |
 | [stale-policy-declines](stale-policy-declines.md) | A withdrawn policy decline refused a request |
+| [stalled-group-blocked-a-batch](stalled-group-blocked-a-batch.md) | A stalled group kept a batch from submitting another group's requests |
 | [stalled-groups-filled-coordinators](stalled-groups-filled-coordinators.md) | Stalled groups filled the coordinators |
 | [stalled-stream-closes-connection](stalled-stream-closes-connection.md) | One stalled HTTP/2 stream closed its whole connection |
 | [stolen-gateway-key-was-trusted](stolen-gateway-key-was-trusted.md) | A stolen gateway key was refused in only one direction |
@@ -281,9 +306,14 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [token-sent-to-a-plaintext-proxy](token-sent-to-a-plaintext-proxy.md) | A token reached `HTTP_PROXY` in clear text |
 | [torn-index-journal](torn-index-journal.md) | A torn write of the index journal prevented every start |
 | [transcript-windows](transcript-windows.md) | Large proofs held back small ones |
+| [two-editions-of-one-serial](two-editions-of-one-serial.md) | Two editions of one serial were reported as loaded |
+| [uncommitted-serial-stopped-a-sole-voter](uncommitted-serial-stopped-a-sole-voter.md) | A notice of an uncommitted serial stopped a healthy sole voter |
 | [undone-removal-stopped-the-gateway](undone-removal-stopped-the-gateway.md) | Undoing a removal stopped the gateway |
 | [unknown-query-ignored](unknown-query-ignored.md) | Calls without parameters ignored their query |
 | [unlisted-gateway-failed-part-of-a-release](unlisted-gateway-failed-part-of-a-release.md) | A gateway that its group does not list failed part of a release |
+| [unread-http2-bodies](unread-http2-bodies.md) | Unread HTTP/2 bodies were outside the memory budgets |
+| [unrecorded-edition-blocks-restart](unrecorded-edition-blocks-restart.md) | An edition without its records blocked a restart |
+| [unsaved-edition-counted-as-loaded](unsaved-edition-counted-as-loaded.md) | An unsaved edition counted as loaded |
 | [upgrade-on-a-full-disk](upgrade-on-a-full-disk.md) | An upgraded node did not start on a full disk |
 | [uploads-on-a-slow-uplink](uploads-on-a-slow-uplink.md) | The clients aborted their own uploads |
 | [uploads-stayed-on-a-hung-gateway](uploads-stayed-on-a-hung-gateway.md) | Uploads stayed on a hung gateway |
@@ -291,5 +321,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [verify-rejected-valid-attestations](verify-rejected-valid-attestations.md) | `verify` rejected valid attestations |
 | [verify-skipped-an-altered-cleartext](verify-skipped-an-altered-cleartext.md) | `verify` skipped an altered cleartext signature |
 | [voter-missed-an-addition](voter-missed-an-addition.md) | A voter that missed an addition refused the added gateways |
+| [waiting-bundles-delayed-the-others](waiting-bundles-delayed-the-others.md) | A bundle that the leader could not commit delayed the return of all others |
 | [whole-manifest-blocks-extract](whole-manifest-blocks-extract.md) | A signer that once had the whole manifest could not start with its extract |
 | [wildcard-in-a-pattern-scheme](wildcard-in-a-pattern-scheme.md) | A wildcard in the scheme made a URI pattern match no URI |
+| [winner-handed-over-as-slow](winner-handed-over-as-slow.md) | The winner of an election handed over as slow |
+| [withdrawal-not-recorded](withdrawal-not-recorded.md) | A withdrawal beside an invalid record was never recorded |
