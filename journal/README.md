@@ -256,6 +256,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [replaced-key-and-an-unlisted-leader](replaced-key-and-an-unlisted-leader.md) | A replaced key's request was authorized again only if its group accepted the leader |
 | [replaced-voter-followed-a-stolen-key](replaced-voter-followed-a-stolen-key.md) | A replaced voter kept a stolen key in the lead |
 | [replication-suspicions](replication-suspicions.md) | Suspicions about replication that remain as they are |
+| [report-copies-fill-a-slow-link](report-copies-fill-a-slow-link.md) | Copies of a large report fill a slow link (open) |
 | [rerun-ignores-its-replacement](rerun-ignores-its-replacement.md) | A rerun of `--retry-refused` ignored its signed replacement |
 | [rerun-signed-a-damaged-signature-file](rerun-signed-a-damaged-signature-file.md) | A rerun signed a truncated signature file |
 | [restart-after-replaced-program](restart-after-replaced-program.md) | A node whose program was replaced could not execute itself again |
