@@ -9,7 +9,6 @@ And an added gateway applied it to its own manifest, however many editions it ha
 
 **Fix.** A gateway refuses an edition that keeps no voter of its log, so `manifest publish` fails and names the remedy. A gateway that fetches an edition that lists it skips the check.
 A learner is ready up to 2 s before its promotion, and a script may publish then, so a publication waits up to 3 s for that.
-A replaced voter that has missed the edition that removes it also compares a publication with the gateways in the leader's notice. A leader of 0.2.0 sends none.
 
 **Failed attempt.** The first fix counted learners, also one that had copied nothing, whose restart then stopped the cluster. It also skipped the check for a publication at a replaced voter
 that the edition listed again, and no signer could fetch that edition. An independent model's check of that fix found both.

@@ -8,10 +8,8 @@ use anyhow::{Context, ensure};
 use frostproof_distribution::{EditionSource, Reload};
 use frostproof_protocol::{FormerGateway, Manifest, ManifestDocument, PublicKey};
 use frostproof_provision::{ManifestUpdate, load_node_manifest, read_manifest, save_manifest};
-use frostproof_replication::{MembershipNotice, Status};
+use frostproof_replication::Status;
 use tokio::{sync::watch, time::timeout};
-
-use super::subscription::decode_notice_payload;
 
 /// A learner is ready up to 2 s before its promotion.
 const PROMOTION_TIMEOUT: Duration = Duration::from_secs(3);
@@ -76,48 +74,15 @@ pub(super) fn update_installed_manifest(manifest_path: &Path, data_dir: &Path, l
     }
 }
 
-/// A replaced gateway may never receive the edition that removes it, and then knows it only from `notice`.
-pub(super) fn check_missed_edition(
-    update: &ManifestUpdate,
-    source: EditionSource,
-    notice: &MembershipNotice,
-) -> anyhow::Result<()> {
-    let (Some(next), EditionSource::Operator) = (&update.delivered, source) else {
-        return Ok(());
-    };
-    let (next, missed_serial) = (next.get_document(), notice.configured_serial);
-    let missed_keys = Vec::from_iter(
-        decode_notice_payload(notice)
-            .into_iter()
-            .map(|(key, _)| key),
-    );
-    let is_missed =
-        update.current.get_document().serial < missed_serial && missed_serial < next.serial;
-    if is_missed && !missed_keys.is_empty() {
-        check_key_remains(missed_serial, &missed_keys, next, &[])?;
-    }
-    Ok(())
-}
-
+/// Nodes fetch editions only from listed gateways, so they could not receive a correction.
+/// A gateway accepts only listed keys until it has copied the log, so none could join a list without a voter.
+/// Revoking a stolen key takes precedence.
 fn check_gateway_remains(
     current: &ManifestDocument,
     next: &ManifestDocument,
     voter_keys: &[[u8; 32]],
 ) -> anyhow::Result<()> {
-    let current_keys = Vec::from_iter(current.gateways.iter().map(|entry| entry.key));
-    check_key_remains(current.serial, &current_keys, next, voter_keys)
-}
-
-/// Nodes fetch editions only from listed gateways, so they could not receive a correction.
-/// A gateway accepts only listed keys until it has copied the log, so none could join a list without a voter.
-/// Revoking a stolen key takes precedence.
-fn check_key_remains(
-    current_serial: u64,
-    current_keys: &[PublicKey],
-    next: &ManifestDocument,
-    voter_keys: &[[u8; 32]],
-) -> anyhow::Result<()> {
-    let is_current = |key: PublicKey| current_keys.contains(&key);
+    let is_current = |key: PublicKey| current.gateways.iter().any(|entry| entry.key == key);
     if (next.requesters.iter())
         .any(|entry| entry.former_gateway == Some(FormerGateway::Stolen) && is_current(entry.key))
     {
@@ -127,14 +92,14 @@ fn check_key_remains(
         next.gateways.iter().any(|entry| is_current(entry.key)),
         "serial {} keeps no gateway key of serial {}: add the new gateways in one edition, and remove the old ones in the next",
         next.serial,
-        current_serial
+        current.serial
     );
     ensure!(
         voter_keys.is_empty()
             || (next.gateways.iter()).any(|entry| voter_keys.contains(&entry.key.0)),
         "serial {} keeps no gateway that has joined the cluster: start the gateways of serial {}, and publish it again once they are ready",
         next.serial,
-        current_serial
+        current.serial
     );
     Ok(())
 }
@@ -176,7 +141,7 @@ mod tests {
     use frostproof_provision::read_node_manifest;
     use tempfile::TempDir;
 
-    use super::{super::subscription::encode_notice_payload, *};
+    use super::*;
 
     fn build_edition(serial: u64, gateway_indexes: Range<u16>) -> Arc<Manifest> {
         let build_entry = |index| {
@@ -267,25 +232,6 @@ mod tests {
             deliver_edition_to("gateway-2", "manifest.json", 1..3, EditionSource::Operator);
         let error = result.unwrap_err();
         assert!(error.to_string().contains("keeps no gateway"), "{error}");
-    }
-
-    #[test]
-    fn publication_must_keep_a_gateway_of_a_missed_edition() {
-        let notice = MembershipNotice {
-            configured_serial: 2,
-            payload: encode_notice_payload(&build_edition(2, 2..5)),
-            ..MembershipNotice::default()
-        };
-        let check_publication = |gateway_indexes| {
-            let update = ManifestUpdate {
-                current: build_edition(1, 0..3),
-                delivered: Some(build_edition(3, gateway_indexes)),
-            };
-            check_missed_edition(&update, EditionSource::Operator, &notice)
-        };
-        check_publication(0..3).unwrap();
-        let error = check_publication(0..2).unwrap_err();
-        assert!(error.to_string().contains("key of serial 2"), "{error}");
     }
 
     #[test]

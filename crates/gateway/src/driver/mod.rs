@@ -247,10 +247,7 @@ async fn serve(
                 editions::wait_for_kept_voter(&reload, replica.watch_status()).await;
                 // This blocks only the main thread, which serves no traffic.
                 let voter_keys = replica.get_status().voter_keys;
-                let notice = replica.watch_notice().borrow().clone();
-                let result = editions::check_missed_edition(&reload.update, reload.source, &notice).and_then(|()| {
-                    editions::reload_manifest(&config.manifest, &config.data_dir, own_key, &voter_keys, &reload.update, reload.source)
-                });
+                let result = editions::reload_manifest(&config.manifest, &config.data_dir, own_key, &voter_keys, &reload.update, reload.source);
                 reload.finish(result.inspect(|manifest| {
                     update_peers(&replica, manifest);
                 }));

@@ -35,17 +35,14 @@ pub(super) fn encode_notice_payload(manifest: &Manifest) -> Bytes {
     ))
 }
 
-pub(super) fn decode_notice_payload(notice: &MembershipNotice) -> Vec<(PublicKey, String)> {
-    decode_message(&notice.payload).unwrap_or_default()
-}
-
 /// Returns the gateways of a later edition that `manifest` lacks, has replaced, or has at another address.
 /// A notice proves nothing, but what they offer needs the registry's signature.
 fn list_unknown_gateways(
     notice: &MembershipNotice,
     manifest: &Manifest,
 ) -> Vec<(PublicKey, String)> {
-    let mut gateways = decode_notice_payload(notice);
+    let mut gateways: Vec<(PublicKey, String)> =
+        decode_message(&notice.payload).unwrap_or_default();
     let document = manifest.get_document();
     gateways.retain(|(key, address)| {
         let has_moved = |entry: &GatewayEntry| entry.key == *key && entry.address != *address;
