@@ -242,6 +242,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [python-refused-a-mounted-key](python-refused-a-mounted-key.md) | The Python client refused a mounted requester key |
 | [python-tests-on-other-interpreters](python-tests-on-other-interpreters.md) | Two Python tests failed on other interpreters |
 | [redefined-group-replaces-approval](redefined-group-replaces-approval.md) | Approving a draft withdrew a running group's terms |
+| [refusal-waits-for-member-links](refusal-waits-for-member-links.md) | A policy refusal waits while no gateway reaches the members |
 | [rejected-group-reported-as-healthy](rejected-group-reported-as-healthy.md) | A group that no coordinator knew was reported as healthy |
 | [rejected-skip-blocks-enrollments](rejected-skip-blocks-enrollments.md) | A rejected `--skip-group` blocked later enrollments |
 | [rejection-after-a-lost-response](rejection-after-a-lost-response.md) | A request was signed after its final rejection |
@@ -254,6 +255,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [repeated-rounds-filled-hook-slots](repeated-rounds-filled-hook-slots.md) | Repeated rounds of denied requests filled their group's hook processes |
 | [replaced-file-loses-owner](replaced-file-loses-owner.md) | `keys import` took `shares.json` from the signer's user |
 | [replaced-key-and-an-unlisted-leader](replaced-key-and-an-unlisted-leader.md) | A replaced key's request was authorized again only if its group accepted the leader |
+| [replaced-voter-accepts-an-unreachable-edition](replaced-voter-accepts-an-unreachable-edition.md) | A replaced voter accepts an edition that no node can fetch |
 | [replaced-voter-followed-a-stolen-key](replaced-voter-followed-a-stolen-key.md) | A replaced voter kept a stolen key in the lead |
 | [replication-suspicions](replication-suspicions.md) | Suspicions about replication that remain as they are |
 | [report-copies-fill-a-slow-link](report-copies-fill-a-slow-link.md) | Copies of a large report fill a slow link (open) |

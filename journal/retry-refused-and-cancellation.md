@@ -21,7 +21,7 @@ Now an unknown clock counts as a minute behind the median, the most at which it 
 
 That order still rested on wall clocks: a step forward during the run, or a cancelling gateway that was behind and knew no other clock, let a later cancellation be replaced.
 Now each gateway remembers when it applied the last 65,536 cancellations, on its monotonic clock, and the look-up's `Frostproof-Cancellation-Age` gives a lower bound of the age. The run replaces a cancellation that is a quarter older than itself.
-It keeps one that is younger, if the gateway has been ready since the run's start and the wall clocks differ from that age by over 5 s. In all other cases the wall clocks decide (`cancellation_order.rs`).
+It keeps one whose age is exact, if the wall clocks differ from that age by over 5 s. Also requiring an age below the run's let a slow uplink hide a step of 30 s, as an independent model's check showed (`slow_request_hides_no_step_of_the_wall_clocks`). In all other cases the wall clocks decide (`cancellation_order.rs`).
 
 **Failed attempts.** The first fix took the refusal's age from the `Date` header and resolved doubt in favour of the retry, so a cancellation in the first second of a run was still replaced.
 The client's wall clock would disable the option on a machine whose clock is behind. A log position as the run's marker needs no clock, but the call that fetches it can be late too. So can the run's first look-up.
@@ -36,7 +36,7 @@ A refusal other than a cancellation that a wrong clock dated in the future is ke
 **What remains.** If the responding gateway restarts or has an outage during the run, only wall clocks span the gap: to both sides, a cancellation just before the start looks like one just after it whose finish time is early.
 There, and at a gateway of 0.2.0, a clock that steps forward or that dated the cancellation early can still let it be replaced (`known_issue_retry_trusts_the_finish_time_after_a_restart_of_its_gateway`).
 So can an error of up to 5 s at any gateway, which resembles a pause (`known_issue_small_step_of_the_wall_clocks_resembles_a_pause`), and a slew that speeds up the clocks of all gateways, as it does a single one's.
-Where the wall clocks decide and the gateway lacks a peer's clock, the run keeps a cancellation of the last minute, or any while no majority is known.
+Where the wall clocks decide and the gateway lacks a peer's clock, the run keeps a cancellation of the last minute, or any while no majority is known. After a `cancel` they decide once the run has read its files for over 4 s (`known_issue_unknown_clock_keeps_a_cancellation_before_a_long_read`).
 
 **Tests.** `cancellation_ends_a_waiting_retry`, `after_an_outage_only_a_retry_that_began_after_the_cancellation_replaces_the_request` and
 `retry_with_slow_lookups_keeps_a_cancellation_that_follows_its_start` failed before the fix. `retry_directly_after_a_cancellation_replaces_the_request` guards the other direction.

@@ -22,9 +22,9 @@ pub fn compare_cancellation_age(
     if run_ages.end.mul_f64(MAX_CLOCK_RATE_RATIO) < age.min_age {
         return Some(true);
     }
-    let is_later = age.min_age < run_ages.start && run_ages.start < age.observed_duration;
+    let is_age_exact = age.min_age < age.observed_duration;
     let is_wall_clock_wrong = age.min_age + MAX_APPLY_DELAY < run_ages.start + wall_clock_lead;
-    (is_later && is_wall_clock_wrong).then_some(false)
+    (is_age_exact && is_wall_clock_wrong).then_some(false)
 }
 
 #[cfg(test)]
@@ -55,9 +55,32 @@ mod tests {
 
     #[test]
     fn slow_response_overrides_no_wall_clock() {
-        for lead_ms in [1000, 30_000] {
-            assert_eq!(compare_ages(4000, 3000..13_000, lead_ms), None);
-        }
+        assert_eq!(compare_ages(4000, 3000..13_000, 1000), None);
+    }
+
+    #[test]
+    fn slow_request_hides_no_step_of_the_wall_clocks() {
+        // The age allows a lead of at most 6 s, whenever the gateway measured it.
+        assert_eq!(compare_ages(4000, 3000..13_000, 30_000), Some(false));
+    }
+
+    #[test]
+    fn lower_bound_of_an_age_overrides_no_wall_clock() {
+        assert_eq!(
+            compare_ages(3_600_000, 3_500_000..3_500_010, 86_400_000),
+            None
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: an earlier cancellation is kept")]
+    fn known_issue_unknown_clock_keeps_a_cancellation_before_a_long_read() {
+        // Cancelled 1 s before a read of 5 s. Without a peer's clock, the wall clocks' lead is 0.
+        assert_eq!(
+            compare_ages(6000, 5000..5010, 0),
+            Some(true),
+            "known issue: an earlier cancellation is kept"
+        );
     }
 
     #[test]

@@ -235,6 +235,19 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: no kept key is both listed and a voter")]
+    fn known_issue_replaced_voter_accepts_an_edition_that_no_node_can_fetch() {
+        let voter_keys = ["gateway-0", "gateway-1", "gateway-4"]
+            .map(|name| get_public_key(&derive_node_key(name)).0);
+        let (current, next) = (build_edition(2, 2..5), build_edition(3, 0..3));
+        assert!(
+            check_gateway_remains(current.get_document(), next.get_document(), &voter_keys)
+                .is_err(),
+            "known issue: no kept key is both listed and a voter"
+        );
+    }
+
+    #[test]
     fn edition_that_keeps_no_gateway_is_refused() {
         let error = deliver_edition("manifest.json", 1..2).unwrap_err();
         assert!(error.to_string().contains("keeps no gateway"), "{error}");

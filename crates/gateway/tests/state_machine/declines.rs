@@ -302,3 +302,16 @@ fn known_issue_coordinator_replays_declines_of_an_earlier_release() {
         "known issue: replayed declines of earlier releases refuse a request"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: a refusal waits for the leader's links to the members")]
+fn known_issue_policy_refusal_waits_while_the_leader_reaches_no_member() {
+    let (mut harness, mut model) = (Harness::new(), CoordinatorModel::default());
+    harness.is_answering_queries = false;
+    let id = harness.submit_request("group-1", "a", NO_DEADLINE);
+    model.run(&mut harness, 6000, |_, _| Reply::ReplayPolicyDeclines);
+    assert!(
+        harness.get_result(id).is_some(),
+        "known issue: a refusal waits for the leader's links to the members"
+    );
+}
