@@ -21,7 +21,7 @@ Now an unknown clock counts as a minute behind the median, the most at which it 
 
 That order still rested on wall clocks: a step forward during the run, or a cancelling gateway that was behind and knew no other clock, let a later cancellation be replaced.
 Now each gateway remembers when it applied the last 65,536 cancellations, on its monotonic clock, and the look-up's `Frostproof-Cancellation-Age` gives a lower bound of the age. The run replaces a cancellation that is a quarter older than itself.
-It keeps one whose age is exact, if the wall clocks differ from that age by over 5 s. Also requiring an age below the run's let a slow uplink hide a step of 30 s, as an independent model's check showed (`slow_request_hides_no_step_of_the_wall_clocks`). In all other cases the wall clocks decide (`cancellation_order.rs`).
+It keeps one that may be younger, if the gateway has been ready since the run's start and the wall clocks differ from that age by over 5 s. Without the first condition, a retry failed after a restart of the gateways. Comparing with the run's age before the look-up let a slow uplink hide a step of 30 s, as an independent model's check showed (`slow_request_hides_no_step_of_the_wall_clocks`). In all other cases the wall clocks decide (`cancellation_order.rs`).
 
 **Failed attempts.** The first fix took the refusal's age from the `Date` header and resolved doubt in favour of the retry, so a cancellation in the first second of a run was still replaced.
 The client's wall clock would disable the option on a machine whose clock is behind. A log position as the run's marker needs no clock, but the call that fetches it can be late too. So can the run's first look-up.

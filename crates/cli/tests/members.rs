@@ -167,11 +167,12 @@ fn withdrawal_is_recorded_while_the_decisions_are_invalid() {
 #[test]
 fn mistyped_serial_blocks_only_the_terms_that_were_withdrawn_under_it() {
     let mut shell = start_deployment();
+    // A running signer would reload at the change of its approvals, and load serial 33.
     shell.run(&format!(
-        r#"cp alpha/manifest.json original.json
+        r#"kill -STOP "$(cat alpha/pid)"; cp alpha/manifest.json original.json
 sed -e 's/"serial": [0-9]*/"serial": 33/' -e 's/"sshsig"/"openpgp"/' original.json > alpha/manifest.json
 {APPROVE}
-cp original.json alpha/manifest.json"#
+cp original.json alpha/manifest.json; kill -CONT "$(cat alpha/pid)""#
     ));
     shell.run(REMOVE_REQUESTER_SCRIPT);
     shell.assert_failure(APPROVE, "withdrew terms under serial 33");

@@ -22,9 +22,9 @@ pub fn compare_cancellation_age(
     if run_ages.end.mul_f64(MAX_CLOCK_RATE_RATIO) < age.min_age {
         return Some(true);
     }
-    let is_age_exact = age.min_age < age.observed_duration;
+    let may_be_later = age.min_age < run_ages.end && run_ages.start < age.observed_duration;
     let is_wall_clock_wrong = age.min_age + MAX_APPLY_DELAY < run_ages.start + wall_clock_lead;
-    (is_age_exact && is_wall_clock_wrong).then_some(false)
+    (may_be_later && is_wall_clock_wrong).then_some(false)
 }
 
 #[cfg(test)]
@@ -65,11 +65,8 @@ mod tests {
     }
 
     #[test]
-    fn lower_bound_of_an_age_overrides_no_wall_clock() {
-        assert_eq!(
-            compare_ages(3_600_000, 3_500_000..3_500_010, 86_400_000),
-            None
-        );
+    fn age_since_a_restart_during_the_run_overrides_no_wall_clock() {
+        assert_eq!(compare_ages(3_599_000, 3_700_000..3_700_010, 1000), None);
     }
 
     #[test]
