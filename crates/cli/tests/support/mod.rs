@@ -130,7 +130,10 @@ impl Shell {
         )
         .unwrap();
         let mut output = String::new();
+        // A loop that prints never lets a single read time out.
+        let deadline = Instant::now() + 2 * TIMEOUT;
         loop {
+            assert!(Instant::now() < deadline, "timeout after:\n{output}");
             let line = self.output_lines.recv_timeout(TIMEOUT);
             let line = line.unwrap_or_else(|error| panic!("{error} after:\n{output}"));
             match line.split_once(STATUS_PREFIX) {
