@@ -1,17 +1,27 @@
-# A replaced voter accepts an edition that no node can fetch
+# A replaced voter accepted an edition that no node could fetch
 
-**Found by** an independent model's check of corrections of the gateway list. It is open.
+**Found by** an independent model's check of corrections of the gateway list.
 
-**Symptom.** A mistaken edition replaces two of three gateways by keys that never run. A second one, published at a replaced gateway, lists the replaced two and removes the third.
-`manifest publish` succeeds, but no signer or coordinator can fetch that edition, and signing stops when the third gateway stops leading. Installing the edition by hand should end it.
+**Symptom.** A mistaken edition replaced two of three gateways by keys that never ran. A second one, published at a replaced gateway, listed the replaced two and removed the third.
+`manifest publish` succeeded, but no signer or coordinator could fetch that edition, and signing stopped when the third gateway stopped leading.
+Also, one notice from a stolen key kept a valid correction at a replaced gateway from reaching any other node.
 
-**Cause.** `check_gateway_remains` lets different keys satisfy "is listed" and "is a voter". A replaced gateway that has missed the first edition compares with an even earlier one.
+**Cause.** `check_gateway_remains` let different keys satisfy "is listed" and "is a voter". A replaced gateway that had missed the first edition compared with an even earlier one.
+`store_notice` kept only the notice with the highest serial, which anyone with the notice key can forge.
 
-**Failed attempt.** That gateway also compared a publication with the list in the leader's notice. A notice is unverified, so a stolen key could then block editions that skip a serial, once even its own revocation.
-A replaced gateway that still leads got no notice at all. The change is undone.
+**Fix.** A gateway that the latest list omits requires one key that is in that list, a voter, and kept. If the publication skips a serial and removes a voter, it first asks all members for their lists over
+authenticated links, so a replaced leader learns of them too. A key that either edition lists as stolen is ignored, and an edition that lists a further key as stolen is not checked.
+A list without a voter is not checked either, so each mistaken list still has a correction. Notices are kept by sender, and authenticated ones apart from the others.
 
-**Related, without a test.** `store_notice` keeps the notice with the highest serial. One from a stolen key hides those from authenticated links until a restart, so a correction that is published at a replaced voter reaches no other node.
+**Failed attempt.** The gateway compared a publication with the last notice that it had received. A stolen key could then block editions that skip a serial, once even its own revocation, and a replaced leader got no notice at all.
 
-**Not yet tried.** Keeping authenticated notices apart, and requiring one key that is both listed and a voter.
+**Rejected.** Delivering the removing edition to replaced gateways: they would then answer 503 earlier in every ordinary replacement, and a restart of one would wait for the added keys.
 
-**Test.** `known_issue_replaced_voter_accepts_an_edition_that_no_node_can_fetch`.
+**Cost.** Such a publication waits up to 2 s for a peer that hangs, and a refusal takes 3 s. A member whose theft is not yet listed can make another gateway refuse an edition that skips a serial and removes a voter.
+The error names its key, and the next serial or a revocation passes.
+
+**Limits.** A peer that is cut off or runs 0.2.0 reports no list, and one of 0.2.0 does not fetch a correction from a replaced gateway.
+A flood of forged notices under many names can displace other unauthenticated ones while it lasts.
+
+**Tests.** `replaced_voter_refuses_an_edition_that_no_other_node_can_fetch` in the lab's `end_to_end` tests, the unit tests in `crates/gateway/src/driver/kept_gateways.rs`,
+`notice_of_a_revoked_key_hides_no_list_of_a_removed_voter`, and `known_issue_replaced_voter_misses_the_list_of_a_voter_of_release_0_2`.

@@ -54,7 +54,7 @@ pub use error::{Error, ProposeError, ReadBarrierError};
 pub use failover::HandoverPriority;
 #[cfg(feature = "bulk-load")]
 pub use import::import_commands;
-pub use notice::MembershipNotice;
+pub use notice::{MembershipNotice, ReceivedNotices};
 pub use operator::{OperatorClient, OperatorError};
 pub use replica::Replica;
 pub use restore::{has_complete_log, restore};

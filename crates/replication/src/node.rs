@@ -14,7 +14,7 @@ use crate::byte_window::ByteWindow;
 use crate::error::CallError;
 use crate::failover::FailoverHandle;
 use crate::membership::PublicKey;
-use crate::notice::{MembershipNotice, derive_notice_key};
+use crate::notice::{MembershipNotice, ReceivedNotices, derive_notice_key};
 use crate::peer_table::PeerTable;
 use crate::proposal_queue::Proposal;
 use crate::rpc::{IncomingBatches, LinkIdentity, PeerDialer};
@@ -40,9 +40,8 @@ pub(crate) struct Node {
     pub leader_report: watch::Sender<Bytes>,
     /// Sent with this replica's notices.
     pub notice_payload: watch::Sender<Bytes>,
-    /// Its serial is 0 until a notice has arrived.
-    pub received_notice: watch::Sender<MembershipNotice>,
-    /// Like `received_notice`, but only of notices that can show a rollback of this replica.
+    pub received_notices: watch::Sender<ReceivedNotices>,
+    /// Of the notices that can show a rollback of this replica, that with the highest serial, or serial 0.
     pub rollback_notice: watch::Sender<MembershipNotice>,
     /// Held while a snapshot from the leader is downloaded and installed.
     pub snapshot_installation: Mutex<()>,
@@ -76,7 +75,7 @@ impl Node {
             raft: OnceLock::new(),
             leader_report: watch::Sender::default(),
             notice_payload: watch::Sender::default(),
-            received_notice: watch::Sender::default(),
+            received_notices: watch::Sender::default(),
             rollback_notice: watch::Sender::default(),
             snapshot_installation: Mutex::default(),
             staging_window: ByteWindow::new(),

@@ -4,7 +4,7 @@
 //! keys. So a notice is sent under a key that every replica derives from the incarnation. Former
 //! replicas know that key too, so a notice never makes its receiver trust anyone.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -13,19 +13,24 @@ use ed25519_dalek::SigningKey;
 use frostproof_transport::LinkEvent;
 use futures::future::join_all;
 use tokio::sync::watch;
+use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Error;
 use crate::fork::{get_removed_learner_ids, record_fork};
 use crate::membership::{Membership, PublicKey};
 use crate::node::Node;
+use crate::peer_table::PeerTable;
 use crate::rpc::messages::{NOTIFICATION_ID, decode_frame, encode_frame};
-use crate::rpc::{PeerDialer, Request, Response};
+use crate::rpc::{PeerClient, PeerDialer, Request, Response};
 
 const KEY_TAG: &[u8; 16] = b"frostproof/notif";
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const REPEAT_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_NOTICE_BYTES: usize = 16 << 10;
+const MAX_UNAUTHENTICATED_NOTICE_COUNT: usize = 8;
+/// Covers the longest supported round trip, and a peer that hangs delays the caller by no more.
+const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The unverified claim of a replica whose log lists the receiver as a member.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -67,6 +72,38 @@ impl MembershipNotice {
     }
 }
 
+/// The last notice of each sender, so that a forged serial hides no other sender's notice.
+#[derive(Clone, Debug, Default)]
+pub struct ReceivedNotices {
+    /// The responses to `GetNotice`, by the member's key. No other key can replace one.
+    authenticated: BTreeMap<PublicKey, MembershipNotice>,
+    /// Those sent under the notice key, one for each `sender_name`, oldest first.
+    unauthenticated: VecDeque<MembershipNotice>,
+}
+
+impl ReceivedNotices {
+    /// Yields the authenticated notices first.
+    pub fn iter(&self) -> impl Iterator<Item = &MembershipNotice> {
+        self.authenticated.values().chain(&self.unauthenticated)
+    }
+
+    /// Returns whether `notice` is new.
+    fn insert(&mut self, sender_key: Option<PublicKey>, notice: &MembershipNotice) -> bool {
+        if let Some(key) = sender_key {
+            return self.authenticated.insert(key, notice.clone()).as_ref() != Some(notice);
+        }
+        if self.unauthenticated.contains(notice) {
+            return false;
+        }
+        (self.unauthenticated).retain(|held| held.sender_name != notice.sender_name);
+        if self.unauthenticated.len() == MAX_UNAUTHENTICATED_NOTICE_COUNT {
+            self.unauthenticated.pop_front();
+        }
+        self.unauthenticated.push_back(notice.clone());
+        true
+    }
+}
+
 pub(crate) fn derive_notice_key(incarnation: u128) -> SigningKey {
     let mut seed = [0; 32];
     seed[..16].copy_from_slice(KEY_TAG);
@@ -89,27 +126,20 @@ pub(crate) fn receive_notice(node: &Node, frame: &[u8]) {
     if frame.len() <= MAX_NOTICE_BYTES
         && let Ok((_, notice)) = decode_frame(frame)
     {
-        store_notice(node, notice);
+        store_notice(node, None, notice);
     }
 }
 
-/// Keeps the notices with the highest serials. A superseded one hides no evidence of a rollback.
-fn store_notice(node: &Node, notice: MembershipNotice) {
-    let replace_if = |channel: &watch::Sender<MembershipNotice>, is_preferred: bool| {
-        if is_preferred && notice != *channel.borrow() {
-            channel.send_replace(notice.clone());
-        }
-    };
-    let held_serial = node.received_notice.borrow().get_latest_serial();
-    replace_if(
-        &node.received_notice,
-        notice.get_latest_serial() >= held_serial,
-    );
+/// `sender_key` is `None` for the notice key. A superseded notice hides no evidence of a rollback.
+fn store_notice(node: &Node, sender_key: Option<PublicKey>, notice: MembershipNotice) {
+    (node.received_notices).send_if_modified(|notices| notices.insert(sender_key, &notice));
     let held_serial = find_later_notice(node).map_or(0, |held| held.serial);
-    replace_if(
-        &node.rollback_notice,
-        notice.serial >= held_serial && !is_superseded(node, &notice),
-    );
+    if notice.serial >= held_serial
+        && !is_superseded(node, &notice)
+        && notice != *node.rollback_notice.borrow()
+    {
+        node.rollback_notice.send_replace(notice);
+    }
 }
 
 fn is_superseded(node: &Node, notice: &MembershipNotice) -> bool {
@@ -130,16 +160,33 @@ pub(crate) async fn fetch_notices(node: &Node) {
         members.retain(|(index, client)| {
             let key = client.public_key;
             let is_removed = configured.peers.iter().all(|peer| peer.public_key != key);
-            (is_removed || (is_outdated && leader_index == Some(*index)))
-                && client.get_feature_version() >= 3
-                && !node.peers.dialer.is_revoked(&key)
+            is_removed || (is_outdated && leader_index == Some(*index))
         });
         join_all(members.iter().map(|(_, client)| async {
-            if let Ok(Response::Notice(notice)) = client.call(Request::GetNotice).await {
-                store_notice(node, notice);
+            if let Some(notice) = request_notice(&node.peers, client).await {
+                store_notice(node, Some(client.public_key), notice);
             }
         }))
         .await;
+    }
+}
+
+/// Returns the key and the notice of each member that responds within [`QUERY_TIMEOUT`].
+pub(crate) async fn query_notices(peers: &PeerTable) -> Vec<(PublicKey, MembershipNotice)> {
+    let queries = (peers.list_members().into_iter()).map(async |(_, client)| {
+        let response = timeout(QUERY_TIMEOUT, request_notice(peers, &client)).await;
+        Some((client.public_key, response.ok()??))
+    });
+    join_all(queries).await.into_iter().flatten().collect()
+}
+
+async fn request_notice(peers: &PeerTable, client: &PeerClient) -> Option<MembershipNotice> {
+    if client.get_feature_version() < 3 || peers.dialer.is_revoked(&client.public_key) {
+        return None;
+    }
+    match client.call(Request::GetNotice).await {
+        Ok(Response::Notice(notice)) => Some(notice),
+        _ => None,
     }
 }
 
@@ -213,6 +260,29 @@ async fn repeat_notice(
 mod tests {
     use super::*;
     use crate::Peer;
+
+    #[test]
+    fn forged_notices_are_bounded_and_hide_no_other_sender() {
+        let create_notice = |sender_name: &str, serial| MembershipNotice {
+            sender_name: sender_name.to_owned(),
+            serial,
+            ..MembershipNotice::default()
+        };
+        let mut notices = ReceivedNotices::default();
+        let [response, repeated] = [2, 3].map(|serial| create_notice("honest", serial));
+        assert!(notices.insert(Some([1; 32]), &response));
+        for name in (0..100)
+            .map(|index| index.to_string())
+            .chain(["honest".into()])
+        {
+            notices.insert(None, &create_notice(&name, 1000));
+        }
+        assert!(notices.insert(None, &repeated));
+        notices.insert(Some([2; 32]), &create_notice("honest", 1000));
+        notices.insert(None, &create_notice("stolen", 1001));
+        assert!(!notices.insert(Some([1; 32]), &response) && !notices.insert(None, &repeated));
+        assert_eq!(notices.iter().count(), 2 + MAX_UNAUTHENTICATED_NOTICE_COUNT);
+    }
 
     #[test]
     fn only_a_notice_of_removed_voters_is_superseded() {

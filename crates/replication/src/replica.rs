@@ -1,6 +1,6 @@
 //! The handle of a running replica.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,7 +12,8 @@ use tokio::sync::{mpsc, oneshot, watch};
 use crate::error::{CallError, STOPPED_CAUSE, describe_send_error};
 use crate::failover::{FailoverHandle, HandoverCause, HandoverPriority};
 use crate::node::Node;
-use crate::peer_table::PeerList;
+use crate::notice::{ReceivedNotices, query_notices};
+use crate::peer_table::{PeerList, PeerTable};
 use crate::proposal_queue::{MAX_QUEUED_PROPOSALS, Proposal, submit_proposal};
 use crate::read_barrier::{BarrierSender, MAX_QUEUED_BARRIERS};
 use crate::revocation::RevokedKeys;
@@ -41,7 +42,9 @@ pub struct Replica {
     revoked_keys: watch::Sender<RevokedKeys>,
     configured_peers: watch::Sender<PeerList>,
     notice_payload: watch::Sender<Bytes>,
-    received_notice: watch::Receiver<MembershipNotice>,
+    received_notices: watch::Receiver<ReceivedNotices>,
+    /// Weak, so that a stopped replica's links end.
+    peers: Weak<PeerTable>,
 }
 
 impl Replica {
@@ -153,7 +156,8 @@ impl Replica {
             revoked_keys: node.peers.dialer.revoked_keys.clone(),
             configured_peers: node.peers.configured.clone(),
             notice_payload: node.notice_payload.clone(),
-            received_notice: node.received_notice.subscribe(),
+            received_notices: node.received_notices.subscribe(),
+            peers: Arc::downgrade(&node.peers),
         };
         tokio::spawn(async move {
             run_tasks(
@@ -229,10 +233,17 @@ impl Replica {
         self.notice_payload.send_replace(payload);
     }
 
-    /// Returns the received notice with the highest serial, which is 0 before the first one.
     /// Anyone who knows the incarnation can forge a notice.
-    pub fn watch_notice(&self) -> watch::Receiver<MembershipNotice> {
-        self.received_notice.clone()
+    pub fn watch_notices(&self) -> watch::Receiver<ReceivedNotices> {
+        self.received_notices.clone()
+    }
+
+    /// Asks each connected member whose key is not revoked, and returns the keys and notices of those that respond.
+    pub async fn query_notices(&self) -> Vec<([u8; 32], MembershipNotice)> {
+        match self.peers.upgrade() {
+            Some(peers) => query_notices(&peers).await,
+            None => Vec::new(),
+        }
     }
 
     /// If this replica leads, hands over to the peer at `successor_index`.

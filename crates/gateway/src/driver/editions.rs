@@ -2,30 +2,14 @@
 //!
 //! That list tells the boot gate whom to ask, so it must survive a rollback or loss of `data_dir`.
 
-use std::{path::Path, sync::Arc, time::Duration};
+use std::{path::Path, sync::Arc};
 
 use anyhow::{Context, ensure};
-use frostproof_distribution::{EditionSource, Reload};
-use frostproof_protocol::{FormerGateway, Manifest, ManifestDocument, PublicKey};
+use frostproof_distribution::EditionSource;
+use frostproof_protocol::{Manifest, ManifestDocument, PublicKey};
 use frostproof_provision::{ManifestUpdate, load_node_manifest, read_manifest, save_manifest};
-use frostproof_replication::Status;
-use tokio::{sync::watch, time::timeout};
 
-/// A learner is ready up to 2 s before its promotion.
-const PROMOTION_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// Delays a publication that only the promotion of a learner can make acceptable.
-pub(super) async fn wait_for_kept_voter(reload: &Reload, mut status: watch::Receiver<Status>) {
-    let (Some(next), EditionSource::Operator) = (&reload.update.delivered, reload.source) else {
-        return;
-    };
-    let (current, next) = (reload.update.current.get_document(), next.get_document());
-    let is_accepted = |keys: &[[u8; 32]]| check_gateway_remains(current, next, keys).is_ok();
-    if current.gateways != next.gateways && is_accepted(&[]) {
-        let promotion = status.wait_for(|status| is_accepted(&status.voter_keys));
-        let _ = timeout(PROMOTION_TIMEOUT, promotion).await;
-    }
-}
+use super::kept_gateways::check_gateway_remains;
 
 /// Loads the edition of `update`, or else the newer one of the gateway's files.
 /// `voter_keys` are empty while they are unknown.
@@ -72,36 +56,6 @@ pub(super) fn update_installed_manifest(manifest_path: &Path, data_dir: &Path, l
     if read_manifest(manifest_path).is_ok_and(is_outdated) {
         log_failure(install_edition(manifest_path, data_dir, loaded));
     }
-}
-
-/// Nodes fetch editions only from listed gateways, so they could not receive a correction.
-/// A gateway accepts only listed keys until it has copied the log, so none could join a list without a voter.
-/// Revoking a stolen key takes precedence.
-fn check_gateway_remains(
-    current: &ManifestDocument,
-    next: &ManifestDocument,
-    voter_keys: &[[u8; 32]],
-) -> anyhow::Result<()> {
-    let is_current = |key: PublicKey| current.gateways.iter().any(|entry| entry.key == key);
-    if (next.requesters.iter())
-        .any(|entry| entry.former_gateway == Some(FormerGateway::Stolen) && is_current(entry.key))
-    {
-        return Ok(());
-    }
-    ensure!(
-        next.gateways.iter().any(|entry| is_current(entry.key)),
-        "serial {} keeps no gateway key of serial {}: add the new gateways in one edition, and remove the old ones in the next",
-        next.serial,
-        current.serial
-    );
-    ensure!(
-        voter_keys.is_empty()
-            || (next.gateways.iter()).any(|entry| voter_keys.contains(&entry.key.0)),
-        "serial {} keeps no gateway that has joined the cluster: start the gateways of serial {}, and publish it again once they are ready",
-        next.serial,
-        current.serial
-    );
-    Ok(())
 }
 
 fn install_edition(
@@ -232,19 +186,6 @@ mod tests {
             deliver_edition_to("gateway-2", "manifest.json", 1..3, EditionSource::Operator);
         let error = result.unwrap_err();
         assert!(error.to_string().contains("keeps no gateway"), "{error}");
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue: no kept key is both listed and a voter")]
-    fn known_issue_replaced_voter_accepts_an_edition_that_no_node_can_fetch() {
-        let voter_keys = ["gateway-0", "gateway-1", "gateway-4"]
-            .map(|name| get_public_key(&derive_node_key(name)).0);
-        let (current, next) = (build_edition(2, 2..5), build_edition(3, 0..3));
-        assert!(
-            check_gateway_remains(current.get_document(), next.get_document(), &voter_keys)
-                .is_err(),
-            "known issue: no kept key is both listed and a voter"
-        );
     }
 
     #[test]

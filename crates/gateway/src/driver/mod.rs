@@ -5,6 +5,7 @@ mod clock_exchange;
 mod command_version;
 mod documents;
 mod editions;
+mod kept_gateways;
 mod leadership;
 mod link_events;
 mod operator;
@@ -137,7 +138,7 @@ async fn serve(
         };
 
     update_peers(&replica, &manifest.borrow());
-    let _ = notice_sender.send(replica.watch_notice());
+    let _ = notice_sender.send(replica.watch_notices());
     tokio::spawn(command_version::raise_command_version(
         replica.clone(),
         reader.clone(),
@@ -244,10 +245,12 @@ async fn serve(
             error = &mut damage => return Err(error).with_context(describe_failure),
             result = &mut driver_task => return Ok(result?),
             reload = reloads.wait_for_reload() => {
-                editions::wait_for_kept_voter(&reload, replica.watch_status()).await;
+                let check = kept_gateways::check_publication(&reload, own_key, &replica).await;
                 // This blocks only the main thread, which serves no traffic.
                 let voter_keys = replica.get_status().voter_keys;
-                let result = editions::reload_manifest(&config.manifest, &config.data_dir, own_key, &voter_keys, &reload.update, reload.source);
+                let result = check.and_then(|()| {
+                    editions::reload_manifest(&config.manifest, &config.data_dir, own_key, &voter_keys, &reload.update, reload.source)
+                });
                 reload.finish(result.inspect(|manifest| {
                     update_peers(&replica, manifest);
                 }));

@@ -16,6 +16,7 @@ use tokio::{
 };
 
 use super::editions::{reload_manifest, update_installed_manifest};
+use super::kept_gateways;
 use super::subscription::encode_notice_payload;
 use crate::Config;
 
@@ -137,10 +138,7 @@ pub(super) fn update_peers(replica: &Replica, manifest: &Manifest) {
 }
 
 fn list_stolen_keys(manifest: &Manifest) -> Vec<[u8; 32]> {
-    (manifest.get_document().requesters.iter())
-        .filter(|entry| entry.former_gateway == Some(FormerGateway::Stolen))
-        .map(|entry| entry.key.0)
-        .collect()
+    Vec::from_iter(kept_gateways::list_stolen_keys(manifest.get_document()).map(|key| key.0))
 }
 
 fn list_peers(manifest: &Manifest) -> Vec<Peer> {

@@ -9,7 +9,7 @@ use frostproof_protocol::{
     FormerGateway, GatewayEntry, Manifest, PublicKey, SigningKey, get_public_key,
     wire::{decode_message, encode_message},
 };
-use frostproof_replication::MembershipNotice;
+use frostproof_replication::{MembershipNotice, ReceivedNotices};
 use frostproof_transport::{Connector, Identity, LinkOptions};
 use tokio::{
     sync::{mpsc, oneshot, watch},
@@ -35,14 +35,17 @@ pub(super) fn encode_notice_payload(manifest: &Manifest) -> Bytes {
     ))
 }
 
+pub(super) fn decode_notice_payload(notice: &MembershipNotice) -> Vec<(PublicKey, String)> {
+    decode_message(&notice.payload).unwrap_or_default()
+}
+
 /// Returns the gateways of a later edition that `manifest` lacks, has replaced, or has at another address.
 /// A notice proves nothing, but what they offer needs the registry's signature.
 fn list_unknown_gateways(
     notice: &MembershipNotice,
     manifest: &Manifest,
 ) -> Vec<(PublicKey, String)> {
-    let mut gateways: Vec<(PublicKey, String)> =
-        decode_message(&notice.payload).unwrap_or_default();
+    let mut gateways = decode_notice_payload(notice);
     let document = manifest.get_document();
     gateways.retain(|(key, address)| {
         let has_moved = |entry: &GatewayEntry| entry.key == *key && entry.address != *address;
@@ -63,7 +66,7 @@ pub(super) async fn subscribe_to_gateways(
     connector: Arc<dyn Connector>,
     mut manifests: watch::Receiver<Arc<Manifest>>,
     clock: Arc<ClusterClock>,
-    mut replica_notices: oneshot::Receiver<watch::Receiver<MembershipNotice>>,
+    mut replica_notices: oneshot::Receiver<watch::Receiver<ReceivedNotices>>,
 ) {
     let mut clock_receiver = ClockReceiver::new(clock.clone());
     let subscriber = Subscriber::start_for_gateway(publisher);
@@ -78,7 +81,7 @@ pub(super) async fn subscribe_to_gateways(
         sender,
     );
     let own_key = get_public_key(&node_key);
-    let mut notices = watch::channel(MembershipNotice::default()).1;
+    let mut notices = watch::channel(ReceivedNotices::default()).1;
     let (mut listed_gateways, mut removed_gateways) = (Vec::new(), Vec::new());
     let mut removal_deadline = Instant::now();
     let mut query_ticker = create_ticker(CLOCK_QUERY_INTERVAL);
@@ -105,8 +108,14 @@ pub(super) async fn subscribe_to_gateways(
         }
         let manifest = manifests.borrow().clone();
         let peers = (manifest.get_document().gateways.iter()).filter(|entry| entry.key != own_key);
-        let mut unknown_gateways = list_unknown_gateways(&notices.borrow(), &manifest);
-        unknown_gateways.retain(|(key, _)| *key != own_key);
+        let mut unknown_gateways = Vec::new();
+        for target in
+            (notices.borrow().iter()).flat_map(|notice| list_unknown_gateways(notice, &manifest))
+        {
+            if target.0 != own_key && !unknown_gateways.contains(&target) {
+                unknown_gateways.push(target);
+            }
+        }
         clock.set_peers(peers.clone().map(|entry| entry.key));
         listed_gateways = Vec::from_iter(peers.map(|entry| (entry.key, entry.address.clone())));
         let listed_targets = [&listed_gateways[..], &unknown_gateways].concat();

@@ -110,10 +110,9 @@ async fn forward_frames(
     }
 }
 
-/// Replica 1 loads a list that revokes replica 0, the leader, and replaces replica 2.
-async fn revoke_leader_beside_replaced_voter(feature_version: u32) -> (Cluster, ListenerGuard) {
+/// Starts replicas 0 to 2 of five, of which replica 2 announces `feature_version`.
+async fn start_mixed_cluster(feature_version: u32) -> (Cluster, ListenerGuard) {
     let mut cluster = Cluster::new(5);
-    let next_peers = Vec::from([1, 3, 4].map(|index| cluster.configs[0].peers[index].clone()));
     let relay = start_relay(cluster.configs.clone(), 2, feature_version).await;
     for config in &mut cluster.configs[..3] {
         config.peers.truncate(3);
@@ -126,6 +125,13 @@ async fn revoke_leader_beside_replaced_voter(feature_version: u32) -> (Cluster, 
     for index in 0..3 {
         cluster.wait_for_gate(index, GateState::is_open).await;
     }
+    (cluster, relay)
+}
+
+/// Replica 1 loads a list that revokes replica 0, the leader, and replaces replica 2.
+async fn revoke_leader_beside_replaced_voter(feature_version: u32) -> (Cluster, ListenerGuard) {
+    let (cluster, relay) = start_mixed_cluster(feature_version).await;
+    let next_peers = Vec::from([1, 3, 4].map(|index| cluster.configs[4].peers[index].clone()));
     // Replica 1 then lacks a command, so it can win no election while replica 0 or 2 commits.
     let [stolen, staying] = [0, 1].map(|index| cluster.get_replica(index));
     loop {
@@ -162,4 +168,32 @@ async fn known_issue_stolen_leader_keeps_committing_beside_a_replaced_voter_of_r
         timeout(Duration::from_secs(60), commit).await.is_err(),
         "known issue: a stolen key commits with a replaced voter of 0.2.0"
     );
+}
+
+/// A gateway checks a publication against these notices, and fetches a correction by them.
+#[tokio::test]
+#[should_panic(expected = "known issue: a voter of 0.2.0 does not report its list")]
+async fn known_issue_replaced_voter_misses_the_list_of_a_voter_of_release_0_2() {
+    for feature_version in [FEATURE_VERSION, 2] {
+        let (cluster, _relay) = start_mixed_cluster(feature_version).await;
+        let next_peers = [2, 3, 4].map(|index| cluster.configs[4].peers[index].clone());
+        cluster.get_replica(2).set_peers(2, next_peers.into());
+        let query = async {
+            loop {
+                let notices = cluster.get_replica(0).query_notices().await;
+                if (notices.iter()).any(|(_, notice)| notice.configured_serial == 2) {
+                    return true;
+                } else if cluster.get_status(0).common_feature_version == 2 {
+                    return false;
+                }
+                sleep(Duration::from_millis(20)).await;
+            }
+        };
+        let is_reported = timeout(Duration::from_secs(60), query).await.unwrap();
+        assert!(is_reported || feature_version == 2);
+        assert!(
+            is_reported,
+            "known issue: a voter of 0.2.0 does not report its list"
+        );
+    }
 }

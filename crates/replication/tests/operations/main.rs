@@ -8,6 +8,7 @@ mod foreign_peers;
 mod handover;
 mod initialization;
 mod membership;
+mod notices;
 mod service;
 #[path = "../support/mod.rs"]
 mod support;

@@ -845,8 +845,12 @@ async fn voter_that_missed_an_addition_is_told_of_it_and_elects_an_added_voter()
         cluster.crash_node(index).await;
     }
     lagging.set_revoked_keys(Vec::new());
-    let mut notices = lagging.watch_notice();
-    let notice = notices.wait_for(|notice| notice.serial == deployment.serial);
+    let mut notices = lagging.watch_notices();
+    let notice = notices.wait_for(|notices| {
+        notices
+            .iter()
+            .any(|notice| notice.serial == deployment.serial)
+    });
     drop(limit_duration("notice", notice).await.unwrap());
     // A gateway does this once it has fetched and verified the edition.
     deployment.publish_peers_again(&[0, 1, 2, 3, 4], &[2]);

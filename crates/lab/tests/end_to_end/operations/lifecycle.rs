@@ -326,6 +326,39 @@ async fn correction_that_is_published_at_a_replaced_voter_reaches_the_kept_gatew
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn replaced_voter_refuses_an_edition_that_no_other_node_can_fetch() -> Result<()> {
+    let cluster = TestCluster::start(json!([])).await;
+    let urls = &cluster.cluster.gateway_urls;
+    let connect_to = |url| Client::new(ClientOptions::new([url], Some(&cluster.cluster.token)));
+    let added = ["gateway-3", "gateway-4"]
+        .map(|name| describe_gateway(&NewNode::create(&cluster, name, "gateway-0").unwrap()));
+    let mistaken = sign_edition(&cluster, |document| {
+        for (name, entry) in ["gateway-1", "gateway-2"].into_iter().zip(added.clone()) {
+            remove_gateway(document, name);
+            add_gateway(document, entry);
+        }
+    })?;
+    let [unreachable, correction] =
+        [&["gateway-0", "gateway-4"], &["gateway-3", "gateway-4"]].map(|removed_names| {
+            sign_edition(&cluster, |document| {
+                document.serial += 1;
+                (added.iter()).for_each(|entry| add_gateway(document, entry.clone()));
+                (removed_names.iter()).for_each(|name| drop(remove_gateway(document, name)));
+            })
+        });
+    let (kept, replaced) = (connect_to(&urls[0])?, connect_to(&urls[1])?);
+    kept.publish_manifest(&mistaken).await?;
+    let result = replaced.publish_manifest(&unreachable?).await;
+    ensure!(
+        (result.as_ref())
+            .is_err_and(|error| error.to_string().contains("no other node could fetch")),
+        "{result:?}"
+    );
+    replaced.publish_manifest(&correction?).await?;
+    wait_for_serial(&cluster, 3).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn edition_is_refused_until_a_gateway_that_it_keeps_has_joined() -> Result<()> {
     let cluster = TestCluster::start(json!([])).await;
     let added = NewNode::create(&cluster, "gateway-3", "gateway-0")?;
