@@ -12,6 +12,6 @@
 
 **Cost.** A waiting bundle is sent and verified about once a minute for each member, where a signer sent one bundle a minute in all. Those checks take at most half of the leader's budget from transcripts.
 
-**Open.** [Large bundles still delay the others](large-bundles-delay-bans.md).
+Large bundles [have a queue of their own](large-bundles-delay-bans.md).
 
 **Test.** `unanswered_bundles_delay_no_other_and_are_repeated_with_a_backoff`.

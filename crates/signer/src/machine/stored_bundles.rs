@@ -8,6 +8,7 @@ use std::{
     time::Duration,
 };
 
+use frostproof_flow::SizeClass;
 use frostproof_protocol::{
     Canonical, Evidence, Hash, Identifier, PublicKey, wire::SignerToGateway,
 };
@@ -57,12 +58,28 @@ pub(super) struct StoredBundles {
     evidence_ids: BTreeSet<Hash>,
     /// Of the bundles that this process has received or loaded.
     ids_by_subject: BTreeMap<Subject, Hash>,
+    /// Those of them whose size class is large.
+    large_ids: BTreeSet<Hash>,
+    /// By size class, so that bans and small bundles never wait for the byte rate of large ones.
+    /// A bundle counts as small until it is first loaded.
+    queues: [ReturnQueue; 2],
+}
+
+#[derive(Default)]
+struct ReturnQueue {
     /// Those that the leader lacks, before and after their turn in the current pass over all of them.
     unreturned_ids: VecDeque<Hash>,
     returned_ids: VecDeque<Hash>,
     /// Follows a whole pass, so that a bundle which the leader cannot commit delays no other by it.
     return_timeout: Duration,
     next_return_at: Duration,
+}
+
+fn get_size_bytes(evidence: &Evidence) -> usize {
+    match evidence {
+        Evidence::Exclusion(bundle) => bundle.proof.package.message.len(),
+        Evidence::Equivocation(_) => 0,
+    }
 }
 
 impl StoredBundles {
@@ -74,22 +91,47 @@ impl StoredBundles {
     }
 
     pub fn get_deadline(&self) -> Option<Duration> {
-        (!self.unreturned_ids.is_empty() || !self.returned_ids.is_empty())
-            .then_some(self.next_return_at)
+        (self.queues.iter().filter_map(ReturnQueue::get_deadline)).min()
     }
 
     /// Each `operator_key` yields another order, so the members of a group share a long pass.
     pub fn set_listing(&mut self, listed_ids: &[Hash], operator_key: &PublicKey) {
         let listed_ids = listed_ids.iter().copied().collect();
-        self.unreturned_ids = self.evidence_ids.difference(&listed_ids).copied().collect();
-        let first_index = (self.unreturned_ids).partition_point(|id| id.0 < operator_key.0);
-        self.unreturned_ids.rotate_left(first_index);
-        self.returned_ids.clear();
-        (self.next_return_at, self.return_timeout) = (Duration::ZERO, MIN_RETURN_TIMEOUT);
+        let mut unlisted_ids = Vec::from_iter(self.evidence_ids.difference(&listed_ids).copied());
+        let first_index = unlisted_ids.partition_point(|id| id.0 < operator_key.0);
+        unlisted_ids.rotate_left(first_index);
+        self.queues = Default::default();
+        for evidence_id in unlisted_ids {
+            self.queues[usize::from(self.large_ids.contains(&evidence_id))].push_id(evidence_id);
+        }
     }
 
     /// Stops returning a bundle. The leader's announcement of it is the acknowledgement.
     pub fn mark_listed(&mut self, evidence_id: &Hash) {
+        for queue in &mut self.queues {
+            queue.remove_id(evidence_id);
+        }
+    }
+
+    /// Returns whether the bundle is large and was not known to be.
+    fn record_size(&mut self, evidence_id: Hash, evidence: &Evidence) -> bool {
+        SizeClass::from_size_bytes(get_size_bytes(evidence)) == SizeClass::Large
+            && self.large_ids.insert(evidence_id)
+    }
+}
+
+impl ReturnQueue {
+    fn get_deadline(&self) -> Option<Duration> {
+        (!self.unreturned_ids.is_empty() || !self.returned_ids.is_empty())
+            .then_some(self.next_return_at)
+    }
+
+    fn push_id(&mut self, evidence_id: Hash) {
+        self.unreturned_ids.push_back(evidence_id);
+        self.return_timeout = MIN_RETURN_TIMEOUT;
+    }
+
+    fn remove_id(&mut self, evidence_id: &Hash) {
         if self.returned_ids.back() == Some(evidence_id) {
             self.next_return_at = Duration::ZERO;
         }
@@ -117,11 +159,7 @@ impl StoredBundles {
         Some(evidence_id)
     }
 
-    fn schedule_next_return(&mut self, now: Duration, sent: &Evidence) {
-        let size_bytes = match sent {
-            Evidence::Exclusion(bundle) => bundle.proof.package.message.len(),
-            Evidence::Equivocation(_) => 0,
-        };
+    fn schedule_next_return(&mut self, now: Duration, size_bytes: usize) {
         let interval = (Duration::from_secs(size_bytes as u64) / RETURN_BYTES_PER_SECOND)
             .clamp(MIN_RETURN_INTERVAL, MAX_RETURN_TIMEOUT);
         self.next_return_at = match self.unreturned_ids.is_empty() {
@@ -136,14 +174,22 @@ impl Signer {
     pub fn handle_loaded_bundle(&mut self, now: Time, evidence: Evidence) {
         self.advance_time(now);
         let (bundles, evidence_id) = (&mut self.stored_bundles, evidence.compute_hash());
-        if !bundles.returned_ids.contains(&evidence_id) {
+        let Some(queue_index) =
+            (bundles.queues.iter()).position(|queue| queue.returned_ids.contains(&evidence_id))
+        else {
             return;
-        }
+        };
         let entry = bundles.ids_by_subject.entry(Subject::from(&evidence));
         if *entry.or_insert(evidence_id) != evidence_id {
             return self.delete_bundle(evidence_id);
         }
-        bundles.schedule_next_return(now.monotonic, &evidence);
+        if bundles.record_size(evidence_id, &evidence) {
+            let [small_queue, large_queue] = &mut bundles.queues;
+            small_queue.returned_ids.retain(|id| *id != evidence_id);
+            small_queue.schedule_next_return(now.monotonic, 0);
+            return large_queue.push_id(evidence_id);
+        }
+        bundles.queues[queue_index].schedule_next_return(now.monotonic, get_size_bytes(&evidence));
         self.send_to_leader(match evidence {
             Evidence::Exclusion(bundle) => SignerToGateway::Exclusion(bundle),
             Evidence::Equivocation(proof) => SignerToGateway::Equivocation(proof),
@@ -154,6 +200,7 @@ impl Signer {
     pub(super) fn store_bundle(&mut self, evidence_id: Hash, evidence: &Evidence) {
         let bundles = &mut self.stored_bundles;
         let previous_id = bundles.ids_by_subject.insert(evidence.into(), evidence_id);
+        bundles.record_size(evidence_id, evidence);
         if bundles.evidence_ids.insert(evidence_id) {
             self.push_bundle_operation(BundleOperation::Save(evidence_id, evidence.clone()));
         }
@@ -163,7 +210,9 @@ impl Signer {
     }
 
     pub(super) fn load_unlisted_bundle(&mut self) {
-        if let Some(evidence_id) = self.stored_bundles.take_due_id(self.now.monotonic) {
+        let queues = self.stored_bundles.queues.each_mut();
+        let due_ids = queues.map(|queue| queue.take_due_id(self.now.monotonic));
+        for evidence_id in due_ids.into_iter().flatten() {
             self.push_bundle_operation(BundleOperation::Load(evidence_id));
         }
     }
@@ -171,6 +220,7 @@ impl Signer {
     fn delete_bundle(&mut self, evidence_id: Hash) {
         self.stored_bundles.mark_listed(&evidence_id);
         self.stored_bundles.evidence_ids.remove(&evidence_id);
+        self.stored_bundles.large_ids.remove(&evidence_id);
         self.evidence_sync.forget_applied(&evidence_id);
         self.push_bundle_operation(BundleOperation::Delete(evidence_id));
     }

@@ -6,7 +6,7 @@ use frostproof_protocol::{
     Canonical, Evidence, ExclusionBundle, Statement,
     wire::{GatewayToSigner, SignerToGateway},
 };
-use frostproof_signer::fixture::Harness;
+use frostproof_signer::{NoHooks, SignerOptions, fixture::Harness};
 
 use crate::start_signer;
 
@@ -75,8 +75,14 @@ fn unanswered_bundles_delay_no_other_and_are_repeated_with_a_backoff() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a large unanswered bundle delays a small one")]
-fn known_issue_large_unanswered_bundle_delays_a_small_one() {
+fn large_unanswered_bundles_are_paced_and_delay_no_small_one() {
+    for is_restarted in [false, true] {
+        check_return_of_large_bundles(is_restarted);
+    }
+}
+
+/// A restarted signer knows only the ids of its bundles, and not their sizes.
+fn check_return_of_large_bundles(is_restarted: bool) {
     let mut harness = start_signer();
     let create_bundle = |accused, size_bytes| {
         let statement = Statement::Dsse {
@@ -89,28 +95,45 @@ fn known_issue_large_unanswered_bundle_delays_a_small_one() {
     };
     // A pass follows the order of evidence ids, starting at the operator key.
     let operator_key = harness.signer.get_operator_key();
-    let bundles = std::iter::repeat_with(|| [create_bundle(1, 1 << 20), create_bundle(2, 1)])
-        .find(|bundles| {
-            let ids = bundles.iter().map(|bundle| bundle.compute_hash().0);
-            ids.is_sorted_by_key(|id| (id < operator_key.0, id))
-        })
-        .unwrap();
+    let mut bundles = [(1, 1 << 20), (2, 1 << 20), (3, 1)]
+        .map(|(accused, size_bytes)| create_bundle(accused, size_bytes));
+    let get_order_key = |bundle: &Evidence| {
+        let id = bundle.compute_hash().0;
+        (id < operator_key.0, id)
+    };
+    bundles[..2].sort_by_key(get_order_key);
+    while get_order_key(&bundles[2]) < get_order_key(&bundles[0]) {
+        bundles[2] = create_bundle(3, 1);
+    }
     for bundle in bundles.clone() {
         harness.send_from_gateway(0, GatewayToSigner::Evidence(bundle));
     }
-    assert_eq!(harness.bundles.len(), 2);
+    assert_eq!(harness.bundles.len(), 3);
+    if is_restarted {
+        let options = SignerOptions {
+            stored_evidence_ids: harness.bundles.keys().copied().collect(),
+            ..SignerOptions::default()
+        };
+        let restarted = Harness::connect(harness.peers.clone(), 0, options, NoHooks);
+        harness = Harness {
+            bundles: harness.bundles,
+            ..restarted
+        };
+    }
 
     harness.announce_leader(0, 2);
-    for _ in 0..30 {
-        harness.advance_time(Duration::from_millis(100));
-    }
-    let returned = take_returned_bundles(&mut harness);
-    let [large, small] = bundles;
-    assert!(returned.contains(&large));
-    assert!(
-        returned.contains(&small),
-        "known issue: a large unanswered bundle delays a small one by over 3 s"
-    );
+    let mut count_copies = |step_count| {
+        for _ in 0..step_count {
+            harness.advance_time(Duration::from_millis(100));
+        }
+        let returned = take_returned_bundles(&mut harness);
+        (bundles.each_ref()).map(|bundle| returned.iter().filter(|other| *other == bundle).count())
+    };
+    assert_eq!(count_copies(5), [1, 0, 1]);
+    // Each large bundle takes 4 s of the byte rate.
+    assert_eq!(count_copies(30)[..2], [0, 0]);
+    assert_eq!(count_copies(10)[..2], [0, 1]);
+    assert_eq!(count_copies(40)[..2], [1, 0]);
 }
 
 #[test]
