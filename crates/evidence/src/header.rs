@@ -88,7 +88,8 @@ pub fn verify_equivocation(
     })
 }
 
-fn authenticate_header<'a>(
+/// Verifies that a listed coordinator signed `header`, for whatever package.
+pub fn authenticate_header<'a>(
     manifest: &'a Manifest,
     header: &Signed<RoundHeader>,
 ) -> Result<&'a CoordinatorEntry, HeaderError> {

@@ -28,7 +28,8 @@ pub use exclusion::{
     verify_exclusion, verify_exclusion_of_known_proof,
 };
 pub use header::{
-    EquivocationError, HeaderError, ProvenEquivocation, verify_equivocation, verify_header,
+    EquivocationError, HeaderError, ProvenEquivocation, authenticate_header, verify_equivocation,
+    verify_header,
 };
 pub use judge::{PackageJudge, ProvenInvalid, judge_share};
 pub use verdict::{IndeterminateReason, ShareFault, Verdict};

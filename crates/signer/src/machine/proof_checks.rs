@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use frostproof_evidence::{
-    ExclusionError, ProvenExclusion, ProvenInvalid, Verdict, judge_share,
+    ExclusionError, ProvenExclusion, ProvenInvalid, Verdict, authenticate_header, judge_share,
     verify_exclusion_of_known_proof, verify_header,
 };
 use frostproof_flow::{Cost, FairQueue, ROUND_COST, compute_cost};
@@ -137,6 +137,13 @@ impl Signer {
             return self.check_proof(proof);
         };
         let (owner, cost) = (package.descriptor_hash, compute_cost(package.message.len()));
+        // P6: a conflict needs only the header's signature, so its report waits for no large job.
+        if let Proof::Case(case) = &proof
+            && cost > SLICE_COST
+            && authenticate_header(&self.keyring.manifest, &case.header).is_ok()
+        {
+            self.record_header(&case.header);
+        }
         let queue = match &proof {
             _ if cost > SLICE_COST && !self.proof_queue.is_job_running => {
                 return self.start_proof_job(proof);

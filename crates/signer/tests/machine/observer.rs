@@ -492,6 +492,36 @@ fn second_header_does_not_wait_for_a_backlog_of_cases() {
 }
 
 #[test]
+fn second_header_does_not_wait_for_the_check_of_a_large_case() {
+    for (backlog_count, is_forged) in [(0, false), (2, false), (0, true)] {
+        let mut harness = start_signer();
+        let peers = harness.peers.clone();
+        let request = harness.create_request(0, "a");
+        expect_share(&harness.submit_request(0, &request));
+        harness.held_jobs = Some(Vec::new());
+        let create_large_case = |counter| {
+            let mut large_request = request.clone();
+            large_request.round_id.counter = counter;
+            large_request.statement = frostproof_protocol::Statement::Dsse {
+                payload_type: "text/plain".to_owned(),
+                payload: vec![1; 200_000].into(),
+            };
+            peers.complete_request(&mut large_request);
+            peers.create_case(&large_request, 3).unwrap()
+        };
+        let backlog = Vec::from_iter((1000..1000 + backlog_count).map(create_large_case));
+        let mut case = create_large_case(request.round_id.counter);
+        case.header.signature.0[0] ^= u8::from(is_forged);
+        queue_from_leader(&mut harness, backlog.iter().chain([&case]).map(wrap_case));
+        harness.run_until_idle();
+        let has_reported = (take_messages(&mut harness).iter())
+            .any(|message| matches!(message, SignerToGateway::Equivocation(_)));
+        assert_eq!(has_reported, !is_forged);
+        assert_eq!(harness.metrics.share_verifications.get(), 0);
+    }
+}
+
+#[test]
 fn bundle_needs_no_second_share_verification_after_300_cases() {
     let mut harness = start_signer();
     let peers = harness.peers.clone();
