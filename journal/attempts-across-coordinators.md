@@ -31,7 +31,7 @@ Each repetition let the coordinator select the cheater again, although it held i
 
 A coordinator now omits a member from the group's attempts until the leader acknowledges its report. That is recorded with the transcript, so it outlasts a cancellation and a leader change. The acknowledgement follows the case's announcement,
 whose limit then applies. A lost transcript is sent again, and a dismissed one is acknowledged, so the request goes on. The coordinator's own checks have the same backlog, so a known cheater is also omitted while its share of a failed attempt awaits its check.
-[A cancellation ends that second wait](cancellation-readmits-a-cheater.md).
+[That wait also outlasts a cancellation](cancellation-readmits-a-cheater.md).
 
 Omitting the member only from the requests that it had spoiled was not enough: each other request of the group still lost an attempt at each coordinator. The omission is no exclusion, since any answer of the leader ends it.
 The cost is a longer wait in a group that has no set without the cheater. Each coordinator still needs a proof of its own, so the backlog leaves at least one spoiled attempt for each that is tried.

@@ -31,7 +31,7 @@ An independent model compared the limits that the manual of 0.2.0 admits with th
 | The three attempts were counted at one coordinator, for one second of a case, and only while another set existed. | [Partly fixed](attempts-across-coordinators.md): once f + 1 members have accused, the count covers all honest coordinators, whatever sets exist. A case that stays open allows [two attempts for each request](simulator-search-after-the-fixes.md). |
 | A leader change discarded accusations. | [Fixed](accusations-lost-with-a-leader.md). |
 | Until a proof reaches the leader, each coordinator may select the cheater. | [No fix](attempts-across-coordinators.md): each silent coordinator requires another dispatch. No member has observed the share by then. `known_issue_cheater_spoils_an_attempt_at_each_coordinator_that_cannot_report` |
-| Behind a backlog of share checks, a cancelled request selects a known cheater again. | [Possible, not built](cancellation-readmits-a-cheater.md). `known_issue_cancellation_readmits_a_known_cheater_whose_share_awaits_a_check` |
+| Behind a backlog of share checks, a cancelled request selected a known cheater again. | [Fixed](cancellation-readmits-a-cheater.md). |
 | Other requests in flight are spoiled too. | No fix while a group signs concurrently: their packages left before the first invalid share arrived. |
 | A member that cheats only for a colluding coordinator is never excluded. | No fix: no honest node receives the share. |
 | A share that came over 10 s after the timeouts led to no exclusion. | [Fixed](dropped-share-checks.md). |

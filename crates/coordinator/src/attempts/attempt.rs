@@ -6,7 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use frostproof_flow::Cost;
-use frostproof_protocol::{MemberIndex, ShareEnvelope, Signed};
+use frostproof_protocol::{MemberIndex, RequestId, ShareEnvelope, Signed};
 
 use crate::{
     PreparedRound,
@@ -61,6 +61,7 @@ pub enum Aggregation {
 
 pub struct Attempt {
     pub request_serial: u64,
+    pub request_id: RequestId,
     pub summary_index: usize,
     pub group_index: usize,
     pub cost: Cost,

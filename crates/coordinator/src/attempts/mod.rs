@@ -9,6 +9,7 @@ use std::{
 };
 
 use frostproof_flow::{Cost, Timers, compute_cost};
+use frostproof_protocol::RequestId;
 
 pub use self::attempt::{Aggregation, Attempt, Slot};
 use crate::{covering::MAX_SET_COUNT, member_mask::has_member};
@@ -36,7 +37,8 @@ pub struct Progress {
     /// The members with `MAX_SET_COUNT` shares that are pending or unchecked. Any of them may be a
     /// cheater, and P4 allows a cheater no further attempt.
     pub unverified_mask: u64,
-    /// The members with an unchecked share in an attempt whose signature was invalid.
+    /// The members with an unchecked share in an attempt whose signature was invalid, and those of a
+    /// cancelled dispatch's attempt that is still running.
     pub suspected_mask: u64,
 }
 
@@ -45,6 +47,8 @@ pub struct Attempts {
     attempts: BTreeMap<u64, Box<Attempt>>,
     /// The request serial number and the round counter of each attempt.
     by_request: BTreeSet<(u64, u64)>,
+    /// The same by request id, which unlike a serial number outlasts a cancellation.
+    by_request_id: BTreeSet<(RequestId, u64)>,
     next_round_counter: u64,
     total_cost: Cost,
     /// Attempts that are kept only for the shares of their expired members. No other field covers them.
@@ -105,6 +109,7 @@ impl Attempts {
         self.total_cost += attempt.cost;
         self.by_request
             .insert((attempt.request_serial, round_counter));
+        (self.by_request_id).insert((attempt.request_id, round_counter));
         self.attempts.insert(round_counter, attempt);
     }
 
@@ -118,6 +123,7 @@ impl Attempts {
             self.by_request
                 .remove(&(attempt.request_serial, round_counter))
         );
+        assert!((self.by_request_id).remove(&(attempt.request_id, round_counter)));
         self.total_cost -= attempt.cost;
         assert_eq!(self.attempts.is_empty(), self.total_cost == 0);
         self.timers.cancel(round_counter);
@@ -136,6 +142,14 @@ impl Attempts {
             .by_request
             .range((request_serial, 0)..=(request_serial, u64::MAX)))
         .map(|entry| entry.1)
+    }
+
+    /// Like [`Self::iter_round_counters`], with the attempts of the request's cancelled dispatches.
+    pub fn iter_rounds_of_all_dispatches(
+        &self,
+        request_id: RequestId,
+    ) -> impl Iterator<Item = u64> {
+        ((self.by_request_id).range((request_id, 0)..=(request_id, u64::MAX))).map(|entry| entry.1)
     }
 
     /// Returns the members that each live attempt of the request awaits.
@@ -168,14 +182,24 @@ impl Attempts {
             })
     }
 
-    pub fn compute_progress(&self, request_serial: u64) -> Progress {
+    pub fn compute_progress(&self, request_serial: u64, request_id: RequestId) -> Progress {
         let mut progress = Progress::default();
         // Entry i has the members that are unverified in more than i attempts.
         let mut masks = [0; MAX_SET_COUNT];
         for attempt in self
-            .iter_round_counters(request_serial)
+            .iter_rounds_of_all_dispatches(request_id)
             .map(|counter| &self[counter])
         {
+            // P4: a cancellation resets no limit on a cheater. Only a failed attempt of an earlier
+            // dispatch can delay other members.
+            if attempt.request_serial != request_serial
+                && attempt.aggregation != Aggregation::Failed
+            {
+                if attempt.is_live || attempt.aggregation == Aggregation::Running {
+                    progress.suspected_mask |= attempt.pending_mask | attempt.unchecked_mask;
+                }
+                continue;
+            }
             // An attempt that a late share has completed will most likely finish the request.
             progress.is_live |= attempt.is_live || attempt.aggregation == Aggregation::Running;
             progress.is_awaiting_reply |= attempt.get_awaited_mask() != 0;

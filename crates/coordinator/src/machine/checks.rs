@@ -50,7 +50,9 @@ impl Coordinator {
 
     /// P4: the request's next attempt needs members whose earlier shares must first prove valid.
     pub(super) fn expedite_checks(&mut self, request_serial: u64) {
-        for round_counter in Vec::from_iter(self.attempts.iter_round_counters(request_serial)) {
+        let request_id = self.requests[request_serial].dispatch.request_id;
+        for round_counter in Vec::from_iter(self.attempts.iter_rounds_of_all_dispatches(request_id))
+        {
             self.queue_check(round_counter, Urgency::Retry);
         }
     }

@@ -257,6 +257,12 @@ impl Coordinator {
         if !attempt.is_live {
             self.requests.enqueue(attempt.request_serial);
         }
+        // A later dispatch of a cancelled request also waits for a failed attempt.
+        if attempt.aggregation == Aggregation::Failed
+            && let Some(serial) = self.requests.find_serial(&attempt.request_id)
+        {
+            self.requests.enqueue(serial);
+        }
         let is_settled =
             attempt.get_awaited_mask() == 0 && attempt.aggregation != Aggregation::Running;
         let Some(prepared) = attempt.prepared.as_ref().filter(|_| is_settled) else {

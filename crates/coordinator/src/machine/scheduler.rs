@@ -64,10 +64,9 @@ impl Coordinator {
     /// Starts an attempt, unless the request waits for an attempt, a check, a hold or a backoff,
     /// each of which queues it again.
     fn serve_request(&mut self, now: Duration, serial: u64) -> Result<(), Wait> {
-        let progress = self.attempts.compute_progress(serial);
-        let hold = self
-            .holds
-            .get_remaining_attempt_count(self.requests[serial].dispatch.request_id);
+        let request_id = self.requests[serial].dispatch.request_id;
+        let progress = self.attempts.compute_progress(serial, request_id);
+        let hold = self.holds.get_remaining_attempt_count(request_id);
         if progress.is_live || hold == Some(0) {
             return Ok(());
         }
@@ -291,8 +290,9 @@ impl Coordinator {
         {
             return;
         }
-        let unverified_mask = self.attempts.compute_progress(serial).unverified_mask;
-        let omitted_mask = iter_late_masks().fold(unverified_mask, |union, mask| union | mask);
+        let progress = (self.attempts).compute_progress(serial, request.dispatch.request_id);
+        let omitted_mask =
+            iter_late_masks().fold(progress.unverified_mask, |union, mask| union | mask);
         let candidates = self.collect_candidates(now, serial, &Progress::default());
         let idle_mask = candidates.build_mask(Candidate::is_idle);
         if let Some(mask) = candidates.fill_set([idle_mask & !omitted_mask]) {
@@ -424,6 +424,7 @@ impl Coordinator {
         slots.sort_unstable_by_key(|slot| slot.member);
         let round_counter = self.attempts.insert(Attempt {
             request_serial: serial,
+            request_id: request.dispatch.request_id,
             summary_index: request.record_attempt(now, mask, kind),
             group_index: request.group_index,
             cost,

@@ -317,7 +317,17 @@ fn count_excess_attempts(is_cancelled: bool) -> usize {
     let check_count = network.share_check_delays.len();
     assert!(check_count < REQUEST_COUNT, "{check_count} checks");
     // Each further attempt of a request follows the check of its last one.
-    (network.list_attempts().len()).saturating_sub(REQUEST_COUNT + check_count)
+    let excess_count = (network.list_attempts().len()).saturating_sub(REQUEST_COUNT + check_count);
+
+    // The omission ends with the checks.
+    network.set_behavior(0..1, Behavior::Honest);
+    network.run_for(ms(30_000));
+    assert_eq!(network.get_metrics().retained_attempts.get(), 0);
+    for index in request_indices {
+        network.dispatch_request(0, index);
+    }
+    network.wait_until_signed();
+    excess_count
 }
 
 #[test]
@@ -326,13 +336,8 @@ fn known_cheater_spoils_no_further_attempt_while_its_share_awaits_a_check() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a cancellation readmits a known cheater")]
-fn known_issue_cancellation_readmits_a_known_cheater_whose_share_awaits_a_check() {
-    let excess_count = count_excess_attempts(true);
-    assert!(
-        excess_count == 0,
-        "known issue: a cancellation readmits a known cheater: excess_count is {excess_count}"
-    );
+fn cancellation_readmits_no_known_cheater_whose_share_awaits_a_check() {
+    assert_eq!(count_excess_attempts(true), 0);
 }
 
 /// A late member makes the check precede the aggregation, which then has no suspect's share to explain it.
