@@ -1,13 +1,17 @@
-# Copies of a large report fill a slow link (open)
+# Copies of a large report filled a slow link
 
 **Found by** an independent model's check of blame.
 
 **Symptom.** At 20 Mbit/s to the leader, a coordinator sent one report of 8 MB 6 to 12 times, and went on for up to a minute after the exclusion. At 5 Mbit/s the exclusion took over 25 s, where one copy takes 13 s.
-Other groups' results wait behind the copies. Release 0.2.0 does the same.
+Other groups' results waited behind the copies. Release 0.2.0 does the same.
 
-**Cause.** `poll_transcript` times out after 1 to 2 s whatever the link's rate, and `requeue_in_flight` queues another copy while the earlier ones are still in the link's send queue. The acknowledgement removes no queued copy.
+**Cause.** `poll_transcript` timed out after 1 to 2 s whatever the link's rate, and `requeue_in_flight` queued another copy while the earlier ones were still in the link's send queue.
 
-**Proposed fix, not tried.** Start a transcript's timeout only once the link has drained, or double it with each copy up to a limit, and reset it for a new leader.
-A longer timeout also delays a report that the leader dropped, so it needs the simulator's checks of blame.
+**Fix.** The driver tells the state machine while a gateway has not returned the credit of its transcripts, once that has lasted 200 ms. No large transcript times out until a second after the last such input.
+Without the input the timeouts are as before, so no lost signal can stop the copies. A new leader gets every report at once, and small reports never wait.
 
-**Test.** `known_issue_large_transcript_is_resent_during_its_transfer`.
+**Rejected.** Doubling the timeout: it still sends four copies at 5 Mbit/s, and delays a dropped report on a fast link.
+
+**Cost.** A large report that the leader dropped is repeated only after the link's slow transfers. A gateway of 0.1.0 returns no credit, so it can still get a further copy.
+
+**Tests.** `large_transcript_is_resent_only_after_its_transfer_or_to_a_new_leader` and `transfer_delays_no_small_transcript_and_none_for_another_gateway`.

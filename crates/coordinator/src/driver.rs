@@ -11,7 +11,7 @@ use frostproof_node::{
 };
 use frostproof_protocol::{
     Manifest, PublicKey, Role, get_public_key,
-    wire::{CoordinatorToSigner, MAX_FRAME_BYTES, SignBatch, decode_message},
+    wire::{CoordinatorToGateway, CoordinatorToSigner, MAX_FRAME_BYTES, SignBatch, decode_message},
 };
 use frostproof_provision::load_signing_key;
 use frostproof_transport::{Identity, Link, LinkEvent, LinkOptions, ListenerGuard, spawn_listener};
@@ -120,6 +120,7 @@ async fn serve(
         started_at: Instant::now(),
         links: LinkTable::default(),
         large_send_times: BTreeMap::new(),
+        transcript_send_times: BTreeMap::new(),
         subscriber,
         result_sender,
         vm_generation,
@@ -155,6 +156,7 @@ async fn serve(
             driver.machine.handle_job_result(driver.get_time(), result);
         }
         driver.report_drained_links();
+        driver.report_transcript_transfers();
         driver.machine.handle_timeout(driver.get_time());
         driver.run_jobs();
         driver.flush_outputs();
@@ -196,6 +198,8 @@ struct Driver<H> {
     links: LinkTable,
     /// For each signer whose send queue may hold a large package, when the last one was sent.
     large_send_times: BTreeMap<PublicKey, Duration>,
+    /// For each gateway that may still be receiving transcripts, when the first of them was sent.
+    transcript_send_times: BTreeMap<PublicKey, Duration>,
     subscriber: Arc<Subscriber>,
     result_sender: mpsc::UnboundedSender<JobResult>,
     vm_generation: VmGeneration,
@@ -275,6 +279,19 @@ impl<H: Hooks<Coordinator>> Driver<H> {
         }
     }
 
+    /// Omits short transfers, so that a series of them cannot postpone the copy of a dropped transcript.
+    fn report_transcript_transfers(&mut self) {
+        let now = self.get_time();
+        self.transcript_send_times.retain(|key, _| {
+            (self.links.get_link(key)).is_some_and(Link::has_outgoing_bulk_transfer)
+        });
+        for (key, sent_at) in &self.transcript_send_times {
+            if now >= *sent_at + MIN_TRANSFER_TIME {
+                self.machine.handle_input(now, Input::Transferring(*key));
+            }
+        }
+    }
+
     fn flush_outputs(&mut self) {
         let mut signer_messages = Vec::new();
         while let Some(output) = self.machine.poll_output() {
@@ -292,6 +309,10 @@ impl<H: Hooks<Coordinator>> Driver<H> {
                     signer_messages.extend(keys.into_iter().map(|key| (key, message.clone())));
                 }
                 Output::Gateway(key, message) => {
+                    if let CoordinatorToGateway::Transcript(_) = message {
+                        let now = self.get_time();
+                        self.transcript_send_times.entry(key).or_insert(now);
+                    }
                     self.links.send_message(&key, &EncodedMessage::new(message))
                 }
                 Output::CloseLink(key) => self.links.close_link(&key),

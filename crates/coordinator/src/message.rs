@@ -12,6 +12,8 @@ pub enum Input {
     Disconnected(PublicKey),
     /// All packages that were output for this signer have left its send queue.
     Drained(PublicKey),
+    /// This gateway is still receiving a large transcript. Repeated for as long as that holds.
+    Transferring(PublicKey),
     Signer(PublicKey, SignerToCoordinator),
     Gateway(PublicKey, GatewayToCoordinator),
 }

@@ -196,10 +196,15 @@ impl Link {
     /// Returns whether the receiver of a bulk frame, in either direction, has yet to drop it. Its bytes
     /// may fill the network's buffers, which no frame overtakes. Version 1 confirms no receipt.
     pub fn has_bulk_transfer(&self) -> bool {
+        self.has_outgoing_bulk_transfer()
+            || self.0.peer_credit_bytes.load(Ordering::Relaxed) < self.0.max_frame_bytes
+    }
+
+    /// Like [`Link::has_bulk_transfer`], for the frames that this end sends.
+    pub fn has_outgoing_bulk_transfer(&self) -> bool {
         let queue = self.lock_queue();
         !queue.frames.bulk_frames.is_empty()
             || queue.frames.credit_bytes < self.0.peer_max_frame_bytes
-            || self.0.peer_credit_bytes.load(Ordering::Relaxed) < self.0.max_frame_bytes
     }
 
     /// Returns whether the last queued frame is being written.

@@ -19,6 +19,8 @@ pub struct Transcripts {
     queues: [FairQueue<Hash, Hash>; 2],
     in_flight: Timers<Hash>,
     in_flight_costs: [Cost; 2],
+    /// No large transcript times out before this, since a copy would only queue behind the original.
+    min_large_deadline: Duration,
     /// By descriptor hash and member index.
     recent_reports: Timers<(Hash, MemberIndex)>,
     /// By descriptor hash: each transcript's package hash, with each member that it reports.
@@ -122,6 +124,11 @@ impl Transcripts {
         Some(transcript)
     }
 
+    /// Records that the leader is still receiving a large transcript.
+    pub fn record_transfer(&mut self, now: Duration) {
+        self.min_large_deadline = now + HOLD_TIME;
+    }
+
     pub fn get_next_timeout(&self) -> Option<Duration> {
         (self.in_flight.get_next_deadline().into_iter())
             .chain(self.recent_reports.get_next_deadline())
@@ -134,12 +141,19 @@ impl Transcripts {
     }
 
     pub fn handle_new_leader(&mut self) {
+        self.min_large_deadline = Duration::ZERO;
         self.requeue_in_flight(Duration::MAX);
         assert_eq!(self.in_flight_costs, [0; 2]);
     }
 
     fn requeue_in_flight(&mut self, until: Duration) {
         while let Some(package_hash) = self.in_flight.pop_expired(until) {
+            if until < self.min_large_deadline
+                && get_class_index(&self.transcripts[&package_hash]) == SizeClass::Large as usize
+            {
+                self.in_flight.set(package_hash, self.min_large_deadline);
+                continue;
+            }
             let transcript = self
                 .transcripts
                 .remove(&package_hash)

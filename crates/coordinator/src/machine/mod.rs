@@ -140,6 +140,11 @@ impl Coordinator {
             }
             Input::Disconnected(key) => self.disconnect_peer(now, key),
             Input::Drained(key) => self.handle_drained_link(&key),
+            Input::Transferring(key) => {
+                if self.gateways.get_leader() == Some(key) {
+                    self.transcripts.record_transfer(now);
+                }
+            }
             Input::Signer(key, message) => {
                 if let Some(signer_index) = self.signers.find_index(&key) {
                     self.handle_signer_message(now, signer_index, message);

@@ -123,26 +123,49 @@ fn resends_a_transcript_until_it_is_acknowledged() {
     assert_eq!(list_transcripts(&network).len(), 3);
 }
 
-#[test]
-#[should_panic(expected = "known issue: a transcript is resent during its transfer")]
-fn known_issue_large_transcript_is_resent_during_its_transfer() {
-    let mut network = start_network();
+/// Returns the number of copies of one transcript after 12.8 s, which 8 MB take at 5 Mbit/s.
+fn count_copies_during_transfer(
+    network: &mut Network,
+    size_bytes: usize,
+    gateway_index: usize,
+) -> usize {
     network.set_behavior(0..1, Behavior::InvalidShare);
     let request_index = network.create_request(0, Priority::Normal);
     network.requests[request_index].dispatch.statement = Statement::Dsse {
         payload_type: "text/plain".to_owned(),
-        payload: vec![0; 8_000_000].into(),
+        payload: vec![0; size_bytes].into(),
     };
     network.dispatch_request(0, request_index);
-    network.wait_until_signed();
-    // The transfer time of one copy at 5 Mbit/s, before which no acknowledgement can arrive.
-    network.run_for(ms(12_800));
-    let copy_count = list_transcripts(&network).len();
-    assert_ne!(copy_count, 0);
-    assert!(
-        copy_count <= 4,
-        "known issue: a transcript is resent during its transfer, copy_count is {copy_count}"
-    );
+    while list_transcripts(network).is_empty() {
+        assert!(network.now < ms(60_000), "no transcript was sent");
+        network.run_for(ms(100));
+    }
+    for _ in 0..128 {
+        let key = network.get_gateway_key(gateway_index);
+        network.deliver_input(0, Input::Transferring(key));
+        network.run_for(ms(100));
+    }
+    list_transcripts(network).len()
+}
+
+#[test]
+fn large_transcript_is_resent_only_after_its_transfer_or_to_a_new_leader() {
+    let mut network = start_network();
+    assert_eq!(count_copies_during_transfer(&mut network, 8_000_000, 0), 1);
+    network.run_for(ms(1000));
+    assert_eq!(list_transcripts(&network).len(), 2);
+    network.deliver_input(0, Input::Transferring(network.get_gateway_key(0)));
+    network.broadcast_from_gateway(GatewayToCoordinator::Leader { term: 2 });
+    assert_eq!(list_transcripts(&network).len(), 3);
+}
+
+#[test]
+fn transfer_delays_no_small_transcript_and_none_for_another_gateway() {
+    for (size_bytes, gateway_index) in [(1, 0), (100_000, 1)] {
+        let copy_count =
+            count_copies_during_transfer(&mut start_network(), size_bytes, gateway_index);
+        assert!(copy_count > 10, "copy_count is {copy_count}");
+    }
 }
 
 pub fn acknowledge_transcripts(network: &mut Network) {

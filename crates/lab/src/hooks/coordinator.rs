@@ -46,6 +46,7 @@ impl Hooks<Coordinator> for Chain<CoordinatorRole> {
         let (Input::Connected(peer)
         | Input::Disconnected(peer)
         | Input::Drained(peer)
+        | Input::Transferring(peer)
         | Input::Signer(peer, _)
         | Input::Gateway(peer, _)) = input;
         self.push_effect(peer, Effect::Deliver(input));
