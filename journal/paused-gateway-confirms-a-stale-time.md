@@ -15,6 +15,6 @@ After a pause only the earlier readings remain. They advance with the monotonic 
 
 **Cost.** One more small frame a second on each link between gateways. A peer whose round trip stays above 5 s counts as unreachable for the clocks.
 
-**What remains.** A reading can be behind by up to 5 s. A suspension that also stops the monotonic clock hides the age of queries as well as that of readings (`retention-and-wrong-clocks.md`).
+**What remains.** A reading can be behind by up to 5 s. A suspension that also stops the monotonic clock hides the age of queries as well as that of readings ([fixed separately](resumed-gateway-trusts-old-readings.md)).
 
 **Test.** `answer_that_a_pause_delayed_neither_dates_nor_confirms_an_event`. The clock tests on processes cover the exchange.

@@ -13,6 +13,8 @@ At command version 1, a token call passes the same barrier just before its propo
 
 **What cannot be fixed.** A gateway without a leader cannot learn of a revocation, and its status must stay readable, so it uses the tokens that it last knew.
 Answering 503 there was built and undone: it broke the promise that the status needs no leader, and an independent model's check found that `frostproof status` then hid an outage's cause.
+No other rule helps: a partitioned gateway receives the same messages whether or not the others have revoked the token, so it must answer both cases alike. A `DELETE` that waited for every gateway
+would let one dead gateway block the revocation of a stolen token. A time limit on the local table would only move the 503 to long outages. Test: `known_issue_revoked_token_reads_the_status_of_a_gateway_without_a_leader`.
 While a gateway runs 0.1.0 the log has no conditional command, so two admins whose revocations commit concurrently still revoke each other; `recover-token` repairs that.
 If upgraded gateways refused such revocations, clients would repeat them on the old ones, whose token table is up to a second old, so the race would get wider. And while the
 last old gateway is down, a stolen admin token could not be revoked. Test: `known_issue_concurrent_revocations_at_command_version_1`.

@@ -23,13 +23,14 @@ the median nor by the own clock; where the clocks disagree about that, the call 
 (`gateway_without_clock_readings_accepts_no_expired_token`). An edition that replaces all peers keeps the earlier median, so it rejects no token (`token_stays_valid_when_an_edition_replaces_all_other_gateways`).
 At first the last reading of any peer was kept, forever. A check of the clocks showed that a removed gateway's wrong clock then gave 503 to valid tokens. An edition without peers now clears the median
 (`wrong_clock_of_a_removed_gateway_rejects_no_token`, `outvoted_clock_of_a_replaced_gateway_rejects_no_token`).
-The cost: such tokens do not work at a gateway that cannot reach any peer's `address`, or that has restarted while all its listed peers have yet to start. An expiry that the leader commits would avoid this,
+The cost: such tokens do not work at a gateway that cannot reach any peer's `address`. An expiry that the leader commits would avoid this,
 but needs a further command and table, comes a second late, and leaves the final 401 of a gateway whose clock is ahead.
+
+**A gateway that restarted after an edition had replaced all its peers** answered 503 to tokens with an expiry until a new one started. The replaced voters still run, but the log has only their `replication_address`.
+That link now [starts with the listener's time](resumed-gateway-trusts-old-readings.md), which stands in for the earlier median. A token must still have expired neither by it nor by the own clock, and issuing does not use it
+(`expiring_token_works_at_a_restarted_gateway_whose_peers_are_all_replaced`, `one_wrong_clock_among_replaced_voters_extends_no_lifetime`).
 
 **What remains.** A gateway checks by its own clock where no other exists: a sole voter, and one whose peers may run 0.2.0, which sends no time
 (`known_issue_gateway_among_gateways_of_release_0_2_accepts_an_expired_token`). The only alternative is to reject all such tokens there. Without a leader, it also does so for `/v1/status` and `/metrics`.
-
-A gateway that restarts after an edition has replaced all its peers answers 503 to tokens with an expiry until a new one starts (`known_issue_restarted_gateway_reads_no_clock_of_a_replaced_voter`).
-The replaced voters still run, but the log has only their `replication_address`, and that link carries no time. Checking by the own clock there would accept expired tokens again, just after a boot, when a clock is likeliest to be wrong.
 
 **Tests.** `lifetime_starts_at_the_time_of_the_majority`, `no_lifetime_starts_without_an_agreeing_majority_of_clocks`, `gateway_whose_clock_is_behind_accepts_no_expired_token`, `one_wrong_clock_extends_no_lifetime`.

@@ -20,23 +20,27 @@ const MAX_ROUND_TRIP_MS: i64 = 5_000;
 /// Without peers, a step of the clock must hold for this long.
 const STEP_CONFIRMATION_MS: i64 = 3_600_000;
 
+#[derive(Debug)]
 pub struct ClusterClock {
     started_at: Instant,
     readings: Mutex<Readings>,
 }
 
 /// One reading of a wall clock, at a time of this process's monotonic clock.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 struct Reading {
     monotonic_ms: i64,
     unix_ms: u64,
 }
 
+#[derive(Debug)]
 struct Readings {
     /// The last reading of each other gateway's clock.
     peers: BTreeMap<PublicKey, Option<Reading>>,
-    /// The median's range before an edition replaced all known peers.
+    /// The median's range before an edition replaced all known peers, or a replaced voter's time.
     previous_median_range: Option<[Reading; 2]>,
+    /// A query up to this monotonic time may precede a suspension, so its answer confirms no event.
+    invalidated_at_ms: i64,
     own: Reading,
     /// The first own reading after the start or the last step.
     last_step: Reading,
@@ -77,6 +81,12 @@ impl ClusterClock {
     pub fn record_answer(&self, key: &PublicKey, queried_at_ms: i64, unix_ms: u64) -> Option<bool> {
         self.update_readings()
             .record_answer(key, queried_at_ms, unix_ms)
+    }
+
+    /// Takes the time with which a new replication link starts. A suspension can stop the monotonic
+    /// clock and so hide the age of all readings, but it ends the links, and a commit needs one.
+    pub fn record_announced_time(&self, key: &PublicKey, unix_ms: u64) {
+        self.update_readings().record_announced_time(key, unix_ms);
     }
 
     /// Returns the own clock's time unless a majority of the clocks contradicts it.
@@ -153,6 +163,7 @@ impl Readings {
         Self {
             peers: BTreeMap::new(),
             previous_median_range: None,
+            invalidated_at_ms: -1,
             own,
             last_step: own,
             reference: own,
@@ -188,8 +199,26 @@ impl Readings {
 
     fn record_answer(&mut self, key: &PublicKey, queried_at_ms: i64, unix_ms: u64) -> Option<bool> {
         let round_trip_ms = self.own.monotonic_ms.saturating_sub(queried_at_ms);
-        ((0..=MAX_ROUND_TRIP_MS).contains(&round_trip_ms))
+        (queried_at_ms > self.invalidated_at_ms && (0..=MAX_ROUND_TRIP_MS).contains(&round_trip_ms))
             .then(|| self.record_peer_time(key, unix_ms))
+    }
+
+    fn record_announced_time(&mut self, key: &PublicKey, unix_ms: u64) {
+        if self.has_known_peer() {
+            if unix_ms.saturating_sub(self.get_event_unix_ms()) >= TOLERANCE_MS {
+                self.invalidated_at_ms = self.own.monotonic_ms;
+            }
+        } else if !self.peers.is_empty()
+            && !self.peers.contains_key(key)
+            && (self.previous_median_range.is_none() || self.own.agrees_with(unix_ms))
+        {
+            // The edition has no `address` of a replaced voter, so no query reaches it.
+            let reading = Reading {
+                unix_ms,
+                ..self.own
+            };
+            self.previous_median_range = Some([reading; 2]);
+        }
     }
 
     fn record_peer_time(&mut self, key: &PublicKey, unix_ms: u64) -> bool {
@@ -228,7 +257,8 @@ impl Readings {
     }
 
     fn is_event_time_confirmed(&self, unix_ms: u64) -> bool {
-        let times = self.list_times(MAX_READING_AGE_MS);
+        let valid_age_ms = self.own.monotonic_ms - self.invalidated_at_ms - 1;
+        let times = self.list_times(MAX_READING_AGE_MS.min(valid_age_ms));
         !self.peers.is_empty()
             && (times.get(1)).is_some_and(|time| time.saturating_sub(TOLERANCE_MS) <= unix_ms)
     }
@@ -507,16 +537,67 @@ mod tests {
 
     /// Both local clocks stop while a machine is suspended, so its readings still seem recent.
     #[test]
-    #[should_panic(expected = "known issue: readings from before a suspension confirmed a time")]
-    fn known_issue_resumed_gateway_confirms_an_early_finish_time() {
+    fn resumed_gateway_confirms_no_early_finish_time() {
+        let keys = [0, 1].map(|index| PublicKey([index; 32]));
         let suspended_at_unix_ms = START_UNIX_MS - 86_400_000;
-        let mut readings = create_readings(suspended_at_unix_ms, &[Some(suspended_at_unix_ms); 2]);
-        advance_clock(&mut readings, 1000, suspended_at_unix_ms);
-        let unix_ms = readings.get_event_unix_ms();
-        assert!(
-            unix_ms >= START_UNIX_MS || !readings.is_event_time_confirmed(unix_ms),
-            "known issue: readings from before a suspension confirmed a time"
-        );
+        let is_confirmed =
+            |readings: &Readings| readings.is_event_time_confirmed(readings.get_event_unix_ms());
+        for is_answer_first in [false, true] {
+            let peer_times = [Some(suspended_at_unix_ms); 2];
+            let mut readings = create_readings(suspended_at_unix_ms, &peer_times);
+            advance_clock(&mut readings, 1000, suspended_at_unix_ms);
+            if is_answer_first {
+                readings.record_answer(&keys[0], 1000, START_UNIX_MS);
+            }
+            readings.record_announced_time(&keys[0], START_UNIX_MS);
+            advance_clock(&mut readings, 1001, suspended_at_unix_ms);
+            // This answer has waited in the socket during the suspension.
+            readings.record_answer(&keys[1], 0, suspended_at_unix_ms);
+            for key in &keys {
+                assert!(!is_confirmed(&readings));
+                readings.record_answer(key, 1001, START_UNIX_MS);
+            }
+            assert_eq!(readings.get_event_unix_ms(), START_UNIX_MS);
+            assert!(is_confirmed(&readings));
+        }
+    }
+
+    #[test]
+    fn announced_time_dates_no_event_and_invalidates_readings_only_if_it_is_ahead() {
+        for (unix_ms, is_confirmed) in [
+            (WRONG_TIMES[0], true),
+            (START_UNIX_MS + TOLERANCE_MS - 1, true),
+            (WRONG_TIMES[1], false),
+        ] {
+            let mut readings = create_readings(START_UNIX_MS, &[Some(START_UNIX_MS); 2]);
+            readings.record_announced_time(&PublicKey([0; 32]), unix_ms);
+            assert_eq!(readings.get_event_unix_ms(), START_UNIX_MS);
+            assert_eq!(
+                readings.is_event_time_confirmed(START_UNIX_MS),
+                is_confirmed
+            );
+        }
+    }
+
+    #[test]
+    fn one_wrong_clock_among_replaced_voters_extends_no_lifetime() {
+        let right = START_UNIX_MS;
+        for wrong in WRONG_TIMES {
+            for [own, announced_times @ ..] in [
+                [wrong, right, right],
+                [right, wrong, right],
+                [right, right, wrong],
+            ] {
+                let mut readings = create_readings(own, &[None]);
+                for unix_ms in announced_times {
+                    readings.record_announced_time(&PublicKey([9; 32]), unix_ms);
+                    assert_ne!(readings.has_passed(right), Some(false));
+                    assert_ne!(readings.has_passed(right + 1), Some(true));
+                }
+                assert!(own != right || readings.has_passed(right + 1) == Some(false));
+                assert!(!readings.is_event_time_confirmed(right));
+            }
+        }
     }
 
     #[test]

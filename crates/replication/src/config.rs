@@ -1,8 +1,10 @@
 //! The configuration of one replica.
 
 use std::collections::HashSet;
+use std::fmt::Debug;
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -34,6 +36,14 @@ pub struct Peer {
     pub public_key: [u8; 32],
 }
 
+/// Each link starts with the listener's wall time. Replication itself does not use it.
+pub trait WallClock: Debug + Send + Sync {
+    fn get_unix_ms(&self) -> u64;
+
+    /// Called before any request is sent on the new link to `peer_key`. Must not block.
+    fn handle_announced_time(&self, peer_key: [u8; 32], unix_ms: u64);
+}
+
 #[derive(Clone, Debug)]
 pub struct ReplicaConfig {
     /// A directory for this crate's files only. It is created if it is missing.
@@ -49,6 +59,7 @@ pub struct ReplicaConfig {
     pub listen: SocketAddr,
     pub signing_key: SigningKey,
     pub cluster_id: [u8; 32],
+    pub wall_clock: Option<Arc<dyn WallClock>>,
     pub settings: ReplicaSettings,
 }
 

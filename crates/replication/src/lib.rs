@@ -49,7 +49,7 @@ mod storage_contract_tests;
 mod tasks;
 mod types;
 
-pub use config::{Peer, ReplicaConfig, ReplicaSettings};
+pub use config::{Peer, ReplicaConfig, ReplicaSettings, WallClock};
 pub use error::{Error, ProposeError, ReadBarrierError};
 pub use failover::HandoverPriority;
 #[cfg(feature = "bulk-load")]

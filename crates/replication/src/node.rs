@@ -58,10 +58,9 @@ impl Node {
         connector: Arc<dyn Connector>,
         proposals: mpsc::WeakSender<Proposal>,
     ) -> Self {
-        let peers = PeerTable::new(
-            &config,
-            PeerDialer::new(&config.signing_key, &config.settings, connector),
-        );
+        let mut dialer = PeerDialer::new(&config.signing_key, &config.settings, connector);
+        dialer.wall_clock = config.wall_clock.clone();
+        let peers = PeerTable::new(&config, dialer);
         peers.update(storage.get_membership());
         let node = Self {
             peers: Arc::new(peers),

@@ -103,7 +103,8 @@ pub(crate) async fn serve_requests(node: &Node, mut events: mpsc::Receiver<LinkE
         match event {
             Some(LinkEvent::Connected(link)) => {
                 if !node.peers.is_notice_key(&link.get_peer_key()) {
-                    for frame in encode_announcements() {
+                    let clock = node.config.wall_clock.as_ref();
+                    for frame in encode_announcements(clock.map(|clock| clock.get_unix_ms())) {
                         let _ = link.send(frame);
                     }
                 }

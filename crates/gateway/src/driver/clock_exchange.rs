@@ -1,5 +1,6 @@
 //! Each gateway queries the others' wall times on the links over which it subscribes to their
 //! editions. An answer repeats the query's monotonic time, which bounds the age of the reading.
+//! Each replication link also starts with the listener's wall time.
 
 use std::{
     collections::{HashMap, HashSet},
@@ -11,6 +12,7 @@ use frostproof_protocol::{
     Manifest, PublicKey, Role,
     wire::{decode_message, encode_message},
 };
+use frostproof_replication::WallClock;
 use frostproof_transport::{Link, LinkEvent, LinkId, LinkVersion};
 
 /// It differs from the tag of an edition's frames.
@@ -30,6 +32,19 @@ pub(super) struct ClockReceiver {
     clock: Arc<ClusterClock>,
     links: HashMap<LinkId, Link>,
     differing_peers: HashSet<PublicKey>,
+}
+
+#[derive(Debug)]
+pub(super) struct ReplicaClock(pub(super) Arc<ClusterClock>);
+
+impl WallClock for ReplicaClock {
+    fn get_unix_ms(&self) -> u64 {
+        get_unix_ms()
+    }
+
+    fn handle_announced_time(&self, peer_key: [u8; 32], unix_ms: u64) {
+        self.0.record_announced_time(&PublicKey(peer_key), unix_ms);
+    }
 }
 
 impl ClockSender {

@@ -105,10 +105,11 @@ async fn serve(
         clock.clone(),
         replica_notices,
     ));
-    let replica_config = tokio::select! {
+    let mut replica_config = tokio::select! {
         () = &mut shutdown => return Ok(()),
         result = wait_for_replica_config(&config, &node_key, manifest.subscribe(), &mut reloads) => result?,
     };
+    replica_config.wall_clock = Some(Arc::new(clock_exchange::ReplicaClock(clock.clone())));
 
     if manifest.borrow().find_former_gateway(&own_key).is_some() {
         tracing::warn!(

@@ -124,6 +124,7 @@ fn build_config(directory: &TempDir, other_peers: &[Peer]) -> ReplicaConfig {
         listen: ([127, 0, 0, 1], 0).into(),
         signing_key: build_key(0),
         cluster_id: [0; 32],
+        wall_clock: None,
         settings: ReplicaSettings {
             segment_bytes: 16 << 10,
             ..ReplicaSettings::default()

@@ -17,7 +17,7 @@ use super::connection::{ConnectionState, PeerConnection, PeerIdentity};
 use super::messages::{
     LINK_PROBE_ID, LinkIdentity, NOTIFICATION_ID, Request, Response, decode_frame, encode_frame,
 };
-use crate::config::ReplicaSettings;
+use crate::config::{ReplicaSettings, WallClock};
 use crate::membership::PublicKey;
 use crate::revocation::RevokedKeys;
 
@@ -34,6 +34,7 @@ pub(crate) struct PeerDialer {
     pub link_identity: watch::Sender<Option<LinkIdentity>>,
     /// Neither dialed nor accepted, even while they are members.
     pub revoked_keys: watch::Sender<RevokedKeys>,
+    pub wall_clock: Option<Arc<dyn WallClock>>,
 }
 
 impl PeerDialer {
@@ -48,6 +49,7 @@ impl PeerDialer {
             connector,
             link_identity: watch::Sender::default(),
             revoked_keys: watch::Sender::default(),
+            wall_clock: None,
         }
     }
 
@@ -168,6 +170,11 @@ impl PeerDialer {
                     (state.feature_version).store(version as u32, Ordering::Relaxed);
                 }
                 Ok((NOTIFICATION_ID, Response::TransferAccepted)) => supports_identify = true,
+                Ok((NOTIFICATION_ID, Response::SnapshotChunk { offset, .. })) => {
+                    if let Some(clock) = &self.wall_clock {
+                        clock.handle_announced_time(link.get_peer_key(), offset);
+                    }
+                }
                 Ok((LINK_PROBE_ID, Response::Probe(probe))) => {
                     next_probe_at = (probe.incarnation.is_none())
                         .then(|| Instant::now() + EMPTY_PEER_PROBE_INTERVAL);

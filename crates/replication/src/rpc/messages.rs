@@ -234,13 +234,19 @@ pub(crate) struct AppliedBatch {
     pub responses: Vec<Bytes>,
 }
 
-/// The first frames that a listener sends: its feature version, and its support of
-/// `Request::Identify`. An earlier release decodes them as responses to no call, and drops them.
-pub(crate) fn encode_announcements() -> [Bytes; 2] {
+/// The first frames that a listener sends: its feature version, its support of `Request::Identify`,
+/// and its wall time. An earlier release decodes them as responses to no call, and drops them.
+pub(crate) fn encode_announcements(unix_ms: Option<u64>) -> impl Iterator<Item = Bytes> {
+    let wall_time = unix_ms.map(|offset| Response::SnapshotChunk {
+        offset,
+        bytes: Bytes::new(),
+    });
     [
         Response::ReadIndex(FEATURE_VERSION.into()),
         Response::TransferAccepted,
     ]
+    .into_iter()
+    .chain(wall_time)
     .map(|response| encode_frame(NOTIFICATION_ID, &response))
 }
 

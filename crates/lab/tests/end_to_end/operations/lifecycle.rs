@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, fs, mem, time::Duration};
 
 use anyhow::{Result, ensure};
 use frostproof::cluster::Node;
-use frostproof_client::{Client, ClientOptions};
+use frostproof_client::{Client, ClientOptions, TokenLimits, TokenScope};
 use frostproof_gateway::{Config, restore_backup, write_backup};
 use frostproof_lab::{
     directory::{NodeSettings, Topology},
@@ -283,6 +283,30 @@ async fn replaced_gateways_restart_while_they_are_voters() -> Result<()> {
         has_new_voters,
     )
     .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn expiring_token_works_at_a_restarted_gateway_whose_peers_are_all_replaced() -> Result<()> {
+    let cluster = TestCluster::start(json!([])).await;
+    let limits = TokenLimits {
+        expires_in_seconds: Some(3600),
+        ..TokenLimits::default()
+    };
+    let issued = (cluster.client).issue_limited_token("ci", &TokenScope::AllGroups, limits);
+    let token = issued.await?.token;
+    let nodes = ["gateway-3", "gateway-4"]
+        .map(|name| NewNode::create(&cluster, name, "gateway-0").unwrap());
+    publish_edition(&cluster, |document| {
+        (["gateway-1", "gateway-2"].iter()).for_each(|name| drop(remove_gateway(document, name)));
+        (nodes.iter()).for_each(|node| add_gateway(document, describe_gateway(node)))
+    })
+    .await?;
+    cluster.kill_node("gateway-0")?;
+    cluster.restart_node("gateway-0")?;
+    let url = &cluster.cluster.gateway_urls[0];
+    let client = Client::new(ClientOptions::new([url], Some(&token)))?;
+    let is_accepted = async || Ok(client.list_groups().await.ok().map(drop));
+    wait_until("the restarted gateway accepts the token", is_accepted).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
