@@ -33,14 +33,9 @@ Skipping a stored finish time that is in the future: the cutoff would also delet
 
 **Cost.** Deletion comes a minute later, and pauses until all gateways are upgraded and a majority reaches each other's `listen` address. A cluster deletes nothing for one retention period after the upgrade,
 which doubles its stored requests once. A single gateway also deletes nothing for that period after a restore, counts no downtime, and loses up to a minute at each stop. Each gateway writes up to 32 kB a minute.
-Later requests wait behind a marked one, after a restore or at a leader with a new disk for up to one retention period.
+Later requests wait behind a marked one, after a restore for up to one retention period.
 
-**What remains.** A suspension that stops a machine's monotonic clock too makes old readings seem recent. An outcome that it dates within 5 s of resuming, before any new reading, is early by the
-suspension's length (`known_issue_resumed_gateway_confirms_an_early_finish_time`; not shown on processes). Marking every follower's cancellation would prevent most of it, at the cost of the running time alone.
-A leader of an earlier release behaves as before.
-
-A check of the clocks found that a leader with a new disk deletes nothing for up to one more period after the upgrade, although its followers have counted one (`known_issue_leader_with_a_new_disk_delays_retention`).
-It now logs why. Followers could propose the expiry themselves, but then one with a shorter `retention_days` would delete at once, without ever leading.
+**What remains.** A leader of an earlier release behaves as before. Two later finds have their own entries: [a resumed gateway](resumed-gateway-trusts-old-readings.md) and [a leader with a new disk](new-leader-delays-retention.md).
 
 **Tests.** `retention_follows_the_clocks_of_a_majority`, `single_gateway_deletes_by_its_running_time`, `single_gateway_whose_clock_is_ahead_deletes_nothing_early`,
 `signature_that_one_clock_dated_is_not_deleted_early`, `cancellation_that_one_clock_dated_is_not_deleted_early`,

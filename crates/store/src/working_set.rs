@@ -76,6 +76,7 @@ pub(crate) struct WorkingSet {
     pub(crate) tokens: HashMap<Hash, Arc<TokenRecord>>,
     pub(crate) activity: Activity,
     pub(crate) cancellations: CancellationHistory,
+    pub(crate) prune_cutoff_unix_ms: Option<u64>,
     /// The writer takes these, and wakes their waiters and frees their payloads outside the lock.
     pub(crate) finished: Vec<(PendingRequest, Arc<Outcome>)>,
     subscriber: Option<mpsc::UnboundedSender<StoreEvent>>,

@@ -117,8 +117,25 @@ fn create_confirmation_command(reader: &StoreReader, clock: &ClusterClock) -> Op
 fn is_retention_delayed(reader: &StoreReader, clock: &ClusterClock, retention: Duration) -> bool {
     let now_unix_ms = clock.get_confirmed_unix_ms().unwrap_or(0);
     let cutoff_unix_ms = now_unix_ms.saturating_sub(retention.as_millis() as u64);
-    let finish_time = reader.read_oldest_unconfirmed_finish_unix_ms();
-    matches!(finish_time, Ok(Some(unix_ms)) if unix_ms < cutoff_unix_ms)
+    let finish_time = reader.read_oldest_finish_time();
+    matches!(finish_time, Ok(Some((unix_ms, false))) if unix_ms < cutoff_unix_ms)
+}
+
+/// A leader with a new disk has too little running time, so a follower applies its own, but only if
+/// the oldest request blocks the leader's cutoff. The period is never shorter than the leader's.
+fn get_follower_retention(
+    reader: &StoreReader,
+    clock: &ClusterClock,
+    retention: Duration,
+) -> Option<Duration> {
+    let cutoff_unix_ms = reader.get_prune_cutoff_unix_ms()?;
+    let now_unix_ms = clock.get_event_unix_ms();
+    let leader_retention = Duration::from_millis(now_unix_ms.checked_sub(cutoff_unix_ms)?);
+    let (finish_unix_ms, is_confirmed) = reader.read_oldest_finish_time().ok()??;
+    let is_blocked =
+        finish_unix_ms > now_unix_ms || (!is_confirmed && finish_unix_ms < cutoff_unix_ms);
+    (is_blocked && clock.is_event_time_confirmed(now_unix_ms))
+        .then_some(retention.max(leader_retention))
 }
 
 /// Also counts without `retention`, so that a later setting applies at once. Never returns.
@@ -152,20 +169,24 @@ pub(super) async fn expire_requests(
         if is_leading && let Some(command) = create_confirmation_command(&reader, &clock) {
             let _ = replica.propose(command.encode()).await;
         }
-        let Some(retention) = retention.filter(|_| is_leading) else {
+        let Some(retention) = retention.and_then(|retention| match is_leading {
+            true => Some(retention),
+            false => get_follower_retention(&reader, &clock, retention),
+        }) else {
             continue;
         };
         let expired_end_sequence = running_time.get_expired_end_sequence(retention);
         if let Some(command) = reader.create_expiry_command(expired_end_sequence) {
             // The next tick repeats a failed proposal.
             let _ = replica.propose(command.encode()).await;
-        } else if running_time.running_ms >= next_warning_ms
+        } else if is_leading
+            && running_time.running_ms >= next_warning_ms
             && is_retention_delayed(&reader, &clock, retention)
         {
             next_warning_ms = running_time.running_ms + WARNING_INTERVAL_MS;
             tracing::warn!(
                 running_hours = running_time.running_ms / 3_600_000,
-                "retention deletes nothing: no second clock confirmed the oldest request's finish time, so it expires once the leader has run for `retention_days` since it saw that request; a leader with an older data directory may delete it sooner"
+                "retention deletes nothing: no second clock confirmed the oldest request's finish time, so it expires once a gateway has run for `retention_days` since it saw that request"
             );
         }
     }

@@ -1,6 +1,6 @@
 //! Jumps of the wall clock.
 
-use std::{fs, net::TcpListener, time::Duration};
+use std::{fs, net::TcpListener};
 
 use frostproof::cluster::NodeRole;
 use frostproof_lab::{
@@ -201,28 +201,77 @@ async fn cancellation_that_one_clock_dated_is_not_deleted_early() -> anyhow::Res
         .map(drop)
 }
 
+/// To a gateway whose clocks a suspension has stopped, the links end and the other clocks jump.
+/// Here it reads none of them again, since their `listen` addresses change.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the running time of a majority expired nothing")]
-async fn known_issue_leader_with_a_new_disk_delays_retention() {
-    let result = assert_unconfirmed_finish_time_expires_nothing(false).await;
-    let (cluster, id) = result.unwrap();
-    for name in &cluster.list_gateways().await.unwrap()[1..] {
-        cluster.kill_node(name).unwrap();
-        let node = cluster.cluster.get_node(name).unwrap();
-        // So that a change of leader cannot delete the request.
-        let config = fs::read_to_string(&node.config).unwrap();
-        fs::write(&node.config, config.replace("retention_days = 30", "")).unwrap();
-        let bytes = encode_running_time(31 * 86_400_000, vec![(0, 2)]);
-        fs::write(node.data_dir.join("log/running-time"), bytes).unwrap();
-        cluster.restart_nodes(&[name]).await.unwrap();
+async fn cancellation_at_a_resumed_gateway_is_not_deleted_early() -> anyhow::Result<()> {
+    let cluster = FaultCluster::start().await;
+    let gateways = cluster.list_gateways().await?;
+    let request = create_request("group-0", "day 0");
+    let expired = cluster.client.sign(&request, WAIT_TIMEOUT).await?.id;
+    (cluster.network).block_traffic(|sender, _| sender.starts_with("signer"));
+    let request = create_request("group-0", "day 20");
+    let retained = cluster.client.submit(&request, WAIT_TIMEOUT).await?;
+
+    let mut configs = Vec::new();
+    for name in &gateways {
+        let path = &cluster.cluster.get_node(name)?.config;
+        configs.push((name, path, fs::read_to_string(path)?));
     }
-    let is_deleted = async || Ok((!is_request_stored(&cluster.client, &id).await).then_some(()));
-    let deletion = wait_until("the request is deleted", is_deleted);
-    let result = tokio::time::timeout(Duration::from_secs(5), deletion).await;
-    assert!(
-        result.is_ok(),
-        "known issue: the running time of a majority expired nothing"
-    );
+    for (name, path, config) in &configs[..2] {
+        let mut config: toml::Table = config.parse()?;
+        config["listen"] = "127.0.0.1:0".into();
+        fs::write(path, config.to_string())?;
+        cluster.kill_node(name)?;
+        cluster.set_clock_offset(name, 20 * 24 * HOUR_S)?;
+    }
+    cluster.restart_nodes(&gateways[..2]).await?;
+    let client = cluster.connect_to_gateway(&gateways[2])?;
+    let cancel_request = async || Ok(client.cancel_request(&retained).await.ok());
+    wait_until("the request is cancelled", cancel_request).await?;
+
+    for (name, path, config) in configs {
+        cluster.kill_node(name)?;
+        cluster.set_clock_offset(name, 31 * 24 * HOUR_S)?;
+        fs::write(path, format!("retention_days = 30\n{config}"))?;
+    }
+    cluster.restart_nodes(&gateways).await?;
+    let is_deleted =
+        async || Ok((!is_request_stored(&cluster.client, &expired).await).then_some(()));
+    wait_until("the request of day 0 is deleted", is_deleted).await?;
+    assert!(is_request_stored(&cluster.client, &retained).await);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn follower_expires_requests_by_the_period_of_a_leader_with_a_new_disk() -> anyhow::Result<()>
+{
+    const DAY_MS: u64 = 86_400_000;
+    let (cluster, expired) = assert_unconfirmed_finish_time_expires_nothing(false).await?;
+    let request = create_request("group-0", "day 31");
+    let retained = cluster.client.sign(&request, WAIT_TIMEOUT).await?.id;
+    let get_term = async || {
+        let status = cluster.client.get_status().await.unwrap();
+        status.other_fields["term"].as_u64().unwrap()
+    };
+    let term = get_term().await;
+    let name = &cluster.list_gateways().await?[1];
+    cluster.kill_node(name)?;
+    let node = cluster.cluster.get_node(name)?;
+    let config = fs::read_to_string(&node.config)?;
+    fs::write(
+        &node.config,
+        config.replace("retention_days = 30", "retention_days = 1"),
+    )?;
+    let bytes = encode_running_time(31 * DAY_MS, vec![(0, 2), (29 * DAY_MS, 3)]);
+    fs::write(node.data_dir.join("log/running-time"), bytes)?;
+    cluster.restart_nodes(&[name]).await?;
+    let is_deleted =
+        async || Ok((!is_request_stored(&cluster.client, &expired).await).then_some(()));
+    wait_until("the request is deleted", is_deleted).await?;
+    // After an election, that gateway may have led with its own period.
+    assert!(is_request_stored(&cluster.client, &retained).await || get_term().await > term);
+    Ok(())
 }
 
 /// Each of `marks` is a running time and the end sequence of the requests that had finished by then.
