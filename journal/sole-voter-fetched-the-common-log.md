@@ -10,4 +10,7 @@
 
 **Cost.** Both still read their retained log from their own disks. A learner of an earlier release computes no hash, so its entries are fetched as before.
 
+**No response timeout.** The duration grows with the log, and a retry would start again at the same source. Each step of the hash reads at least one entry, an overloaded source rejects the request,
+and a dead, paused or unreachable one ends the link within 3 s. By reading, only a source whose disk hangs prolongs the wait, until it recovers or is stopped; the gate needs that disk anyway.
+
 **Tests.** `first_replica_restarts_without_fetching_the_log_of_its_learner`. `fork_whose_last_commands_equal_those_of_its_cluster_does_not_rejoin` shows that the hash tells two histories apart.
