@@ -18,6 +18,9 @@ pub struct ManifestStatus {
     /// The gateways that have loaded another edition under `serial`. Release 0.2.0 omits the field.
     #[serde(default)]
     pub conflicting_gateways: Vec<Name>,
+    /// The same for coordinators.
+    #[serde(default)]
+    pub conflicting_coordinators: Vec<Name>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

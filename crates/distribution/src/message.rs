@@ -6,7 +6,7 @@ use frostproof_protocol::{
     Enrollment, Signed,
     wire::{decode_message, encode_message},
 };
-use frostproof_provision::publication::PartSignature;
+use frostproof_provision::publication::{EditionDigest, PartSignature};
 use frostproof_transport::{Link, LinkVersion};
 
 /// The first byte of these frames. A role's own messages start with a variant index.
@@ -26,6 +26,8 @@ pub(crate) enum ToPublisher {
     Stored(PartSignature),
     /// Precedes `Loaded` while the node runs a later edition from memory. Since link version 3.
     Unsaved { serial: u64 },
+    /// Precedes the `Loaded` of a gateway or coordinator: the edition that it runs. Since link version 3.
+    Digest(EditionDigest),
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use frostproof_protocol::{Manifest, ManifestDocument, PublicKey, Role, json::parse_json};
+use frostproof_protocol::{Manifest, PublicKey, Role};
 use frostproof_provision::{
     Extractor,
     publication::{PartSignature, Signatures, SignedManifest, copy_header},
@@ -36,15 +36,6 @@ impl Publication {
 
     pub fn get_signature(&self) -> PartSignature {
         self.signatures.document
-    }
-
-    /// Returns whether a gateway's `offer` has this serial, but another header or content.
-    pub fn has_conflict(&self, offer: &Offer) -> bool {
-        parse_json::<ManifestDocument>(&offer.header_json).is_ok_and(|header| {
-            header.serial == self.get_serial()
-                && (offer.signature.content != self.signatures.document.content
-                    || header != copy_header(self.manifest.get_document()))
-        })
     }
 
     /// Returns `None` unless the node with `key` is listed and may need this edition.

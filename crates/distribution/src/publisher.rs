@@ -9,8 +9,10 @@ use std::{
 
 use anyhow::Result;
 use bytes::Bytes;
-use frostproof_protocol::{Enrollment, PublicKey, Role, Signed, json::parse_json};
-use frostproof_provision::publication::{PartSignature, RegistryKeys, Signatures, SignedManifest};
+use frostproof_protocol::{Enrollment, Manifest, PublicKey, Role, Signed, json::parse_json};
+use frostproof_provision::publication::{
+    EditionDigest, PartSignature, RegistryKeys, Signatures, SignedManifest,
+};
 use frostproof_transport::{Link, LinkEvent, LinkId, LinkVersion};
 use tokio::{
     runtime::Handle,
@@ -55,6 +57,7 @@ struct Peer {
     link: Link,
     /// `None` until the peer reports it, which release 0.1 never does. Such a peer is sent nothing.
     loaded_serial: Option<u64>,
+    digest: Option<EditionDigest>,
     /// It has confirmed the published signatures since they were last offered.
     has_signatures: bool,
     /// The published signature at its last fetch, if its release sends no `Stored`.
@@ -201,18 +204,24 @@ impl Publisher {
             .collect()
     }
 
-    /// Returns the gateways that offer another edition under `serial`, if that is the published one.
-    pub fn list_conflicting_gateways(&self, serial: u64) -> HashSet<PublicKey> {
+    /// Returns the gateways and coordinators that have another edition under the serial of `manifest`,
+    /// which this gateway has loaded. It may block to hash that.
+    pub fn list_conflicting_nodes(&self, manifest: &Manifest) -> HashSet<PublicKey> {
+        let own_digest = self.installer.compute_digest(manifest);
         let state = self.lock_state();
-        let (publication, offers) = (state.publication.clone(), state.offers.clone());
+        let reported = Vec::from_iter(
+            (state.peers.values())
+                .filter_map(|peer| Some((PublicKey(peer.link.get_peer_key()), peer.digest?))),
+        );
+        let offers = state.offers.clone();
         drop(state);
-        let publication = publication.filter(|publication| publication.get_serial() == serial);
-        (offers.into_values())
-            .filter(|(_, offer)| {
-                publication
-                    .as_ref()
-                    .is_some_and(|own| own.has_conflict(offer))
-            })
+        // A gateway of release 0.2.0 reports no digest.
+        let offered = offers.into_values().filter_map(|(key, offer)| {
+            let header = parse_json(&offer.header_json).ok()?;
+            Some((key, EditionDigest::new(&header, offer.signature.content)))
+        });
+        (offered.chain(reported))
+            .filter(|(_, digest)| digest.serial == own_digest.serial && *digest != own_digest)
             .map(|(key, _)| key)
             .collect()
     }
@@ -263,6 +272,7 @@ impl Publisher {
                 let peer = Peer {
                     link: link.clone(),
                     loaded_serial: None,
+                    digest: None,
                     has_signatures: false,
                     fetched_signature: None,
                     transfers: None,
@@ -300,6 +310,7 @@ impl Publisher {
                 peer.has_signatures =
                     state.publication.as_deref().map(Publication::get_signature) == Some(signature);
             }
+            ToPublisher::Digest(digest) => peer.digest = Some(digest),
             // Only the survey before a restore needs it.
             ToPublisher::Unsaved { .. } => {}
             ToPublisher::Enrollment(enrollment) => {

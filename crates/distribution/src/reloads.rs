@@ -2,13 +2,16 @@
 
 use std::{
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, Mutex},
 };
 
 use anyhow::{Context, Result, anyhow};
 use frostproof_node::ReloadSignal;
 use frostproof_protocol::Manifest;
-use frostproof_provision::{ManifestUpdate, publication::RegistryKeys};
+use frostproof_provision::{
+    ManifestUpdate,
+    publication::{ContentDigest, EditionDigest, RegistryKeys},
+};
 use tokio::sync::{mpsc, oneshot, watch};
 
 type Delivery = (Arc<Manifest>, EditionSource, oneshot::Sender<Result<()>>);
@@ -36,6 +39,7 @@ pub struct Installer {
     /// The last serial that reached the node's files, while the loaded edition is in none of them.
     restart_serial: watch::Sender<Option<u64>>,
     deliveries: mpsc::Sender<Delivery>,
+    digest_cache: Arc<Mutex<Option<EditionDigest>>>,
 }
 
 pub struct Reload {
@@ -58,6 +62,7 @@ impl Reloads {
             manifest,
             restart_serial: watch::Sender::new(None),
             deliveries: sender,
+            digest_cache: Arc::default(),
         };
         Self {
             signal,
@@ -131,6 +136,14 @@ impl Installer {
 
     pub(crate) fn get_serial(&self) -> u64 {
         self.manifest.borrow().get_document().serial
+    }
+
+    /// Blocks while it hashes `manifest`, once for each serial: this node loads only one edition under it.
+    pub(crate) fn compute_digest(&self, manifest: &Manifest) -> EditionDigest {
+        let document = manifest.get_document();
+        let mut cache = self.digest_cache.lock().expect("hashing does not panic");
+        cache.take_if(|digest| digest.serial != document.serial);
+        *cache.get_or_insert_with(|| EditionDigest::new(document, ContentDigest::compute(document)))
     }
 
     /// Returns the serial of the last loaded edition that survives a restart.

@@ -13,7 +13,7 @@ use anyhow::{Context, Result};
 use frostproof_protocol::{Manifest, ManifestDocument, PublicKey, json::parse_json};
 use frostproof_provision::{
     EnrollmentFile,
-    publication::{ContentDigest, PartSignature, RegistryKeys, SignedManifest},
+    publication::{ContentDigest, EditionDigest, PartSignature, RegistryKeys, SignedManifest},
 };
 use frostproof_transport::{Link, LinkEvent, LinkId, LinkVersion};
 use tokio::{
@@ -56,6 +56,8 @@ struct State {
     /// The last offer of each link, and the time from which it is tried.
     offers: BTreeMap<LinkId, (Offer, Instant)>,
     transfer: Option<Transfer>,
+    /// Of the last edition that was hashed. A signer has none.
+    digest: Option<EditionDigest>,
 }
 
 struct Transfer {
@@ -98,17 +100,24 @@ impl Subscriber {
             offer_received: Notify::new(),
         });
         tokio::spawn(subscriber.clone().process_offers());
+        if subscriber.has_whole_manifest() {
+            manifests.mark_changed();
+        }
         let reporter = subscriber.clone();
         tokio::spawn(async move {
             while let Ok(()) = tokio::select! {
                 result = manifests.changed() => result,
                 result = restart_serials.changed() => result,
             } {
-                let state = reporter.lock_state();
-                state
-                    .links
-                    .values()
-                    .for_each(|link| reporter.report_serial(link));
+                let mut digest = None;
+                if reporter.has_whole_manifest() {
+                    let installer = reporter.installer.clone();
+                    let hashing = move || installer.compute_digest(&installer.get_manifest());
+                    digest = spawn_blocking(hashing).await.ok();
+                }
+                let mut state = reporter.lock_state();
+                state.digest = digest;
+                (state.links.values()).for_each(|link| reporter.report_serial(link, digest));
             }
         });
         subscriber
@@ -125,7 +134,7 @@ impl Subscriber {
                 {
                     let mut state = self.lock_state();
                     state.links.insert(link.get_id(), link.clone());
-                    self.report_serial(link);
+                    self.report_serial(link, state.digest);
                     self.send_enrollment(link.clone());
                 }
             }
@@ -150,9 +159,23 @@ impl Subscriber {
         Some(event)
     }
 
-    fn report_serial(&self, link: &Link) {
+    fn has_whole_manifest(&self) -> bool {
+        !matches!(self.recipient, Recipient::Signer { .. })
+    }
+
+    /// No serial precedes its digest, or a gateway would count another edition as its own meanwhile.
+    /// An outdated `digest` sends nothing, since the task that replaces it reports on every link.
+    fn report_serial(&self, link: &Link, digest: Option<EditionDigest>) {
         let serial = self.installer.get_saved_serial();
         let running_serial = self.installer.get_serial();
+        if self.has_whole_manifest() {
+            let Some(digest) = digest.filter(|digest| digest.serial == running_serial) else {
+                return;
+            };
+            if link.get_version() >= LinkVersion::V3 {
+                send_message(link, &ToPublisher::Digest(digest));
+            }
+        }
         if running_serial > serial && link.get_version() >= LinkVersion::V3 {
             send_message(
                 link,

@@ -159,11 +159,19 @@ impl Gateway {
     }
 
     async fn expect_message(&mut self, expected: ToPublisher) {
-        match timeout(TIMEOUT, self.events.recv()).await {
-            Ok(Some(LinkEvent::Frame(_, frame))) => {
-                assert_eq!(decode_frame(&frame), Some(expected))
+        assert_eq!(self.receive_message().await, expected);
+    }
+
+    /// Skips the `Digest` before a gateway's `Loaded`.
+    async fn receive_message(&mut self) -> ToPublisher {
+        loop {
+            match timeout(TIMEOUT, self.events.recv()).await {
+                Ok(Some(LinkEvent::Frame(_, frame))) => match decode_frame(&frame) {
+                    Some(ToPublisher::Digest(_)) => {}
+                    message => return message.unwrap(),
+                },
+                other => panic!("expected a frame, got {other:?}"),
             }
-            other => panic!("expected {expected:?}, got {other:?}"),
         }
     }
 }
@@ -305,9 +313,10 @@ async fn gateway_replaces_its_signatures_only_with_those_of_a_later_registry_key
     peer.send_offer(&publication, &recipient);
     peer.expect_message(ToPublisher::Fetch).await;
     send_chunks(&peer.link, new_part.clone()).await;
-    peer.expect_message(ToPublisher::Loaded { serial: 1 }).await;
-    peer.expect_message(ToPublisher::Stored(new_signatures.document))
-        .await;
+    // Different tasks send these, so their order varies.
+    let messages = [peer.receive_message().await, peer.receive_message().await];
+    assert!(messages.contains(&ToPublisher::Loaded { serial: 1 }));
+    assert!(messages.contains(&ToPublisher::Stored(new_signatures.document)));
     assert_eq!(publisher.encode_part(recipient).await, Some(new_part));
 
     // Nothing answers a fetch, so `accept_offer` succeeds only if it ignores the old signatures.
@@ -324,16 +333,16 @@ async fn gateway_replaces_its_signatures_only_with_those_of_a_later_registry_key
     );
 }
 
-/// A gateway of 0.2.0 sends no `Stored`. It offers the signatures that it holds on the opposite link.
-#[tokio::test]
-async fn gateway_that_confirms_nothing_counts_only_if_it_offers_or_has_fetched_the_published_signatures()
- {
-    let edition = generate_edition(1, 1);
-    let (node_key, old_key) = (&edition.gateway_keys[0], SigningKey::from_bytes(&[2; 32]));
-    let (recipient, manifest) = (get_public_key(node_key), Arc::new(edition.to_manifest()));
+/// Returns the publisher of a gateway whose peer reports the published serial 1, and like release 0.2.0
+/// sends no `Stored`. The gateway also pins `old_key`.
+async fn connect_unconfirmed_peer(
+    edition: &Deployment,
+    old_key: &SigningKey,
+) -> (Arc<Publisher>, Arc<Subscriber>, Gateway) {
+    let (node_key, manifest) = (&edition.gateway_keys[0], Arc::new(edition.to_manifest()));
     let directory = tempfile::tempdir().unwrap();
     let key_file = directory.path().join("node.key");
-    let registry_keys = [&old_key, &edition.registry_key];
+    let registry_keys = [old_key, &edition.registry_key];
     let lines = registry_keys.map(|key| format!("{}\n", get_public_key(key)));
     fs::write(RegistryKeys::get_path(&key_file), lines.concat()).unwrap();
     // As after a restart, this process has not replaced the old signatures itself.
@@ -347,11 +356,56 @@ async fn gateway_that_confirms_nothing_counts_only_if_it_offers_or_has_fetched_t
     let subscriber = Subscriber::start_for_gateway(publisher.clone());
     let peer = Gateway::connect_subscriber(&subscriber, node_key).await;
     let link = &peer.subscriber_link;
-    let receive_frame = |message| LinkEvent::Frame(link.get_id(), message);
     publisher.filter_event(LinkEvent::Connected(link.clone()));
-    publisher.filter_event(receive_frame(encode_frame(&ToPublisher::Loaded {
-        serial: 1,
-    })));
+    publisher.filter_event(LinkEvent::Frame(
+        link.get_id(),
+        encode_frame(&ToPublisher::Loaded { serial: 1 }),
+    ));
+    (publisher, subscriber, peer)
+}
+
+/// The peer has the edition from a third gateway, so it fetches nothing, and no link brings its offer.
+#[tokio::test]
+#[should_panic(expected = "known issue: a gateway of 0.2.0 that cannot be dialed is not counted")]
+async fn known_issue_publication_misses_a_gateway_of_release_0_2_that_got_the_edition_elsewhere() {
+    let (edition, old_key) = (generate_edition(1, 1), SigningKey::from_bytes(&[2; 32]));
+    let (publisher, _subscriber, _peer) = connect_unconfirmed_peer(&edition, &old_key).await;
+    assert_eq!(
+        Vec::from_iter(publisher.list_loaded_serials().into_values()),
+        [1]
+    );
+    assert!(
+        !publisher.list_confirmed_peers(1).is_empty(),
+        "known issue: a gateway of 0.2.0 that cannot be dialed is not counted"
+    );
+}
+
+#[tokio::test]
+async fn offer_without_a_digest_shows_another_edition_of_the_loaded_serial() {
+    let (edition, old_key) = (generate_edition(1, 1), SigningKey::from_bytes(&[2; 32]));
+    let (publisher, _subscriber, peer) = connect_unconfirmed_peer(&edition, &old_key).await;
+    let recipient = get_public_key(&edition.gateway_keys[0]);
+    for (group_count, serial, expected_count) in [(1, 1, 0), (2, 1, 1), (2, 2, 0)] {
+        let offered = sign_edition(&generate_edition(group_count, serial), &old_key);
+        publisher.record_offer(
+            &peer.subscriber_link,
+            offered.create_offer(&recipient, 1).unwrap(),
+        );
+        let conflicting_keys = publisher.list_conflicting_nodes(&edition.to_manifest());
+        assert_eq!(conflicting_keys.len(), expected_count);
+    }
+}
+
+/// A gateway of 0.2.0 sends no `Stored`. It offers the signatures that it holds on the opposite link.
+#[tokio::test]
+async fn gateway_that_confirms_nothing_counts_only_if_it_offers_or_has_fetched_the_published_signatures()
+ {
+    let (edition, old_key) = (generate_edition(1, 1), SigningKey::from_bytes(&[2; 32]));
+    let recipient = get_public_key(&edition.gateway_keys[0]);
+    let registry_keys = [&old_key, &edition.registry_key];
+    let (publisher, subscriber, peer) = connect_unconfirmed_peer(&edition, &old_key).await;
+    let link = &peer.subscriber_link;
+    let receive_frame = |message| LinkEvent::Frame(link.get_id(), message);
     assert!(publisher.list_confirmed_peers(1).is_empty());
 
     for (key, expected_count) in registry_keys.into_iter().zip([0, 1]) {

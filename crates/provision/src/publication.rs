@@ -105,6 +105,25 @@ impl ContentDigest {
     }
 }
 
+/// Identifies a whole manifest, whether or not the registry has signed it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct EditionDigest {
+    pub serial: u64,
+    header_hash: Hash,
+    content: ContentDigest,
+}
+
+impl EditionDigest {
+    /// The content of `header` is not read.
+    pub fn new(header: &ManifestDocument, content: ContentDigest) -> Self {
+        Self {
+            serial: header.serial,
+            header_hash: hash_json(&copy_header(header)).0,
+            content,
+        }
+    }
+}
+
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]

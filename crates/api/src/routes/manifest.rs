@@ -32,6 +32,8 @@ pub(super) struct ManifestStatus {
     nodes: Vec<NodeSerial>,
     /// The gateways that have loaded another edition under the same serial. Any node may have either one.
     conflicting_gateways: Vec<String>,
+    /// The coordinators that report another edition under the same serial.
+    conflicting_coordinators: Vec<String>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -67,16 +69,20 @@ impl ManifestStatus {
                     serial: serials.get(&key).copied(),
                 })
             });
-        let conflicting_keys = publisher.list_conflicting_gateways(document.serial);
+        let mut conflicting_keys = publisher.list_conflicting_nodes(&manifest);
+        conflicting_keys.retain(|key| serials.get(key) <= Some(&document.serial));
         let conflicting_gateways = (document.gateways.iter())
             .filter(|node| conflicting_keys.contains(&node.key))
-            .filter(|node| serials.get(&node.key) <= Some(&document.serial))
+            .map(|node| node.name.to_string());
+        let conflicting_coordinators = (document.coordinators.iter())
+            .filter(|node| !node.retired && conflicting_keys.contains(&node.key))
             .map(|node| node.name.to_string());
         Self {
             serial: document.serial,
             published_serial: publisher.get_published_serial(),
             nodes: nodes.collect(),
             conflicting_gateways: conflicting_gateways.collect(),
+            conflicting_coordinators: conflicting_coordinators.collect(),
         }
     }
 
@@ -261,6 +267,7 @@ mod tests {
             published_serial: Some(2),
             nodes: nodes.collect(),
             conflicting_gateways: Vec::new(),
+            conflicting_coordinators: Vec::new(),
         };
         assert!(status.has_majority(2, &[&names[0]], &[]));
         assert!(!status.has_majority(2, &names.each_ref(), &[]));

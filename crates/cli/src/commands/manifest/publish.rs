@@ -105,7 +105,9 @@ impl StatusArguments {
 }
 
 fn check_conflicts(status: &ManifestStatus) -> Result<()> {
-    match summarize_names(&status.conflicting_gateways) {
+    match summarize_names(
+        (status.conflicting_gateways.iter()).chain(&status.conflicting_coordinators),
+    ) {
         None => Ok(()),
         Some(names) => bail!(
             "serial {} names two editions: that of {names} differs from the answering gateway's, and any node may have either; publish the intended one under a higher serial",
@@ -122,7 +124,7 @@ fn format_status(status: &ManifestStatus) -> String {
             .or_default()
             .push(&node.name);
     }
-    if names_by_serial.keys().eq([&Some(status.serial)]) && status.conflicting_gateways.is_empty() {
+    if names_by_serial.keys().eq([&Some(status.serial)]) && check_conflicts(status).is_ok() {
         return format!(
             "All {} nodes have loaded serial {}.\n",
             status.nodes.len(),

@@ -3,7 +3,7 @@
 use std::fs;
 
 use frostproof_check::Checker;
-use frostproof_client::{Client, ClientOptions, Error};
+use frostproof_client::{Client, ClientOptions, Error, ManifestStatus};
 use frostproof_evidence::parse_bundle_json;
 use frostproof_lab::{
     directory::Topology,
@@ -14,7 +14,7 @@ use frostproof_protocol::{Manifest, Signed, get_public_key};
 use frostproof_provision::{
     load_signing_key,
     publication::{RegistryKeys, Signatures},
-    read_manifest,
+    read_manifest, save_manifest,
 };
 use serde_json::json;
 
@@ -121,6 +121,54 @@ async fn status_names_a_gateway_with_another_edition_of_the_same_serial() {
     let correction = publish_edition(&cluster, |document| document.serial = 3);
     correction.await.unwrap();
     wait_for_conflicts(3, &[]).await;
+}
+
+/// Gives the node `name` serial 2 as a file, publishes other content under that serial, and returns
+/// the status once every node has reported it. The gateways hold no trace of the first edition.
+async fn publish_beside_installed_edition(name: &str) -> ManifestStatus {
+    let cluster = TestCluster::start(json!([])).await;
+    let first = sign_edition(&cluster, |document| document.groups[0].formats.truncate(1)).unwrap();
+    let node = cluster.cluster.get_node(name).unwrap();
+    cluster.kill_node(name).unwrap();
+    cluster.wipe_node(name).unwrap();
+    save_manifest(node.config.with_file_name("manifest.json"), &first.manifest).unwrap();
+    let config = fs::read_to_string(&node.config).unwrap();
+    fs::write(
+        &node.config,
+        config.replace("../../manifest.json", "manifest.json"),
+    )
+    .unwrap();
+    cluster.restart_node(name).unwrap();
+    publish_edition(&cluster, |_| ()).await.unwrap();
+    let get_status = async || {
+        let status = cluster.client.get_manifest_status().await?;
+        Ok((status.nodes.iter().all(|node| node.serial == Some(2))).then_some(status))
+    };
+    (wait_until("every node has loaded serial 2", get_status).await).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn status_names_a_coordinator_with_another_edition_of_the_same_serial() {
+    let status = publish_beside_installed_edition("coordinator-0").await;
+    assert_eq!(status.conflicting_gateways, []);
+    assert_eq!(
+        status.conflicting_coordinators,
+        ["coordinator-0".parse().unwrap()]
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the status shows a signer's serial and no conflict")]
+async fn known_issue_status_misses_a_signer_with_another_edition_of_the_same_serial() {
+    let status = publish_beside_installed_edition("signer-0").await;
+    assert!(
+        serde_json::to_string(&status)
+            .unwrap()
+            .matches("\"signer-0\"")
+            .count()
+            > 1,
+        "known issue: the status shows a signer's serial and no conflict"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]
