@@ -6,12 +6,17 @@
 Other groups' results waited behind the copies. Release 0.2.0 does the same.
 
 **Cause.** `poll_transcript` timed out after 1 to 2 s whatever the link's rate, and `requeue_in_flight` queued another copy while the earlier ones were still in the link's send queue.
+The report also delayed the coordinator's heartbeats to the leader, while the followers received theirs. So the gateways handed over every 1 to 2 s, and each new leader got another copy.
 
 **Fix.** The driver tells the state machine while a gateway has not returned the credit of its transcripts, once that has lasted 200 ms. No large transcript times out until a second after the last such input.
 Without the input the timeouts are as before, so no lost signal can stop the copies. A new leader gets every report at once, and small reports never wait.
+That alone still left six copies at 20 Mbit/s. A coordinator from which the leader has received a piece of a large message within a second now also causes no handover.
+The original case then took one copy and no handover at 20, 10 and 5 Mbit/s.
 
 **Rejected.** Doubling the timeout: it still sends four copies at 5 Mbit/s, and delays a dropped report on a fast link.
 
 **Cost.** A large report that the leader dropped is repeated only after the link's slow transfers. A gateway of 0.1.0 returns no credit, so it can still get a further copy.
+If the link fails during a report, the handover starts up to a second later.
 
-**Tests.** `large_transcript_is_resent_only_after_its_transfer_or_to_a_new_leader` and `transfer_delays_no_small_transcript_and_none_for_another_gateway`.
+**Tests.** `large_transcript_is_resent_only_after_its_transfer_or_to_a_new_leader`, `transfer_delays_no_small_transcript_and_none_for_another_gateway` and `piece_is_recent_only_at_its_receiver_and_for_max_age`.
+The two drivers' parts were checked only on a cluster behind a rate-limited proxy, since a count of handovers depends on the machine's load.

@@ -79,6 +79,10 @@ impl Reachability {
         self.coordinators.extend(keys);
     }
 
+    pub(crate) fn remove_coordinators(&mut self, is_removed: impl Fn(&PublicKey) -> bool) {
+        self.coordinators.retain(|key| !is_removed(key));
+    }
+
     pub(crate) fn can_dispatch(&self, manifest_serial: u64) -> bool {
         !self.coordinators.is_empty() && self.manifest_serial >= manifest_serial
     }

@@ -7,11 +7,12 @@ use std::{
         atomic::{AtomicU64, AtomicUsize, Ordering},
     },
     task::Waker,
+    time::Duration,
 };
 
 use atomic_waker::AtomicWaker;
 use bytes::Bytes;
-use tokio::sync::Notify;
+use tokio::{sync::Notify, time::Instant};
 
 use crate::{
     LinkOptions, PeerKey,
@@ -94,6 +95,7 @@ struct QueueState {
     frames: SendQueue,
     is_closed: bool,
     has_waiting_senders: bool,
+    last_piece_received_at: Option<Instant>,
 }
 
 impl Link {
@@ -116,6 +118,7 @@ impl Link {
                 frames: SendQueue::new(version, peer_max_frame_bytes),
                 is_closed: false,
                 has_waiting_senders: false,
+                last_piece_received_at: None,
             }),
             queue_drained: Notify::new(),
             connection_waker: AtomicWaker::new(),
@@ -207,6 +210,12 @@ impl Link {
             || queue.frames.credit_bytes < self.0.peer_max_frame_bytes
     }
 
+    /// Returns whether a piece of a bulk frame arrived within `max_age`. The peer's other frames may be
+    /// waiting behind such pieces in the network's buffers.
+    pub fn has_recent_piece(&self, max_age: Duration) -> bool {
+        (self.lock_queue().last_piece_received_at).is_some_and(|time| time.elapsed() < max_age)
+    }
+
     /// Returns whether the last queued frame is being written.
     pub fn is_drained(&self) -> bool {
         self.lock_queue().frames.is_drained()
@@ -284,6 +293,7 @@ impl Link {
     }
 
     pub(crate) fn charge_peer_credit(&self, piece_bytes: usize) -> Result<(), LinkError> {
+        self.lock_queue().last_piece_received_at = Some(Instant::now());
         let credit_bytes = self
             .0
             .peer_credit_bytes

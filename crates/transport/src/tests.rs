@@ -548,6 +548,22 @@ async fn bulk_transfer_lasts_until_the_receiver_drops_the_frame() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn piece_is_recent_only_at_its_receiver_and_for_max_age() {
+    const MAX_AGE: Duration = Duration::from_secs(1);
+    let (mut server, client) = connect_pair(LinkOptions::default()).await;
+    let get_states =
+        || [&client.link, &client.server_link].map(|link| link.has_recent_piece(MAX_AGE));
+    for (size_bytes, expected) in [(1000, false), (50_000, true)] {
+        let frame = Bytes::from(vec![0; size_bytes]);
+        client.link.send_bulk([1; 32], frame).unwrap();
+        server.events.expect_frame().await;
+        assert_eq!(get_states(), [false, expected]);
+    }
+    tokio::time::sleep(MAX_AGE).await;
+    assert_eq!(get_states(), [false, false]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn bulk_frame_follows_all_earlier_frames_and_is_not_starved_by_later_ones() {
     let (mut server, client) = connect_pair(LinkOptions::default()).await;
     for index in 0..200 {

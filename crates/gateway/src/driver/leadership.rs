@@ -34,6 +34,8 @@ use crate::{
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
 /// Longer than an election. After a restore, the old cluster's leader never learns of a successor.
 const LEADERLESS_TERM_TIMEOUT: Duration = Duration::from_secs(3);
+/// A transfer proves that its link works for this long after each piece, which takes 260 ms at 0.5 Mbit/s.
+const PIECE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The links' tasks share the driver's thread, and write between two passes.
 const MAX_OUTPUTS_PER_PASS: usize = 256;
 
@@ -278,7 +280,7 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
         if !self.view_publisher.has_coordinator() {
             assumed_report.add_coordinators(self.view_publisher.iter_lost_coordinators(&manifest));
         }
-        let reports = decode_reports(
+        let mut reports = decode_reports(
             replica.get_follower_reports(),
             &assumed_report,
             self.previous_successor,
@@ -294,6 +296,12 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
                     .is_some_and(|name| needed_names.contains(name.as_str()))
             })
             .min_by_key(|index| index.wrapping_sub(node_id));
+        // A coordinator's heartbeats wait behind its large transcript, which a handover would restart.
+        for (_, report) in &mut reports {
+            report.remove_coordinators(|key| {
+                (self.links.get_link(key)).is_some_and(|link| link.has_recent_piece(PIECE_TIMEOUT))
+            });
+        }
         if let Some(index) = self
             .gateway
             .select_successor(now, node_id, reports)
