@@ -43,7 +43,7 @@ All members are asked, or one that declines first and never confirms would block
 An independent model's check of the fix found two regressions. With one coordinator and round trips of 2.8 s, the lease ended and the next probe discarded each confirmation. A report now
 extends the lease by up to 5 s, and a confirmation outlasts a new dispatch. And dead links from the leader to the members delayed a refusal by 88 s. The leader now pings those that have not answered, which leads to a handover.
 
-**Cost.** One round trip and two small messages per member for each refusal. A decliner that the leader cannot reach does not count, so the request waits for a handover, that member or its deadline.
+**Cost.** One round trip and two small messages per member for each refusal. A decliner that the leader cannot reach [answers through the coordinator](refusal-waits-for-member-links.md).
 
 **Open.** A signer of 0.2.0 or earlier cannot be asked (`known_issue_coordinator_replays_declines_of_an_earlier_release`).
 

@@ -9,7 +9,7 @@ use std::{
 use frostproof_api::acceptance::Authorizer;
 use frostproof_protocol::{
     Group, Hash, Manifest, PublicKey, RequestId,
-    wire::{GatewayToCoordinator, GatewayToSigner},
+    wire::{GatewayToCoordinator, GatewayToSigner, encode_message},
 };
 use frostproof_store::{Command, Outcome, RequestResult, StoreReader};
 
@@ -40,6 +40,8 @@ pub enum Output {
 pub(crate) struct Context {
     pub(crate) manifest: Arc<Manifest>,
     pub(crate) authorizer: Authorizer,
+    /// A secret that is derived from the node key.
+    pub(crate) nonce_seed: Hash,
     pub(crate) metrics: Metrics,
     /// Only for what the store keeps in memory.
     pub(crate) reader: StoreReader,
@@ -83,6 +85,16 @@ impl Context {
             .iter()
             .map(|key| Output::SendToCoordinator(*key, message.clone()));
         self.outputs.extend(outputs);
+    }
+
+    /// Returns a value that depends on both clocks, and that no peer can compute ahead.
+    pub(crate) fn derive_nonce(&self) -> Hash {
+        let input = (
+            self.nonce_seed,
+            self.now.unix_ms,
+            self.now.monotonic.as_nanos(),
+        );
+        Hash::digest(&encode_message(&input))
     }
 
     pub(crate) fn ping_signer(&mut self, key: PublicKey) {

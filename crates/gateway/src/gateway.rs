@@ -8,7 +8,7 @@ use std::{
 
 use frostproof_api::acceptance::Authorizer;
 use frostproof_protocol::{
-    Manifest, Name, PublicKey, Role, SignerEntry, SigningKey,
+    Hash, Manifest, Name, PublicKey, Role, SignerEntry, SigningKey,
     wire::{CoordinatorToGateway, DeclineQuery, DeclineReason, SignerToGateway},
 };
 use frostproof_store::{ClusterView, StoreEvent, StoreReader};
@@ -24,6 +24,8 @@ use crate::{
     reports::Reports,
     verification::{Check, CheckResult},
 };
+
+const NONCE_SEED_TAG: &[u8] = b"frostproof/v1/nonce-seed\0";
 
 /// Starts as a follower's standby, which tracks the store, the links and the coordinators'
 /// heartbeats and has no outputs. So `start_term` takes no time however much is pending. It leads
@@ -57,6 +59,7 @@ impl Gateway {
         let subscription = reader.subscribe();
         let context = Context {
             authorizer: Authorizer::new(node_key),
+            nonce_seed: Hash::digest(&[NONCE_SEED_TAG, node_key.as_bytes()].concat()),
             manifest,
             metrics,
             reader,
@@ -244,6 +247,12 @@ impl Gateway {
             } => self
                 .dispatcher
                 .handle_declines(context, index, request_id, &declines),
+            CoordinatorToGateway::DeclineStatus {
+                operator_key,
+                status,
+            } => {
+                (self.dispatcher).handle_relayed_status(context, index, &operator_key, &status);
+            }
             CoordinatorToGateway::Unable { request_id } => {
                 self.dispatcher
                     .handle_blocked(context, index, request_id, u64::MAX)
@@ -309,12 +318,7 @@ impl Gateway {
                 sent_at_us,
                 decline,
             } => {
-                let answer = decline.map_or(DeclineAnswer::NotDeclined, |decline| {
-                    DeclineAnswer::Declined {
-                        decline,
-                        query_sent_at: Duration::from_micros(sent_at_us),
-                    }
-                });
+                let answer = DeclineAnswer::new(decline, Duration::from_micros(sent_at_us));
                 (self.dispatcher).handle_decline_answer(context, &sender, &query, &answer)
             }
             SignerToGateway::SlowDenial(id) => {

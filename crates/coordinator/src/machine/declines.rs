@@ -1,11 +1,14 @@
-//! Collects the policy declines that let the gateway refuse a request (S3).
+//! Collects the policy declines that let the gateway refuse a request, and relays their confirmation (S3).
 
 use std::time::Duration;
 
-use frostproof_protocol::wire::CoordinatorToGateway;
+use frostproof_protocol::{
+    Hash, Signed,
+    wire::{CoordinatorToGateway, CoordinatorToSigner, DeclineQuery, DeclineStatus},
+};
 
 use super::Coordinator;
-use crate::{AttemptKind, attempts::Progress, member_mask::has_member};
+use crate::{AttemptKind, Output, attempts::Progress, member_mask::has_member};
 
 impl Coordinator {
     /// Returns whether signed policy declines and exclusions leave fewer than t members, if those
@@ -58,5 +61,39 @@ impl Coordinator {
                     declines,
                 });
         }
+    }
+
+    pub(super) fn relay_decline_query(&mut self, query: Box<DeclineQuery>, nonce: Hash) {
+        let Some(group_index) = self.groups.find_index(&query.descriptor_hash) else {
+            return;
+        };
+        let (group, mut keys) = (&self.groups[group_index], Vec::new());
+        for (member, signer_index) in group.iter_members() {
+            let signer = &mut self.signers[signer_index];
+            if !has_member(group.excluded_mask, member) && signer.get_ready_link().is_some() {
+                let count = &mut signer.get_link_mut().pending_query_count;
+                *count = count.saturating_add(1);
+                keys.push(signer.key);
+            }
+        }
+        let message = CoordinatorToSigner::QueryDecline { query, nonce };
+        self.outputs.push_back(Output::Signers(keys, message));
+    }
+
+    /// Returns `None` if the signer has answered all queries already.
+    pub(super) fn relay_decline_status(
+        &mut self,
+        signer_index: usize,
+        status: Box<Signed<DeclineStatus>>,
+    ) -> Option<()> {
+        let signer = &mut self.signers[signer_index];
+        let count = &mut signer.get_link_mut().pending_query_count;
+        *count = count.checked_sub(1)?;
+        self.gateways
+            .send_to_leader(CoordinatorToGateway::DeclineStatus {
+                operator_key: signer.key,
+                status,
+            });
+        Some(())
     }
 }

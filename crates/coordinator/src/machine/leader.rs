@@ -79,6 +79,9 @@ impl Coordinator {
                     self.release_hold(package_hash);
                 }
             }
+            GatewayToCoordinator::QueryDecline { query, nonce } => {
+                self.relay_decline_query(query, nonce)
+            }
         }
     }
 

@@ -64,6 +64,10 @@ impl Coordinator {
                     .is_none()
                     .then_some(0)
             }
+            SignerToCoordinator::DeclineStatus(status) => self
+                .relay_decline_status(signer_index, status)
+                .is_none()
+                .then_some(0),
         };
         let signer = &mut self.signers[signer_index];
         if unsolicited_bytes.is_some_and(|size_bytes| !signer.try_charge_message(now, size_bytes)) {

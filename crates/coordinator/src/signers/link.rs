@@ -34,6 +34,8 @@ pub struct Link {
     pub silent_at: Option<Duration>,
     pub last_message_at: Duration,
     pub last_share_at: Duration,
+    /// The relayed `QueryDecline` messages that the signer has not answered.
+    pub pending_query_count: u32,
     /// The cost of each attempt in which this signer is an expired member, by round counter.
     pub expired_rounds: BTreeMap<u64, Cost>,
     /// The round counters of the attempts that await this signer's reply.

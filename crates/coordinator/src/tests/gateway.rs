@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use frostproof_dealer::{DealerOptions, Deployment};
 use frostproof_protocol::{
-    Hash, Manifest, Priority, PublicKey, Statement, get_public_key,
+    Hash, Manifest, Priority, PublicKey, RequestId, Signature, Signed, Statement, get_public_key,
     wire::{
-        CoordinatorToGateway, DeclineReason, GatewayToCoordinator, RoundOutcome,
-        SignerToCoordinator,
+        CoordinatorToGateway, DeclineQuery, DeclineReason, DeclineStatus, GatewayToCoordinator,
+        RoundOutcome, SignerToCoordinator,
     },
 };
 
@@ -50,6 +50,45 @@ fn only_the_gateway_with_the_highest_term_dispatches() {
         (network.signed_count, network.list_attempts().len()),
         (1, 2)
     );
+}
+
+#[test]
+fn relays_one_answer_of_each_member_for_each_decline_query() {
+    // More than a signer may send unsolicited.
+    const QUERY_COUNT: usize = 3000;
+    let mut network = Network::new(create_single_set_config());
+    network.start();
+    let query = DeclineQuery {
+        descriptor_hash: network.get_group(0).descriptor_hash,
+        statement_hash: Hash([1; 32]),
+        requester_key: PublicKey([2; 32]),
+        request_id: RequestId([3; 16]),
+    };
+    let (nonce, initial_count) = (Hash([4; 32]), network.control_message_count);
+    for _ in 0..QUERY_COUNT {
+        let query = Box::new(query);
+        network.broadcast_from_gateway(GatewayToCoordinator::QueryDecline { query, nonce });
+    }
+    assert_eq!(network.control_message_count - initial_count, QUERY_COUNT);
+    let operator_key = network.get_signer_key(0);
+    let status = Box::new(Signed {
+        body: DeclineStatus {
+            query,
+            nonce,
+            decline: None,
+        },
+        signature: Signature([0; 64]),
+    });
+    for _ in 0..=QUERY_COUNT {
+        let message = SignerToCoordinator::DeclineStatus(status.clone());
+        network.deliver_input(0, Input::Signer(operator_key, message));
+    }
+    let expected = CoordinatorToGateway::DeclineStatus {
+        operator_key,
+        status,
+    };
+    assert!(network.gateway_messages == vec![expected; QUERY_COUNT]);
+    assert_eq!(network.closed_links, []);
 }
 
 #[test]

@@ -93,6 +93,7 @@ impl ScriptedSigner {
             }
             (CoordinatorToSigner::SignBatch(_), _) => unreachable!("only the driver merges"),
             (_, Behavior::Silent)
+            | (CoordinatorToSigner::QueryDecline { .. }, _)
             | (CoordinatorToSigner::Sign(_), Behavior::WithholdShares)
             | (CoordinatorToSigner::RequestCommitments { .. }, Behavior::WithholdCommitments) => {
                 None

@@ -1,13 +1,17 @@
 //! Confirms a coordinator's report of policy declines with the members themselves (S3).
 //!
 //! A signed decline carries no time, so a coordinator could keep it beyond a change of the policy.
+//! The leader may reach no member, so the reporting coordinator relays a query whose answers are late.
 //! A slow hook's denial may outlast every dispatch, so its member can start a confirmation too.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use frostproof_protocol::{
-    Group, MemberIndex, PolicyDecline, PolicyReason, PublicKey, RequestId, Signed,
-    wire::{CurrentDecline, DeclineQuery, GatewayToSigner, SLOW_HOOK_DURATION},
+    Group, Hash, MemberIndex, PolicyDecline, PolicyReason, PublicKey, RequestId, Signed,
+    wire::{
+        CurrentDecline, DeclineQuery, DeclineStatus, GatewayToCoordinator, GatewayToSigner,
+        SLOW_HOOK_DURATION,
+    },
 };
 
 use super::{
@@ -15,6 +19,12 @@ use super::{
     refusals::find_refusal, request::PendingRequest, terms::get_terms,
 };
 use crate::{Output, context::Context};
+
+/// Relaying every query would delay other groups during a burst of refusals.
+const RELAY_DELAY: Duration = Duration::from_millis(500);
+/// A coordinator can withhold a member's answer while that member's policy changes. After this time
+/// from the relayed query, only direct answers count.
+const RELAY_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(crate) enum DeclineAnswer {
     Declined {
@@ -25,6 +35,15 @@ pub(crate) enum DeclineAnswer {
     NotDeclined,
     /// The member's release knows no query, so its reported decline counts.
     Unsupported,
+}
+
+impl DeclineAnswer {
+    pub(crate) fn new(decline: Option<CurrentDecline>, query_sent_at: Duration) -> Self {
+        decline.map_or(Self::NotDeclined, |decline| Self::Declined {
+            decline,
+            query_sent_at,
+        })
+    }
 }
 
 /// The queries that follow one report, or one `SlowDenial`.
@@ -40,6 +59,14 @@ pub(super) struct Confirmation {
     /// No hook that started before this time counts. A round can join an earlier request's query.
     request_received_at: Duration,
     expires_at: Duration,
+    relayed_query: Option<RelayedQuery>,
+}
+
+struct RelayedQuery {
+    sent_at: Duration,
+    nonce: Hash,
+    /// The members of which an answer has been checked, which bounds the verifications.
+    checked_mask: u64,
 }
 
 #[derive(Default)]
@@ -87,6 +114,7 @@ impl Dispatcher {
         };
         let confirmation =
             Confirmation::start(context, group, pending, started_at, reported_declines);
+        (self.timers).set(Timer::DeclineRelay(id, index), now + RELAY_DELAY);
         let record = (pending.find_dispatch_mut(index)).expect("the dispatch is recorded");
         record.confirmation = Some(confirmation);
         if record.get_state().holds_credit() {
@@ -129,6 +157,62 @@ impl Dispatcher {
                 self.try_finish_confirmation(context, id, index);
             }
         }
+    }
+
+    /// Returns `None` if the confirmation of the report of the coordinator at `index` has ended.
+    pub(super) fn relay_decline_query(
+        &mut self,
+        context: &mut Context,
+        id: RequestId,
+        index: CoordinatorIndex,
+    ) -> Option<()> {
+        let pending = self.requests.get_mut(&id)?;
+        let group = self.groups[pending.group_index].entry.as_ref()?;
+        let query = Box::new(pending.create_decline_query(group));
+        let confirmation = pending.find_confirmation_mut(Some(index))?.as_mut()?;
+        let nonce = context.derive_nonce();
+        confirmation.relayed_query = Some(RelayedQuery {
+            sent_at: context.now.monotonic,
+            nonce,
+            checked_mask: 0,
+        });
+        let message = GatewayToCoordinator::QueryDecline { query, nonce };
+        context.send_to_coordinator(self.coordinators[index].key, message);
+        Some(())
+    }
+
+    /// Applies only to the confirmation of the report of the coordinator at `index`. An answer that
+    /// is late or invalid leaves the member's direct answer awaited.
+    pub(crate) fn handle_relayed_status(
+        &mut self,
+        context: &mut Context,
+        index: CoordinatorIndex,
+        operator_key: &PublicKey,
+        status: &Signed<DeclineStatus>,
+    ) -> Option<()> {
+        let DeclineStatus {
+            query,
+            nonce,
+            decline,
+        } = status.body;
+        let (id, now) = (query.request_id, context.now.monotonic);
+        let pending = self.requests.get_mut(&id)?;
+        let group = self.groups[pending.group_index].entry.as_ref()?;
+        let member_index = find_member_index(group, operator_key)?;
+        let expected_query = pending.create_decline_query(group);
+        let confirmation = pending.find_confirmation_mut(Some(index))?.as_mut()?;
+        let relayed = confirmation.relayed_query.as_mut()?;
+        if (query, nonce) != (expected_query, relayed.nonce)
+            || now > relayed.sent_at + RELAY_TIMEOUT
+            || (confirmation.awaited_mask & !relayed.checked_mask) >> member_index & 1 == 0
+        {
+            return None;
+        }
+        relayed.checked_mask |= 1 << member_index;
+        status.verify(operator_key).ok()?;
+        let answer = DeclineAnswer::new(decline, relayed.sent_at);
+        confirmation.try_add_answer(now, member_index, &answer);
+        self.try_finish_confirmation(context, id, Some(index))
     }
 
     /// Asks the members for their declines, unless no dispatch has failed yet.
@@ -223,7 +307,10 @@ impl Confirmation {
             sent_at_us: context.now.monotonic.as_micros() as u64,
         };
         let excluded_mask = context.get_excluded_mask(&group.descriptor_hash);
-        let mut awaited_mask = 0;
+        // The coordinator reaches these members, even if the leader has no link to them.
+        let mut awaited_mask = (reported_declines.iter())
+            .fold(0, |mask, (index, _)| mask | 1 << index)
+            & !excluded_mask;
         for (member_index, member) in group.descriptor.iter_members() {
             let key = member.operator_key;
             if excluded_mask >> member_index & 1 == 0 && context.connected_signers.contains(&key) {
@@ -239,6 +326,7 @@ impl Confirmation {
             min_verdict_time: started_at.saturating_sub(FULL_TIMEOUT),
             request_received_at: pending.received_at,
             expires_at: context.now.monotonic + FULL_TIMEOUT,
+            relayed_query: None,
         })
     }
 

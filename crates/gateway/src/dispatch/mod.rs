@@ -66,6 +66,8 @@ type Lane = (GroupIndex, Priority, SizeClass);
 enum Timer {
     Request(RequestId),
     Hold(RequestId),
+    /// Not cancelled when the confirmation ends.
+    DeclineRelay(RequestId, CoordinatorIndex),
     Probe(GroupIndex),
     Expiry(GroupIndex),
     Trial(CoordinatorIndex),
@@ -189,6 +191,9 @@ impl Dispatcher {
             match timer {
                 Timer::Request(id) => self.handle_request_timeout(context, id),
                 Timer::Hold(id) => self.release_hold(context, id),
+                Timer::DeclineRelay(id, index) => {
+                    self.relay_decline_query(context, id, index);
+                }
                 Timer::Probe(group_index) => self.start_probe(context, group_index),
                 Timer::Expiry(group_index) => self.refuse_expired_requests(context, group_index),
                 Timer::Trial(index) => self.expire_trial(context, index),

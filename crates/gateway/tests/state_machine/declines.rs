@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use frostproof_evidence::fixture::derive_node_key;
 use frostproof_gateway::Output;
 use frostproof_protocol::{wire::*, *};
 use frostproof_store::RequestResult;
@@ -303,13 +304,153 @@ fn known_issue_coordinator_replays_declines_of_an_earlier_release() {
     );
 }
 
+/// Returns the coordinator that relays the query 500 ms after its report, and a declining member's answer.
+fn wait_for_relayed_query(harness: &mut Harness) -> (PublicKey, DeclineStatus) {
+    harness.outputs.clear();
+    harness.advance_clock(500);
+    let decline = Some(CurrentDecline {
+        reason: PolicyReason::NameNotAllowed,
+        age_ms: 0,
+        hook_duration_ms: 0,
+    });
+    let status = harness
+        .outputs
+        .iter()
+        .rev()
+        .find_map(|output| match output {
+            Output::SendToCoordinator(key, GatewayToCoordinator::QueryDecline { query, nonce }) => {
+                Some((
+                    *key,
+                    DeclineStatus {
+                        query: **query,
+                        nonce: *nonce,
+                        decline,
+                    },
+                ))
+            }
+            _ => None,
+        });
+    status.expect("the leader has sent a query to a coordinator")
+}
+
+/// Relays `body` as the answer of `member`, with the signature of `signing_member`.
+fn relay_status(
+    harness: &mut Harness,
+    (coordinator, body): (PublicKey, DeclineStatus),
+    member: usize,
+    signing_member: usize,
+) {
+    let group = harness.manifest.get_group("group-1").unwrap();
+    let key = derive_node_key(&group.member_names[signing_member]);
+    let message = CoordinatorToGateway::DeclineStatus {
+        operator_key: group.descriptor.members[member].operator_key,
+        status: Box::new(Signed::sign(body, &key)),
+    };
+    harness.send_as_coordinator(coordinator, message);
+}
+
+fn relay_statuses(
+    harness: &mut Harness,
+    status: (PublicKey, DeclineStatus),
+    members: Range<usize>,
+) {
+    members.for_each(|member| relay_status(harness, status, member, member));
+}
+
+#[test]
+fn relayed_answers_refuse_a_request_while_the_leader_reaches_no_member() {
+    // The leader's links are dead but open, or closed.
+    for closed_link_count in [0, 15] {
+        let mut harness = Harness::new();
+        for key in list_member_keys(&harness, 0..closed_link_count) {
+            harness.gateway.handle_disconnect(harness.get_now(), key);
+        }
+        harness.is_answering_queries = false;
+        harness.submit_request("group-1", "a", NO_DEADLINE);
+        let dispatch = harness.dispatches.pop_front().unwrap();
+        replay_policy_declines(&mut harness, &dispatch, 0..6);
+        let status = wait_for_relayed_query(&mut harness);
+        relay_statuses(&mut harness, status, 0..5);
+        relay_statuses(&mut harness, status, 0..5);
+        assert_eq!(harness.reader.get_totals().refused_count, 0);
+        relay_statuses(&mut harness, status, 5..6);
+        assert_eq!(harness.reader.get_totals().refused_count, 1);
+    }
+}
+
+#[test]
+fn withheld_relayed_answers_refuse_nothing() {
+    for (delay_ms, expected_count) in [(1000, 1), (1001, 0)] {
+        let mut harness = Harness::new();
+        start_confirmation(&mut harness, 0);
+        let status = wait_for_relayed_query(&mut harness);
+        harness.advance_clock(delay_ms);
+        relay_statuses(&mut harness, status, 0..15);
+        assert_eq!(harness.reader.get_totals().refused_count, expected_count);
+    }
+}
+
+#[test]
+fn relayed_answers_to_an_earlier_query_refuse_nothing() {
+    let mut harness = Harness::new();
+    start_confirmation(&mut harness, 0);
+    let earlier = wait_for_relayed_query(&mut harness);
+    harness.change_leader();
+    harness.advance_clock(500);
+    let dispatch = harness.dispatches.pop_back().unwrap();
+    replay_policy_declines(&mut harness, &dispatch, 0..6);
+    let status = wait_for_relayed_query(&mut harness);
+    relay_statuses(&mut harness, (status.0, earlier.1), 0..15);
+    assert_eq!(harness.reader.get_totals().refused_count, 0);
+    relay_statuses(&mut harness, status, 0..6);
+    assert_eq!(harness.reader.get_totals().refused_count, 1);
+}
+
+#[test]
+fn relayed_answer_counts_only_if_its_member_signed_a_decline_of_the_request() {
+    let mut harness = Harness::new();
+    let query = start_confirmation(&mut harness, 0);
+    let (coordinator, status) = wait_for_relayed_query(&mut harness);
+    relay_statuses(&mut harness, (coordinator, status), 0..5);
+    // A forgery uses up the one verification for its member.
+    relay_status(&mut harness, (coordinator, status), 5, 0);
+    relay_status(&mut harness, (coordinator, status), 5, 5);
+    let [mut not_declined, mut other_statement] = [status; 2];
+    not_declined.decline = None;
+    other_statement.query.statement_hash = Hash([0; 32]);
+    relay_status(&mut harness, (coordinator, not_declined), 6, 6);
+    relay_status(&mut harness, (coordinator, other_statement), 7, 7);
+    assert_eq!(harness.reader.get_totals().refused_count, 0);
+    confirm_declines(&mut harness, query, 5..6, PolicyReason::NameNotAllowed, 0);
+    assert_eq!(harness.reader.get_totals().refused_count, 1);
+}
+
+#[test]
+fn relayed_denial_counts_only_if_its_hook_started_after_the_acceptance() {
+    for (hook_duration_ms, expected_count) in [(40, 1), (41, 0)] {
+        let mut harness = Harness::new();
+        harness.advance_clock(100);
+        start_confirmation(&mut harness, 50);
+        let mut status = wait_for_relayed_query(&mut harness);
+        status.1.decline = Some(CurrentDecline {
+            reason: PolicyReason::DeniedByHook,
+            age_ms: 510,
+            hook_duration_ms,
+        });
+        harness.advance_clock(500);
+        relay_statuses(&mut harness, status, 0..6);
+        assert_eq!(harness.reader.get_totals().refused_count, expected_count);
+    }
+}
+
+/// Like those of 0.2.0, the model's coordinators relay no query.
 #[test]
 #[should_panic(expected = "known issue: a refusal waits for the leader's links to the members")]
-fn known_issue_policy_refusal_waits_while_the_leader_reaches_no_member() {
+fn known_issue_policy_refusal_waits_without_direct_or_relayed_answers() {
     let (mut harness, mut model) = (Harness::new(), CoordinatorModel::default());
     harness.is_answering_queries = false;
     let id = harness.submit_request("group-1", "a", NO_DEADLINE);
-    model.run(&mut harness, 6000, |_, _| Reply::ReplayPolicyDeclines);
+    model.run(&mut harness, 6000, |_, _| Reply::SixMembersDeclineByPolicy);
     assert!(
         harness.get_result(id).is_some(),
         "known issue: a refusal waits for the leader's links to the members"

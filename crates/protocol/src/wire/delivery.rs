@@ -12,6 +12,12 @@ pub trait WireMessage: BorshSerialize + Sized {
     /// Link version 1 has this many variants. Later ones are appended.
     const VERSION_1_VARIANT_COUNT: u8;
 
+    /// Returns whether links below version 3 drop the message. An answer on the link of its query
+    /// needs no such check.
+    fn requires_version_3(&self) -> bool {
+        false
+    }
+
     /// Returns what a peer of link version 1 receives in place of a later variant.
     fn downgrade_message(&self) -> Vec<Self> {
         Vec::new()
@@ -26,6 +32,10 @@ pub trait WireMessage: BorshSerialize + Sized {
 
 impl WireMessage for CoordinatorToSigner {
     const VERSION_1_VARIANT_COUNT: u8 = 3;
+
+    fn requires_version_3(&self) -> bool {
+        matches!(self, Self::QueryDecline { .. })
+    }
 
     fn downgrade_message(&self) -> Vec<Self> {
         let Self::SignBatch(batch) = self.clone() else {
@@ -55,6 +65,10 @@ impl WireMessage for SignerToCoordinator {
 impl WireMessage for GatewayToCoordinator {
     const VERSION_1_VARIANT_COUNT: u8 = 8;
 
+    fn requires_version_3(&self) -> bool {
+        matches!(self, Self::QueryDecline { .. })
+    }
+
     fn get_payload_owner(&self) -> Option<Hash> {
         match self {
             Self::Dispatch(dispatch) => Some(dispatch.descriptor_hash),
@@ -65,6 +79,10 @@ impl WireMessage for GatewayToCoordinator {
 
 impl WireMessage for CoordinatorToGateway {
     const VERSION_1_VARIANT_COUNT: u8 = 6;
+
+    fn requires_version_3(&self) -> bool {
+        matches!(self, Self::DeclineStatus { .. })
+    }
 
     fn get_payload_owner(&self) -> Option<Hash> {
         match self {
@@ -90,6 +108,10 @@ impl WireMessage for GatewayToSigner {
 
 impl WireMessage for SignerToGateway {
     const VERSION_1_VARIANT_COUNT: u8 = 5;
+
+    fn requires_version_3(&self) -> bool {
+        matches!(self, Self::SlowDenial(_))
+    }
 
     fn get_payload_owner(&self) -> Option<Hash> {
         match self {

@@ -4,7 +4,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use super::DeclineReason;
+use super::{DeclineQuery, DeclineReason, DeclineStatus};
 use crate::{
     Hash, Identifier, MemberIndex, PolicyDecline, Priority, PublicKey, RequestId,
     RequesterSignature, Signature, Signed, Statement, Transcript,
@@ -56,6 +56,12 @@ pub enum GatewayToCoordinator {
         package_hash: Hash,
         /// The coordinator may have added envelopes to the transcript since it was sent.
         identifiers: Vec<Identifier>,
+    },
+    /// Follows `PolicyDeclined`. The coordinator relays it to the members, which the leader may not
+    /// reach. Since link version 3.
+    QueryDecline {
+        query: Box<DeclineQuery>,
+        nonce: Hash,
     },
 }
 
@@ -116,6 +122,11 @@ pub enum CoordinatorToGateway {
         declines: Vec<(MemberIndex, Signed<PolicyDecline>)>,
         /// The transient declines, for display only.
         decline_reasons: Vec<(MemberIndex, DeclineReason)>,
+    },
+    /// A member's unverified answer to `QueryDecline`. Since link version 3.
+    DeclineStatus {
+        operator_key: PublicKey,
+        status: Box<Signed<DeclineStatus>>,
     },
 }
 

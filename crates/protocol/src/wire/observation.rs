@@ -6,7 +6,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Accusation, Case, EquivocationProof, Evidence, ExclusionBundle, Hash, PolicyDecline,
+    Accusation, Canonical, Case, EquivocationProof, Evidence, ExclusionBundle, Hash, PolicyDecline,
     PolicyReason, PublicKey, RequestId, RoundHeader, Signed, Transcript,
 };
 
@@ -110,6 +110,19 @@ pub struct CurrentDecline {
     pub age_ms: u64,
     /// How long the hook ran, or 0 if a rule declined.
     pub hook_duration_ms: u64,
+}
+
+/// A signer's answer to a query that a coordinator has relayed. The signer signs it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DeclineStatus {
+    pub query: DeclineQuery,
+    /// Copied from the query. A coordinator cannot predict it, so it cannot collect answers ahead.
+    pub nonce: Hash,
+    pub decline: Option<CurrentDecline>,
+}
+
+impl Canonical for DeclineStatus {
+    const DOMAIN_TAG: &'static str = "frostproof/v1/decline-status";
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

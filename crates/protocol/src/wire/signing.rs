@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::SignBatch;
+use super::{DeclineQuery, DeclineStatus, SignBatch};
 use crate::{
     Hash, MemberIndex, PolicyDecline, RequestId, RequesterSignature, RoundId, ScalarBytes,
     ShareEnvelope, Signature, Signed, Statement,
@@ -26,6 +26,11 @@ pub enum CoordinatorToSigner {
     },
     /// Equivalent to one `Sign` for each package.
     SignBatch(Box<SignBatch>),
+    /// The gateway leader's query. Since link version 3.
+    QueryDecline {
+        query: Box<DeclineQuery>,
+        nonce: Hash,
+    },
 }
 
 /// The inputs from which a signer rebuilds the commitment package and the round header.
@@ -65,6 +70,8 @@ pub enum SignerToCoordinator {
     Pong {
         token: u64,
     },
+    /// At most one for each `QueryDecline`.
+    DeclineStatus(Box<Signed<DeclineStatus>>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

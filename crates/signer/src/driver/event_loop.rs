@@ -14,11 +14,8 @@ use std::{
 
 use frostproof_distribution::Subscriber;
 use frostproof_node::{EncodedMessage, LinkTable, PeerEvent, VmGeneration};
-use frostproof_protocol::{
-    Manifest, PublicKey,
-    wire::{SignerToGateway, decode_message},
-};
-use frostproof_transport::{EventSink, LinkEvent, LinkVersion};
+use frostproof_protocol::{Manifest, PublicKey, wire::decode_message};
+use frostproof_transport::{EventSink, LinkEvent};
 use tokio::{
     task::{AbortHandle, JoinSet, coop::unconstrained},
     time::Sleep,
@@ -234,9 +231,6 @@ impl State {
                         Outgoing::Coordinator(message) => self
                             .links
                             .send_message(&peer, &EncodedMessage::new(message)),
-                        Outgoing::Gateway(SignerToGateway::SlowDenial(_))
-                            if (self.links.get_link(&peer))
-                                .is_some_and(|link| link.get_version() < LinkVersion::V3) => {}
                         Outgoing::Gateway(message) => self
                             .links
                             .send_message(&peer, &EncodedMessage::new(message)),

@@ -7,8 +7,8 @@ use frostproof_node::TokenBucket;
 use frostproof_protocol::{
     Hash, MAX_MEMBER_COUNT, MemberIndex, PublicKey,
     wire::{
-        CoordinatorToSigner, DeclineReason, MAX_POOL_SIZE, RoundOutcome, SignRequest,
-        SignerToCoordinator, WireCommitment,
+        CoordinatorToSigner, DeclineReason, DeclineStatus, MAX_POOL_SIZE, RoundOutcome,
+        SignRequest, SignerToCoordinator, WireCommitment,
     },
 };
 
@@ -42,6 +42,8 @@ pub(super) struct CoordinatorLink {
     /// By descriptor hash.
     group_usages: BTreeMap<Hash, Usage>,
     round_bucket: TokenBucket,
+    /// The answer to a `QueryDecline` costs a signature.
+    query_bucket: TokenBucket,
     /// Charged for all rounds. Only large ones wait for it.
     byte_bucket: TokenBucket,
     small_byte_bucket: TokenBucket,
@@ -67,6 +69,7 @@ impl CoordinatorLink {
             usage: Usage::default(),
             group_usages: BTreeMap::new(),
             round_bucket: create_bucket(limits.rounds_per_second.get()),
+            query_bucket: create_bucket(limits.rounds_per_second.get()),
             byte_bucket: create_bucket(limits.bytes_per_second),
             small_byte_bucket: create_bucket(limits.bytes_per_second),
             large_requests: FairQueue::default(),
@@ -146,6 +149,16 @@ impl Signer {
             CoordinatorToSigner::Sign(request) => self.admit_requests(peer, vec![*request]),
             CoordinatorToSigner::SignBatch(batch) => {
                 self.admit_requests(peer, batch.into_requests())
+            }
+            CoordinatorToSigner::QueryDecline { query, nonce } => {
+                if link.query_bucket.try_take(self.now.monotonic, 1.0) {
+                    let status = Box::new(self.keyring.sign_object(DeclineStatus {
+                        query: *query,
+                        nonce,
+                        decline: self.find_current_decline(&query),
+                    }));
+                    self.send_to_coordinator(peer, SignerToCoordinator::DeclineStatus(status));
+                }
             }
         }
     }

@@ -3,10 +3,10 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use frostproof_protocol::{
-    Authorization, Canonical, PolicyReason, Statement, verify_signature,
+    Authorization, Canonical, Hash, PolicyReason, Statement, verify_signature,
     wire::{
-        CurrentDecline, DeclineQuery, DeclineReason::*, GatewayToSigner, SignRequest,
-        SignerToGateway,
+        CoordinatorToSigner, CurrentDecline, DeclineQuery, DeclineReason::*, DeclineStatus,
+        GatewayToSigner, SignRequest, SignerToGateway,
     },
 };
 use frostproof_signer::{Policy, PolicyVerdict, audit::Event, fixture::create_statement};
@@ -14,6 +14,7 @@ use frostproof_signer::{Policy, PolicyVerdict, audit::Event, fixture::create_sta
 use super::*;
 
 const HOOK_POLICY: &str = "hook.program = 'unused'";
+const NONCE: Hash = Hash([7; 32]);
 
 fn request_statement(harness: &mut Harness, group_index: usize, statement: Statement) -> Reply {
     let commitment = harness.get_pool(0).pop_front().unwrap();
@@ -80,6 +81,7 @@ fn signs_and_logs_policy_decline() {
     ));
 }
 
+/// Checks that a relayed query gets the same answer, with a signature.
 fn query_decline(harness: &mut Harness, reply: &Reply) -> Option<CurrentDecline> {
     let RoundOutcome::PolicyDecline(decline) = &reply.outcome else {
         panic!("expected a policy decline, got {reply:?}");
@@ -87,7 +89,7 @@ fn query_decline(harness: &mut Harness, reply: &Reply) -> Option<CurrentDecline>
     let query = DeclineQuery::from(&decline.body);
     let sent_at_us = 7;
     harness.send_from_gateway(0, GatewayToSigner::QueryDecline { query, sent_at_us });
-    match harness.gateway_messages.pop() {
+    let decline = match harness.gateway_messages.pop() {
         Some((
             _,
             SignerToGateway::DeclineStatus {
@@ -97,7 +99,51 @@ fn query_decline(harness: &mut Harness, reply: &Reply) -> Option<CurrentDecline>
             },
         )) => decline,
         message => panic!("expected a decline status, got {message:?}"),
+    };
+    relay_query(harness, 0, query);
+    let status = harness.decline_statuses.pop().unwrap();
+    status.verify(&harness.signer.get_operator_key()).unwrap();
+    assert_eq!(
+        status.body,
+        DeclineStatus {
+            query,
+            nonce: NONCE,
+            decline
+        }
+    );
+    decline
+}
+
+fn relay_query(harness: &mut Harness, coordinator_index: usize, query: DeclineQuery) {
+    let message = CoordinatorToSigner::QueryDecline {
+        query: Box::new(query),
+        nonce: NONCE,
+    };
+    harness.queue_from_coordinator(coordinator_index, message);
+    harness.run_until_idle();
+}
+
+#[test]
+fn relayed_queries_are_rate_limited_and_cause_no_hook_run_or_audit_record() {
+    let mut options = SignerOptions {
+        policy: toml::from_str(HOOK_POLICY).unwrap(),
+        ..SignerOptions::default()
+    };
+    options.limits.rounds_per_second = 2.try_into().unwrap();
+    let mut harness = Harness::start(create_peers(2), options);
+    let request = harness.create_request(0, "a");
+    let query = DeclineQuery {
+        descriptor_hash: request.descriptor_hash,
+        statement_hash: request.statement.compute_hash(),
+        requester_key: request.authorization.requester_key,
+        request_id: request.request_id,
+    };
+    for (coordinator_index, expected_count) in [(0, 1), (0, 2), (0, 2), (1, 3)] {
+        relay_query(&mut harness, coordinator_index, query);
+        assert_eq!(harness.decline_statuses.len(), expected_count);
     }
+    harness.advance_time(Duration::from_secs(2));
+    assert!(harness.hook_queries.is_empty() && harness.audit_events.is_empty());
 }
 
 #[test]

@@ -280,7 +280,7 @@ impl Cluster {
                 self.pool.extend(replacement);
                 return Some(outcome);
             }
-            SignerToCoordinator::Pong { .. } => {}
+            SignerToCoordinator::Pong { .. } | SignerToCoordinator::DeclineStatus(_) => {}
         }
         None
     }
