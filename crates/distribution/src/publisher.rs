@@ -47,8 +47,8 @@ pub struct Publisher {
 
 struct State {
     publication: Option<Arc<Publication>>,
-    /// The gateway and its last offer, for each link that this gateway has dialed.
-    offers: BTreeMap<LinkId, (PublicKey, Offer)>,
+    /// The gateway and its last offer, if any, for each link that this gateway has dialed.
+    offers: BTreeMap<LinkId, (PublicKey, Option<Offer>)>,
     peers: BTreeMap<LinkId, Peer>,
     enrollments: HashMap<PublicKey, Signed<Enrollment>>,
 }
@@ -60,7 +60,7 @@ struct Peer {
     digest: Option<EditionDigest>,
     /// It has confirmed the published signatures since they were last offered.
     has_signatures: bool,
-    /// The published signature at its last fetch, if its release sends no `Stored`.
+    /// The published signature at its last fetch of a serial that it lacked, if its release sends no `Stored`.
     fetched_signature: Option<PartSignature>,
     /// Started by the first fetch, and notified of each.
     transfers: Option<(Arc<Notify>, AbortOnDropHandle<()>)>,
@@ -186,13 +186,17 @@ impl Publisher {
         let state = self.lock_state();
         let signature = state.publication.as_deref().map(Publication::get_signature);
         // Release 0.2.0 confirms no signatures, but it offers those that it has stored. Without a
-        // link for its offers, its fetch shows them: it fetches only a serial of which it has none.
+        // link for its offers, a fetch that has raised its serial shows them.
         let has_signatures = |peer: &Peer| {
-            let last_offer =
-                (state.offers.values()).rfind(|(key, _)| key.0 == peer.link.get_peer_key());
-            let held = last_offer
-                .map(|(_, offer)| offer.signature)
-                .or(peer.fetched_signature);
+            let mut offers = (state.offers.values())
+                .filter(|(key, _)| key.0 == peer.link.get_peer_key())
+                .peekable();
+            let held = match offers.peek() {
+                Some(_) => offers
+                    .rev()
+                    .find_map(|(_, offer)| Some(offer.as_ref()?.signature)),
+                None => peer.fetched_signature,
+            };
             peer.has_signatures || (held.is_some() && held == signature)
         };
         (state.peers.values())
@@ -217,6 +221,7 @@ impl Publisher {
         drop(state);
         // A gateway of release 0.2.0 reports no digest.
         let offered = offers.into_values().filter_map(|(key, offer)| {
+            let offer = offer?;
             let header = parse_json(&offer.header_json).ok()?;
             Some((key, EditionDigest::new(&header, offer.signature.content)))
         });
@@ -226,15 +231,19 @@ impl Publisher {
             .collect()
     }
 
-    pub(crate) fn record_offer(&self, link: &Link, offer: Offer) {
+    /// `offer` is `None` when `link` starts.
+    pub(crate) fn record_offer(&self, link: &Link, offer: Option<Offer>) {
         let entry = (PublicKey(link.get_peer_key()), offer);
         (self.lock_state().offers).insert(link.get_id(), entry);
     }
 
     pub(crate) fn record_fetch(&self, link_id: LinkId) {
         let state = &mut *self.lock_state();
-        if let Some(peer) = state.peers.get_mut(&link_id) {
-            peer.fetched_signature = state.publication.as_deref().map(Publication::get_signature);
+        if let Some(peer) = state.peers.get_mut(&link_id)
+            && let Some(publication) = &state.publication
+            && peer.loaded_serial < Some(publication.get_serial())
+        {
+            peer.fetched_signature = Some(publication.get_signature());
         }
     }
 

@@ -132,6 +132,9 @@ impl Subscriber {
                     .get_coordinator(&PublicKey(link.get_peer_key()))
                     .is_none()
                 {
+                    if let Recipient::Gateway(publisher) = &self.recipient {
+                        publisher.record_offer(link, None);
+                    }
                     let mut state = self.lock_state();
                     state.links.insert(link.get_id(), link.clone());
                     self.report_serial(link, state.digest);
@@ -207,7 +210,7 @@ impl Subscriber {
             ToSubscriber::Offer(offer) => {
                 if let Some(link) = state.links.get(&link_id) {
                     if let Recipient::Gateway(publisher) = &self.recipient {
-                        publisher.record_offer(link, offer.clone());
+                        publisher.record_offer(link, Some(offer.clone()));
                     }
                     state.offers.insert(link_id, (offer, Instant::now()));
                     self.offer_received.notify_one();

@@ -369,7 +369,8 @@ async fn connect_unconfirmed_peer(
 #[should_panic(expected = "known issue: a gateway of 0.2.0 that cannot be dialed is not counted")]
 async fn known_issue_publication_misses_a_gateway_of_release_0_2_that_got_the_edition_elsewhere() {
     let (edition, old_key) = (generate_edition(1, 1), SigningKey::from_bytes(&[2; 32]));
-    let (publisher, _subscriber, _peer) = connect_unconfirmed_peer(&edition, &old_key).await;
+    let (publisher, subscriber, peer) = connect_unconfirmed_peer(&edition, &old_key).await;
+    subscriber.filter_event(LinkEvent::Disconnected(peer.subscriber_link.get_id()));
     assert_eq!(
         Vec::from_iter(publisher.list_loaded_serials().into_values()),
         [1]
@@ -387,10 +388,7 @@ async fn offer_without_a_digest_shows_another_edition_of_the_loaded_serial() {
     let recipient = get_public_key(&edition.gateway_keys[0]);
     for (group_count, serial, expected_count) in [(1, 1, 0), (2, 1, 1), (2, 2, 0)] {
         let offered = sign_edition(&generate_edition(group_count, serial), &old_key);
-        publisher.record_offer(
-            &peer.subscriber_link,
-            offered.create_offer(&recipient, 1).unwrap(),
-        );
+        publisher.record_offer(&peer.subscriber_link, offered.create_offer(&recipient, 1));
         let conflicting_keys = publisher.list_conflicting_nodes(&edition.to_manifest());
         assert_eq!(conflicting_keys.len(), expected_count);
     }
@@ -418,10 +416,20 @@ async fn gateway_that_confirms_nothing_counts_only_if_it_offers_or_has_fetched_t
     subscriber.filter_event(LinkEvent::Disconnected(link.get_id()));
     assert!(publisher.list_confirmed_peers(1).is_empty());
 
-    // Without that link its fetch counts, but an offer of other signatures takes precedence.
-    publisher.record_fetch(link.get_id());
-    assert_eq!(publisher.list_confirmed_peers(1).len(), 1);
+    // Without that link its fetch counts, but a link without an offer of the published signatures takes precedence.
+    let report_serial = |serial| {
+        publisher.filter_event(receive_frame(encode_frame(&ToPublisher::Loaded { serial })))
+    };
+    // A peer that already has the serial reports it whether or not it stores what it fetches.
+    for (serial_before_fetch, expected_count) in [(1, 0), (0, 1)] {
+        report_serial(serial_before_fetch);
+        publisher.record_fetch(link.get_id());
+        report_serial(1);
+        assert_eq!(publisher.list_confirmed_peers(1).len(), expected_count);
+    }
+    subscriber.filter_event(LinkEvent::Connected(link.clone()));
+    assert!(publisher.list_confirmed_peers(1).is_empty());
     let offer = sign_edition(&edition, &old_key).create_offer(&recipient, 1);
-    publisher.record_offer(link, offer.unwrap());
+    publisher.record_offer(link, offer);
     assert!(publisher.list_confirmed_peers(1).is_empty());
 }
