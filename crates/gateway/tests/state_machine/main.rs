@@ -16,5 +16,6 @@ mod isolation;
 mod large_cases;
 mod large_requests;
 mod objections;
+mod repeated_denials;
 mod returned_exclusions;
 mod withdrawals;
