@@ -25,7 +25,8 @@ used in the real history, so equal log ids can hold different commands; the gate
 
 **What remains.** The gateway leads alone, and loses what it acknowledges, from one second after its start until a notice arrives. None arrives if all its peers are down or cut off,
 run 0.2.0, have since removed or re-keyed it, or were restored since. No rule can remove this. Take one run in which the cluster never grew, and one in which it grew and the peers are cut off:
-the gateway has the same files and receives the same messages in both, and must serve in the first. The model shows the loss in `sole_voter_that_omits_unadded_replicas_loses_an_entry`.
+the gateway has the same files and receives the same messages in both, and must serve in the first. Signers and coordinators do know the later edition, but let them be offline in the first run and cut off in the second:
+a gateway must acknowledge requests while they are offline, so the runs are still equal. Their reports could only shorten some forks, and a later serial alone shows none: an operator may install an edition on them first. The model shows the loss in `sole_voter_that_omits_unadded_replicas_loses_an_entry`.
 Likewise, all gateways of an earlier list of two or more form a cluster if all of them are rolled back with their manifests; they only fetch the edition at a notice.
 
 **Cost.** A gateway writes its `manifest` file, and reads it once more at each start. A single gateway starts a second later. Each gateway dials a dead member once more per backoff.

@@ -26,8 +26,17 @@ An independent model's check of the operator's procedures found the same loss. T
 Those checks apply only while the fork has one voter, and need the file. So every replica in the gate also compares the payload of its last committed membership entry with the source's.
 That covers a removal by release 0.2.0, and a fork that has promoted other gateways. If the source has purged the entry, a node id under another key still shows the fork.
 
+**The membership history.** Two losses were left. A fork that had promoted other gateways, removed them and purged those entries was copied. A fork with several voters
+exchanged entries with peers that had passed their gate: in a test, the cluster's entries were appended to the fork's logs. Each check had inferred a fork from two *last* memberships.
+Now each replica records a hash of every committed membership entry with the indexes at which it was in effect, in the file `memberships`. A fork's first change of voters, or the lack of its cluster's, is a
+different hash at one index. The gate, a snapshot's receiver and each link's listener compare those. Only committed entries count, so one history never conflicts with itself, and the gate's model needs no new action: the check only prevents steps after a loss.
+A first version used only applied entries, and missed a replica that had crashed before its state was fsynced. The committed entries of its log now count too.
+
 | rejected | cause |
 | --- | --- |
+| That history in the snapshot's metadata | Release 0.2.0 parses it. The receiver fetches the history with a request of its own. |
+| Refusing a source whose history has a gap | Every cluster of 0.2.0 has one, so a gateway that it had removed could not be listed again with its `data_dir`. |
+| Stopping either side of a conflict between running replicas | Each has a majority of its own voters, and neither can tell which one its operator wants. Both log the cause. |
 | Only the file | A crash or a full disk loses it, and a fork that has the later edition ignores notices. |
 | Comparing payloads with each peer, in place of the removed learners' ids | It fails once the fork has purged them. |
 | Those ids in the membership | Release 0.2.0 stores and sends that structure. |
@@ -36,10 +45,10 @@ That covers a removal by release 0.2.0, and a fork that has promoted other gatew
 | Comparing serials | A fork that loads the edition records its serial. |
 | The peers ignore the fork's log and go on | An uncommitted addition on a removed gateway looks the same, and its disk would then decide. |
 
-**What remains.** A fork without the file, whose peers have a higher log and have purged the entries to compare, recovers from a snapshot as a stale disk does. It then lacks what it acknowledged alone.
-A fork is still copied if it has purged the entries to compare, and has removed the gateways that had its cluster's node ids, either as voters or under release 0.2.0.
-Such a fork, or one with several voters, also overwrites peers that have passed their gate before it lists them. With promoted gateways, each case takes a majority of stale or empty disks.
+**What remains.** A fork is still copied if it has added and removed its other gateways under release 0.2.0 and has purged those entries: nothing of them is left to compare.
+A gateway that runs 0.2.0 compares nothing, and sends no history. A fork that has changed no member, lacks the file `fork`, and ends before the index at which its cluster grew, recovers from a snapshot as a stale disk does if its peers
+have purged the entries to compare. It then lacks what it acknowledged alone.
 
-**Cost.** Each start fetches one more entry. A sole voter that cannot write the file removes no learner. A sole voter that restarts beside a learner first [compares their common log](sole-voter-fetched-the-common-log.md). The intact gateways wait for an operator if the fork has the highest log. A forged notice now stops a single gateway across restarts, until a restore.
+**Cost.** Each membership entry costs each replica one more synced file, of at most 12 kB, which each link also carries once. Each start and each snapshot take one more round trip. Each start fetches one more entry. A sole voter that cannot write the file removes no learner. A sole voter that restarts beside a learner first [compares their common log](sole-voter-fetched-the-common-log.md). The intact gateways wait for an operator if the fork has the highest log. A forged notice now stops a single gateway across restarts, until a restore.
 
-**Tests.** The unit tests in `crates/replication/src/fork.rs`. The `fork_*` and `known_issue_fork_*` tests, `sole_voter_removes_no_learner_until_it_has_recorded_the_removal`, and `first_replica_restarts_beside_a_learner_and_completes_the_growth`, in `crates/replication/tests/operations/membership.rs`.
+**Tests.** The unit tests in `crates/replication/src/fork.rs` and `membership_history.rs`, which tries all pairs of logs of up to five entries. The `fork_*` and `known_issue_fork_*` tests, `sole_voter_removes_no_learner_until_it_has_recorded_the_removal`, and `first_replica_restarts_beside_a_learner_and_completes_the_growth`, in `crates/replication/tests/operations/membership.rs`.

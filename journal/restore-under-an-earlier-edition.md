@@ -16,7 +16,12 @@ and `--ignore-node-serials` overrides it.
 **Rejected.** A check in the running gateways: the stolen key would vote until the first report, and a gateway that merely lags could stop.
 Signed proofs from the nodes: those of 0.2.0, and those that are given files, hold no signature.
 
-**What remains.** If no such node reaches the restoring gateway, nothing tells it of a later edition. The log records a serial up to 250 ms after the leader has loaded it.
+**What remains.** If no such node reaches the restoring gateway, nothing tells it of a later edition, and no rule can remove that. Take one run in which the backup's edition is the latest, and the restore is on a new machine,
+whose key and address no node knows. Take another in which an edition followed, and the nodes are down. The restore reads the same files and receives no message in both. It must succeed in the first,
+since its manifest may list any gateways and may create a separate cluster. Refusing both until a flag is passed would break that procedure of 0.2.0, and the operator would pass the flag in both runs.
+A node that answers proves nothing either, since it may have missed the edition too.
+
+The log records a serial up to 250 ms after the leader has loaded it.
 
 **Cost.** A restore takes up to 4 s longer. No format changes.
 

@@ -225,7 +225,9 @@ fn restore_needs_no_damaged_record_but_that_of_the_boot_gate() {
     }
     shell.run(&format!("mv {data_dir} old"));
     let restore = format!("frostproof gateway restore --config {config} --from old");
-    shell.run("for name in key fork removed-learners; do echo damaged > old/log/$name; done");
+    shell.run(
+        "for name in key fork memberships removed-learners; do echo damaged > old/log/$name; done",
+    );
     shell.run(&format!(
         "{restore}; rm -r {data_dir}; echo damaged > old/log/gate"
     ));

@@ -16,7 +16,9 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::blocking::run_blocking;
+use crate::gate_record::GateRecord;
 use crate::membership::Membership;
+use crate::membership_history::MembershipSpan;
 use crate::stall_timer::StallTimer;
 use crate::state_machine::{AppliedPosition, SnapshotSink, SnapshotSource, StateMachine};
 use crate::types::{ClusterIdentity, Entry, LogId, Payload, TypeConfig};
@@ -43,6 +45,18 @@ enum AppliedMembership {
     Membership(LogId, Arc<Membership>),
 }
 
+impl AppliedMembership {
+    fn get_entry(&self) -> Option<(LogId, Arc<Membership>)> {
+        match self {
+            Self::None => None,
+            Self::VoterIds(log_id, ids) => {
+                Some((*log_id, Arc::new(Membership::from_voter_ids(ids))))
+            }
+            Self::Membership(log_id, membership) => Some((*log_id, membership.clone())),
+        }
+    }
+}
+
 impl AppliedState {
     fn encode_position(&self) -> io::Result<AppliedPosition> {
         Ok(AppliedPosition {
@@ -62,15 +76,7 @@ impl AppliedState {
     }
 
     pub fn get_membership(&self) -> Option<(LogId, Arc<Membership>)> {
-        match &self.membership {
-            AppliedMembership::None => None,
-            AppliedMembership::VoterIds(log_id, ids) => {
-                Some((*log_id, Arc::new(Membership::from_voter_ids(ids))))
-            }
-            AppliedMembership::Membership(log_id, membership) => {
-                Some((*log_id, membership.clone()))
-            }
-        }
+        self.membership.get_entry()
     }
 
     pub fn to_snapshot_meta(&self) -> SnapshotMetaOf<TypeConfig> {
@@ -134,6 +140,8 @@ struct SharedApplier {
     persisted: Mutex<Option<AppliedState>>,
     apply_timer: StallTimer,
     command_count: AtomicU64,
+    /// Stores the membership history. A restore records none.
+    gate: Option<Arc<GateRecord>>,
 }
 
 #[derive(Clone)]
@@ -141,13 +149,14 @@ pub(crate) struct Applier(Arc<SharedApplier>);
 
 impl Applier {
     /// Blocks.
-    pub fn open(machine: impl StateMachine) -> io::Result<Self> {
+    pub fn open(machine: impl StateMachine, gate: Option<Arc<GateRecord>>) -> io::Result<Self> {
         Ok(Self(Arc::new(SharedApplier {
             applied: watch::Sender::new(machine.load_applied_state()?),
             machine: Mutex::new(Box::new(machine)),
             persisted: Mutex::default(),
             apply_timer: StallTimer::default(),
             command_count: AtomicU64::default(),
+            gate,
         })))
     }
 
@@ -279,8 +288,14 @@ impl Applier {
             .unwrap_or_default();
         let mut commands = Vec::new();
         let mut command_counts = Vec::with_capacity(entries.len());
+        let mut ended_spans = Vec::new();
         for entry in entries {
             let start = commands.len();
+            if matches!(entry.payload, Payload::VoterIds(_) | Payload::Membership(_))
+                && let Some((log_id, previous)) = membership.get_entry()
+            {
+                ended_spans.push(MembershipSpan::new(log_id, &previous, entry.log_id.index));
+            }
             match entry.payload {
                 Payload::Blank => {}
                 Payload::Commands(batch) => commands.extend_from_slice(&batch.0),
@@ -292,6 +307,12 @@ impl Applier {
                 }
             }
             command_counts.push(commands.len() - start);
+        }
+        // Before the state, after which the entries may be purged.
+        if let Some(gate) = self.0.gate.as_ref().filter(|_| !ended_spans.is_empty()) {
+            gate.update_membership_history(|history| {
+                ended_spans.iter().for_each(|span| history.push_span(*span));
+            });
         }
         let state = AppliedState {
             identity,

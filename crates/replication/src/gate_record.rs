@@ -1,5 +1,6 @@
 //! What the boot gate keeps beside the log: the fences, whether the disk is known to lack data, the
-//! public key under which it was last used, the learners that it has removed, and whether it holds a fork.
+//! public key under which it was last used, the learners that it has removed, the history of its
+//! memberships, and whether it holds a fork.
 //!
 //! Each file holds a version byte, one value, and their CRC-32.
 
@@ -12,11 +13,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 
 use crate::membership::PublicKey;
+use crate::membership_history::MembershipHistory;
 
 pub(crate) const GATE_FILE_NAME: &str = "gate";
 pub(crate) const KEY_FILE_NAME: &str = "key";
 const FORK_FILE_NAME: &str = "fork";
 const LEARNERS_FILE_NAME: &str = "removed-learners";
+const HISTORY_FILE_NAME: &str = "memberships";
 const FORMAT_VERSION: u8 = 1;
 
 /// Declares that the disk of the replica with `key` is lost. That replica stores the fence only on a
@@ -70,6 +73,7 @@ pub(crate) struct GateRecord {
     disk_key: Mutex<Option<PublicKey>>,
     fork_record: Option<ForkRecord>,
     removed_learners: Mutex<RemovedLearners>,
+    membership_history: Mutex<MembershipHistory>,
 }
 
 impl GateRecord {
@@ -85,6 +89,9 @@ impl GateRecord {
             removed_learners: Mutex::new(
                 read_value(&directory.join(LEARNERS_FILE_NAME))?.unwrap_or_default(),
             ),
+            membership_history: Mutex::new(
+                read_value(&directory.join(HISTORY_FILE_NAME))?.unwrap_or_default(),
+            ),
         })
     }
 
@@ -95,6 +102,7 @@ impl GateRecord {
             KEY_FILE_NAME,
             FORK_FILE_NAME,
             LEARNERS_FILE_NAME,
+            HISTORY_FILE_NAME,
         ] {
             match fs::remove_file(directory.join(name)) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
@@ -173,6 +181,22 @@ impl GateRecord {
         write_value(&self.directory, LEARNERS_FILE_NAME, &removed)?;
         *self.removed_learners.lock() = removed;
         Ok(())
+    }
+
+    /// It may be ahead of the applied state, or lack its membership.
+    pub fn get_membership_history(&self) -> MembershipHistory {
+        self.membership_history.lock().clone()
+    }
+
+    /// Blocks. A failed write stops no replica: it leaves at most a gap, and the next one fills that.
+    pub fn update_membership_history(&self, update: impl FnOnce(&mut MembershipHistory)) {
+        let _writer = self.writer.lock();
+        let mut history = self.get_membership_history();
+        update(&mut history);
+        if let Err(error) = write_value(&self.directory, HISTORY_FILE_NAME, &history) {
+            tracing::error!(%error, "cannot record the memberships in the data directory");
+        }
+        *self.membership_history.lock() = history;
     }
 
     /// Nothing but probes passes between this replica and a fenced one. A fence applies only within

@@ -24,6 +24,7 @@ mod leader_report;
 mod log;
 mod membership;
 mod membership_change;
+mod membership_history;
 mod node;
 mod notice;
 mod operator;

@@ -84,7 +84,7 @@ impl Node {
         node
     }
 
-    /// Call it after storing the cluster's identity or a fence.
+    /// Call it after storing the cluster's identity or a fence, and after the commit of a membership.
     pub fn publish_link_identity(&self) {
         let identity = self.storage.log.lock_index().metadata.identity;
         let mut own_fences = self.storage.gate.get_record().fences;
@@ -92,6 +92,7 @@ impl Node {
         let link_identity = identity.map(|identity| LinkIdentity {
             incarnation: identity.incarnation,
             own_fences,
+            membership_history: self.storage.get_membership_history(),
         });
         self.peers.dialer.link_identity.send_replace(link_identity);
         if let Some(identity) = identity {

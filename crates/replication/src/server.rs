@@ -17,6 +17,8 @@ use tokio::time::timeout;
 use crate::applier::Raft;
 use crate::compaction::check_apply_backlog;
 use crate::error::CallError;
+use crate::gate::DIFFERENT_HISTORIES_CAUSE;
+use crate::membership_history::MembershipHistory;
 use crate::node::Node;
 use crate::notice::{build_notice, receive_notice};
 use crate::proposal_queue::submit_proposal;
@@ -25,7 +27,7 @@ use crate::rpc::large_frames::{decode_large_request, encode_any_frame, is_large_
 use crate::rpc::messages::{NOTIFICATION_ID, decode_frame, encode_announcements, encode_frame};
 use crate::rpc::{Append, LinkIdentity, OperatorRequest, Request, Response};
 use crate::snapshot_transfer::{SnapshotExport, install_leader_snapshot};
-use crate::types::{Entry, TypeConfig};
+use crate::types::{Entry, LogId, TypeConfig};
 use crate::{Error, catch_up, fork, gate, proposals, read_barrier, revocation};
 
 pub(crate) const MAX_REQUESTS_IN_FLIGHT: usize = 4096;
@@ -34,6 +36,16 @@ struct Session {
     link: Link,
     snapshot: SnapshotExport,
     sender_identity: Mutex<Option<LinkIdentity>>,
+    /// Cleared when `sender_identity` changes.
+    history_check: Mutex<Option<HistoryCheck>>,
+}
+
+/// The result of comparing the sender's membership history with this replica's.
+#[derive(Clone, Copy)]
+struct HistoryCheck {
+    /// Of this replica's last committed membership at that time.
+    membership_log_id: Option<LogId>,
+    has_conflict: bool,
 }
 
 impl Session {
@@ -43,7 +55,28 @@ impl Session {
         self.link.close();
     }
 
-    /// Fails unless the sender shares this replica's incarnation and was not declared lost.
+    fn has_history_conflict(&self, node: &Node, sender_history: &MembershipHistory) -> bool {
+        let membership_log_id = (node.storage.get_committed_membership()).map(|(log_id, _)| log_id);
+        let mut last_check = self.history_check.lock();
+        if let Some(check) = last_check.filter(|check| check.membership_log_id == membership_log_id)
+        {
+            return check.has_conflict;
+        }
+        let has_conflict = node
+            .storage
+            .get_membership_history()
+            .conflicts_with(sender_history);
+        if has_conflict && let Some(peer) = node.peers.find_client(&self.link.get_peer_key()) {
+            tracing::error!("refusing peer {}: {DIFFERENT_HISTORIES_CAUSE}", peer.name);
+        }
+        *last_check = Some(HistoryCheck {
+            membership_log_id,
+            has_conflict,
+        });
+        has_conflict
+    }
+
+    /// Fails unless the sender shares this replica's incarnation and history, and was not declared lost.
     fn check_sender(&self, node: &Node, request: &Request) -> Result<(), CallError> {
         let reject = |cause: &str| Err(CallError::Rejected(cause.to_owned()));
         let key = self.link.get_peer_key();
@@ -53,9 +86,13 @@ impl Session {
             Some(identity) if own_incarnation.is_some_and(|own| own != identity.incarnation) => {
                 return reject("the sender was restored or initialized separately");
             }
+            Some(identity) if self.has_history_conflict(node, &identity.membership_history) => {
+                return reject(DIFFERENT_HISTORIES_CAUSE);
+            }
             Some(LinkIdentity {
                 incarnation,
                 own_fences,
+                ..
             }) => (node.storage.gate).has_other_fence(&key, Some(*incarnation), own_fences),
             None if key == node.peers.own_key => false,
             None => {
@@ -114,6 +151,7 @@ pub(crate) async fn serve_requests(node: &Node, mut events: mpsc::Receiver<LinkE
                         link,
                         snapshot: SnapshotExport::default(),
                         sender_identity: Mutex::default(),
+                        history_check: Mutex::default(),
                     }),
                 );
             }
@@ -183,6 +221,7 @@ async fn answer_request(
     let result = match request {
         Request::Identify(identity) => {
             *session.sender_identity.lock() = Some(identity);
+            *session.history_check.lock() = None;
             return Ok(());
         }
         Request::Probe => Ok(Response::Probe(gate::answer_probe(node))),
@@ -192,6 +231,9 @@ async fn answer_request(
         Request::GetRevocations => Ok(Response::Revocations(revocation::build_report(node))),
         Request::GetRemovedLearners => Ok(Response::RemovedLearners(
             fork::get_removed_learner_ids(node),
+        )),
+        Request::GetMembershipHistory => Ok(Response::MembershipHistory(
+            node.storage.get_membership_history(),
         )),
         Request::Operator(request) if peer_key == node.peers.own_key => {
             Box::pin(answer_operator(node, request))

@@ -10,6 +10,7 @@ use crate::blocking::run_blocking;
 use crate::error::CallError;
 use crate::log::{ENTRY_BATCH_BYTES, LogStore};
 use crate::membership::Membership;
+use crate::membership_history::fetch_membership_history;
 use crate::node::Node;
 use crate::rpc::messages::EntryHash;
 use crate::rpc::{FetchResponse, PeerClient, Request, Response};
@@ -22,6 +23,10 @@ pub(super) async fn has_same_history(
     target: LogId,
     source_membership: Option<&Membership>,
 ) -> Result<bool, CallError> {
+    let source_history = fetch_membership_history(&source.data).await?;
+    if (node.storage.get_membership_history()).conflicts_with(&source_history) {
+        return Ok(false);
+    }
     if node.is_sole_voter() && !has_same_entries(node, source, target).await? {
         return Ok(false);
     }
@@ -57,11 +62,7 @@ async fn has_same_membership(
     source: &PeerClient,
     source_membership: Option<&Membership>,
 ) -> Result<bool, CallError> {
-    let applied =
-        (node.storage.applier.get_applied_state()).and_then(|state| state.get_membership());
-    let retained = node.storage.log.lock_index().get_previous_membership();
-    let committed = applied.into_iter().chain(retained);
-    let Some((log_id, membership)) = committed.max_by_key(|(log_id, _)| *log_id) else {
+    let Some((log_id, membership)) = node.storage.get_committed_membership() else {
         return Ok(true);
     };
     Ok(match fetch_entries(source, log_id.index, log_id).await? {

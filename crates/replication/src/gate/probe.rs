@@ -160,9 +160,14 @@ fn is_replaced(node: &Node) -> bool {
 /// that need its entries. Returns only on failure.
 pub(crate) async fn probe_periodically(node: &Node) -> Error {
     let mut replaced_since = None;
+    let mut published_log_id = None;
     loop {
         tokio::time::sleep(PROBE_INTERVAL).await;
         node.update_peers();
+        let membership_log_id = (node.storage.get_committed_membership()).map(|(log_id, _)| log_id);
+        if std::mem::replace(&mut published_log_id, membership_log_id) != membership_log_id {
+            node.publish_link_identity();
+        }
         let lacks_leader = node.raft.get().is_some() && node.status.borrow().leader_index.is_none();
         replaced_since = (lacks_leader && is_replaced(node))
             .then(|| replaced_since.unwrap_or_else(Instant::now));

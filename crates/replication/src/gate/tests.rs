@@ -279,6 +279,7 @@ async fn overloaded_replica_records_the_identity_of_a_link() {
     let identify = Request::Identify(LinkIdentity {
         incarnation: 2,
         own_fences: Default::default(),
+        membership_history: Default::default(),
     });
     link.send_with_backpressure(encode_frame(NOTIFICATION_ID, &identify))
         .await

@@ -79,10 +79,12 @@ impl LogIndex {
         (self.memberships.last()).map(|(_, membership)| membership.clone())
     }
 
-    /// Returns the second last retained membership. It is committed, since a leader has appended another.
-    pub fn get_previous_membership(&self) -> Option<(LogId, Arc<Membership>)> {
-        let (index, membership) = self.memberships.iter().nth_back(1)?;
-        Some((self.get_log_id(*index)?, membership.clone()))
+    /// Returns the retained memberships but the last. Each is committed, since a leader has appended another.
+    pub fn iter_previous_memberships(
+        &self,
+    ) -> impl DoubleEndedIterator<Item = (LogId, Arc<Membership>)> {
+        (self.memberships.iter().rev().skip(1).rev())
+            .filter_map(|(index, membership)| Some((self.get_log_id(*index)?, membership.clone())))
     }
 
     /// Returns the id of the retained or last purged entry at `index`.

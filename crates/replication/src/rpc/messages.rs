@@ -11,6 +11,7 @@ use crate::applier::AppliedState;
 use crate::gate_record::{Fences, Record};
 use crate::heartbeat::Heartbeat;
 use crate::membership::Membership;
+use crate::membership_history::MembershipHistory;
 use crate::notice::MembershipNotice;
 use crate::revocation::RevocationReport;
 use crate::types::{ClusterIdentity, CommandBatch, Entry, LogId, Vote};
@@ -94,6 +95,8 @@ pub(crate) enum Request {
     HashEntries { first_index: u64, target: LogId },
     /// Feature version 3. Answered by `Notice`.
     GetNotice,
+    /// Feature version 3. Answered by `MembershipHistory`, also while the boot gate is closed.
+    GetMembershipHistory,
 }
 
 /// What a listener compares with its own state before each request of the link.
@@ -102,6 +105,8 @@ pub(crate) struct LinkIdentity {
     pub incarnation: u128,
     /// The sender's fences against its own key, which tell it from a lost machine with that key.
     pub own_fences: Fences,
+    /// Sent again after the commit of a membership.
+    pub membership_history: MembershipHistory,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -163,6 +168,7 @@ pub(crate) enum Response {
     RemovedLearners(BTreeSet<u64>),
     EntryHash(EntryHash),
     Notice(MembershipNotice),
+    MembershipHistory(MembershipHistory),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -13,7 +13,7 @@
 //! - G5 accepts any committed entry that was created after the start, whoever asked for it.
 //! - The configured peers are the new voters. A learner may be added although it has never answered,
 //!   and may be promoted with an empty log.
-//! - A stolen key, a full disk, a refused link and G7 only prevent steps, so they have no action.
+//! - A stolen key, a full disk, a refused link or history, and G7 only prevent steps, so they have no action.
 //!
 //! Replicas do not refer to each other by index, so sorting them removes all symmetric states.
 

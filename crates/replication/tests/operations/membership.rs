@@ -8,6 +8,7 @@ use std::time::Duration;
 use frostproof_replication::{
     Error, GateState, HandoverPriority, Peer, ReplicaConfig, StateMachine, restore,
 };
+use futures::FutureExt;
 
 use crate::cluster::{Cluster, limit_duration, wait_until};
 use crate::dead_peer::expect_declaration;
@@ -631,10 +632,7 @@ async fn remove_learners_and_purge(deployment: &mut Deployment) {
         }
         cluster.crash_node(index).await;
     }
-    let last_segment = cluster.list_segments(0).pop().unwrap();
-    while last_segment.exists() {
-        commit_forked_commands(cluster, 1, 16 << 10).await;
-    }
+    purge_forked_logs(cluster, &[0]).await;
 }
 
 #[tokio::test]
@@ -709,30 +707,49 @@ async fn sole_voter_removes_no_learner_until_it_has_recorded_the_removal() {
     wait_until("the record", || record_path.is_file()).await;
 }
 
-/// Replica 0 promotes the replicas 1 and 2, is rolled back, and promotes 3 and 4.
-/// It then goes on with `fork_indexes`, and lists replica 1. Returns whether that refuses the log.
-async fn is_grown_fork_refused(fork_indexes: &[usize], is_purged: bool) -> bool {
-    let mut deployment = Deployment::launch(5, &[0]).await;
+/// Replica 0 promotes the replicas 1 and 2, is rolled back, and promotes 3 and 4. Returns while those
+/// three run, with the configuration that replica 0 had before the rollback.
+async fn start_grown_fork(has_higher_term: bool) -> (Deployment, ReplicaConfig) {
+    let mut deployment = Deployment::launch(6, &[0]).await;
     deployment.cluster.shut_down_node(0).await;
     deployment.cluster.back_up_disk(0);
     let old_config = deployment.cluster.configs[0].clone();
     deployment.start_voters(&[0]).await;
     deployment.publish_peers(&[0, 1, 2], &[0, 1, 2]);
     deployment.start_voters(&[0, 1, 2]).await;
-    // Without a purge, a higher term would already show in the log ids.
-    let min_fork_term = is_purged.then(|| get_later_term(&deployment.cluster));
+    let cluster_config = deployment.cluster.configs[0].clone();
+    let min_fork_term = has_higher_term.then(|| get_later_term(&deployment.cluster));
     start_fork(&mut deployment.cluster, old_config, min_fork_term).await;
     deployment.publish_peers(&[0, 3, 4], &[0, 3, 4]);
     deployment.start_voters(&[0, 3, 4]).await;
+    (deployment, cluster_config)
+}
+
+/// Returns once the replicas at `indexes` have purged all entries that they hold now.
+async fn purge_forked_logs(cluster: &Cluster, indexes: &[usize]) {
+    for &index in indexes {
+        let last_segment = cluster.list_segments(index).pop().unwrap();
+        while last_segment.exists() {
+            commit_forked_commands(cluster, 1, 16 << 10).await;
+        }
+    }
+}
+
+/// The fork of `start_grown_fork` goes on with `fork_indexes`, and lists replica 1. Returns whether
+/// that refuses the log.
+async fn is_grown_fork_refused(fork_indexes: &[usize], is_purged: bool) -> bool {
+    // Without a purge, a higher term would already show in the log ids.
+    let (mut deployment, _) = start_grown_fork(is_purged).await;
     deployment.publish_peers(fork_indexes, &[0, 3, 4]);
     deployment.start_voters(fork_indexes).await;
     commit_forked_commands(&deployment.cluster, 40, 100).await;
-    for &index in fork_indexes {
-        let last_segment = deployment.cluster.list_segments(index).pop().unwrap();
-        while is_purged && last_segment.exists() {
-            commit_forked_commands(&deployment.cluster, 1, 16 << 10).await;
-        }
+    if is_purged {
+        purge_forked_logs(&deployment.cluster, fork_indexes).await;
     }
+    is_former_peer_refusing(&mut deployment, fork_indexes).await
+}
+
+async fn is_former_peer_refusing(deployment: &mut Deployment, fork_indexes: &[usize]) -> bool {
     let indexes = [fork_indexes, &[1]].concat();
     deployment.publish_peers(&indexes, &indexes);
     let cluster = &mut deployment.cluster;
@@ -756,12 +773,86 @@ async fn fork_that_has_promoted_and_removed_other_replicas_is_not_copied() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a fork is copied after a growth, a shrink and a purge")]
-async fn known_issue_fork_that_has_promoted_and_removed_other_replicas_is_copied_after_a_purge() {
+async fn fork_that_has_promoted_and_removed_other_replicas_is_not_copied_after_a_purge() {
+    assert!(is_grown_fork_refused(&[0], true).await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a fork that release 0.2.0 has purged is copied")]
+async fn known_issue_fork_that_has_recorded_no_memberships_is_copied_after_a_purge() {
+    let (mut deployment, _) = start_grown_fork(true).await;
+    commit_forked_commands(&deployment.cluster, 200, 100).await;
+    deployment.publish_peers(&[0], &[0, 3, 4]);
+    deployment.start_voters(&[0]).await;
+    purge_forked_logs(&deployment.cluster, &[0]).await;
+    deployment.cluster.crash_all().await;
+    // Release 0.2.0 does not write this file.
+    fs::remove_file(deployment.cluster.configs[0].data_dir.join("memberships")).unwrap();
+    deployment.start_voters(&[0]).await;
     assert!(
-        is_grown_fork_refused(&[0], true).await,
-        "known issue: a fork is copied after a growth, a shrink and a purge"
+        is_former_peer_refusing(&mut deployment, &[0]).await,
+        "known issue: a fork that release 0.2.0 has purged is copied"
     );
+}
+
+#[tokio::test]
+async fn fork_is_not_copied_from_a_replica_that_has_its_state_from_a_snapshot() {
+    // Replica 5 gets a node id that the cluster has not assigned, and ends as the only voter.
+    let (mut deployment, _) = start_grown_fork(true).await;
+    purge_forked_logs(&deployment.cluster, &[0, 3, 4]).await;
+    for indexes in [&[0, 5][..], &[5]] {
+        deployment.publish_peers(indexes, &[0, 3, 4, 5]);
+        deployment.start_voters(indexes).await;
+    }
+    deployment.cluster.crash_all().await;
+    deployment.start_voters(&[5]).await;
+    deployment.publish_peers(&[5, 1], &[5, 1]);
+    deployment.cluster.start_node(1).await;
+    assert_refused(&deployment.cluster, 1, "different histories").await;
+}
+
+#[tokio::test]
+async fn fork_with_several_voters_and_its_running_cluster_do_not_overwrite_each_other() {
+    for has_higher_term in [true, false] {
+        let (mut deployment, cluster_config) = start_grown_fork(has_higher_term).await;
+        // The replicas 1 and 2 pass their gates beside an emptied replica 0, and then serve without it.
+        let cluster = &mut deployment.cluster;
+        cluster.crash_node(0).await;
+        cluster.back_up_disk(0);
+        cluster.erase_disk(0);
+        let fork_config = std::mem::replace(&mut cluster.configs[0], cluster_config);
+        deployment.start_voters(&[0, 1, 2]).await;
+        // A new serial follows the end of the joint membership, which needs replica 0.
+        deployment.commit_serial(&[0, 1, 2], &[0, 1, 2]).await;
+        let cluster = &mut deployment.cluster;
+        cluster.crash_node(0).await;
+        cluster.commit_commands(1, 5, 100).await;
+        cluster.restore_disk(0);
+        cluster.configs[0] = fork_config;
+        deployment.start_voters(&[0, 3, 4]).await;
+        commit_forked_commands(&deployment.cluster, 40, 100).await;
+
+        let indexes = [0, 1, 2, 3, 4];
+        deployment.publish_peers(&indexes, &indexes);
+        // Time for the entries that neither side must take.
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        let cluster = &mut deployment.cluster;
+        for index in indexes {
+            let applied = (cluster.get_machine(index).state.lock()).get_sequence_numbers();
+            let is_forked = ![1, 2].contains(&index);
+            assert_eq!(applied.contains_key(&(1 << 40)), is_forked, "{index}");
+            assert_eq!(applied.contains_key(&5), !is_forked, "{index}");
+        }
+        for index in indexes {
+            let failure = cluster.get_replica(index).wait_for_failure().now_or_never();
+            assert_eq!(failure, None, "replica {index}");
+        }
+        for index in [0, 3, 4] {
+            cluster.crash_node(index).await;
+        }
+        cluster.commit_commands(1, 5, 100).await;
+        cluster.assert_nothing_lost().await;
+    }
 }
 
 #[tokio::test]
