@@ -92,24 +92,28 @@ def test_cancellation_refuses_only_a_pending_request(exclusive_cluster):
 
 
 def test_https_needs_the_ca_file(exclusive_cluster, tmp_path):
-    authority = trustme.CA()
+    root_authority = trustme.CA()
+    authority = root_authority.create_child_ca()
     certificate = authority.issue_cert("127.0.0.1")
     ca_file, other_ca_file, certificate_file, key_file = (
         tmp_path / f"{name}.pem" for name in ["ca", "other-ca", "certificate", "key"]
     )
     ca_file.write_bytes(b"\xef\xbb\xbf" + authority.cert_pem.bytes().replace(b"\n", b"\r\n"))
     trustme.CA().cert_pem.write_to_path(other_ca_file)
-    certificate.cert_chain_pems[0].write_to_path(certificate_file)
+    certificate_file.write_bytes(b"".join(pem.bytes() for pem in certificate.cert_chain_pems))
     key_file.touch(mode=0o600)
     certificate.private_key_pem.write_to_path(key_file)
     url = exclusive_cluster.restart_first_gateway(
         f'[http.tls]\ncertificate_file = "{certificate_file}"\nkey_file = "{key_file}"',
         scheme="https",
-        verify=ssl.create_default_context(cadata=authority.cert_pem.bytes().decode()),
+        verify=ssl.create_default_context(cadata=root_authority.cert_pem.bytes().decode()),
     )
 
     client = exclusive_cluster.create_client(url, ca_file=ca_file)
     assert_signed_once(client, client.sign_batch(create_requests(1), TIMEOUT_SECONDS))
+    for trusted_pem in [root_authority.cert_pem, certificate.cert_chain_pems[0]]:
+        trusted_pem.write_to_path(ca_file)
+        assert exclusive_cluster.create_client(url, ca_file=ca_file).get_status()
     for untrusted_ca_file in [None, other_ca_file]:
         with pytest.raises(CertificateError):
             exclusive_cluster.create_client(url, ca_file=untrusted_ca_file).get_status()

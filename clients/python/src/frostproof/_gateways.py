@@ -296,6 +296,8 @@ def _create_tls_context(ca_file: str | PathLike[str] | None) -> ssl.SSLContext:
         return ssl.create_default_context()
     # Not create_default_context(cadata=...), which trusts the system's roots if the file is empty.
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    # Each certificate in `ca_file` is a trust anchor, also one that is not self-signed.
+    context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
     try:
         # Each of several concatenated files can start with a byte order mark.
         content = Path(ca_file).read_bytes().replace(BOM_UTF8, b"\n")
