@@ -107,6 +107,14 @@ impl Client {
         })
     }
 
+    /// Returns whether retention has deleted any request. Releases up to 0.2.0 report `false`.
+    pub async fn has_deleted_requests(&self, timeout: Duration) -> Result<bool, Error> {
+        let call = Call::new(Method::GET, &["status"]);
+        let response = self.gateways.execute(&call, compute_deadline(timeout));
+        let status: ClusterStatus = response.await?.parse_body()?;
+        Ok(status.other_fields.get("has_deleted_requests") == Some(&true.into()))
+    }
+
     pub async fn get_group(&self, group: &Name) -> Result<GroupInfo, Error> {
         self.fetch(&["groups", group]).await?.parse_body()
     }

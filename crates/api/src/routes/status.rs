@@ -46,6 +46,8 @@ pub(super) struct Status {
     earliest_now_unix_ms: u64,
     /// True for a token with a list of groups: finished requests are counted from this gateway's start.
     is_counted_from_start: bool,
+    /// Whether retention has deleted a request of any group.
+    has_deleted_requests: bool,
     accepted_request_count: u64,
     signed_request_count: u64,
     refused_request_count: u64,
@@ -151,6 +153,7 @@ pub(super) async fn get_status(
         now_unix_ms,
         earliest_now_unix_ms: api.context.clock.get_earliest_event_unix_ms(),
         is_counted_from_start: token.scope.get_groups().is_some(),
+        has_deleted_requests: reader.get_totals().pruned_count > 0,
         accepted_request_count: activity.signed_count
             + activity.refused_count
             + activity.pending.request_count as u64,

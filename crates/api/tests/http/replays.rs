@@ -233,6 +233,20 @@ async fn wait_on_a_gateway_that_cannot_read_its_store_is_not_reported_as_pending
 }
 
 #[tokio::test]
+async fn status_reports_whether_retention_has_deleted_a_request() {
+    let (cluster, leader, _follower) = Cluster::start(Default::default()).await;
+    let body = create_dsse_body("release");
+    let reply = (leader.client.submit_request("group-0", "key", &body, 0)).await;
+    cluster.sign_request(get_id(&reply.expect_status(202)));
+    let fetch_status = async || leader.client.get("/v1/status").await.expect_status(200);
+    assert_eq!(fetch_status().await["has_deleted_requests"], false);
+    cluster.commit_command(Command::PruneBySequence {
+        end_sequence: u64::MAX,
+    });
+    assert_eq!(fetch_status().await["has_deleted_requests"], true);
+}
+
+#[tokio::test]
 async fn lagging_gateway_never_answers_from_a_deleted_request_whose_key_was_reused() {
     for call in ["get", "submit", "cancel"] {
         let (cluster, leader, follower) = Cluster::start(Default::default()).await;

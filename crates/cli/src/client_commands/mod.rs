@@ -12,6 +12,7 @@ mod input_file;
 pub(crate) mod output;
 mod public_key;
 mod reattachment;
+mod replacement_index;
 mod requests;
 pub(crate) mod runtime;
 mod sign;

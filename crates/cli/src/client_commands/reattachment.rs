@@ -1,6 +1,10 @@
 //! The idempotency keys of `frostproof sign`, by which a run attaches to earlier runs' requests.
 
-use std::time::{Duration, Instant, SystemTime};
+use std::{
+    cell::RefCell,
+    collections::HashSet,
+    time::{Duration, Instant, SystemTime},
+};
 
 use frostproof_client::{
     Client, ClockReading, Error, RequestState, RequestStatus, SignRequest, SignedRequest,
@@ -10,12 +14,14 @@ use frostproof_protocol::{Canonical, Hash, OpenpgpStatement, RequestId, Statemen
 use frostproof_store::{RefusalCode, derive_request_id};
 use tokio::sync::{OnceCell, Semaphore};
 
-use super::cancellation_order::compare_cancellation_age;
+use super::{cancellation_order::compare_cancellation_age, replacement_index::ReplacementIndex};
 
 /// How often `--retry-refused` can replace the request of one statement, over all runs.
 const MAX_RETRY_COUNT: u32 = 100;
 /// Each reading of the gateways' clocks bounds the start of a run. The fastest gives the best bound.
 const CLOCK_READING_COUNT: usize = 3;
+/// An outage delays the reading of the files by at most this.
+const INITIAL_CLOCK_TIMEOUT: Duration = Duration::from_secs(2);
 /// Covers the uncertainty of a run's start, so that a retry can directly follow a refusal. It does
 /// not apply to a cancellation.
 const REFUSAL_TOLERANCE_MS: u64 = 1000;
@@ -26,6 +32,8 @@ const MAX_CLOCK_SKEW: Duration = Duration::from_secs(60);
 pub struct StartTime {
     instant: Instant,
     system_time: SystemTime,
+    /// An upper bound of the start on a gateway's clock, from before the files were read.
+    latest_gateway_unix_ms: Option<u64>,
     gateway_times: OnceCell<ClockReading>,
 }
 
@@ -34,8 +42,31 @@ impl StartTime {
         Self {
             instant: Instant::now(),
             system_time: SystemTime::now(),
+            latest_gateway_unix_ms: None,
             gateway_times: OnceCell::new(),
         }
+    }
+
+    /// Reads a gateway's clock while the run is too young for this machine's clocks to have drifted.
+    pub async fn read_initial_clock(&mut self, client: &Client) {
+        let deadline = Instant::now() + INITIAL_CLOCK_TIMEOUT;
+        for _ in 0..CLOCK_READING_COUNT {
+            let age_ms = self.instant.elapsed().as_millis() as u64;
+            let timeout = deadline.saturating_duration_since(Instant::now());
+            let Ok(reading) = client.read_clock(timeout).await else {
+                return;
+            };
+            let unix_ms = reading.unix_ms.saturating_sub(age_ms);
+            self.latest_gateway_unix_ms =
+                Some(unix_ms.min(self.latest_gateway_unix_ms.unwrap_or(u64::MAX)));
+        }
+    }
+
+    /// Returns the time that this machine's clocks have lost against the gateway's up to the reading
+    /// of `start`, as by a slew or a pause. With correct clocks it is 0, whatever the latency.
+    fn get_clock_lag(&self, start: ClockReading) -> Duration {
+        let latest_unix_ms = self.latest_gateway_unix_ms.unwrap_or(u64::MAX);
+        Duration::from_millis(start.unix_ms.saturating_sub(latest_unix_ms))
     }
 
     /// The monotonic clock stops while the machine is suspended, so the wall clock counts too.
@@ -80,6 +111,10 @@ pub struct Run<'a> {
     pub max_concurrent_lookups: usize,
     pub signing_started_at: Instant,
     pub signing_timeout: Duration,
+    pub file_count: usize,
+    /// Files with equal content can share a key.
+    pub assigned_keys: RefCell<HashSet<String>>,
+    pub replacement_index: OnceCell<ReplacementIndex>,
 }
 
 impl Run<'_> {
@@ -103,17 +138,19 @@ impl Run<'_> {
             return Ok(Step::Submit);
         }
         // The creation time differs between runs, but the keys of release 0.2.0 cover it.
-        if is_dated && self.find_request(request).await?.is_none() {
+        let mut oldest = self.find_oldest_request(request, key_hash).await?;
+        if is_dated && oldest.is_none() {
             key_hash = compute_key_hash(&undated_statement, &format!("{file_name}/{release}"));
+            oldest = self.find_oldest_request(request, key_hash).await?;
         }
-        request.idempotency_key = format_key(key_hash, 0);
-        let Some(mut status) = self.find_request(request).await? else {
-            return Ok(Step::Submit);
+        let Some((oldest_retry_count, mut status)) = oldest else {
+            return Ok(self.record_key(request, Step::Submit));
         };
-        for retry_count in 1..=MAX_RETRY_COUNT {
+        for retry_count in oldest_retry_count + 1..=MAX_RETRY_COUNT {
             let is_postdated = is_dated && self.is_postdated(&status).await?;
             let is_refused = matches!(status.state, RequestState::Refused { .. });
-            if !(is_postdated || self.retry_refused && is_refused) {
+            let is_assigned = (self.assigned_keys.borrow()).contains(&request.idempotency_key);
+            if !(is_postdated || self.retry_refused && is_refused && !is_assigned) {
                 break;
             }
             let next_key = format_key(key_hash, retry_count);
@@ -121,7 +158,7 @@ impl Run<'_> {
             match self.find_request(request).await? {
                 Some(replacement) => status = replacement,
                 None if is_postdated || self.was_refused_before_run(&status).await? => {
-                    return Ok(Step::Submit);
+                    return Ok(self.record_key(request, Step::Submit));
                 }
                 None => {
                     request.idempotency_key = refused_key;
@@ -130,10 +167,45 @@ impl Run<'_> {
             }
         }
         match status.state {
-            _ if !is_dated => Ok(Step::Submit),
-            RequestState::Pending => Ok(Step::Reattach),
+            _ if !is_dated => Ok(self.record_key(request, Step::Submit)),
+            RequestState::Pending => Ok(self.record_key(request, Step::Reattach)),
             _ => self.adopt_result(request, status).await.map(Step::Signed),
         }
+    }
+
+    /// Makes a refusal of `request` final for this run, and returns `step`.
+    fn record_key(&self, request: &SignRequest, step: Step) -> Step {
+        (self.assigned_keys.borrow_mut()).insert(request.idempotency_key.clone());
+        step
+    }
+
+    /// Gives `request` the first key of `key_hash` that is stored, and returns its retry count and
+    /// status. Without one, `request` gets the key with the retry count 0.
+    async fn find_oldest_request(
+        &self,
+        request: &mut SignRequest,
+        key_hash: Hash,
+    ) -> Result<Option<(u32, RequestStatus)>, Error> {
+        for retry_count in 0..=MAX_RETRY_COUNT {
+            request.idempotency_key = format_key(key_hash, retry_count);
+            if let Some(status) = self.find_request(request).await? {
+                return Ok(Some((retry_count, status)));
+            }
+            if retry_count == 0 && !self.may_have_replacement(request).await? {
+                break;
+            }
+        }
+        request.idempotency_key = format_key(key_hash, 0);
+        Ok(None)
+    }
+
+    async fn may_have_replacement(&self, request: &SignRequest) -> Result<bool, Error> {
+        if !self.retry_refused {
+            return Ok(false);
+        }
+        let fetch_index = || ReplacementIndex::fetch(self, request);
+        let index = self.replacement_index.get_or_try_init(fetch_index).await?;
+        Ok(index.may_contain_replacement(&request.idempotency_key))
     }
 
     /// Returns `None` if the signature is postdated, so that `request` needs another key.
@@ -196,11 +268,12 @@ impl Run<'_> {
         &self,
         id: &RequestId,
         wall_clock_lead: Duration,
+        clock_lag: Duration,
     ) -> Result<bool, Error> {
         for _ in 0..CLOCK_READING_COUNT {
             let (timeout, run_age) = (self.get_remaining_timeout(), self.started_at.get_age());
             let age = self.client.read_cancellation_age(id, timeout).await?;
-            let run_ages = run_age..self.started_at.get_age();
+            let run_ages = run_age..self.started_at.get_age() + clock_lag;
             if let Some(is_earlier) =
                 age.and_then(|age| compare_cancellation_age(age, run_ages, wall_clock_lead))
             {
@@ -221,7 +294,9 @@ impl Run<'_> {
                 match code == RefusalCode::Cancelled.as_str() {
                     true => {
                         let lead_ms = start.earliest_unix_ms.saturating_sub(unix_ms);
-                        self.was_cancelled_before_run(&status.id, Duration::from_millis(lead_ms))
+                        let clock_lag = self.started_at.get_clock_lag(start);
+                        let lead = Duration::from_millis(lead_ms).saturating_sub(clock_lag);
+                        self.was_cancelled_before_run(&status.id, lead, clock_lag)
                             .await?
                     }
                     false => {

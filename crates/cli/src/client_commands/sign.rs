@@ -19,7 +19,7 @@ use frostproof_provision::{load_signing_key, map_in_parallel};
 use futures::{StreamExt, channel::mpsc, future, stream};
 use indicatif::{ProgressBar, ProgressStyle};
 use tokio::{
-    sync::Semaphore,
+    sync::{OnceCell, Semaphore},
     task::{JoinSet, spawn_blocking},
 };
 use typed_arena::Arena;
@@ -114,7 +114,7 @@ struct Job {
 
 impl Arguments {
     pub async fn run(self) -> Result<ExitCode> {
-        let started_at = StartTime::now();
+        let mut started_at = StartTime::now();
         if let Some(message) = self.find_usage_error() {
             clap::Error::raw(clap::error::ErrorKind::ArgumentConflict, message + "\n").exit();
         }
@@ -136,6 +136,9 @@ impl Arguments {
             .collect();
         match client.get_group_key(&self.group).await {
             Ok(key) => {
+                if self.retry_refused {
+                    started_at.read_initial_clock(&client).await;
+                }
                 let requester = pinned
                     .group
                     .map(|group| group.descriptor_hash)
@@ -225,6 +228,9 @@ impl Arguments {
             max_concurrent_lookups: self.connection.limit_concurrency(MAX_CONCURRENT_LOOKUPS),
             signing_started_at: Instant::now(),
             signing_timeout: self.connection.get_signing_timeout(),
+            file_count: files.len(),
+            assigned_keys: RefCell::default(),
+            replacement_index: OnceCell::new(),
         };
         let mut jobs = Vec::new();
         for (file_index, prepared) in prepared.into_iter().enumerate() {

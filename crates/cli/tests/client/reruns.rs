@@ -2,11 +2,12 @@
 
 use std::{
     fs::{self, File},
-    io,
+    io::{self, Write},
     net::{TcpListener, TcpStream},
     process::{Child, Command, Stdio},
     sync::{
         Arc, OnceLock,
+        atomic::{AtomicBool, Ordering::SeqCst},
         mpsc::{self, Receiver},
     },
     thread,
@@ -15,7 +16,10 @@ use std::{
 
 use frostproof::cluster::NodeRole;
 use frostproof_client::{Client, SignRequest, Statement};
-use frostproof_formats::{ExistingSignature, create_openpgp_statement, encode_signature_file};
+use frostproof_formats::{
+    ExistingSignature, FILE_NAMESPACE, create_next_statement, create_openpgp_statement,
+    create_statement, encode_signature_file,
+};
 use frostproof_protocol::{Canonical, Format, Hash};
 
 use crate::{harness::*, signing::relay_bytes};
@@ -187,6 +191,14 @@ fn create_postdated_request() -> SignRequest {
     request
 }
 
+fn find_faketime_library() -> String {
+    let preload = Command::new("faketime")
+        .args(["-m", "-f", "+0", "printenv", "LD_PRELOAD"])
+        .output()
+        .unwrap();
+    str::from_utf8(&preload.stdout).unwrap().trim().to_owned()
+}
+
 fn read_creation_time(harness: &Harness) -> Option<u32> {
     let bytes = fs::read(harness.get_path("package-0.asc")).unwrap();
     ExistingSignature::parse(bytes)?.get_created_unix_seconds()
@@ -220,15 +232,8 @@ fn stock_tool_openpgp_rerun_with_a_slow_clock_keeps_the_signature_file() {
     harness.run_command(&arguments.replace("v1", "rc1"), 0);
     let path = harness.get_path("package-0.asc");
     let expected_bytes = fs::read(&path).unwrap();
-    let preload = Command::new("faketime")
-        .args(["-m", "-f", "+0", "printenv", "LD_PRELOAD"])
-        .output()
-        .unwrap();
     let status = (harness.create_command(&arguments))
-        .env(
-            "LD_PRELOAD",
-            str::from_utf8(&preload.stdout).unwrap().trim(),
-        )
+        .env("LD_PRELOAD", find_faketime_library())
         .envs([("FAKETIME", "-1d"), ("FAKETIME_DONT_FAKE_MONOTONIC", "1")])
         .status()
         .unwrap();
@@ -409,6 +414,170 @@ fn retry_replaces_an_earlier_cancellation_whose_finish_time_is_late() {
         |bytes| edit_finish_times(bytes, b"99"),
     );
     assert_eq!(retry.wait().unwrap().code(), Some(0));
+}
+
+/// Returns the exit status of a retry whose clocks are 30% slow, and whose release is cancelled
+/// while it reads its file.
+fn retry_with_a_slow_clock(is_reachable_at_start: bool) -> Option<i32> {
+    let mut harness = start_with_pending_request();
+    let path = harness.get_path("package-0");
+    fs::remove_file(&path).unwrap();
+    assert!(
+        Command::new("mkfifo")
+            .arg(&path)
+            .status()
+            .unwrap()
+            .success()
+    );
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    if is_reachable_at_start {
+        start_proxy(&harness, listener.try_clone().unwrap());
+    }
+    let started_at = Instant::now();
+    let command = format!("{SIGN} --retry-refused --url http://{address}");
+    let mut retry = (harness.create_command(&command))
+        .env("LD_PRELOAD", find_faketime_library())
+        .envs([
+            ("FAKETIME", "+0 x0.7"),
+            ("FAKETIME_DONT_FAKE_MONOTONIC", "0"),
+        ])
+        .spawn()
+        .unwrap();
+    let mut pipe = File::create(&path).unwrap();
+    harness.run_command("cancel --release v1", 0);
+    // Meanwhile the client's clocks lose more than the time from its start to the cancellation.
+    thread::sleep(3 * started_at.elapsed());
+    harness.restart_signers();
+    start_proxy(&harness, listener);
+    pipe.write_all(b"package-0").unwrap();
+    drop(pipe);
+    retry.wait().unwrap().code()
+}
+
+#[test]
+#[ignore = "needs faketime"]
+fn stock_tool_retry_with_a_slow_clock_keeps_a_cancellation_that_follows_its_start() {
+    assert_eq!(retry_with_a_slow_clock(true), Some(3));
+}
+
+#[test]
+#[ignore = "needs faketime"]
+#[should_panic(expected = "known issue: a later cancellation was replaced")]
+fn known_issue_stock_tool_retry_trusts_a_slow_clock_without_a_gateway_at_its_start() {
+    assert_ne!(
+        retry_with_a_slow_clock(false),
+        Some(0),
+        "known issue: a later cancellation was replaced"
+    );
+}
+
+#[test]
+fn retry_keeps_its_own_refusal_for_a_file_with_equal_content() {
+    let mut harness = Harness::start_with_formats(&[Format::Sshsig]);
+    for name in ["package-0", "copy"] {
+        fs::write(harness.get_path(name), "content").unwrap();
+    }
+    harness.kill_signers();
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    let [has_looked_up, is_refused] = <[Arc<AtomicBool>; 2]>::default();
+    let is_unblocked = is_refused.clone();
+    // The second look-up follows the refusal, whose finish time precedes the run.
+    start_editing_proxy(
+        &harness,
+        listener,
+        move |bytes| {
+            !bytes.starts_with(b"GET /v1/requests/")
+                || !has_looked_up.swap(true, SeqCst)
+                || is_unblocked.load(SeqCst)
+        },
+        |bytes| edit_finish_times(bytes, b"10"),
+    );
+    let options = "--format sshsig --retry-refused --deadline-seconds 1";
+    let command = format!("{SIGN} copy {options} --url http://{address}");
+    let mut retry = harness.create_command(&command).spawn().unwrap();
+    wait_until(|| !harness.list_request_ids("--state refused").is_empty());
+    is_refused.store(true, SeqCst);
+    assert_eq!(retry.wait().unwrap().code(), Some(3));
+    assert_eq!(harness.list_request_ids("").len(), 1);
+}
+
+/// Returns the request with which `SIGN` submits `statement` after `retry_count` refusals.
+fn create_keyed_request(statement: Statement, retry_count: u32) -> SignRequest {
+    let key_hash = Hash::digest(&[&statement.compute_hash().0[..], b"v1"].concat());
+    SignRequest {
+        idempotency_key: format!("sign-{key_hash}-{retry_count}"),
+        release: Some("v1".to_owned()),
+        ..SignRequest::new("group-0".parse().unwrap(), statement)
+    }
+}
+
+fn create_package_statement(format: Format) -> Statement {
+    create_statement(format, "package-0", FILE_NAMESPACE, &b"package-0"[..]).unwrap()
+}
+
+/// Replaces the `value` of the JSON field `name` with `replacement`, which has the same length.
+fn edit_field(bytes: &mut [u8], name: &str, value: &str, replacement: &str) {
+    let field = format!("\"{name}\":{value}");
+    for end in field.len()..=bytes.len() {
+        if bytes[..end].ends_with(field.as_bytes()) {
+            bytes[end - value.len()..end].copy_from_slice(replacement.as_bytes());
+        }
+    }
+}
+
+fn report_deleted_requests(bytes: &mut [u8]) {
+    edit_field(bytes, "has_deleted_requests", "false", "true ");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn retry_attaches_to_a_replacement_whose_predecessors_are_deleted() {
+    let harness = Harness::start_default();
+    harness.write_files("package", 1);
+    let client = Client::new(harness.create_client_options()).unwrap();
+    let request = create_keyed_request(create_package_statement(Format::Dsse), 2);
+    client.sign(&request, TIMEOUT).await.unwrap();
+    let truncate_listing = |bytes: &mut [u8]| {
+        report_deleted_requests(bytes);
+        edit_field(bytes, "next_cursor", "null", "\"99\"");
+        if String::from_utf8_lossy(bytes).contains("next_cursor") {
+            edit_field(bytes, "idempotency_key", "\"sign", "\"none");
+        }
+    };
+    for edit_response in [report_deleted_requests, truncate_listing] {
+        let (mut retry, listener) = start_retry(&harness);
+        start_editing_proxy(&harness, listener, |_| true, edit_response);
+        assert_eq!(retry.wait().unwrap().code(), Some(0));
+        assert_eq!(harness.list_request_ids("").len(), 1);
+        fs::remove_file(harness.get_path("package-0.dsse.json")).unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a cancelled comment request was bypassed")]
+async fn known_issue_minisign_rerun_misses_the_comment_request_of_a_deleted_request() {
+    let mut harness = Harness::start_with_formats(&[Format::Minisign]);
+    harness.write_files("package", 1);
+    let client = Client::new(harness.create_client_options()).unwrap();
+    // Under a random key, the first request is as absent for the rerun as a deleted one.
+    let statement = create_package_statement(Format::Minisign);
+    let first = SignRequest::new("group-0".parse().unwrap(), statement);
+    let signature = client.sign(&first, TIMEOUT).await.unwrap().signature;
+    harness.kill_signers();
+    let comment = create_next_statement(&first.statement, &signature, "package-0").unwrap();
+    (client
+        .submit(&create_keyed_request(comment, 0), TIMEOUT)
+        .await)
+        .unwrap();
+    harness.run_command("cancel --release v1", 0);
+    harness.restart_signers();
+    let mut rerun = harness.create_command(&format!("{SIGN} --format minisign"));
+    assert_ne!(
+        rerun.status().unwrap().code(),
+        Some(0),
+        "known issue: a cancelled comment request was bypassed"
+    );
 }
 
 #[test]
