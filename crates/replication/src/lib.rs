@@ -49,6 +49,8 @@ mod storage;
 mod storage_contract_tests;
 mod tasks;
 mod types;
+#[cfg(test)]
+mod upgrade_tests;
 
 pub use config::{Peer, ReplicaConfig, ReplicaSettings, WallClock};
 pub use error::{Error, ProposeError, ReadBarrierError};

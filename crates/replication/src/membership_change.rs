@@ -39,6 +39,7 @@ pub(crate) async fn change_membership(node: &Node, raft: &Raft) -> Result<(), Er
     let (peers, failover, status) = (&node.peers, &node.failover, &node.status);
     let mut committed_end_indexes = VecDeque::new();
     let mut address_checks = AddressChecks::new();
+    let mut is_raise_durable = false;
     loop {
         let checked_keys = match node.is_sole_voter() {
             true => Some(check_unadded_peers(node).await?),
@@ -46,6 +47,15 @@ pub(crate) async fn change_membership(node: &Node, raft: &Raft) -> Result<(), Er
         };
         let metrics = raft.metrics().borrow_watched().clone();
         let current = Membership::from(metrics.membership_config.membership());
+        // Release 0.1.0 discards a log with keys as damaged. It serves only if all replicas start,
+        // so one durable state that it refuses keeps it from serving without that log.
+        if !current.has_keys()
+            && !is_raise_durable
+            && node.storage.applier.persist_if_version_required(2).await?
+        {
+            is_raise_durable = true;
+            continue;
+        }
         let target = build_target(peers, &current, &mut address_checks);
         let committed_end_index = *committed_end_indexes.front().unwrap_or(&u64::MAX);
         // A replica whose disk is full, or that has just stopped, lacks the last membership entry.
@@ -80,7 +90,7 @@ pub(crate) async fn change_membership(node: &Node, raft: &Raft) -> Result<(), Er
         };
         let mut step = match (is_leading, current.has_keys()) {
             (false, _) => None,
-            (true, false) => (feature_version >= 2)
+            (true, false) => (feature_version >= 2 && is_raise_durable)
                 .then(|| Step::SetMembers(Membership::clone(&peers.initial_membership))),
             (true, true) => plan_step(
                 current.clone(),

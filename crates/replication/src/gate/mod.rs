@@ -20,7 +20,7 @@ mod new_entry;
 mod probe;
 mod sweep;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use std::io;
 use std::sync::Arc;
