@@ -27,6 +27,9 @@ The run's age still came from the client's clocks. An independent model's check 
 Now the run also reads a gateway's clock before its files, which gives an upper bound of its start. Where the later lower bound exceeds it, the client's clocks have lost the difference, which is added to the age.
 With correct clocks that difference is 0 at any latency. The minimum of an early and a late lower bound would instead keep earlier cancellations after a slow response or a gateway's restart.
 
+After a restart of all gateways, 2 of 31 retries still kept an earlier cancellation. The likely cause is a reading from before the gateway had read every peer's clock, which the run kept.
+Before it keeps a cancellation that only such a reading makes doubtful, it now polls the status for up to 10 s, once per run (`retry_waits_until_a_restarted_gateway_has_read_the_clocks_of_its_peers`).
+
 **Failed attempts.** The first fix took the refusal's age from the `Date` header and resolved doubt in favour of the retry, so a cancellation in the first second of a run was still replaced.
 The client's wall clock would disable the option on a machine whose clock is behind. A log position as the run's marker needs no clock, but the call that fetches it can be late too. So can the run's first look-up.
 Deciding by the age alone is always safe, but ignores the option after a restart of the gateways, which is the second symptom.

@@ -22,6 +22,9 @@ const MAX_RETRY_COUNT: u32 = 100;
 const CLOCK_READING_COUNT: usize = 3;
 /// An outage delays the reading of the files by at most this.
 const INITIAL_CLOCK_TIMEOUT: Duration = Duration::from_secs(2);
+/// After its start, a gateway reads its peers' clocks once their links are up.
+const PEER_CLOCK_TIMEOUT: Duration = Duration::from_secs(10);
+const PEER_CLOCK_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Covers the uncertainty of a run's start, so that a retry can directly follow a refusal. It does
 /// not apply to a cancellation.
 const REFUSAL_TOLERANCE_MS: u64 = 1000;
@@ -35,6 +38,7 @@ pub struct StartTime {
     /// An upper bound of the start on a gateway's clock, from before the files were read.
     latest_gateway_unix_ms: Option<u64>,
     gateway_times: OnceCell<ClockReading>,
+    final_gateway_times: OnceCell<ClockReading>,
 }
 
 impl StartTime {
@@ -44,6 +48,7 @@ impl StartTime {
             system_time: SystemTime::now(),
             latest_gateway_unix_ms: None,
             gateway_times: OnceCell::new(),
+            final_gateway_times: OnceCell::new(),
         }
     }
 
@@ -76,21 +81,42 @@ impl StartTime {
 
     /// Returns lower bounds of the start on the gateways' clocks, which may differ from this machine's.
     async fn get_gateway_times(&self, run: &Run<'_>) -> Result<ClockReading, Error> {
-        let read_clocks = async || {
-            let mut start = ClockReading::default();
-            for _ in 0..CLOCK_READING_COUNT {
-                let reading = run.client.read_clock(run.get_remaining_timeout()).await?;
-                let age = self.get_age();
-                let subtract_age =
-                    |unix_ms: u64| unix_ms.saturating_sub(age.as_millis() as u64 + 1);
-                start.unix_ms = start.unix_ms.max(subtract_age(reading.unix_ms));
-                start.earliest_unix_ms =
-                    (start.earliest_unix_ms).max(subtract_age(reading.earliest_unix_ms));
-            }
-            Ok(start)
-        };
+        let read_clocks = || self.read_gateway_times(run);
         (self.gateway_times.get_or_try_init(read_clocks).await).copied()
     }
+
+    /// As `get_gateway_times`, but waits for a gateway that has not read all its peers' clocks yet.
+    async fn wait_for_peer_clocks(&self, run: &Run<'_>) -> Result<ClockReading, Error> {
+        let poll_clocks = async || {
+            let deadline = Instant::now() + PEER_CLOCK_TIMEOUT.min(run.get_remaining_timeout() / 2);
+            loop {
+                let start = self.read_gateway_times(run).await?;
+                if !lacks_peer_clock(start) || Instant::now() >= deadline {
+                    return Ok(start);
+                }
+                tokio::time::sleep(PEER_CLOCK_POLL_INTERVAL).await;
+            }
+        };
+        (self.final_gateway_times.get_or_try_init(poll_clocks).await).copied()
+    }
+
+    async fn read_gateway_times(&self, run: &Run<'_>) -> Result<ClockReading, Error> {
+        let mut start = ClockReading::default();
+        for _ in 0..CLOCK_READING_COUNT {
+            let reading = run.client.read_clock(run.get_remaining_timeout()).await?;
+            let age = self.get_age();
+            let subtract_age = |unix_ms: u64| unix_ms.saturating_sub(age.as_millis() as u64 + 1);
+            start.unix_ms = start.unix_ms.max(subtract_age(reading.unix_ms));
+            start.earliest_unix_ms =
+                (start.earliest_unix_ms).max(subtract_age(reading.earliest_unix_ms));
+        }
+        Ok(start)
+    }
+}
+
+/// An unknown clock puts `earliest_unix_ms` at least a minute behind the median clock.
+fn lacks_peer_clock(reading: ClockReading) -> bool {
+    reading.unix_ms.saturating_sub(reading.earliest_unix_ms) > 30_000
 }
 
 /// How a request gets its result.
@@ -263,13 +289,17 @@ impl Run<'_> {
             .await
     }
 
-    /// `wall_clock_lead` is 0 unless the wall clocks date the cancellation before this run.
     async fn was_cancelled_before_run(
         &self,
         id: &RequestId,
-        wall_clock_lead: Duration,
-        clock_lag: Duration,
+        finished_unix_ms: u64,
+        start: ClockReading,
     ) -> Result<bool, Error> {
+        let clock_lag = self.started_at.get_clock_lag(start);
+        // It is 0 unless the wall clocks date the cancellation before this run.
+        let wall_clock_lead =
+            Duration::from_millis(start.earliest_unix_ms.saturating_sub(finished_unix_ms))
+                .saturating_sub(clock_lag);
         for _ in 0..CLOCK_READING_COUNT {
             let (timeout, run_age) = (self.get_remaining_timeout(), self.started_at.get_age());
             let age = self.client.read_cancellation_age(id, timeout).await?;
@@ -293,11 +323,14 @@ impl Run<'_> {
                 let start = self.started_at.get_gateway_times(self).await?;
                 match code == RefusalCode::Cancelled.as_str() {
                     true => {
-                        let lead_ms = start.earliest_unix_ms.saturating_sub(unix_ms);
-                        let clock_lag = self.started_at.get_clock_lag(start);
-                        let lead = Duration::from_millis(lead_ms).saturating_sub(clock_lag);
-                        self.was_cancelled_before_run(&status.id, lead, clock_lag)
-                            .await?
+                        if (self.was_cancelled_before_run(&status.id, unix_ms, start)).await? {
+                            true
+                        } else if lacks_peer_clock(start) && unix_ms < start.unix_ms {
+                            let start = self.started_at.wait_for_peer_clocks(self).await?;
+                            (self.was_cancelled_before_run(&status.id, unix_ms, start)).await?
+                        } else {
+                            false
+                        }
                     }
                     false => {
                         unix_ms.saturating_sub(REFUSAL_TOLERANCE_MS)

@@ -7,7 +7,7 @@ use std::{
     process::{Child, Command, Stdio},
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicBool, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
         mpsc::{self, Receiver},
     },
     thread,
@@ -350,9 +350,12 @@ fn retry_directly_after_a_cancellation_replaces_the_request() {
 
 /// Replaces the first two digits of each finish time, as if a wrong clock had dated the outcome.
 fn edit_finish_times(bytes: &mut [u8], digits: &[u8; 2]) {
-    const FIELD: &[u8] = b"\"finished_at_unix_ms\":";
-    for index in FIELD.len()..bytes.len().saturating_sub(1) {
-        if bytes[..index].ends_with(FIELD) && bytes[index].is_ascii_digit() {
+    edit_times(bytes, b"\"finished_at_unix_ms\":", digits);
+}
+
+fn edit_times(bytes: &mut [u8], field: &[u8], digits: &[u8; 2]) {
+    for index in field.len()..bytes.len().saturating_sub(1) {
+        if bytes[..index].ends_with(field) && bytes[index].is_ascii_digit() {
             bytes[index..index + 2].copy_from_slice(digits);
         }
     }
@@ -413,6 +416,31 @@ fn retry_replaces_an_earlier_cancellation_whose_finish_time_is_late() {
         |_| true,
         |bytes| edit_finish_times(bytes, b"99"),
     );
+    assert_eq!(retry.wait().unwrap().code(), Some(0));
+}
+
+#[test]
+fn retry_waits_until_a_restarted_gateway_has_read_the_clocks_of_its_peers() {
+    const FIELD: &str = "\"earliest_now_unix_ms\":";
+    /// Exceeds the readings that a run takes without waiting.
+    const UNCERTAIN_READING_COUNT: usize = 7;
+    static READING_COUNT: AtomicUsize = AtomicUsize::new(0);
+    let mut harness = start_with_pending_request();
+    harness.run_command("cancel --release v1", 0);
+    harness.restart_signers();
+    let (mut retry, listener) = start_retry(&harness);
+    let imitate_restart = |bytes: &mut [u8]| {
+        if String::from_utf8_lossy(bytes).contains(FIELD)
+            && READING_COUNT.fetch_add(1, SeqCst) < UNCERTAIN_READING_COUNT
+        {
+            edit_times(bytes, FIELD.as_bytes(), b"10");
+        }
+        let header = b"frostproof-cancellation-age";
+        if let Some(index) = (bytes.windows(header.len())).position(|window| window == header) {
+            bytes[index] = b'x';
+        }
+    };
+    start_editing_proxy(&harness, listener, |_| true, imitate_restart);
     assert_eq!(retry.wait().unwrap().code(), Some(0));
 }
 
