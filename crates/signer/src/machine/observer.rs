@@ -26,7 +26,11 @@ impl Signer {
                 self.deferred_listings.insert(peer, evidence_ids);
                 self.apply_leader_listing();
             }
-            GatewayToSigner::Evidence(evidence) => self.handle_proof(Proof::Bundle(evidence)),
+            GatewayToSigner::Evidence(evidence) => {
+                let listing_number = (self.get_leader() == Some(peer))
+                    .then(|| self.stored_bundles.get_listing_number());
+                self.handle_proof(Proof::Bundle(evidence, listing_number))
+            }
             GatewayToSigner::Ping => {
                 self.send_message(peer, Outgoing::Gateway(SignerToGateway::Pong), None)
             }
@@ -208,7 +212,10 @@ impl Signer {
 
     pub(super) fn handle_evidence(&mut self, evidence: &Evidence, check: BundleCheck) {
         let evidence_id = check.evidence_id;
-        self.stored_bundles.mark_listed(&evidence_id);
+        let is_listed = (self.stored_bundles).is_listed(&evidence_id, check.listing_number);
+        if is_listed {
+            self.stored_bundles.mark_listed(&evidence_id);
+        }
         if self.evidence_sync.is_applied(&evidence_id) {
             return;
         }
@@ -219,7 +226,11 @@ impl Signer {
             Evidence::Equivocation(proof) => self.apply_ban(proof, true),
         };
         if is_applied {
-            self.store_bundle(evidence_id, evidence);
+            // The other bundle is the leader's, or is being returned.
+            if !is_listed && self.stored_bundles.has_other_bundle(&evidence_id, evidence) {
+                return;
+            }
+            self.store_bundle(evidence_id, evidence, is_listed);
         }
         self.evidence_sync.mark_received(evidence_id, is_applied);
         self.fetch_evidence();

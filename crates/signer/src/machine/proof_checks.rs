@@ -10,7 +10,10 @@ use frostproof_evidence::{
 use frostproof_flow::{Cost, FairQueue, ROUND_COST, compute_cost};
 use frostproof_protocol::{Canonical, Case, CommitmentPackage, Evidence, Hash};
 
-use super::{Output, Signer, VerificationJob, recent_map::RecentMap, scheduler::SLICE_COST};
+use super::{
+    Output, Signer, VerificationJob, recent_map::RecentMap, scheduler::SLICE_COST,
+    stored_bundles::ListingNumber,
+};
 use crate::{Keyring, Metrics};
 
 /// Bounds each queue's memory. Beyond it the checks run on arrival, which stops reading the link.
@@ -26,7 +29,8 @@ pub(super) type Convictions = RecentMap<Hash, Option<ProvenInvalid>>;
 #[derive(PartialEq)]
 pub(super) enum Proof {
     Case(Box<Case>),
-    Bundle(Evidence),
+    /// With the listing at its arrival, if it came from the leader.
+    Bundle(Evidence, Option<ListingNumber>),
 }
 
 pub(super) struct CaseCheck {
@@ -37,6 +41,7 @@ pub(super) struct CaseCheck {
 
 pub(super) struct BundleCheck {
     pub evidence_id: Hash,
+    pub listing_number: Option<ListingNumber>,
     /// `None` for a ban.
     pub exclusion: Option<Result<ProvenExclusion, ExclusionError>>,
 }
@@ -65,8 +70,8 @@ impl Proof {
     fn get_package(&self) -> Option<&CommitmentPackage> {
         match self {
             Self::Case(case) => Some(&case.proof.package),
-            Self::Bundle(Evidence::Exclusion(bundle)) => Some(&bundle.proof.package),
-            Self::Bundle(Evidence::Equivocation(_)) => None,
+            Self::Bundle(Evidence::Exclusion(bundle), _) => Some(&bundle.proof.package),
+            Self::Bundle(Evidence::Equivocation(_), _) => None,
         }
     }
 
@@ -102,7 +107,7 @@ impl Proof {
                     },
                 )
             }
-            Self::Bundle(evidence) => {
+            Self::Bundle(evidence, listing_number) => {
                 let find_conviction = |case_id: &Hash| {
                     let conviction = convictions.get(case_id).cloned().flatten();
                     metrics
@@ -123,6 +128,7 @@ impl Proof {
                     evidence,
                     BundleCheck {
                         evidence_id,
+                        listing_number,
                         exclusion,
                     },
                 )
@@ -157,7 +163,7 @@ impl Signer {
                 return self.check_proof(proof);
             }
             Proof::Case(_) => &mut self.proof_queue.small_cases,
-            Proof::Bundle(_) => &mut self.proof_queue.small_bundles,
+            Proof::Bundle(..) => &mut self.proof_queue.small_bundles,
         };
         // The leader resends a case until it is answered.
         if cost <= SLICE_COST && queue.iter_items(&owner).any(|other| *other == proof) {
@@ -207,7 +213,9 @@ impl Signer {
                             .map(|(_, proof)| proof)
                     }
                     CheckedProof::Case(case, _) => Some(Proof::Case(case)),
-                    CheckedProof::Bundle(evidence, _) => Some(Proof::Bundle(evidence)),
+                    CheckedProof::Bundle(evidence, check) => {
+                        Some(Proof::Bundle(evidence, check.listing_number))
+                    }
                 };
                 if let Some(proof) = next {
                     signer.start_proof_job(proof);

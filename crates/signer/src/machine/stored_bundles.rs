@@ -63,7 +63,13 @@ pub(super) struct StoredBundles {
     /// By size class, so that bans and small bundles never wait for the byte rate of large ones.
     /// A bundle counts as small until it is first loaded.
     queues: [ReturnQueue; 2],
+    /// The present leader's listing.
+    listed_ids: BTreeSet<Hash>,
+    listing_number: ListingNumber,
 }
+
+/// Counts the listings that this process has applied.
+pub(super) type ListingNumber = u64;
 
 #[derive(Default)]
 struct ReturnQueue {
@@ -96,14 +102,34 @@ impl StoredBundles {
 
     /// Each `operator_key` yields another order, so the members of a group share a long pass.
     pub fn set_listing(&mut self, listed_ids: &[Hash], operator_key: &PublicKey) {
-        let listed_ids = listed_ids.iter().copied().collect();
-        let mut unlisted_ids = Vec::from_iter(self.evidence_ids.difference(&listed_ids).copied());
+        self.listed_ids = listed_ids.iter().copied().collect();
+        self.listing_number += 1;
+        let mut unlisted_ids =
+            Vec::from_iter(self.evidence_ids.difference(&self.listed_ids).copied());
         let first_index = unlisted_ids.partition_point(|id| id.0 < operator_key.0);
         unlisted_ids.rotate_left(first_index);
         self.queues = Default::default();
         for evidence_id in unlisted_ids {
-            self.queues[usize::from(self.large_ids.contains(&evidence_id))].push_id(evidence_id);
+            self.queue_return(evidence_id);
         }
+    }
+
+    fn queue_return(&mut self, evidence_id: Hash) {
+        self.queues[usize::from(self.large_ids.contains(&evidence_id))].push_id(evidence_id);
+    }
+
+    pub fn get_listing_number(&self) -> ListingNumber {
+        self.listing_number
+    }
+
+    /// Returns whether the present leader has a bundle that arrived from the leader of `listing_number`,
+    /// or from no leader. A restore may have come between.
+    pub fn is_listed(&self, evidence_id: &Hash, listing_number: Option<ListingNumber>) -> bool {
+        listing_number == Some(self.listing_number) || self.listed_ids.contains(evidence_id)
+    }
+
+    pub fn has_other_bundle(&self, evidence_id: &Hash, evidence: &Evidence) -> bool {
+        (self.ids_by_subject.get(&evidence.into())).is_some_and(|other| other != evidence_id)
     }
 
     /// Stops returning a bundle. The leader's announcement of it is the acknowledgement.
@@ -196,12 +222,16 @@ impl Signer {
         });
     }
 
-    /// Keeps a verified bundle from a gateway, in place of any other for its subject.
-    pub(super) fn store_bundle(&mut self, evidence_id: Hash, evidence: &Evidence) {
+    /// Keeps a verified bundle from a gateway, in place of any other for its subject. Returns it
+    /// to the leader unless `is_listed`.
+    pub(super) fn store_bundle(&mut self, evidence_id: Hash, evidence: &Evidence, is_listed: bool) {
         let bundles = &mut self.stored_bundles;
         let previous_id = bundles.ids_by_subject.insert(evidence.into(), evidence_id);
         bundles.record_size(evidence_id, evidence);
         if bundles.evidence_ids.insert(evidence_id) {
+            if !is_listed {
+                bundles.queue_return(evidence_id);
+            }
             self.push_bundle_operation(BundleOperation::Save(evidence_id, evidence.clone()));
         }
         if let Some(previous_id) = previous_id.filter(|id| *id != evidence_id) {

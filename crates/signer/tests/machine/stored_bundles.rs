@@ -6,7 +6,7 @@ use frostproof_protocol::{
     Canonical, Evidence, ExclusionBundle, Statement,
     wire::{GatewayToSigner, SignerToGateway},
 };
-use frostproof_signer::{NoHooks, SignerOptions, fixture::Harness};
+use frostproof_signer::{Incoming, NoHooks, SignerOptions, fixture::Harness};
 
 use crate::start_signer;
 
@@ -134,6 +134,54 @@ fn check_return_of_large_bundles(is_restarted: bool) {
     assert_eq!(count_copies(30)[..2], [0, 0]);
     assert_eq!(count_copies(10)[..2], [0, 1]);
     assert_eq!(count_copies(40)[..2], [1, 0]);
+}
+
+#[test]
+fn returns_a_bundle_of_an_earlier_leader_that_is_applied_after_the_listing() {
+    for (is_queued, is_listed) in [(false, false), (true, false), (false, true), (true, true)] {
+        let mut harness = start_signer();
+        let request = harness.create_request(0, "a");
+        let case = harness.peers.create_case(&request, 1).unwrap();
+        let evidence = harness.peers.create_exclusion(case.proof);
+        let bundle = GatewayToSigner::Evidence(evidence.clone());
+        let listing = GatewayToSigner::Leader {
+            term: 2,
+            evidence_ids: Vec::from_iter(is_listed.then(|| evidence.compute_hash())),
+        };
+        let mut messages = [(1, listing), (0, bundle.clone())];
+        if is_queued {
+            messages.reverse();
+        }
+        for (gateway_index, message) in messages {
+            let peer = harness.peers.get_gateway(gateway_index);
+            (harness.signer).handle_message(harness.now, peer, Incoming::Gateway(message));
+        }
+        harness.run_until_idle();
+        let expected = Vec::from_iter((!is_listed).then_some(evidence));
+        assert_eq!(take_returned_bundles(&mut harness), expected);
+
+        // Only the present leader's announcement is an acknowledgement.
+        harness.send_from_gateway(0, bundle.clone());
+        harness.advance_time(Duration::from_secs(100));
+        assert_eq!(take_returned_bundles(&mut harness), expected);
+        harness.send_from_gateway(1, bundle);
+        harness.advance_time(Duration::from_secs(100));
+        assert_eq!(take_returned_bundles(&mut harness), []);
+    }
+}
+
+#[test]
+fn bundle_of_an_earlier_leader_replaces_none_of_the_present_one() {
+    let mut harness = start_signer();
+    harness.announce_leader(1, 2);
+    let request = harness.create_request(0, "a");
+    let case = harness.peers.create_case(&request, 1).unwrap();
+    let listed = harness.peers.create_exclusion(case.proof);
+    harness.send_from_gateway(1, GatewayToSigner::Evidence(listed.clone()));
+    announce_exclusion(&mut harness, 1);
+    harness.advance_time(Duration::from_secs(100));
+    assert_eq!(take_returned_bundles(&mut harness), []);
+    assert_eq!(Vec::from_iter(harness.bundles.into_values()), [listed]);
 }
 
 #[test]
