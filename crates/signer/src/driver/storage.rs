@@ -300,14 +300,26 @@ impl Shared {
         };
         if files.batch.get_record_count() > 0 {
             let started_at = Instant::now();
-            if !files.batch.records.is_empty() {
-                writer.append_records(&files.batch.records)?;
-                files.batch.records = Vec::new();
-            }
-            if !files.batch.headers.is_empty() {
-                header_file.append_headers(&files.batch.headers, get_unix_ms())?;
-                files.batch.headers = Vec::new();
-            }
+            let batch = &mut files.batch;
+            // On a fast disk, starting a thread costs about as much as the second sync.
+            let is_concurrent = !self.lock_state().is_disk_fast
+                && !batch.records.is_empty()
+                && !batch.headers.is_empty();
+            run_writes(
+                is_concurrent,
+                || {
+                    writer.append_records(&batch.records)?;
+                    batch.records = Vec::new();
+                    Ok(())
+                },
+                || {
+                    if !batch.headers.is_empty() {
+                        header_file.append_headers(&batch.headers, get_unix_ms())?;
+                        batch.headers = Vec::new();
+                    }
+                    Ok(())
+                },
+            )?;
             let mut state = self.lock_state();
             state.synced_batch_number = files.batch.number;
             state.is_disk_fast = started_at.elapsed() < TAKEOVER_DELAY;
@@ -326,6 +338,22 @@ impl Shared {
     }
 }
 
+/// Succeeds once both writes have. Runs them in series unless `is_concurrent` and a thread can be started.
+fn run_writes(
+    is_concurrent: bool,
+    mut write_first: impl FnMut() -> io::Result<()>,
+    mut write_second: impl FnMut() -> io::Result<()> + Send,
+) -> io::Result<()> {
+    let concurrent_result = is_concurrent.then(|| {
+        thread::scope(|scope| {
+            let builder = thread::Builder::new().name("header-file".to_owned());
+            let handle = builder.spawn_scoped(scope, &mut write_second).ok()?;
+            Some(write_first().and(handle.join().expect("no write has panicked")))
+        })
+    });
+    (concurrent_result.flatten()).unwrap_or_else(|| write_first().and_then(|()| write_second()))
+}
+
 /// Appends `records`, without an allocation if `destination` is empty.
 fn move_records<T>(records: Vec<T>, destination: &mut Vec<T>) {
     match destination.is_empty() {
@@ -341,4 +369,35 @@ fn save_evidence_file(directory: &Path, file_name: &str, json: &str) -> io::Resu
         replace_file(&path, Access::Secret, json.as_bytes()).map_err(io::Error::other)?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc::channel;
+
+    use super::*;
+
+    #[test]
+    fn concurrent_writes_overlap_and_report_either_error() {
+        for failing_index in [None, Some(0), Some(1)] {
+            let ((first_sender, first_receiver), (second_sender, second_receiver)) =
+                (channel(), channel());
+            let [write_first, write_second] = [
+                (0, first_sender, second_receiver),
+                (1, second_sender, first_receiver),
+            ]
+            .map(|(index, sender, receiver)| {
+                move || {
+                    sender.send(()).unwrap();
+                    (receiver.recv_timeout(STALL_TIMEOUT * 3)).expect("the other write starts");
+                    match failing_index == Some(index) {
+                        true => Err(io::ErrorKind::StorageFull.into()),
+                        false => Ok(()),
+                    }
+                }
+            });
+            let result = run_writes(true, write_first, write_second);
+            assert_eq!(result.is_err(), failing_index.is_some());
+        }
+    }
 }
