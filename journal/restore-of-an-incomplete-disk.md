@@ -12,4 +12,9 @@
 cut instead of refused, such a directory opened with the backup's state, and a restore from it skipped the intact log and lost 200 of 200 later
 requests. A log of another incarnation is now an error. The option also works without any `log/` now, and with a damaged log, which it used to refuse: the restore then takes only the state.
 
-**Test.** `restore_refuses_a_directory_that_has_lost_its_log`.
+**Release 0.1.0** writes no such mark. A third check restored from a gateway of 0.1.0 that had discarded its log, and lost 15 to 17 of 30 requests.
+A directory without `log/gate` and `log/key` now needs a committed vote in its log. Only Raft writes one, after the boot gate. Neither `log.damaged`, which stays
+after a recovery and is absent on a replaced disk, nor just any vote, which the gate stores before it copies, tells the cases apart. Cost: the directory of an
+earlier release that has seen no leader since its recovery or restore needs the option, although it is complete.
+
+**Tests.** `restore_refuses_a_directory_that_has_lost_its_log` and `log_without_gate_records_is_complete_only_after_its_recovery`.

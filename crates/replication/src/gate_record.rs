@@ -114,9 +114,15 @@ impl GateRecord {
     }
 
     /// Returns false if the record in `directory` says that the disk lacks data, or is unreadable.
-    pub fn is_disk_complete(directory: &Path) -> bool {
-        read_value::<Record>(&directory.join(GATE_FILE_NAME))
-            .is_ok_and(|record| !record.unwrap_or_default().is_incomplete)
+    ///
+    /// Release 0.1.0 kept no record, and stored the identity and a vote before it copied the log. Of
+    /// its disks, only `has_committed_vote` shows that the current log has passed the gate.
+    pub fn is_disk_complete(directory: &Path, has_committed_vote: bool) -> bool {
+        match read_value::<Record>(&directory.join(GATE_FILE_NAME)) {
+            Ok(Some(record)) => !record.is_incomplete,
+            Ok(None) => has_committed_vote || directory.join(KEY_FILE_NAME).exists(),
+            Err(_) => false,
+        }
     }
 
     pub fn get_record(&self) -> Record {

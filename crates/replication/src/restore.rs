@@ -28,8 +28,9 @@ pub fn has_complete_log(config: &ReplicaConfig) -> Result<bool, Error> {
         }
         result => result?,
     };
-    let has_identity = log.lock_index().metadata.identity.is_some();
-    Ok(has_identity && GateRecord::is_disk_complete(&config.data_dir))
+    let index = log.lock_index();
+    Ok(index.metadata.identity.is_some()
+        && GateRecord::is_disk_complete(&config.data_dir, index.has_committed_vote))
 }
 
 fn open_log(config: &ReplicaConfig) -> std::io::Result<LogStore> {

@@ -60,6 +60,9 @@ impl Slot {
 #[derive(Default)]
 pub(crate) struct LogIndex {
     pub metadata: LogMetadata,
+    /// The retained records hold a committed vote, which the boot gate never writes. The vote of the
+    /// initialization counts as one.
+    pub has_committed_vote: bool,
     slots: VecDeque<Slot>,
     /// The number of leading slots whose payload was evicted.
     evicted_count: usize,
@@ -167,6 +170,8 @@ impl LogIndex {
         }
         self.evicted_count = self.evicted_count.min(self.slots.len());
         self.metadata.apply_record(record);
+        self.has_committed_vote |=
+            (self.metadata.vote).is_some_and(|vote| vote.is_committed || vote.ballot.term == 0);
         let retained = self.get_first_index()..get_next_index(self.get_last_log_id());
         self.memberships
             .retain(|(index, _)| retained.contains(index));

@@ -4,7 +4,7 @@ use std::fs::{self, OpenOptions};
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
-use frostproof_replication::{Error, GateState};
+use frostproof_replication::{Error, GateState, has_complete_log};
 
 use crate::cluster::{Cluster, limit_duration, wait_until};
 use crate::support::{get_node_directory, get_node_name};
@@ -273,4 +273,43 @@ async fn replica_at_its_disk_reserve_copies_the_empty_entry_of_its_gate() {
     })
     .await;
     cluster.assert_nothing_lost().await;
+}
+
+/// Release 0.1.0 wrote neither `gate` nor `key`.
+#[tokio::test]
+async fn log_without_gate_records_is_complete_only_after_its_recovery() {
+    let is_complete = |cluster: &Cluster, index: usize| {
+        let config = &cluster.configs[index];
+        for name in ["gate", "key"].map(|name| config.data_dir.join(name)) {
+            if name.exists() {
+                fs::remove_file(name).unwrap();
+            }
+        }
+        has_complete_log(config).unwrap()
+    };
+    let mut cluster = Cluster::launch(3).await;
+    cluster.commit_commands(0, 40, 50_000).await;
+    // The new log gets its identity from the persisted state.
+    let state_path = get_node_directory(&cluster.configs[1]).join("state");
+    wait_until("a persisted state", || state_path.exists()).await;
+    cluster.assert_nothing_lost().await;
+    cluster.crash_all().await;
+    assert!((0..3).all(|index| is_complete(&cluster, index)));
+
+    for path in cluster.list_segments(1) {
+        let file = OpenOptions::new().write(true).open(path).unwrap();
+        file.set_len(5000).unwrap();
+    }
+    cluster.start_node(1).await;
+    cluster
+        .wait_for_gate(1, |gate| matches!(gate, GateState::WaitingForPeer { .. }))
+        .await;
+    cluster.crash_node(1).await;
+    assert!(!is_complete(&cluster, 1));
+
+    cluster.start_all().await;
+    cluster.commit_commands(1, 5, 100).await;
+    cluster.assert_nothing_lost().await;
+    cluster.crash_all().await;
+    assert!(has_damaged_log(&cluster) && is_complete(&cluster, 1));
 }
