@@ -23,3 +23,5 @@ At 1,040 ms the restarted follower rejoined after 25 s.
 
 **Tests.** `stalls_of_one_long_round_trip_cause_no_election`, `link_opens_with_a_handshake_of_three_round_trips_of_1100_ms`, `timeout_exceeds_its_maximum_only_with_a_round_trip_that_does_not_fit`,
 `replicas_rejoin_and_elect_a_leader_with_a_round_trip_of_about_one_second`.
+Two simulations show what remains: `known_issue_stalls_time_out_calls_with_a_round_trip_of_1060_ms`, whose stalls stand in for BBR, and
+`known_issue_large_command_times_out_with_a_round_trip_of_800_ms`, which models TCP's slow start. Each has a passing twin at the manual's limit.

@@ -12,4 +12,4 @@
 
 **Also measured.** 6,000 partial uploads of 60 kB hold 1.0 to 1.4 GiB: a connection costs 40 to 46 kB, and the buffers that growth frees stay resident. That is bounded, and `docs/api.md` states it.
 
-**Tests.** `waiting_call_over_http2_buffers_no_unread_body`, `known_issue_http2_body_is_uncharged_while_authentication_waits`.
+**Tests.** `waiting_call_over_http2_buffers_no_unread_body`, `known_issue_http2_body_is_uncharged_while_authentication_waits`, `known_issue_partial_uploads_exceed_the_memory_budgets`.

@@ -110,7 +110,7 @@ async fn malformed_body_costs_memory_in_proportion_to_its_size() {
 }
 
 #[cfg(target_os = "linux")]
-fn assert_peak_memory_below(harness: &Harness, max_bytes: usize) {
+fn read_peak_memory_bytes(harness: &Harness) -> usize {
     let pid = harness.cluster.get_node("gateway-0").unwrap().pid.unwrap();
     let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
     let peak = status
@@ -118,7 +118,62 @@ fn assert_peak_memory_below(harness: &Harness, max_bytes: usize) {
         .find_map(|line| line.strip_prefix("VmHWM:"))
         .unwrap();
     let peak_kib: usize = peak.trim_end_matches("kB").trim().parse().unwrap();
-    assert!(peak_kib << 10 < max_bytes, "the peak is {peak_kib} KiB");
+    peak_kib << 10
+}
+
+#[cfg(target_os = "linux")]
+fn assert_peak_memory_below(harness: &Harness, max_bytes: usize) {
+    let peak_bytes = read_peak_memory_bytes(harness);
+    assert!(peak_bytes < max_bytes, "the peak is {peak_bytes} bytes");
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: partial uploads exceed the memory budgets")]
+async fn known_issue_partial_uploads_exceed_the_memory_budgets() {
+    use crate::support::TestCluster;
+    use tokio::io::AsyncWriteExt;
+
+    const BUDGET_BYTES: usize = (64 + 1) << 20;
+    frostproof_node::raise_open_file_limit().unwrap();
+    let settings = toml::toml! {
+        http.max_call_memory_bytes = 67_108_864
+        http.max_buffered_body_bytes = 1_048_576
+    };
+    let topology = Topology {
+        gateways: 1,
+        ..Topology::default()
+    };
+    let settings = NodeSettings::from([("gateway".into(), settings)]);
+    let harness = TestCluster::start_with(&topology, settings, json!([])).await;
+    let address = harness.cluster.gateway_urls[0].trim_start_matches("http://");
+    let upload = format!(
+        "POST /v1/batches HTTP/1.1\r\nHost: {address}\r\nAuthorization: Bearer {}\r\nContent-Length: 8000000\r\n\r\n{}",
+        harness.cluster.token,
+        " ".repeat(60_000)
+    );
+    let initial_bytes = read_peak_memory_bytes(&harness);
+    let streams = join_all((0..750).map(async |_| {
+        let mut stream = TcpStream::connect(address).await.unwrap();
+        // The gateway may refuse an upload and close its connection.
+        let _ = stream.write_all(upload.as_bytes()).await;
+        stream
+    }))
+    .await;
+    let get_growth_bytes = || read_peak_memory_bytes(&harness) - initial_bytes;
+    let is_over_budget = async || Ok((get_growth_bytes() > BUDGET_BYTES).then_some(()));
+    tokio::select! {
+        result = wait_until("the memory exceeds the budgets", is_over_budget) => result.unwrap(),
+        // The gateway answers each upload when it has stalled for 10 s.
+        _ = join_all(streams.iter().map(TcpStream::readable)) => {}
+    }
+    let growth_bytes = get_growth_bytes();
+    // A panic would keep the cluster's files.
+    drop(harness);
+    assert!(
+        growth_bytes <= BUDGET_BYTES,
+        "known issue: partial uploads exceed the memory budgets: {growth_bytes} bytes"
+    );
 }
 
 #[cfg(target_os = "linux")]

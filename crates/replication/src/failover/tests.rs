@@ -9,7 +9,7 @@ use super::handover::HandoverCause;
 use super::handover::HandoverPriority::{Normal, Urgent};
 use super::monitor::{Action, ClusterMonitor, LocalState};
 use super::peer_monitor::LinkState;
-use super::storage_monitor::StorageSample;
+use super::storage_monitor::{StorageMonitor, StorageSample};
 use crate::heartbeat::{HEARTBEAT_INTERVAL, Heartbeat, ReplicaState};
 use crate::types::{Ballot, Vote};
 
@@ -311,6 +311,37 @@ fn winner_of_an_election_hands_over_only_if_the_followers_write_faster() {
         leader.follower_delays_us = [follower_delay_us; 2];
         assert_eq!(leader.run_for(SECOND), expected);
     }
+}
+
+/// All disks are equally slow, but the followers begin their first slow write one write later.
+#[test]
+#[should_panic(expected = "known issue: the leader hands over to an equally slow follower")]
+fn known_issue_leader_hands_over_when_all_disks_turn_slow() {
+    const WRITE_DURATION: Duration = Duration::from_millis(500);
+    let mut leader = Leader::start();
+    let mut follower_storage = StorageMonitor::default();
+    let slow_since = leader.now + SECOND;
+    let action = (0..500).find_map(|_| {
+        let get_write_age = |start: Duration| match leader.now.checked_sub(start) {
+            Some(age) => {
+                Duration::from_nanos((age.as_nanos() % WRITE_DURATION.as_nanos()) as u64 + 1)
+            }
+            None => Duration::ZERO,
+        };
+        let follower_sample = StorageSample {
+            write_age: get_write_age(slow_since + WRITE_DURATION),
+            ..StorageSample::default()
+        };
+        leader.storage.write_age = get_write_age(slow_since);
+        follower_storage.record_sample(leader.now, follower_sample, 0);
+        let follower_delay = follower_storage.get_delay().unwrap_or_default();
+        leader.follower_delays_us = [follower_delay.as_micros() as u64; 2];
+        leader.run_tick(1)
+    });
+    assert_ne!(
+        action, SLOW_HANDOVER,
+        "known issue: the leader hands over to an equally slow follower"
+    );
 }
 
 #[test]

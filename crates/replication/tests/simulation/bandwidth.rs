@@ -1,6 +1,7 @@
 //! Large and small commands between replicas with little bandwidth.
 
 use std::cell::Cell;
+use std::collections::VecDeque;
 use std::io;
 use std::path::Path;
 use std::pin::Pin;
@@ -20,7 +21,7 @@ use turmoil::Sim;
 use turmoil::net::TcpStream;
 use turmoil::net::tcp::OwnedWriteHalf;
 
-use crate::cluster::{list_addresses, start_replica};
+use crate::cluster::{API_TIMEOUT, list_addresses, start_replica};
 use crate::support::{build_command, build_configs, get_node_name};
 
 /// 100 Mbit/s.
@@ -31,11 +32,48 @@ const LARGE_COMMAND_COUNT: usize = 90;
 
 /// All connections that one host dials share its bandwidth. Commands travel only in that direction.
 struct Uplink {
+    congestion_window: Option<CongestionWindow>,
     idle_at: Arc<Mutex<Instant>>,
     sent_bytes: Arc<AtomicUsize>,
 }
 
+/// TCP's slow start without loss, which turmoil lacks.
+#[derive(Clone)]
+struct CongestionWindow {
+    round_trip: Duration,
+    available_bytes: usize,
+    /// The arrival time and the byte count of each outstanding acknowledgement.
+    acknowledgements: VecDeque<(Instant, usize)>,
+}
+
+impl CongestionWindow {
+    fn new(round_trip: Duration) -> Self {
+        Self {
+            round_trip,
+            // Ten segments (RFC 6928).
+            available_bytes: 14_600,
+            acknowledgements: VecDeque::new(),
+        }
+    }
+
+    /// Returns the earliest time of the next write.
+    fn record_write(&mut self, byte_count: usize) -> Instant {
+        let mut next_write_at = Instant::now();
+        self.available_bytes -= byte_count;
+        (self.acknowledgements).push_back((next_write_at + self.round_trip, byte_count));
+        while let Some(&(arrives_at, acknowledged_bytes)) = self.acknowledgements.front()
+            && (self.available_bytes == 0 || arrives_at <= next_write_at)
+        {
+            self.acknowledgements.pop_front();
+            self.available_bytes += 2 * acknowledged_bytes;
+            next_write_at = next_write_at.max(arrives_at);
+        }
+        next_write_at
+    }
+}
+
 struct LimitedWriter {
+    congestion_window: Option<CongestionWindow>,
     stream: OwnedWriteHalf,
     idle_at: Arc<Mutex<Instant>>,
     sent_bytes: Arc<AtomicUsize>,
@@ -47,6 +85,7 @@ impl Connector for Uplink {
         Box::pin(async move {
             let (reader, stream) = TcpStream::connect(address).await?.into_split();
             let writer = LimitedWriter {
+                congestion_window: self.congestion_window.clone(),
                 stream,
                 idle_at: self.idle_at.clone(),
                 sent_bytes: self.sent_bytes.clone(),
@@ -67,12 +106,17 @@ impl AsyncWrite for LimitedWriter {
         if let Some(last_write) = &mut writer.last_write {
             ready!(last_write.as_mut().poll(context));
         }
-        let bytes = &bytes[..bytes.len().min(MAX_WRITE_BYTES)];
+        let window = writer.congestion_window.as_mut();
+        let window_bytes = (window.as_ref()).map_or(usize::MAX, |window| window.available_bytes);
+        let bytes = &bytes[..bytes.len().min(MAX_WRITE_BYTES).min(window_bytes)];
         let byte_count = ready!(Pin::new(&mut writer.stream).poll_write(context, bytes))?;
         writer.sent_bytes.fetch_add(byte_count, Ordering::Relaxed);
         let mut idle_at = writer.idle_at.lock();
         *idle_at = Instant::now().max(*idle_at) + TIME_PER_BYTE * byte_count as u32;
-        writer.last_write = Some(Box::pin(tokio::time::sleep_until(*idle_at)));
+        let next_write_at = window.map_or(*idle_at, |window| {
+            window.record_write(byte_count).max(*idle_at)
+        });
+        writer.last_write = Some(Box::pin(tokio::time::sleep_until(next_write_at)));
         Poll::Ready(Ok(byte_count))
     }
 
@@ -118,9 +162,11 @@ async fn run_clients(replica: &Replica, node_index: usize, results: &Results) {
 
 /// Starts three replicas, each of which runs `run_client` with its node
 /// index. Also returns the count of the bytes that they have sent.
+/// With `round_trip`, each connection has that round trip and a slow start.
 fn start_replicas(
     directory: &Path,
     settings: ReplicaSettings,
+    round_trip: Option<Duration>,
     run_client: impl AsyncFn(&Replica, usize) + Clone + 'static,
 ) -> (Sim<'static>, Arc<AtomicUsize>) {
     let mut configs = build_configs(directory, &list_addresses(3));
@@ -144,6 +190,7 @@ fn start_replicas(
                 let (replica, _) = start_replica(
                     config,
                     Arc::new(Uplink {
+                        congestion_window: round_trip.map(CongestionWindow::new),
                         idle_at,
                         sent_bytes,
                     }),
@@ -153,6 +200,11 @@ fn start_replicas(
                 std::future::pending().await
             }
         });
+    }
+    if let Some(round_trip) = round_trip {
+        for [first, second] in [[0, 1], [0, 2], [1, 2]] {
+            sim.set_link_latency(get_node_name(first), get_node_name(second), round_trip / 2);
+        }
     }
     (sim, sent_bytes)
 }
@@ -165,6 +217,7 @@ fn backlog_of_large_commands_is_sent_once_and_does_not_delay_small_ones() {
     let (mut sim, sent_bytes) = start_replicas(
         directory.path(),
         ReplicaSettings::default(),
+        None,
         async move |replica, index| run_clients(replica, index, &client_results).await,
     );
     while results.large_commit_count.get() < LARGE_COMMAND_COUNT {
@@ -199,6 +252,7 @@ fn leader_sends_one_window_of_a_backlog_until_the_follower_acknowledges_it() {
     let (mut sim, sent_bytes) = start_replicas(
         directory.path(),
         ReplicaSettings::default(),
+        None,
         async move |replica, index| {
             let (is_backlog_due, leader_index, is_committed) = &shared;
             while !is_backlog_due.get() {
@@ -240,20 +294,26 @@ fn leader_purges_its_log_beside_a_slow_follower() {
     let (leader_index, commit_count) = (Rc::new(Cell::new(None)), Rc::new(Cell::new(0)));
     let shared = (leader_index.clone(), commit_count.clone());
     let settings = configs[0].settings.clone();
-    let (mut sim, _) = start_replicas(directory.path(), settings, async move |replica, index| {
-        let (leader_index, commit_count) = &shared;
-        while replica.read_barrier().await.is_err() {}
-        sleep(Duration::from_secs(10)).await;
-        while leader_index.get().is_none() && replica.watch_status().borrow().leading_term.is_none()
-        {
-            sleep(Duration::from_millis(10)).await;
-        }
-        leader_index.set(leader_index.get().or(Some(index)));
-        while leader_index.get() == Some(index) {
-            let result = replica.propose(build_command(1, LARGE_BYTES)).await;
-            commit_count.update(|count| count + u64::from(result.is_ok()));
-        }
-    });
+    let (mut sim, _) = start_replicas(
+        directory.path(),
+        settings,
+        None,
+        async move |replica, index| {
+            let (leader_index, commit_count) = &shared;
+            while replica.read_barrier().await.is_err() {}
+            sleep(Duration::from_secs(10)).await;
+            while leader_index.get().is_none()
+                && replica.watch_status().borrow().leading_term.is_none()
+            {
+                sleep(Duration::from_millis(10)).await;
+            }
+            leader_index.set(leader_index.get().or(Some(index)));
+            while leader_index.get() == Some(index) {
+                let result = replica.propose(build_command(1, LARGE_BYTES)).await;
+                commit_count.update(|count| count + u64::from(result.is_ok()));
+            }
+        },
+    );
     while leader_index.get().is_none() {
         sim.step().unwrap();
     }
@@ -274,4 +334,46 @@ fn leader_purges_its_log_beside_a_slow_follower() {
         count_segments() < 10
     });
     assert!(is_purged, "{} segments", count_segments());
+}
+
+/// Returns whether the leader commits its first large command at the first attempt.
+fn is_large_command_committed(round_trip: Duration) -> bool {
+    let directory = tempfile::TempDir::new().unwrap();
+    let is_committed = Rc::new(Cell::new(None));
+    let client_result = is_committed.clone();
+    let (mut sim, _) = start_replicas(
+        directory.path(),
+        ReplicaSettings::default(),
+        Some(round_trip),
+        async move |replica, _| {
+            while replica.read_barrier().await.is_err() {}
+            // The failure timeouts settle meanwhile.
+            sleep(Duration::from_secs(10)).await;
+            while replica.watch_status().borrow().leading_term.is_none() {
+                sleep(Duration::from_millis(100)).await;
+            }
+            while replica.propose(build_command(0, 1000)).await.is_err() {}
+            let proposal = replica.propose(build_command(1, 1_000_000));
+            let result = tokio::time::timeout(API_TIMEOUT, proposal).await;
+            client_result.set(Some(matches!(result, Ok(Ok(_)))));
+        },
+    );
+    while is_committed.get().is_none() {
+        sim.step().unwrap();
+    }
+    is_committed.get().unwrap()
+}
+
+#[test]
+fn large_command_commits_with_a_round_trip_of_400_ms() {
+    assert!(is_large_command_committed(Duration::from_millis(400)));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a command of 1 MB exceeds the API's timeout")]
+fn known_issue_large_command_times_out_with_a_round_trip_of_800_ms() {
+    assert!(
+        is_large_command_committed(Duration::from_millis(800)),
+        "known issue: a command of 1 MB exceeds the API's timeout"
+    );
 }

@@ -25,6 +25,9 @@ const PORT: u16 = 7000;
 /// Fills the log quickly, so that a replica that falls behind needs a snapshot.
 const LARGE_COMMAND_BYTES: usize = 4000;
 
+/// A gateway answers 503 if a proposal or a read barrier takes this long.
+pub const API_TIMEOUT: Duration = Duration::from_secs(5);
+
 /// Ends a test that hangs. It is real time, because a snapshot is read by a real thread.
 const TEST_TIMEOUT: Duration = Duration::from_secs(120);
 

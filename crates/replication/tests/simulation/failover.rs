@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use frostproof_replication::HandoverPriority::{Normal, Urgent};
 
-use crate::cluster::Cluster;
+use crate::cluster::{API_TIMEOUT, Cluster};
 
 /// One way.
 const SITE_LATENCY: Duration = Duration::from_millis(1);
@@ -102,6 +102,35 @@ fn stalls_of_one_long_round_trip_cause_no_election() {
         cluster.assert_replicas_serve_within(&followers, SECOND * 30);
         assert_eq!(cluster.get_status(leader).leading_term, Some(term));
     }
+}
+
+/// Stalls the leader's links for one round trip, at 18 phases of the calls. Expects no election.
+fn is_call_timed_out_by_stalls(round_trip: Duration) -> bool {
+    let mut cluster = launch_with_round_trip(round_trip);
+    cluster.run_for(SECOND * 5);
+    let (leader, _) = cluster.wait_for_leader();
+    let term = cluster.get_status(leader).term;
+    cluster.take_longest_wait(&[leader]);
+    for phase in 0..18 {
+        cluster.stall_node(leader, round_trip);
+        cluster.run_for(SECOND * 5 + SECOND / 20 * phase);
+    }
+    assert_eq!(cluster.get_status(leader).term, term);
+    cluster.take_longest_wait(&[0, 1, 2]) >= API_TIMEOUT
+}
+
+#[test]
+fn stalls_time_out_no_call_with_a_round_trip_of_800_ms() {
+    assert!(!is_call_timed_out_by_stalls(Duration::from_millis(800)));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a call exceeds the API's timeout")]
+fn known_issue_stalls_time_out_calls_with_a_round_trip_of_1060_ms() {
+    assert!(
+        !is_call_timed_out_by_stalls(Duration::from_millis(1060)),
+        "known issue: a call exceeds the API's timeout"
+    );
 }
 
 #[test]

@@ -462,3 +462,32 @@ fn round_does_not_wait_for_a_backlog_of_small_cases_and_each_share_is_verified_o
     assert_eq!(harness.bundles.len(), 1);
     assert_eq!(harness.metrics.share_verifications.get(), CASE_COUNT as u64);
 }
+
+/// Counts work and not time: the checks run on the signing thread, so each one delays the rounds.
+#[test]
+#[should_panic(expected = "known issue: a backlog of cases slows the rounds of another group")]
+fn known_issue_backlog_of_cases_slows_the_rounds_of_another_group() {
+    const ROUND_COUNT: usize = 100;
+    let mut harness = start_with_policy("");
+    let commitment = harness.get_pool(0).pop_front().unwrap();
+    let gateway_key = harness.peers.get_gateway(0);
+    for number in 0..50 {
+        let statement = create_statement(&number.to_string());
+        let request = harness.peers.create_request(0, 0, commitment, statement);
+        let case = Box::new(harness.peers.create_case(&request, 1).unwrap());
+        let message = Incoming::Gateway(GatewayToSigner::Case(case));
+        (harness.signer).handle_message(harness.now, gateway_key, message);
+    }
+    let counters = queue_files(&mut harness, (0, 1), 0..ROUND_COUNT);
+    let is_signed = (0..ROUND_COUNT).any(|_| {
+        harness.run_slice();
+        find_share_index(&harness, counters[ROUND_COUNT - 1]).is_some()
+    });
+    assert!(is_signed);
+    // The bound that holds for a single round.
+    let verification_count = harness.metrics.share_verifications.get();
+    assert!(
+        verification_count < 10,
+        "known issue: a backlog of cases slows the rounds of another group: {verification_count} share verifications preceded the last share"
+    );
+}
