@@ -54,6 +54,8 @@ pub(super) struct Engine {
     /// Replaced whenever segments die.
     epoch: Mutex<Epoch>,
     writer: Mutex<Writer>,
+    /// Held during [`Self::persist`].
+    persist_lock: Mutex<()>,
 }
 
 /// A reader takes a clone before it reads a locator. That keeps each segment that is live at
@@ -110,6 +112,7 @@ impl Engine {
             database,
             values,
             epoch: Mutex::default(),
+            persist_lock: Mutex::default(),
             writer: Mutex::new(Writer {
                 dead_segments: [(Epoch::default(), value_writer.find_dead_segments()?)].into(),
                 values: value_writer,
@@ -240,7 +243,12 @@ impl Engine {
     }
 
     pub(super) fn persist(&self) -> io::Result<()> {
-        (self.database.persist(PersistMode::SyncAll)).map_err(io::Error::other)
+        // Only one fsync reports a lost write, and fjall looks for another thread's failure only
+        // before it waits for the journal. The second call looks again.
+        let _guard = self.persist_lock.lock().expect("lock is not poisoned");
+        (self.database.persist(PersistMode::SyncAll))
+            .and_then(|()| self.database.persist(PersistMode::Buffer))
+            .map_err(io::Error::other)
     }
 
     /// The write buffer answers for `changes` until the commit returns.

@@ -11,6 +11,8 @@ mod index_journal;
 mod locator_page;
 mod memory;
 #[cfg(test)]
+mod persist_tests;
+#[cfg(test)]
 mod tests;
 mod value_log;
 mod version_1;
