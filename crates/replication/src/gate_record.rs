@@ -11,6 +11,8 @@ use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
+use rustix::io::Errno;
+use tokio::sync::SetOnce;
 
 use crate::membership::PublicKey;
 use crate::membership_history::MembershipHistory;
@@ -74,6 +76,8 @@ pub(crate) struct GateRecord {
     fork_record: Option<ForkRecord>,
     removed_learners: Mutex<RemovedLearners>,
     membership_history: Mutex<MembershipHistory>,
+    /// The first error that stops the replica.
+    failure: SetOnce<String>,
 }
 
 impl GateRecord {
@@ -92,6 +96,7 @@ impl GateRecord {
             membership_history: Mutex::new(
                 read_value(&directory.join(HISTORY_FILE_NAME))?.unwrap_or_default(),
             ),
+            failure: SetOnce::new(),
         })
     }
 
@@ -129,7 +134,7 @@ impl GateRecord {
         self.durable.lock().clone()
     }
 
-    /// Blocks until the change is durable.
+    /// Blocks until the change is durable. Each error stops the replica.
     pub fn update_record(&self, update: impl FnOnce(&mut Record)) -> io::Result<()> {
         let _writer = self.writer.lock();
         let mut record = self.get_record();
@@ -137,7 +142,8 @@ impl GateRecord {
         if record == *self.durable.lock() {
             return Ok(());
         }
-        write_value(&self.directory, GATE_FILE_NAME, &record)?;
+        (self.write_value(GATE_FILE_NAME, &record))
+            .map_err(|error| self.record_failure(GATE_FILE_NAME, error))?;
         *self.durable.lock() = record;
         Ok(())
     }
@@ -150,7 +156,7 @@ impl GateRecord {
     /// Blocks until the change is durable.
     pub fn set_disk_key(&self, key: PublicKey) -> io::Result<()> {
         if self.get_disk_key() != Some(key) {
-            write_value(&self.directory, KEY_FILE_NAME, &key)?;
+            self.write_value(KEY_FILE_NAME, &key)?;
             *self.disk_key.lock() = Some(key);
         }
         Ok(())
@@ -163,7 +169,7 @@ impl GateRecord {
 
     /// Blocks until `record` is durable.
     pub fn write_fork_record(&self, record: &ForkRecord) -> io::Result<()> {
-        write_value(&self.directory, FORK_FILE_NAME, record)
+        self.write_value(FORK_FILE_NAME, record)
     }
 
     pub fn get_removed_learner_ids(&self, incarnation: Option<u128>) -> BTreeSet<u64> {
@@ -184,7 +190,7 @@ impl GateRecord {
             incarnation,
             node_ids,
         };
-        write_value(&self.directory, LEARNERS_FILE_NAME, &removed)?;
+        self.write_value(LEARNERS_FILE_NAME, &removed)?;
         *self.removed_learners.lock() = removed;
         Ok(())
     }
@@ -194,12 +200,12 @@ impl GateRecord {
         self.membership_history.lock().clone()
     }
 
-    /// Blocks. A failed write stops no replica: it leaves at most a gap, and the next one fills that.
+    /// Blocks. A write that fails before its rename leaves at most a gap, and the next one fills that.
     pub fn update_membership_history(&self, update: impl FnOnce(&mut MembershipHistory)) {
         let _writer = self.writer.lock();
         let mut history = self.get_membership_history();
         update(&mut history);
-        if let Err(error) = write_value(&self.directory, HISTORY_FILE_NAME, &history) {
+        if let Err(error) = self.write_value(HISTORY_FILE_NAME, &history) {
             tracing::error!(%error, "cannot record the memberships in the data directory");
         }
         *self.membership_history.lock() = history;
@@ -229,6 +235,36 @@ impl GateRecord {
             .filter(|fence| fence.applies_to(key, incarnation));
         self.lifted_fences.lock().extend(own_fences);
     }
+
+    pub async fn wait_for_failure(&self) -> io::Error {
+        io::Error::other(self.failure.wait().await.clone())
+    }
+
+    fn record_failure(&self, file_name: &str, error: io::Error) -> io::Error {
+        let path = self.directory.join(file_name);
+        let _ = (self.failure).set(format!("cannot replace {}: {error}", path.display()));
+        error
+    }
+
+    /// An error after the rename stops the replica, whose next start may read a value that it lacks now.
+    fn write_value(&self, file_name: &str, value: &impl BorshSerialize) -> io::Result<()> {
+        let mut bytes = borsh::to_vec(&(FORMAT_VERSION, value))?;
+        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        // Opened first, so that a lack of file descriptors changes nothing.
+        let directory = File::open(&self.directory)?;
+        let mut file = tempfile::NamedTempFile::new_in(&self.directory)?;
+        file.write_all(&bytes)?;
+        file.as_file().sync_all()?;
+        match file.persist(self.directory.join(file_name)) {
+            Ok(_) => directory.sync_all(),
+            // Only with EIO may a failed rename have taken place.
+            Err(failure) if Errno::from_io_error(&failure.error) == Some(Errno::IO) => {
+                Err(failure.error)
+            }
+            Err(failure) => return Err(failure.error),
+        }
+        .map_err(|error| self.record_failure(file_name, error))
+    }
 }
 
 fn read_value<T: BorshDeserialize>(path: &Path) -> io::Result<Option<T>> {
@@ -246,14 +282,4 @@ fn read_value<T: BorshDeserialize>(path: &Path) -> io::Result<Option<T>> {
             ))),
         },
     }
-}
-
-fn write_value(directory: &Path, file_name: &str, value: &impl BorshSerialize) -> io::Result<()> {
-    let mut bytes = borsh::to_vec(&(FORMAT_VERSION, value))?;
-    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-    let mut file = tempfile::NamedTempFile::new_in(directory)?;
-    file.write_all(&bytes)?;
-    file.as_file().sync_all()?;
-    file.persist(directory.join(file_name))?;
-    File::open(directory)?.sync_all()
 }

@@ -57,6 +57,9 @@ pub(crate) async fn run_tasks(
         Some(compact_log(&node).await)
     });
     spawn_task(&node, &mut tasks, |node| async move {
+        Some(node.storage.gate.wait_for_failure().await.into())
+    });
+    spawn_task(&node, &mut tasks, |node| async move {
         run_raft(&node).await.err()
     });
     spawn_task(&node, &mut tasks, |node| async move {

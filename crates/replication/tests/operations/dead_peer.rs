@@ -74,6 +74,34 @@ async fn intact_old_and_empty_disks_rejoin_while_one_of_five_is_dead() {
 }
 
 #[tokio::test]
+async fn replica_that_cannot_replace_its_fences_during_its_own_declaration_stops() {
+    let mut cluster = Cluster::launch(3).await;
+    cluster.crash_all().await;
+    for index in [0, 1] {
+        cluster.start_node(index).await;
+    }
+    for index in [0, 1] {
+        wait_for_blocked_gate(&cluster, index, 2).await;
+    }
+    // No file can replace a directory.
+    let gate_path = cluster.configs[0].data_dir.join("gate");
+    let _ = std::fs::remove_file(&gate_path);
+    std::fs::create_dir(&gate_path).unwrap();
+    limit_duration("declaration", async {
+        // The replica may stop before it sends the cause.
+        while (declare_lost(&cluster, 0, &[2], false).await.unwrap_err())
+            .contains("waiting for peer")
+        {}
+    })
+    .await;
+    let failure = limit_duration("failure", cluster.get_replica(0).wait_for_failure()).await;
+    assert!(
+        matches!(&failure, Error::Io(cause) if cause.contains(gate_path.to_str().unwrap())),
+        "{failure}"
+    );
+}
+
+#[tokio::test]
 async fn declaration_holds_for_one_start_and_the_lost_replica_returns_only_empty() {
     let mut cluster = Cluster::launch(3).await;
     cluster.crash_node(1).await;

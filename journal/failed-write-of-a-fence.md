@@ -1,0 +1,16 @@
+# A failed declaration stopped the cluster at a later restart
+
+**Found by** an independent model's check of disk faults.
+
+**How it showed.** The directory fsync of `log/gate` failed during `declare-lost`, which reported the error. The missing gateway returned and served.
+A later restart of the first gateway evicted it, and left no gateway ready.
+
+**Cause.** The file had the fence after its rename, and the memory did not. The gateway that ran the command only passed the error to the operator.
+`log/key` and `log/removed-learners` could differ from their values in memory in the same way.
+
+**Fix.** `GateRecord` itself stops the replica, whoever the caller is: on each error in writing `gate`, and for the other files, `memberships` included,
+on an error that may follow the rename. An earlier error changes no file and is handled as before, so a full disk stops no further replica.
+
+**Cost.** A gateway exits if it cannot store the fences of its own declaration, as its peers already did.
+
+**Test.** `replica_that_cannot_replace_its_fences_during_its_own_declaration_stops`. No test fails the directory's fsync, which needs a FUSE file system.
