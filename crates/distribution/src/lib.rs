@@ -18,6 +18,6 @@ mod survey;
 mod tests;
 
 pub use publisher::Publisher;
-pub use reloads::{EditionSource, Installer, Reload, Reloads};
+pub use reloads::{EditionSource, InstallationFailure, Installer, Reload, Reloads};
 pub use subscriber::Subscriber;
 pub use survey::find_later_edition;

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use bytes::Bytes;
 use frostproof_protocol::{Enrollment, Manifest, PublicKey, Role, Signed, json::parse_json};
 use frostproof_provision::publication::{
@@ -22,7 +22,7 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    EditionSource, Installer,
+    EditionSource, InstallationFailure, Installer,
     message::{Offer, ToPublisher, ToSubscriber, decode_frame, send_message},
     publication::Publication,
 };
@@ -106,7 +106,8 @@ impl Publisher {
 
     /// Verifies, stores, loads and offers the [`SignedManifest`] in `json`, and returns its serial.
     /// It runs to its end even if the caller is cancelled. `authorization` runs after the slow
-    /// verification, and its error prevents the rest.
+    /// verification, and its error prevents the rest. An error that lacks [`InstallationFailure`]
+    /// means that nothing was stored.
     pub async fn publish_edition(
         self: &Arc<Self>,
         json: Bytes,
@@ -126,7 +127,8 @@ impl Publisher {
         (self
             .runtime
             .spawn(async move { publisher.install_edition(json, source, authorization).await }))
-        .await?
+        .await
+        .context(InstallationFailure)?
     }
 
     async fn install_edition(
@@ -149,10 +151,11 @@ impl Publisher {
             .await?;
         let directory = self.data_directory.clone();
         let publication = spawn_blocking(move || {
-            signatures.save(&directory)?;
+            signatures.save(&directory).context(InstallationFailure)?;
             anyhow::Ok(Arc::new(Publication::new(manifest, signatures)))
         })
-        .await??;
+        .await
+        .context(InstallationFailure)??;
 
         let mut state = self.lock_state();
         let previous = state.publication.replace(publication.clone());

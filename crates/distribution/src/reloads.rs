@@ -1,11 +1,12 @@
 //! One queue of reloads for a node's driver, whether an operator or a gateway causes them.
 
 use std::{
+    fmt,
     path::{Path, PathBuf},
     sync::{Arc, Mutex},
 };
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Result, anyhow};
 use frostproof_node::ReloadSignal;
 use frostproof_protocol::Manifest;
 use frostproof_provision::{
@@ -22,6 +23,16 @@ pub enum EditionSource {
     Operator,
     /// A gateway that has already loaded the edition.
     Gateway,
+}
+
+/// The context of an error that is no refusal: the node's files may hold the edition.
+#[derive(Debug)]
+pub struct InstallationFailure;
+
+impl fmt::Display for InstallationFailure {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("the installation of the edition failed, but it may still take effect")
+    }
 }
 
 /// The driver finishes one reload before it waits for the next.
@@ -167,9 +178,9 @@ impl Installer {
         manifest: Arc<Manifest>,
         source: EditionSource,
     ) -> Result<()> {
-        const STOPPING: &str = "the node is stopping";
+        let create_error = || anyhow!("the node is stopping").context(InstallationFailure);
         let (sender, result) = oneshot::channel();
-        (self.deliveries.send((manifest, source, sender)).await).map_err(|_| anyhow!(STOPPING))?;
-        result.await.context(STOPPING)?
+        (self.deliveries.send((manifest, source, sender)).await).map_err(|_| create_error())?;
+        result.await.map_err(|_| create_error())?
     }
 }

@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use axum::{Json, body::Body, extract::State, response::Response};
+use frostproof_distribution::InstallationFailure;
 use frostproof_protocol::{Enrollment, Name, PublicKey, Signed, get_public_key};
 use frostproof_provision::PublicShares;
 use serde::Serialize;
@@ -152,7 +153,11 @@ pub(super) async fn publish_manifest(
     let publication = api.context.publisher.publish_edition(json, authorization);
     let serial = publication.await.map_err(|error| {
         error.downcast().unwrap_or_else(|error| {
-            Problem::new(ErrorCode::ManifestRefused, format_args!("{error:#}"))
+            let code = match error.is::<InstallationFailure>() {
+                true => ErrorCode::Unavailable,
+                false => ErrorCode::ManifestRefused,
+            };
+            Problem::new(code, format_args!("{error:#}"))
         })
     })?;
     tracing::info!(

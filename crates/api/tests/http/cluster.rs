@@ -291,6 +291,7 @@ pub struct Gateway {
     pub client: Client,
     pub replica: Arc<ModelReplica>,
     pub clock: Arc<frostproof_node::ClusterClock>,
+    pub data_dir: std::path::PathBuf,
 }
 
 impl Cluster {
@@ -397,6 +398,7 @@ impl Cluster {
             clock: Arc::default(),
             extra_routes: Default::default(),
         };
+        let data_dir = data_dir.to_owned();
         tokio::spawn(async move {
             let _directory = directory;
             loop {
@@ -411,6 +413,7 @@ impl Cluster {
         let url = format!("http://{}", server.get_local_address());
         Ok(Gateway {
             clock,
+            data_dir,
             server,
             client: Client {
                 http,

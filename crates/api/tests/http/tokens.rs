@@ -198,6 +198,20 @@ fn sign_next_edition(cluster: &Cluster) -> String {
 }
 
 #[tokio::test]
+async fn edition_whose_signatures_cannot_be_saved_gets_no_final_answer() {
+    let (cluster, _leader, follower) = Cluster::start(Default::default()).await;
+    // No file can replace a directory.
+    std::fs::create_dir(follower.data_dir.join("manifest-signatures.json")).unwrap();
+    let publish_edition = |body: String| {
+        Reply::fetch((follower.client.build_call(Method::PUT, "/v1/manifest")).body(body))
+    };
+    let reply = publish_edition(sign_next_edition(&cluster)).await;
+    let detail = reply.expect_problem(503, "unavailable");
+    assert!(detail.contains("manifest-signatures.json"), "{detail}");
+    (publish_edition("{}".to_owned()).await).expect_problem(400, "manifest_refused");
+}
+
+#[tokio::test]
 async fn edition_is_not_installed_after_the_revocation_of_its_token() {
     let (cluster, _leader, follower) = Cluster::start(Default::default()).await;
     let get_serial = || cluster.manifest.borrow().get_document().serial;

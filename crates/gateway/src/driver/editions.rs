@@ -5,7 +5,7 @@
 use std::{path::Path, sync::Arc};
 
 use anyhow::{Context, ensure};
-use frostproof_distribution::EditionSource;
+use frostproof_distribution::{EditionSource, InstallationFailure};
 use frostproof_protocol::{Manifest, ManifestDocument, PublicKey};
 use frostproof_provision::{ManifestUpdate, load_node_manifest, read_manifest, save_manifest};
 
@@ -21,9 +21,11 @@ pub(super) fn reload_manifest(
     update: &ManifestUpdate,
     source: EditionSource,
 ) -> anyhow::Result<Arc<Manifest>> {
-    load_node_manifest(manifest_path, data_dir, Some(update), |manifest| {
+    let mut may_be_stored = false;
+    let result = load_node_manifest(manifest_path, data_dir, Some(update), |manifest| {
         let (current, next) = (update.current.get_document(), manifest.get_document());
         if update.delivered.is_none() || current.gateways == next.gateways {
+            may_be_stored = true;
             return Ok(manifest);
         }
         // An added gateway that fetches an edition may have missed those in between.
@@ -35,6 +37,11 @@ pub(super) fn reload_manifest(
         let result = install_edition(manifest_path, data_dir, next);
         let is_only_gateway = matches!(&current.gateways[..], [entry] if entry.key == own_key);
         if is_only_gateway && next.gateways.len() > 1 {
+            // A write can fail after its rename.
+            let is_older = |installed: Manifest| installed.get_document().serial < next.serial;
+            may_be_stored = (result.as_ref())
+                .is_err_and(|error| error.is::<frostproof_provision::Error>())
+                && !read_manifest(manifest_path).is_ok_and(is_older);
             // With an old `data_dir` and the old file, this gateway would ask nobody and lead alone.
             result.with_context(|| {
                 format!(
@@ -45,8 +52,13 @@ pub(super) fn reload_manifest(
         } else {
             log_failure(result);
         }
+        may_be_stored = true;
         Ok(manifest)
-    })
+    });
+    match may_be_stored {
+        true => result.context(InstallationFailure),
+        false => result,
+    }
 }
 
 /// Release 0.2.0 did not update the file, and the operator's tools may have put an old one back.
@@ -115,6 +127,30 @@ mod tests {
             ..Fixture::new(1, 15, 10, 15).manifest.get_document().clone()
         };
         Arc::new(Manifest::new(document).unwrap())
+    }
+
+    #[test]
+    fn failed_write_of_an_accepted_edition_is_no_refusal() {
+        let own_key = get_public_key(&derive_node_key("gateway-0"));
+        for (serial, gateway_count, is_accepted) in [(3, 1, true), (3, 3, true), (1, 1, false)] {
+            let directory = TempDir::new().unwrap();
+            let [manifest_path, data_dir] =
+                ["manifest.json", "data"].map(|name| directory.path().join(name));
+            let update = ManifestUpdate {
+                current: build_edition(2, 0..1),
+                delivered: Some(build_edition(serial, 0..gateway_count)),
+            };
+            // No file can replace a directory.
+            fs::create_dir_all(data_dir.join(frostproof_provision::LOADED_EDITION_FILE_NAME))
+                .unwrap();
+            save_manifest(&manifest_path, update.current.get_document()).unwrap();
+            let source = EditionSource::Operator;
+            let error = reload_manifest(&manifest_path, &data_dir, own_key, &[], &update, source)
+                .unwrap_err();
+            let (stored, _) = read_node_manifest(&manifest_path, &data_dir).unwrap();
+            assert_eq!(stored.get_document().serial == serial, is_accepted);
+            assert_eq!(error.is::<InstallationFailure>(), is_accepted, "{error:#}");
+        }
     }
 
     fn deliver_edition(manifest_name: &str, gateway_indexes: Range<u16>) -> anyhow::Result<u64> {
