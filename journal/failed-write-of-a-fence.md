@@ -12,5 +12,6 @@ A later restart of the first gateway evicted it, and left no gateway ready.
 on an error that may follow the rename. An earlier error changes no file and is handled as before, so a full disk stops no further replica.
 
 **Cost.** A gateway exits if it cannot store the fences of its own declaration, as its peers already did.
+The declaration may then be in effect, so the operator starts the gateway and repeats `declare-lost`.
 
 **Test.** `replica_that_cannot_replace_its_fences_during_its_own_declaration_stops`. No test fails the directory's fsync, which needs a FUSE file system.
