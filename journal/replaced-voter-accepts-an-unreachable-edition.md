@@ -25,3 +25,10 @@ A flood of forged notices under many names can displace other unauthenticated on
 
 **Tests.** `replaced_voter_refuses_an_edition_that_no_other_node_can_fetch` in the lab's `end_to_end` tests, the unit tests in `crates/gateway/src/driver/kept_gateways.rs`,
 `notice_of_a_revoked_key_hides_no_list_of_a_removed_voter`, and `known_issue_replaced_voter_misses_the_list_of_a_voter_of_release_0_2`.
+
+## Open: a missed revocation, and a reused serial
+
+**Found by** an independent model's check of this fix. Both cases need two mistaken editions, the second one published at a replaced gateway, and no fix was tried.
+
+- A key that the missed edition lists as stolen looks like a new revocation, which is never checked. Telling the two apart would let a peer's claim block a revocation (`known_issue_stolen_key_of_a_missed_edition_skips_the_check`).
+- An edition with the missed one's serial is not compared with it, and `manifest status` shows each side only as offline. Comparing would let any voter block the next serial (`known_issue_replaced_gateway_accepts_the_serial_of_a_missed_edition`).

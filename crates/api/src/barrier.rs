@@ -5,7 +5,7 @@
 
 use std::{
     sync::{Arc, Mutex, MutexGuard},
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use tokio::{
@@ -31,8 +31,8 @@ const BLOCKED_DISK_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) struct ReadBarrier {
     log: Arc<dyn CommandLog>,
     isolation: Arc<IsolationMonitor>,
-    /// The local state contains everything that was committed before this instant.
-    synchronized_at: Mutex<Option<Instant>>,
+    /// The local state contains everything that was committed before this time, on both clocks.
+    synchronized_at: Mutex<Option<(Instant, SystemTime)>>,
     /// Held during a renewal of the lease.
     renewal_permit: Arc<Semaphore>,
 }
@@ -49,7 +49,7 @@ impl ReadBarrier {
 
     /// Returns once the local state contains everything that was committed before `instant`.
     pub async fn synchronize(&self, instant: Instant) -> Result<(), Problem> {
-        if *self.lock_synchronized_at() > Some(instant) {
+        if (self.lock_synchronized_at()).is_some_and(|(started_at, _)| started_at > instant) {
             return Ok(());
         }
         let isolation = self.isolation.get_token();
@@ -80,9 +80,10 @@ impl ReadBarrier {
 
     /// Returns once the local state is at most [`LEASE_DURATION`] old.
     pub async fn acquire_lease(self: &Arc<Self>) -> Result<(), Problem> {
-        let age = self
-            .lock_synchronized_at()
-            .map_or(Duration::MAX, |instant| instant.elapsed());
+        // The monotonic clock stops while the machine is suspended, so the wall clock counts too.
+        let age = (self.lock_synchronized_at()).map_or(Duration::MAX, |(instant, system_time)| {
+            (instant.elapsed()).max(system_time.elapsed().unwrap_or_default())
+        });
         if age >= LEASE_DURATION {
             return self.synchronize(Instant::now()).await;
         }
@@ -100,14 +101,14 @@ impl ReadBarrier {
     }
 
     async fn run_barrier(&self) -> Result<(), LogError> {
-        let started_at = Instant::now();
+        let started_at = (Instant::now(), SystemTime::now());
         self.log.read_barrier().await?;
         let mut synchronized_at = self.lock_synchronized_at();
         *synchronized_at = synchronized_at.max(Some(started_at));
         Ok(())
     }
 
-    fn lock_synchronized_at(&self) -> MutexGuard<'_, Option<Instant>> {
+    fn lock_synchronized_at(&self) -> MutexGuard<'_, Option<(Instant, SystemTime)>> {
         self.synchronized_at
             .lock()
             .expect("barrier lock is poisoned")
@@ -154,6 +155,31 @@ mod tests {
             problem
                 .into_detail()
                 .contains("its disk is full or blocked")
+        );
+    }
+
+    /// Returns whether a lease is granted without a barrier. No monotonic time passes.
+    fn is_lease_valid(wall_clock_age: Duration) -> bool {
+        let log = Arc::new(PairingLog(Barrier::new(2), Status::default()));
+        let barrier = ReadBarrier::new(log.clone(), IsolationMonitor::start(log));
+        // The margin keeps a slow test thread from ending the lease.
+        let system_time = SystemTime::now() + Duration::from_secs(3600) - wall_clock_age;
+        *barrier.lock_synchronized_at() = Some((Instant::now(), system_time));
+        barrier.acquire_lease().now_or_never().is_some()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn suspension_that_stops_the_monotonic_clock_ends_the_lease() {
+        assert!(is_lease_valid(Duration::ZERO));
+        assert!(!is_lease_valid(Duration::from_secs(3605)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "known issue: the lease outlasts the suspension")]
+    async fn known_issue_suspension_that_stops_both_clocks_prolongs_the_lease() {
+        assert!(
+            !is_lease_valid(Duration::ZERO),
+            "known issue: the lease outlasts the suspension"
         );
     }
 

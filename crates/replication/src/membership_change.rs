@@ -67,10 +67,7 @@ pub(crate) async fn change_membership(node: &Node, raft: &Raft) -> Result<(), Er
             is_reachable(node_id)
                 && matched.is_some_and(|log_id| log_id.next_index() >= min_end_index)
         };
-        let (is_leading, feature_version) = {
-            let status = status.borrow();
-            (status.leading_term.is_some(), status.common_feature_version)
-        };
+        let is_leading = status.borrow().leading_term.is_some();
         // An entry that a majority of full disks refuses would block the next term's read barriers.
         let has_writable_majority = current.voter_sets.iter().all(|voters| {
             let is_writable = |node_id: &&u64| match **node_id == metrics.id {
@@ -90,7 +87,7 @@ pub(crate) async fn change_membership(node: &Node, raft: &Raft) -> Result<(), Er
         };
         let mut step = match (is_leading, current.has_keys()) {
             (false, _) => None,
-            (true, false) => (feature_version >= 2 && is_raise_durable)
+            (true, false) => is_raise_durable
                 .then(|| Step::SetMembers(Membership::clone(&peers.initial_membership))),
             (true, true) => plan_step(
                 current.clone(),

@@ -6,11 +6,16 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use tokio::net::TcpSocket;
 use tokio::sync::mpsc;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
-use crate::gate::tests::{build_config, create_directory_without_member_keys};
-use crate::{AppliedPosition, Replica, SnapshotSource, StateMachine};
+use crate::gate::tests::{
+    build_config, build_key, build_peer, create_directory_without_member_keys,
+};
+use crate::{AppliedPosition, Replica, ReplicaConfig, SnapshotSource, StateMachine, Status};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Any command raises its version from 1 to 2.
 #[derive(Clone)]
@@ -66,26 +71,57 @@ impl StateMachine for VersionMachine {
     }
 }
 
+/// Stops one follower before the raise, which the other two commit.
 #[tokio::test]
-async fn raised_version_is_durable_before_the_log_holds_keys() {
-    let directory = create_directory_without_member_keys(1);
-    let config = build_config(&directory, &[]);
-    let (durability_sender, mut durabilities) = mpsc::unbounded_channel();
-    let machine = VersionMachine {
-        is_raised: false,
-        is_raise_durable: Arc::default(),
-        member_key: config.peers[0].public_key,
-        durability_sender,
+async fn keys_follow_a_durable_raise_while_a_replica_is_down() {
+    let reserve_port = |_| {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.set_reuseaddr(true).unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        socket
     };
-    let replica = Replica::start(config, machine).await.unwrap();
+    let sockets = [0, 1, 2].map(reserve_port);
+    let addresses = sockets
+        .each_ref()
+        .map(|socket| socket.local_addr().unwrap());
+    let peers = [0, 1, 2].map(|index| build_peer(index, addresses[index as usize].to_string()));
+    let directories = [0, 1, 2].map(|_| create_directory_without_member_keys());
+    let (durability_sender, mut durabilities) = mpsc::unbounded_channel();
+    // The replicas share this flag, since one durable state is enough.
+    let is_raise_durable = Arc::<AtomicBool>::default();
+    let mut replicas = Vec::new();
+    for (node_index, directory) in directories.iter().enumerate() {
+        let config = ReplicaConfig {
+            node_index,
+            peers: peers.to_vec(),
+            listen: addresses[node_index],
+            signing_key: build_key(node_index as u32),
+            ..build_config(directory, &[])
+        };
+        let machine = VersionMachine {
+            is_raised: false,
+            is_raise_durable: is_raise_durable.clone(),
+            member_key: peers[0].public_key,
+            durability_sender: durability_sender.clone(),
+        };
+        replicas.push(Replica::start(config, machine).await.unwrap());
+    }
     let raise_version = async {
-        let mut status = replica.watch_status();
-        drop(
-            status
-                .wait_for(|status| status.leading_term.is_some())
-                .await,
-        );
-        replica.propose(Bytes::from_static(b"raise")).await.unwrap();
+        for replica in &replicas {
+            while replica.read_barrier().await.is_err() {
+                sleep(POLL_INTERVAL).await;
+            }
+        }
+        let is_follower = |replica: &Replica| replica.get_status().leading_term.is_none();
+        let follower_index = replicas.iter().position(is_follower).unwrap();
+        replicas.remove(follower_index).abort().await;
+        let is_disconnected = |status: &Status| status.common_feature_version < 2;
+        for replica in &replicas {
+            drop(replica.watch_status().wait_for(is_disconnected).await);
+        }
+        while (replicas[0].propose(Bytes::from_static(b"raise")).await).is_err() {
+            sleep(POLL_INTERVAL).await;
+        }
         durabilities.recv().await
     };
     let is_durable = timeout(Duration::from_secs(120), raise_version).await;

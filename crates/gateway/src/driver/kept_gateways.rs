@@ -204,6 +204,34 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: no node can fetch the accepted edition")]
+    fn known_issue_stolen_key_of_a_missed_edition_skips_the_check() {
+        let original = build_edition(1, &[0, 1, 2], &[]);
+        let (missed, next) = (
+            build_edition(2, &[0, 3, 4], &[2]),
+            build_edition(3, &[1, 3], &[2]),
+        );
+        assert!(
+            !is_accepted(1, &original, Some(&missed), &next),
+            "known issue: no node can fetch the accepted edition"
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: no node can fetch the accepted edition")]
+    fn known_issue_replaced_gateway_accepts_the_serial_of_a_missed_edition() {
+        let original = build_edition(1, &[0, 1, 2], &[]);
+        let (missed, next) = (
+            build_edition(2, &[0, 3, 4], &[]),
+            build_edition(2, &[1, 2], &[]),
+        );
+        assert!(
+            !is_accepted(1, &original, Some(&missed), &next),
+            "known issue: no node can fetch the accepted edition"
+        );
+    }
+
+    #[test]
     fn list_without_a_voter_can_be_corrected() {
         let [current, next] = [(2, [3, 4, 5]), (3, [1, 2, 3])]
             .map(|(serial, indexes)| build_edition(serial, &indexes, &[]));

@@ -33,11 +33,11 @@ use crate::storage_contract_tests::PositionMachine;
 use crate::types::{Ballot, ClusterIdentity, CommandBatch, Entry, LogId, Payload, Vote};
 use crate::{GateState, Peer, Replica, ReplicaConfig, ReplicaSettings, Status, initialize};
 
-fn build_key(node_index: u32) -> SigningKey {
+pub(crate) fn build_key(node_index: u32) -> SigningKey {
     SigningKey::from_bytes(&[node_index as u8; 32])
 }
 
-fn build_peer(node_index: u32, address: String) -> Peer {
+pub(crate) fn build_peer(node_index: u32, address: String) -> Peer {
     Peer {
         name: node_index.to_string(),
         address,
@@ -139,8 +139,8 @@ async fn start_replica(directory: &TempDir, other_peers: &[Peer]) -> Replica {
         .unwrap()
 }
 
-/// Creates the directory of a replica whose membership has no keys, as in feature version 1.
-pub(crate) fn create_directory_without_member_keys(replica_count: u32) -> TempDir {
+/// Creates the directory of a replica of three whose membership has no keys, as in feature version 1.
+pub(crate) fn create_directory_without_member_keys() -> TempDir {
     let directory = TempDir::new().unwrap();
     let log = LogStore::open(&directory.path().join("log"), 16 << 10).unwrap();
     let ballot = Ballot {
@@ -150,11 +150,11 @@ pub(crate) fn create_directory_without_member_keys(replica_count: u32) -> TempDi
     let records = [
         Record::Entry(Entry {
             log_id: LogId { ballot, index: 0 },
-            payload: Payload::VoterIds((0..replica_count.into()).collect()),
+            payload: Payload::VoterIds(vec![0, 1, 2]),
         }),
         Record::Identity(ClusterIdentity {
             cluster_id: [0; 32],
-            replica_count,
+            replica_count: 3,
             incarnation: 1,
         }),
     ];
@@ -164,7 +164,7 @@ pub(crate) fn create_directory_without_member_keys(replica_count: u32) -> TempDi
 
 #[tokio::test]
 async fn membership_without_keys_refuses_another_replica_count() {
-    let directory = create_directory_without_member_keys(3);
+    let directory = create_directory_without_member_keys();
     let replica = start_replica(&directory, &[]).await;
     let mut status = replica.watch_status();
     tokio::select! {
@@ -175,7 +175,7 @@ async fn membership_without_keys_refuses_another_replica_count() {
 
 #[tokio::test]
 async fn membership_without_keys_refuses_another_order_of_peers() {
-    let directory = create_directory_without_member_keys(3);
+    let directory = create_directory_without_member_keys();
     let peers = [
         spawn_scripted_peer(2, &[(1, 1)]).await,
         spawn_scripted_peer(1, &[(1, 1)]).await,
@@ -217,7 +217,7 @@ async fn gate_persists_the_highest_ballot_of_a_sweep_without_restarts() {
 
 /// Returns a listening replica that has passed the gate, and whose log ends at index 0.
 async fn start_leaderless_replica(reserved_disk_bytes: u64) -> (TempDir, ReplicaConfig, Replica) {
-    let directory = create_directory_without_member_keys(3);
+    let directory = create_directory_without_member_keys();
     let peers = [
         spawn_scripted_peer(1, &[(1, 1)]).await,
         spawn_scripted_peer(2, &[(1, 1)]).await,
@@ -350,7 +350,7 @@ async fn leaving_voter_relays_to_every_lagging_peer_but_the_restarted_leader() {
 
 #[tokio::test]
 async fn appends_that_wait_for_a_link_arrive_in_order() {
-    let directory = create_directory_without_member_keys(3);
+    let directory = create_directory_without_member_keys();
     let other_peers = [
         spawn_scripted_peer(1, &[(1, 1)]).await,
         build_peer(2, "127.0.0.1:0".to_owned()),
