@@ -505,3 +505,31 @@ async fn known_issue_gateway_among_gateways_of_release_0_2_accepts_an_expired_to
     let status = client.get("/v1/groups").await.status;
     assert_ne!(status, 200, "known issue: an expired token was accepted");
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an expired token was accepted")]
+async fn known_issue_sole_voter_without_clock_readings_accepts_an_expired_token() {
+    let (_cluster, leader, _) = Cluster::start(Default::default()).await;
+    let (client, _) = issue_token(&leader.client, json!({"expires_in_seconds": 3600})).await;
+    set_peer_clocks(&leader, [Some(DAY_MS); 2]);
+    (client.get("/v1/groups").await).expect_problem(401, "unauthenticated");
+    // As after a restart while the learners are down.
+    leader.clock.set_peers(std::iter::empty());
+    set_peer_clocks(&leader, [None; 2]);
+    leader.replica.voter_count.store(1, Ordering::Relaxed);
+    let status = client.get("/v1/groups").await.status;
+    assert_ne!(status, 200, "known issue: an expired token was accepted");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an expired token reads the status")]
+async fn known_issue_expired_token_reads_the_status_of_a_gateway_without_a_leader() {
+    let (cluster, follower, client) = start_with_expired_token(3).await;
+    cluster.replicate_log();
+    (follower.replica.is_partitioned).store(true, Ordering::Relaxed);
+    let status = client.get("/v1/status").await.status;
+    assert_ne!(
+        status, 200,
+        "known issue: an expired token reads the status"
+    );
+}

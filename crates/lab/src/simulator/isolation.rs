@@ -361,6 +361,30 @@ mod tests {
         assert!(copy_count <= 100, "{copy_count} copies");
     }
 
+    /// Returns how many of 20 requests finish within three syncs.
+    fn count_finished_with_slow_syncs(sync_seconds: u64) -> usize {
+        let mut simulation = start_cluster(|plan| plan.dealer.coordinator_count = 2);
+        simulation.plan.sync_delay = Duration::from_secs(sync_seconds);
+        let ids = submit_payloads(&mut simulation, "group-0", 20, 200);
+        run_for(&mut simulation, 3 * sync_seconds);
+        count_finished(&simulation, &ids)
+    }
+
+    #[test]
+    fn members_with_syncs_of_four_seconds_sign_every_request() {
+        assert_eq!(count_finished_with_slow_syncs(4), 20);
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: syncs that outlast the lease limit the signing rate")]
+    fn known_issue_members_with_syncs_of_seven_seconds_sign_few_requests() {
+        assert_eq!(
+            count_finished_with_slow_syncs(7),
+            20,
+            "known issue: syncs that outlast the lease limit the signing rate"
+        );
+    }
+
     #[test]
     fn rate_limited_members_sign_at_their_limit() {
         let mut simulation = start_cluster(|plan| {

@@ -427,7 +427,7 @@ impl Simulation {
             self.nodes[index]
                 .unsynced_audit_records
                 .insert(batch_number, records);
-            let delay = draw_delay(&mut self.rng, self.plan.max_job_delay);
+            let delay = self.plan.sync_delay + draw_delay(&mut self.rng, self.plan.max_job_delay);
             return self.schedule_node_event(delay, index, NodeEvent::AuditLogSynced(batch_number));
         }
         let signer::Output::Send { peer, message } = output else {

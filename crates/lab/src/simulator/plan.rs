@@ -42,6 +42,8 @@ pub(super) struct Plan {
     pub max_link_delay: Duration,
     pub max_commit_delay: Duration,
     pub max_job_delay: Duration,
+    /// Added to each sync of a signer's audit log and headers.
+    pub sync_delay: Duration,
 }
 
 impl Plan {
@@ -91,6 +93,7 @@ impl Plan {
             max_link_delay: Duration::from_millis(choose_item(rng, &[1, 10, 50, 200])),
             max_commit_delay: Duration::from_millis(choose_item(rng, &[2, 20, 200])),
             max_job_delay: Duration::from_millis(choose_item(rng, &[1, 1, 30])),
+            sync_delay: Duration::ZERO,
             has_lasting_partition: rng.random_bool(0.25),
         }
     }
@@ -122,6 +125,7 @@ impl Plan {
             max_link_delay: Duration::ZERO,
             max_commit_delay: Duration::from_millis(2),
             max_job_delay: Duration::from_micros(200),
+            sync_delay: Duration::ZERO,
         }
     }
 
