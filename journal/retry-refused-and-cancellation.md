@@ -24,8 +24,8 @@ Now each gateway remembers when it applied the last 65,536 cancellations, on its
 It keeps one that may be younger, if the gateway has been ready since the run's start and the wall clocks differ from that age by over 5 s. Without the first condition, a retry failed after a restart of the gateways. Comparing with the run's age before the look-up let a slow uplink hide a step of 30 s, as an independent model's check showed (`slow_request_hides_no_step_of_the_wall_clocks`). In all other cases the wall clocks decide (`cancellation_order.rs`).
 
 The run's age still came from the client's clocks. An independent model's check of the clients slewed them by 8%, and paused them for 10 s, and each time a later cancellation was replaced.
-Now the run also reads a gateway's clock before its files, which gives an upper bound of its start. Where the later lower bound exceeds it, the client's clocks have lost the difference, which is added to the age.
-With correct clocks that difference is 0 at any latency. The minimum of an early and a late lower bound would instead keep earlier cancellations after a slow response or a gateway's restart.
+Now the run also reads the slowest gateway clock before its files, unless that takes 500 ms or lacks a peer's clock. The wall clocks replace a cancellation only if it precedes that bound too.
+If only its age says so, the run reads the clock again, and counts its own age as at least what the gateways' clocks show.
 
 After a restart of all gateways, 2 of 31 retries still kept an earlier cancellation. The likely cause is a reading from before the gateway had read every peer's clock, which the run kept.
 Before it keeps a cancellation that only such a reading makes doubtful, it now polls the status for up to 10 s, once per run (`retry_waits_until_a_restarted_gateway_has_read_the_clocks_of_its_peers`).
@@ -35,21 +35,22 @@ The client's wall clock would disable the option on a machine whose clock is beh
 Deciding by the age alone is always safe, but ignores the option after a restart of the gateways, which is the second symptom.
 Letting the age decide whenever the gateway had no outage caused three regressions, which an independent model's check of the clocks found. NTP slews monotonic clocks too, so at 8% a later cancellation was replaced.
 A pause of 2 s made an earlier one seem later, and so did a slow response.
+Taking the difference of an early and a late reading as time that the client had lost mixed up two gateways' clocks, hid a step of 30 s, and missed a later pause, as a check of that fix showed.
 
 **Cost.** `cancel` takes 1 s longer. A run that finds a refusal without a replacement reads the status three times, and makes up to three further look-ups for each cancellation. A gateway keeps up to 4 MB of ages.
-Each retry reads the status three more times at its start, and waits up to 2 s for that. If it then fails over to a gateway whose clock is ahead, it keeps the cancellations within that difference.
+Each retry reads the status three more times at its start, and waits up to 2 s for that.
 If the gateways' clocks differ by over 1 s, a retry directly after `cancel` can keep a cancellation that it looks up after 4 s or more.
 A refusal other than a cancellation that a wrong clock dated in the future is kept until that time; another `--release` label gives new keys.
 
 **What remains.** If the responding gateway restarts or has an outage during the run, only wall clocks span the gap: to both sides, a cancellation just before the start looks like one just after it whose finish time is early.
 There, and at a gateway of 0.2.0, a clock that steps forward or that dated the cancellation early can still let it be replaced (`known_issue_retry_trusts_the_finish_time_after_a_restart_of_its_gateway`).
 So can an error of up to 5 s at any gateway, which resembles a pause (`known_issue_small_step_of_the_wall_clocks_resembles_a_pause`), and a slew that speeds up the clocks of all gateways, as it does a single one's.
-The client's clocks are unchecked before the first reading, after the last, and if no gateway answers within 2 s (`known_issue_stock_tool_retry_trusts_a_slow_clock_without_a_gateway_at_its_start`).
+The client's clocks are unchecked before the first reading, and if no gateway gives a usable one within 2 s (`known_issue_stock_tool_retry_trusts_a_slow_clock_without_a_gateway_at_its_start`).
 Where the wall clocks decide and the gateway lacks a peer's clock, the run keeps a cancellation of the last minute, or any while no majority is known. After a `cancel` they decide once the run has read its files for over 4 s, or if its gateway restarts or has an outage at the start (`known_issue_unknown_clock_keeps_a_cancellation_before_a_long_read`).
 
 **Tests.** `cancellation_ends_a_waiting_retry`, `after_an_outage_only_a_retry_that_began_after_the_cancellation_replaces_the_request` and
 `retry_with_slow_lookups_keeps_a_cancellation_that_follows_its_start` failed before the fix. `retry_directly_after_a_cancellation_replaces_the_request` guards the other direction.
 `earliest_event_time_allows_for_unknown_clocks` failed before the later fix.
 `retry_keeps_a_later_cancellation_whose_finish_time_is_early` and `retry_replaces_an_earlier_cancellation_whose_finish_time_is_late` failed before the age was reported.
-`stock_tool_retry_with_a_slow_clock_keeps_a_cancellation_that_follows_its_start` fails without the early reading.
+`stock_tool_retry_with_a_slow_clock_keeps_a_cancellation_that_follows_its_start` fails without the early reading, and `retry_replaces_an_earlier_cancellation_although_its_first_gateway_has_a_slow_clock` with the difference of two.
 Those in `cancellation_order.rs` cover the three regressions.

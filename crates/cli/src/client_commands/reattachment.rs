@@ -22,6 +22,8 @@ const MAX_RETRY_COUNT: u32 = 100;
 const CLOCK_READING_COUNT: usize = 3;
 /// An outage delays the reading of the files by at most this.
 const INITIAL_CLOCK_TIMEOUT: Duration = Duration::from_secs(2);
+/// A slower reading dates the start before a `cancel` that has just exited.
+const MAX_INITIAL_ROUND_TRIP: Duration = Duration::from_millis(500);
 /// After its start, a gateway reads its peers' clocks once their links are up.
 const PEER_CLOCK_TIMEOUT: Duration = Duration::from_secs(10);
 const PEER_CLOCK_POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -35,8 +37,8 @@ const MAX_CLOCK_SKEW: Duration = Duration::from_secs(60);
 pub struct StartTime {
     instant: Instant,
     system_time: SystemTime,
-    /// An upper bound of the start on a gateway's clock, from before the files were read.
-    latest_gateway_unix_ms: Option<u64>,
+    /// A lower bound of the start on the slowest gateway clock, from before the files were read.
+    initial_earliest_unix_ms: Option<u64>,
     gateway_times: OnceCell<ClockReading>,
     final_gateway_times: OnceCell<ClockReading>,
 }
@@ -46,7 +48,7 @@ impl StartTime {
         Self {
             instant: Instant::now(),
             system_time: SystemTime::now(),
-            latest_gateway_unix_ms: None,
+            initial_earliest_unix_ms: None,
             gateway_times: OnceCell::new(),
             final_gateway_times: OnceCell::new(),
         }
@@ -56,22 +58,31 @@ impl StartTime {
     pub async fn read_initial_clock(&mut self, client: &Client) {
         let deadline = Instant::now() + INITIAL_CLOCK_TIMEOUT;
         for _ in 0..CLOCK_READING_COUNT {
-            let age_ms = self.instant.elapsed().as_millis() as u64;
-            let timeout = deadline.saturating_duration_since(Instant::now());
+            let sent_at = Instant::now();
+            let timeout = deadline.saturating_duration_since(sent_at);
             let Ok(reading) = client.read_clock(timeout).await else {
                 return;
             };
-            let unix_ms = reading.unix_ms.saturating_sub(age_ms);
-            self.latest_gateway_unix_ms =
-                Some(unix_ms.min(self.latest_gateway_unix_ms.unwrap_or(u64::MAX)));
+            if sent_at.elapsed() < MAX_INITIAL_ROUND_TRIP && !lacks_peer_clock(reading) {
+                let unix_ms = self.subtract_age(reading.earliest_unix_ms);
+                self.initial_earliest_unix_ms = self.initial_earliest_unix_ms.max(Some(unix_ms));
+            }
         }
     }
 
-    /// Returns the time that this machine's clocks have lost against the gateway's up to the reading
-    /// of `start`, as by a slew or a pause. With correct clocks it is 0, whatever the latency.
-    fn get_clock_lag(&self, start: ClockReading) -> Duration {
-        let latest_unix_ms = self.latest_gateway_unix_ms.unwrap_or(u64::MAX);
-        Duration::from_millis(start.unix_ms.saturating_sub(latest_unix_ms))
+    /// Returns the run's age on the gateways' clocks, which run while this machine is paused.
+    /// It is 0 without an initial reading.
+    async fn read_gateway_age(&self, run: &Run<'_>) -> Result<Duration, Error> {
+        let Some(start_unix_ms) = self.initial_earliest_unix_ms else {
+            return Ok(Duration::ZERO);
+        };
+        let reading = run.client.read_clock(run.get_remaining_timeout()).await?;
+        let age_ms = reading.earliest_unix_ms.saturating_sub(start_unix_ms);
+        Ok(Duration::from_millis(age_ms))
+    }
+
+    fn subtract_age(&self, unix_ms: u64) -> u64 {
+        unix_ms.saturating_sub(self.get_age().as_millis() as u64 + 1)
     }
 
     /// The monotonic clock stops while the machine is suspended, so the wall clock counts too.
@@ -104,11 +115,9 @@ impl StartTime {
         let mut start = ClockReading::default();
         for _ in 0..CLOCK_READING_COUNT {
             let reading = run.client.read_clock(run.get_remaining_timeout()).await?;
-            let age = self.get_age();
-            let subtract_age = |unix_ms: u64| unix_ms.saturating_sub(age.as_millis() as u64 + 1);
-            start.unix_ms = start.unix_ms.max(subtract_age(reading.unix_ms));
+            start.unix_ms = start.unix_ms.max(self.subtract_age(reading.unix_ms));
             start.earliest_unix_ms =
-                (start.earliest_unix_ms).max(subtract_age(reading.earliest_unix_ms));
+                (start.earliest_unix_ms).max(self.subtract_age(reading.earliest_unix_ms));
         }
         Ok(start)
     }
@@ -217,7 +226,7 @@ impl Run<'_> {
             if let Some(status) = self.find_request(request).await? {
                 return Ok(Some((retry_count, status)));
             }
-            if retry_count == 0 && !self.may_have_replacement(request).await? {
+            if !self.may_have_later_key(request, retry_count).await? {
                 break;
             }
         }
@@ -225,13 +234,17 @@ impl Run<'_> {
         Ok(None)
     }
 
-    async fn may_have_replacement(&self, request: &SignRequest) -> Result<bool, Error> {
+    async fn may_have_later_key(
+        &self,
+        request: &SignRequest,
+        retry_count: u32,
+    ) -> Result<bool, Error> {
         if !self.retry_refused {
             return Ok(false);
         }
         let fetch_index = || ReplacementIndex::fetch(self, request);
         let index = self.replacement_index.get_or_try_init(fetch_index).await?;
-        Ok(index.may_contain_replacement(&request.idempotency_key))
+        Ok(index.may_contain_later_key(&request.idempotency_key, retry_count))
     }
 
     /// Returns `None` if the signature is postdated, so that `request` needs another key.
@@ -295,22 +308,31 @@ impl Run<'_> {
         finished_unix_ms: u64,
         start: ClockReading,
     ) -> Result<bool, Error> {
-        let clock_lag = self.started_at.get_clock_lag(start);
         // It is 0 unless the wall clocks date the cancellation before this run.
         let wall_clock_lead =
-            Duration::from_millis(start.earliest_unix_ms.saturating_sub(finished_unix_ms))
-                .saturating_sub(clock_lag);
+            Duration::from_millis(start.earliest_unix_ms.saturating_sub(finished_unix_ms));
+        // A slow or paused clock of this machine makes `start` late, but not the initial reading.
+        let is_dated_earlier = !wall_clock_lead.is_zero()
+            && (self.started_at.initial_earliest_unix_ms)
+                .is_none_or(|unix_ms| finished_unix_ms < unix_ms);
         for _ in 0..CLOCK_READING_COUNT {
             let (timeout, run_age) = (self.get_remaining_timeout(), self.started_at.get_age());
-            let age = self.client.read_cancellation_age(id, timeout).await?;
-            let run_ages = run_age..self.started_at.get_age() + clock_lag;
-            if let Some(is_earlier) =
-                age.and_then(|age| compare_cancellation_age(age, run_ages, wall_clock_lead))
-            {
+            let Some(age) = self.client.read_cancellation_age(id, timeout).await? else {
+                continue;
+            };
+            let max_run_age = self.started_at.get_age();
+            let compare =
+                |max_run_age| compare_cancellation_age(age, run_age..max_run_age, wall_clock_lead);
+            let mut is_earlier = compare(max_run_age);
+            if is_earlier == Some(true) && !is_dated_earlier {
+                let gateway_age = self.started_at.read_gateway_age(self).await?;
+                is_earlier = compare(max_run_age.max(gateway_age));
+            }
+            if let Some(is_earlier) = is_earlier {
                 return Ok(is_earlier);
             }
         }
-        Ok(!wall_clock_lead.is_zero())
+        Ok(is_dated_earlier)
     }
 
     /// Reading large files or an outage can delay the look-up beyond a cancellation. So a

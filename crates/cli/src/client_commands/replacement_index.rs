@@ -7,10 +7,15 @@ use frostproof_client::{Error, RequestFilter, SignRequest};
 
 use super::reattachment::Run;
 
+/// Without a complete listing, each new file costs this many further look-ups.
+const MAX_UNLISTED_RETRY_COUNT: u32 = 4;
+/// A page has 1,000 requests, so the listing ends at about four for each file.
+const FILES_PER_PAGE: usize = 250;
+
 pub enum ReplacementIndex {
     /// The idempotency keys of the replacements, each without its `-RETRY_COUNT`.
     KeyPrefixes(HashSet<String>),
-    /// The listing failed, or would take longer than the look-ups that it saves.
+    /// The run has no release label, or the listing failed or is too long.
     Unknown,
 }
 
@@ -21,14 +26,16 @@ impl ReplacementIndex {
         if !(run.client.has_deleted_requests(run.get_remaining_timeout())).await? {
             return Ok(Self::KeyPrefixes(prefixes));
         }
+        if request.release.is_none() {
+            return Ok(Self::Unknown);
+        }
         let filter = RequestFilter {
             group: Some(request.group.clone()),
             release: request.release.clone(),
             ..RequestFilter::default()
         };
         let mut cursor = None;
-        // A page costs about as much as the look-ups of all keys of one file.
-        for _ in 0..run.file_count {
+        for _ in 0..run.file_count.div_ceil(FILES_PER_PAGE) {
             let listing = run.client.list_requests(&filter, cursor.as_deref());
             let Ok(Ok(page)) = tokio::time::timeout(run.get_remaining_timeout(), listing).await
             else {
@@ -47,12 +54,13 @@ impl ReplacementIndex {
         Ok(Self::Unknown)
     }
 
-    pub fn may_contain_replacement(&self, first_key: &str) -> bool {
+    /// `key` is absent, and has the retry count `retry_count`.
+    pub fn may_contain_later_key(&self, key: &str, retry_count: u32) -> bool {
         match self {
             Self::KeyPrefixes(prefixes) => {
-                (first_key.strip_suffix("-0")).is_some_and(|prefix| prefixes.contains(prefix))
+                (key.rsplit_once('-')).is_some_and(|(prefix, _)| prefixes.contains(prefix))
             }
-            Self::Unknown => true,
+            Self::Unknown => retry_count < MAX_UNLISTED_RETRY_COUNT,
         }
     }
 }

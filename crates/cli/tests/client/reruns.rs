@@ -1,6 +1,7 @@
 //! Which stored request a rerun of `sign` attaches to, and when it replaces a refused one.
 
 use std::{
+    collections::HashSet,
     fs::{self, File},
     io::{self, Write},
     net::{TcpListener, TcpStream},
@@ -444,9 +445,27 @@ fn retry_waits_until_a_restarted_gateway_has_read_the_clocks_of_its_peers() {
     assert_eq!(retry.wait().unwrap().code(), Some(0));
 }
 
-/// Returns the exit status of a retry whose clocks are 30% slow, and whose release is cancelled
-/// while it reads its file.
-fn retry_with_a_slow_clock(is_reachable_at_start: bool) -> Option<i32> {
+#[test]
+fn retry_replaces_an_earlier_cancellation_although_its_first_gateway_has_a_slow_clock() {
+    const FIELD: &str = "\"now_unix_ms\":";
+    static READING_COUNT: AtomicUsize = AtomicUsize::new(0);
+    let mut harness = start_with_pending_request();
+    harness.run_command("cancel --release v1", 0);
+    harness.restart_signers();
+    let (mut retry, listener) = start_retry(&harness);
+    let edit_initial_readings = |bytes: &mut [u8]| {
+        if String::from_utf8_lossy(bytes).contains(FIELD) && READING_COUNT.fetch_add(1, SeqCst) < 3
+        {
+            edit_times(bytes, FIELD.as_bytes(), b"10");
+        }
+    };
+    start_editing_proxy(&harness, listener, |_| true, edit_initial_readings);
+    assert_eq!(retry.wait().unwrap().code(), Some(0));
+}
+
+/// Returns the exit status of a retry whose clocks run at `clock_rate`, and whose release is
+/// cancelled while it reads its file.
+fn retry_with_a_slow_clock(clock_rate: f64, is_reachable_at_start: bool) -> Option<i32> {
     let mut harness = start_with_pending_request();
     let path = harness.get_path("package-0");
     fs::remove_file(&path).unwrap();
@@ -467,7 +486,7 @@ fn retry_with_a_slow_clock(is_reachable_at_start: bool) -> Option<i32> {
     let mut retry = (harness.create_command(&command))
         .env("LD_PRELOAD", find_faketime_library())
         .envs([
-            ("FAKETIME", "+0 x0.7"),
+            ("FAKETIME", format!("+0 x{clock_rate}").as_str()),
             ("FAKETIME_DONT_FAKE_MONOTONIC", "0"),
         ])
         .spawn()
@@ -486,7 +505,10 @@ fn retry_with_a_slow_clock(is_reachable_at_start: bool) -> Option<i32> {
 #[test]
 #[ignore = "needs faketime"]
 fn stock_tool_retry_with_a_slow_clock_keeps_a_cancellation_that_follows_its_start() {
-    assert_eq!(retry_with_a_slow_clock(true), Some(3));
+    // The second rate resembles a pause: even the cancellation's age exceeds the run's by a quarter.
+    for clock_rate in [0.7, 0.3] {
+        assert_eq!(retry_with_a_slow_clock(clock_rate, true), Some(3));
+    }
 }
 
 #[test]
@@ -494,7 +516,7 @@ fn stock_tool_retry_with_a_slow_clock_keeps_a_cancellation_that_follows_its_star
 #[should_panic(expected = "known issue: a later cancellation was replaced")]
 fn known_issue_stock_tool_retry_trusts_a_slow_clock_without_a_gateway_at_its_start() {
     assert_ne!(
-        retry_with_a_slow_clock(false),
+        retry_with_a_slow_clock(0.7, false),
         Some(0),
         "known issue: a later cancellation was replaced"
     );
@@ -559,6 +581,55 @@ fn report_deleted_requests(bytes: &mut [u8]) {
     edit_field(bytes, "has_deleted_requests", "false", "true ");
 }
 
+fn truncate_listing(bytes: &mut [u8]) {
+    report_deleted_requests(bytes);
+    edit_field(bytes, "next_cursor", "null", "\"99\"");
+    if String::from_utf8_lossy(bytes).contains("next_cursor") {
+        edit_field(bytes, "idempotency_key", "\"sign", "\"none");
+    }
+}
+
+#[test]
+fn retry_of_a_new_file_without_a_release_lists_nothing_and_makes_few_lookups() {
+    let harness = Harness::start_default();
+    harness.write_files("package", 1);
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    let (sender, request_lines) = mpsc::channel();
+    let record_request = move |bytes: &[u8]| {
+        let text = String::from_utf8_lossy(bytes);
+        let _ = sender.send(text.lines().next().unwrap_or_default().to_owned());
+        true
+    };
+    start_editing_proxy(&harness, listener, record_request, truncate_listing);
+    let command = format!("{SIGN} --retry-refused --url http://{address}");
+    harness.run_command(&command.replace("--release v1 ", ""), 0);
+    let request_lines: HashSet<_> = (request_lines.try_iter())
+        .take_while(|line| !line.starts_with("POST"))
+        .filter(|line| line.starts_with("GET /v1/requests"))
+        .collect();
+    assert_eq!(request_lines.len(), 5, "{request_lines:?}");
+    assert!((request_lines.iter()).all(|line| line.starts_with("GET /v1/requests/")));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the statement was submitted again")]
+async fn known_issue_retry_without_a_listing_misses_a_replacement_after_five_deleted_requests() {
+    let harness = Harness::start_default();
+    harness.write_files("package", 1);
+    let client = Client::new(harness.create_client_options()).unwrap();
+    let request = create_keyed_request(create_package_statement(Format::Dsse), 5);
+    client.sign(&request, TIMEOUT).await.unwrap();
+    let (mut retry, listener) = start_retry(&harness);
+    start_editing_proxy(&harness, listener, |_| true, truncate_listing);
+    assert_eq!(retry.wait().unwrap().code(), Some(0));
+    assert_eq!(
+        harness.list_request_ids("").len(),
+        1,
+        "known issue: the statement was submitted again"
+    );
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn retry_attaches_to_a_replacement_whose_predecessors_are_deleted() {
     let harness = Harness::start_default();
@@ -566,13 +637,6 @@ async fn retry_attaches_to_a_replacement_whose_predecessors_are_deleted() {
     let client = Client::new(harness.create_client_options()).unwrap();
     let request = create_keyed_request(create_package_statement(Format::Dsse), 2);
     client.sign(&request, TIMEOUT).await.unwrap();
-    let truncate_listing = |bytes: &mut [u8]| {
-        report_deleted_requests(bytes);
-        edit_field(bytes, "next_cursor", "null", "\"99\"");
-        if String::from_utf8_lossy(bytes).contains("next_cursor") {
-            edit_field(bytes, "idempotency_key", "\"sign", "\"none");
-        }
-    };
     for edit_response in [report_deleted_requests, truncate_listing] {
         let (mut retry, listener) = start_retry(&harness);
         start_editing_proxy(&harness, listener, |_| true, edit_response);
