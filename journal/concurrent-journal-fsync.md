@@ -11,4 +11,5 @@ an earlier failure before it waits for the journal's lock. A call that waited be
 The store's writer reports the failure within about a second and the gateway exits, but a purge may come first. That gateway's state is then behind its log, which
 only peers can repair. Closing the window needs a change in fjall, or a second descriptor for each journal file, opened before fjall writes to it.
 
-**Test.** `persist_fails_if_a_worker_fails_during_the_call` lets a worker fail in writing a table, which it records in the same way.
+**Tests.** `persist_fails_if_a_worker_fails_during_the_call` lets a worker fail in writing a table, which it records in the same way.
+`known_issue_persist_misses_the_failure_of_a_suspended_worker` suspends that worker before it records the failure. Neither test makes an fsync itself fail.

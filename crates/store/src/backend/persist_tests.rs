@@ -2,8 +2,8 @@
 
 use std::{
     cell::RefCell,
-    fs,
-    sync::{Arc, Barrier},
+    fs, io,
+    sync::{Arc, Barrier, Mutex, Once},
     thread::{self, ThreadId},
 };
 
@@ -24,12 +24,20 @@ thread_local! {
     static EXIT_GUARD: RefCell<Option<ThreadExitGuard>> = const { RefCell::new(None) };
 }
 
-struct BlockingLogger {
+#[derive(Clone)]
+struct Scenario {
     directory: String,
     test_thread_id: ThreadId,
-    /// Passed when the worker has failed, when the test's fsync starts, and when the worker has ended.
+    /// Whether the worker records its failure during the test's fsync, or only after `persist`.
+    resumes_during_fsync: bool,
+    /// Passed when the worker has failed, when it resumes, and when it has ended.
     barrier: Arc<Barrier>,
 }
+
+/// A process has only one logger, so the tests share it.
+struct BlockingLogger(Mutex<Vec<Scenario>>);
+
+static LOGGER: BlockingLogger = BlockingLogger(Mutex::new(Vec::new()));
 
 impl log::Log for BlockingLogger {
     fn enabled(&self, metadata: &log::Metadata) -> bool {
@@ -41,27 +49,30 @@ impl log::Log for BlockingLogger {
             return;
         }
         let message = record.args().to_string();
-        if message.contains(&self.directory) && message.ends_with("mode=SyncAll") {
-            if thread::current().id() == self.test_thread_id {
-                self.barrier.wait();
-                self.barrier.wait();
-                log::set_max_level(log::LevelFilter::Off);
-            } else {
+        let scenario = (self.0.lock().unwrap().iter())
+            .find(|item| message.contains(&item.directory) && message.ends_with("mode=SyncAll"))
+            .cloned();
+        if let Some(scenario) = scenario {
+            if thread::current().id() != scenario.test_thread_id {
                 EXIT_GUARD.with_borrow_mut(|guard| {
-                    guard.get_or_insert_with(|| ThreadExitGuard(self.barrier.clone()));
+                    guard.get_or_insert_with(|| ThreadExitGuard(scenario.barrier));
                 });
+            } else if scenario.resumes_during_fsync {
+                scenario.barrier.wait();
+                scenario.barrier.wait();
             }
-        } else if message.contains("crashed") && EXIT_GUARD.with_borrow(Option::is_some) {
-            self.barrier.wait();
-            self.barrier.wait();
+        } else if message.contains("crashed")
+            && let Some(barrier) = EXIT_GUARD.with_borrow(|guard| Some(guard.as_ref()?.0.clone()))
+        {
+            barrier.wait();
+            barrier.wait();
         }
     }
 
     fn flush(&self) {}
 }
 
-#[test]
-fn persist_fails_if_a_worker_fails_during_the_call() {
+fn persist_beside_failed_worker(resumes_during_fsync: bool) -> io::Result<()> {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().canonicalize().unwrap();
     let engine = Engine::open(&path).unwrap();
@@ -72,15 +83,37 @@ fn persist_fails_if_a_worker_fails_during_the_call() {
     // The first commit calls `persist`.
     engine.commit(&create_batch(1)).unwrap();
     let barrier = Arc::new(Barrier::new(2));
-    let logger = BlockingLogger {
+    LOGGER.0.lock().unwrap().push(Scenario {
         directory: path.display().to_string(),
         test_thread_id: thread::current().id(),
+        resumes_during_fsync,
         barrier: barrier.clone(),
-    };
-    log::set_logger(Box::leak(Box::new(logger))).unwrap();
+    });
+    static INSTALLATION: Once = Once::new();
+    INSTALLATION.call_once(|| log::set_logger(&LOGGER).unwrap());
     log::set_max_level(log::LevelFilter::Trace);
     // Larger than a memtable.
     engine.commit(&create_batch(6 << 20)).unwrap();
     barrier.wait();
-    assert!(engine.persist().is_err());
+    let result = engine.persist();
+    if !resumes_during_fsync {
+        barrier.wait();
+        barrier.wait();
+    }
+    (LOGGER.0.lock().unwrap()).retain(|item| !Arc::ptr_eq(&item.barrier, &barrier));
+    result
+}
+
+#[test]
+fn persist_fails_if_a_worker_fails_during_the_call() {
+    assert!(persist_beside_failed_worker(true).is_err());
+}
+
+#[test]
+#[should_panic(expected = "known issue: persist missed a worker's failure")]
+fn known_issue_persist_misses_the_failure_of_a_suspended_worker() {
+    assert!(
+        persist_beside_failed_worker(false).is_err(),
+        "known issue: persist missed a worker's failure"
+    );
 }
