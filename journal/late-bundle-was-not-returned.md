@@ -12,4 +12,8 @@ It does not replace a stored bundle for the same member or coordinator.
 
 **Cost.** The signer keeps the listing, 32 bytes for each id. In an ordinary leader change it may return a bundle that the new leader is about to announce.
 
+**What remains.** A signer does not record the announcements of a restored leader whose term a silent earlier leader still outranks. When that link times out, it applies the outdated listing
+and returns such a bundle every 60 s until the next listing, since the leader does not answer a bundle that it has. This only wastes transfers.
+`known_issue_bundle_that_an_outranked_leader_has_announced_is_returned` shows it.
+
 **Tests.** `returns_a_bundle_of_an_earlier_leader_that_is_applied_after_the_listing` and `bundle_of_an_earlier_leader_replaces_none_of_the_present_one`.
