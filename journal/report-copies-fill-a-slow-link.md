@@ -10,13 +10,18 @@ The report also delayed the coordinator's heartbeats to the leader, while the fo
 
 **Fix.** The driver tells the state machine while a gateway has not returned the credit of its transcripts, once that has lasted 200 ms. No large transcript times out until a second after the last such input.
 Without the input the timeouts are as before, so no lost signal can stop the copies. A new leader gets every report at once, and small reports never wait.
-That alone still left six copies at 20 Mbit/s. A coordinator from which the leader has received a piece of a large message within a second now also causes no handover.
-The original case then took one copy and no handover at 20, 10 and 5 Mbit/s.
+That alone still left six copies at 20 Mbit/s. A coordinator from which the leader has received a piece of a large message within a second causes no handover if that transfer began within 3 s of the term's start, or of the end of such a transfer.
+So a report causes one handover, and the next leader lets it finish. The former leader closes that coordinator's link, which drops the rest of its copy.
+The original case then took 1.1 copies at 20, 10 and 5 Mbit/s, and two without the close.
 
 **Rejected.** Doubling the timeout: it still sends four copies at 5 Mbit/s, and delays a dropped report on a fast link.
+No handover during any transfer: that took one copy, but kept a leader whose own link was the slow one, as a later check of blame found. At 2 Mbit/s the exclusion took 35 s instead of 3 s, and other groups' requests 0.5 s instead of 0.02 s.
 
 **Cost.** A large report that the leader dropped is repeated only after the link's slow transfers. A gateway of 0.1.0 returns no credit, so it can still get a further copy.
-If the link fails during a report, the handover starts up to a second later.
+The leader cannot tell its own slow link from the coordinator's slow uplink, where the handover is useless: at 5 Mbit/s another group's request waited up to 6 s, against 2 s without it.
+A leader with a slow link stays if the report begins in the first 3 s of its term.
+If the link fails during such a report, the handover starts up to a second later.
 
-**Tests.** `large_transcript_is_resent_only_after_its_transfer_or_to_a_new_leader`, `transfer_delays_no_small_transcript_and_none_for_another_gateway` and `piece_is_recent_only_at_its_receiver_and_for_max_age`.
+**Tests.** `large_transcript_is_resent_only_after_its_transfer_or_to_a_new_leader`, `transfer_delays_no_small_transcript_and_none_for_another_gateway`, `piece_is_recent_only_at_its_receiver_and_for_max_age`,
+`transfer_at_the_start_of_a_term_causes_no_handover` and `later_transfer_allows_a_handover`.
 The two drivers' parts were checked only on a cluster behind a rate-limited proxy, since a count of handovers depends on the machine's load.

@@ -20,6 +20,8 @@ const MAX_CONFIRMATION_TIME: Duration = Duration::from_secs(10);
 const EDITION_TIMEOUT: Duration = Duration::from_secs(5);
 /// A pong counts for two intervals.
 const PING_INTERVAL: Duration = Duration::from_secs(1);
+/// Exceeds the time until a coordinator sends its transcript to a new leader, or repeats it.
+const TRANSFER_GRACE_PERIOD: Duration = Duration::from_secs(3);
 
 /// The peers that one gateway reaches. Followers report it to the leader.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -73,14 +75,43 @@ impl LinkProbe {
     }
 }
 
+/// A coordinator's heartbeats wait behind its large transcript, and each handover restarts that
+/// transfer. One handover avoids a slow link of the leader, but none a slow uplink of the coordinator.
+/// So only the transfers at the start of a term, which a leader change has restarted, cause none.
+pub(crate) struct TransferGracePeriod {
+    ends_at: Duration,
+}
+
+impl TransferGracePeriod {
+    pub(crate) fn new(term_started_at: Duration) -> Self {
+        Self {
+            ends_at: term_started_at + TRANSFER_GRACE_PERIOD,
+        }
+    }
+
+    /// Removes the coordinators for which `is_sending` holds. Each of them extends the period.
+    pub(crate) fn filter_reports(
+        &mut self,
+        now: Duration,
+        reports: &mut [(usize, Reachability)],
+        is_sending: impl Fn(&PublicKey) -> bool,
+    ) {
+        if now >= self.ends_at {
+            return;
+        }
+        for (_, report) in reports {
+            if report.coordinators.iter().any(&is_sending) {
+                self.ends_at = now + TRANSFER_GRACE_PERIOD;
+                report.coordinators.retain(|key| !is_sending(key));
+            }
+        }
+    }
+}
+
 impl Reachability {
     /// Adds coordinators that the gateway may reach although it has not heard them.
     pub(crate) fn add_coordinators(&mut self, keys: impl IntoIterator<Item = PublicKey>) {
         self.coordinators.extend(keys);
-    }
-
-    pub(crate) fn remove_coordinators(&mut self, is_removed: impl Fn(&PublicKey) -> bool) {
-        self.coordinators.retain(|key| !is_removed(key));
     }
 
     pub(crate) fn can_dispatch(&self, manifest_serial: u64) -> bool {
@@ -265,6 +296,41 @@ mod tests {
     use frostproof_protocol::wire::encode_message;
 
     use super::*;
+
+    /// Returns whether a follower's report still lists the sender, for each of `transfer_seconds`.
+    fn list_sender_states(transfer_seconds: &[u64]) -> Vec<bool> {
+        let [sender, other] = [1, 2].map(|byte| PublicKey([byte; 32]));
+        let term_started_at = Duration::from_secs(1000);
+        let mut grace_period = TransferGracePeriod::new(term_started_at);
+        let mut states = Vec::new();
+        for second in 0..100 {
+            let is_sending = transfer_seconds.contains(&second);
+            let mut reports = [(0, Reachability::default())];
+            reports[0].1.add_coordinators([sender, other]);
+            let now = term_started_at + Duration::from_secs(second);
+            grace_period.filter_reports(now, &mut reports, |key| is_sending && *key == sender);
+            let [(_, report)] = reports;
+            assert!(report.coordinators.contains(&other));
+            let is_listed = report.coordinators.contains(&sender);
+            assert!(is_listed || is_sending);
+            states.extend(is_sending.then_some(is_listed));
+        }
+        states
+    }
+
+    #[test]
+    fn transfer_at_the_start_of_a_term_causes_no_handover() {
+        assert_eq!(list_sender_states(&Vec::from_iter(1..=60)), [false; 60]);
+    }
+
+    #[test]
+    fn later_transfer_allows_a_handover() {
+        assert_eq!(list_sender_states(&[10, 11, 12]), [true; 3]);
+        assert_eq!(
+            list_sender_states(&[1, 2, 10, 11]),
+            [false, false, true, true]
+        );
+    }
 
     #[test]
     fn follower_without_a_report_is_retried_only_as_the_last_candidate() {

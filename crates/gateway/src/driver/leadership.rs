@@ -220,13 +220,31 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
             .as_ref()
             .is_some_and(|term| term.number != status.term)
         {
+            self.abort_transcript_transfers();
             self.restart_standby();
         }
         if let Some(number) = status.leading_term.filter(|_| self.term.is_none()) {
             self.has_announced_term = true;
             self.drain_store_events();
-            self.gateway.start_term(self.inputs.get_now(), number);
-            self.term = Some(Term::new(number, self.inputs.replica.clone()));
+            let now = self.inputs.get_now();
+            self.gateway.start_term(now, number);
+            self.term = Some(Term::new(number, self.inputs.replica.clone(), now));
+        }
+    }
+
+    /// After a handover, the rest of a transcript would share the coordinator's uplink with the
+    /// successor's copy. Only the end of its link removes it from the send queue.
+    fn abort_transcript_transfers(&mut self) {
+        if (self.term.as_ref()).is_none_or(|term| term.requested_successor.is_none()) {
+            return;
+        }
+        let manifest = self.inputs.manifest.borrow().clone();
+        for entry in &manifest.get_document().coordinators {
+            if (self.links.get_link(&entry.key))
+                .is_some_and(|link| link.has_recent_piece(PIECE_TIMEOUT))
+            {
+                self.links.close_link(&entry.key);
+            }
         }
     }
 
@@ -296,9 +314,8 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
                     .is_some_and(|name| needed_names.contains(name.as_str()))
             })
             .min_by_key(|index| index.wrapping_sub(node_id));
-        // A coordinator's heartbeats wait behind its large transcript, which a handover would restart.
-        for (_, report) in &mut reports {
-            report.remove_coordinators(|key| {
+        if let Some(term) = &mut self.term {
+            (term.transfer_grace_period).filter_reports(now.monotonic, &mut reports, |key| {
                 (self.links.get_link(key)).is_some_and(|link| link.has_recent_piece(PIECE_TIMEOUT))
             });
         }

@@ -8,7 +8,7 @@ use frostproof_replication::{LARGE_COMMAND_BYTES, MAX_COMMAND_BYTES, Replica};
 use frostproof_store::Command;
 use tokio::task::JoinSet;
 
-use crate::{Gateway, Now, Verdict, Verification};
+use crate::{Gateway, Now, Verdict, Verification, handover::TransferGracePeriod};
 
 const PROPOSAL_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Checks of up to this cost run on the driver's own thread, which saves two wake-ups. More arrive
@@ -18,6 +18,7 @@ const VERIFICATION_JOB_COST: Cost = 8 * ROUND_COST;
 pub(super) struct Term {
     pub(super) number: u64,
     pub(super) requested_successor: Option<usize>,
+    pub(super) transfer_grace_period: TransferGracePeriod,
     replica: Replica,
     queued_commands: Vec<Bytes>,
     /// Dropped with the term; the next leader proposes whatever is still needed.
@@ -26,10 +27,11 @@ pub(super) struct Term {
 }
 
 impl Term {
-    pub(super) fn new(number: u64, replica: Replica) -> Self {
+    pub(super) fn new(number: u64, replica: Replica, now: Now) -> Self {
         Self {
             number,
             requested_successor: None,
+            transfer_grace_period: TransferGracePeriod::new(now.monotonic),
             replica,
             queued_commands: Vec::new(),
             proposals: JoinSet::new(),
