@@ -134,7 +134,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [browser-tests-hid-server-errors](browser-tests-hid-server-errors.md) | The browser tests hid server errors |
 | [byte-order-mark-inside-a-pem-file](byte-order-mark-inside-a-pem-file.md) | A byte order mark inside a PEM file hid a certificate |
 | [cancel-stopped-at-its-first-error](cancel-stopped-at-its-first-error.md) | `cancel` stopped at its first error |
-| [cancellation-readmits-a-cheater](cancellation-readmits-a-cheater.md) | A cancelled dispatch lets a known cheater spoil further attempts |
+| [cancellation-readmits-a-cheater](cancellation-readmits-a-cheater.md) | A cancelled dispatch let a known cheater spoil further attempts |
 | [case-behind-dead-links](case-behind-dead-links.md) | A leader that was cut off from the signers held its cases |
 | [case-burst-on-connect](case-burst-on-connect.md) | A connecting signer got all open cases at once |
 | [cases-after-a-ban](cases-after-a-ban.md) | A ban dismissed the cases of correct rounds |
@@ -145,6 +145,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [closed-standard-error](closed-standard-error.md) | Client commands aborted when standard error was closed |
 | [concurrent-calls-missed-the-listed-gateway](concurrent-calls-missed-the-listed-gateway.md) | Concurrent calls missed the gateway that their group lists |
 | [concurrent-imports](concurrent-imports.md) | Overlapping imports lost a secret share |
+| [concurrent-journal-fsync](concurrent-journal-fsync.md) | The store could report a state as durable after a failed fsync |
 | [concurrent-uploads](concurrent-uploads.md) | Overlapping uploads lost a public share |
 | [console-keeps-old-requests](console-keeps-old-requests.md) | The console showed requests as pending after they had finished |
 | [console-misreports-recovery](console-misreports-recovery.md) | The console misreported groups while gateways recovered |
@@ -174,6 +175,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [exclusion-without-enrollment](exclusion-without-enrollment.md) | An exclusion without an enrollment could not be checked |
 | [exit-error-breaks-json-log](exit-error-breaks-json-log.md) | The last line of a JSON log was plain text |
 | [expired-token-keeps-connection](expired-token-keeps-connection.md) | An expired token protected a connection from eviction |
+| [failed-write-of-a-fence](failed-write-of-a-fence.md) | A failed declaration stopped the cluster at a later restart |
 | [failover-missed-the-healthy-gateway](failover-missed-the-healthy-gateway.md) | Retries alternated between two failing gateways |
 | [follower-kept-refusals](follower-kept-refusals.md) | A follower kept the refusals of a corrected edition |
 | [foreign-signature-failed-verification](foreign-signature-failed-verification.md) | Another tool's `.sig` failed `verify` |
@@ -193,10 +195,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [init-beside-a-store](init-beside-a-store.md) | `gateway init` accepted a directory with a store |
 | [interrupted-cleanup-leaves-payloads](interrupted-cleanup-leaves-payloads.md) | An interrupted cleanup left a staging directory for ever |
 | [key-lookup-blocked-a-batch](key-lookup-blocked-a-batch.md) | One group's failing key look-up timed out a whole batch |
-| [large-bundles-delay-bans](large-bundles-delay-bans.md) | Large bundles that the leader cannot commit delay the return of bans |
+| [large-bundles-delay-bans](large-bundles-delay-bans.md) | Large bundles that the leader could not commit delayed the return of bans |
 | [large-request-caused-an-election](large-request-caused-an-election.md) | A request of 8 MiB caused an election |
 | [large-requests-were-resent](large-requests-were-resent.md) | Large requests were resent without end |
 | [large-round-counters](large-round-counters.md) | A round counter that JSON tools change |
+| [late-bundle-was-not-returned](late-bundle-was-not-returned.md) | A bundle that arrived after a restored leader's listing was not returned |
 | [leader-with-an-earlier-edition](leader-with-an-earlier-edition.md) | A leader with an earlier edition stopped all signing |
 | [learner-issues-by-its-own-clock](learner-issues-by-its-own-clock.md) | A learner issued a token's lifetime by its own clock |
 | [leaving-voter-blocked-the-election](leaving-voter-blocked-the-election.md) | A leaving voter blocked the election |
@@ -213,6 +216,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [misleading-group-status](misleading-group-status.md) | `can_sign` and the coordinators' states were wrong |
 | [mistaken-addresses-stopped-the-cluster](mistaken-addresses-stopped-the-cluster.md) | An edition with mistaken addresses stopped the cluster |
 | [mistyped-serial-blocks-withdrawals](mistyped-serial-blocks-withdrawals.md) | A mistyped serial blocked every later withdrawal |
+| [new-leader-delays-retention](new-leader-delays-retention.md) | A leader with a new disk delayed retention by a further period |
 | [no-handover-during-an-upgrade](no-handover-during-an-upgrade.md) | A partition during an upgrade from 0.1.0 stopped all signing |
 | [nonce-grace-cut-short](nonce-grace-cut-short.md) | A short nonce lifetime cut the grace period |
 | [objection-timeout](objection-timeout.md) | A member was excluded for an equivocated round |
@@ -240,9 +244,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [python-ignored-no-proxy-entries](python-ignored-no-proxy-entries.md) | The Python client ignored entries of `no_proxy` |
 | [python-proxy-variables](python-proxy-variables.md) | Unrelated proxy variables broke the Python client |
 | [python-refused-a-mounted-key](python-refused-a-mounted-key.md) | The Python client refused a mounted requester key |
+| [python-rejects-an-intermediate-authority](python-rejects-an-intermediate-authority.md) | Python's `ca_file` trusted only self-signed certificates |
 | [python-tests-on-other-interpreters](python-tests-on-other-interpreters.md) | Two Python tests failed on other interpreters |
 | [redefined-group-replaces-approval](redefined-group-replaces-approval.md) | Approving a draft withdrew a running group's terms |
-| [refusal-waits-for-member-links](refusal-waits-for-member-links.md) | A policy refusal waits while no gateway reaches the members |
+| [refusal-waits-for-member-links](refusal-waits-for-member-links.md) | A policy refusal waited while no gateway reached the members |
+| [refused-edition-took-effect](refused-edition-took-effect.md) | An edition that got 400 took effect |
 | [rejected-group-reported-as-healthy](rejected-group-reported-as-healthy.md) | A group that no coordinator knew was reported as healthy |
 | [rejected-skip-blocks-enrollments](rejected-skip-blocks-enrollments.md) | A rejected `--skip-group` blocked later enrollments |
 | [rejection-after-a-lost-response](rejection-after-a-lost-response.md) | A request was signed after its final rejection |
@@ -255,10 +261,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [repeated-rounds-filled-hook-slots](repeated-rounds-filled-hook-slots.md) | Repeated rounds of denied requests filled their group's hook processes |
 | [replaced-file-loses-owner](replaced-file-loses-owner.md) | `keys import` took `shares.json` from the signer's user |
 | [replaced-key-and-an-unlisted-leader](replaced-key-and-an-unlisted-leader.md) | A replaced key's request was authorized again only if its group accepted the leader |
-| [replaced-voter-accepts-an-unreachable-edition](replaced-voter-accepts-an-unreachable-edition.md) | A replaced voter accepts an edition that no node can fetch |
+| [replaced-voter-accepts-an-unreachable-edition](replaced-voter-accepts-an-unreachable-edition.md) | A replaced voter accepted an edition that no node could fetch |
 | [replaced-voter-followed-a-stolen-key](replaced-voter-followed-a-stolen-key.md) | A replaced voter kept a stolen key in the lead |
 | [replication-suspicions](replication-suspicions.md) | Suspicions about replication that remain as they are |
-| [report-copies-fill-a-slow-link](report-copies-fill-a-slow-link.md) | Copies of a large report fill a slow link (open) |
+| [report-copies-fill-a-slow-link](report-copies-fill-a-slow-link.md) | Copies of a large report filled a slow link |
 | [rerun-ignores-its-replacement](rerun-ignores-its-replacement.md) | A rerun of `--retry-refused` ignored its signed replacement |
 | [rerun-signed-a-damaged-signature-file](rerun-signed-a-damaged-signature-file.md) | A rerun signed a truncated signature file |
 | [restart-after-replaced-program](restart-after-replaced-program.md) | A node whose program was replaced could not execute itself again |
@@ -269,15 +275,20 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [restore-of-an-incomplete-disk](restore-of-an-incomplete-disk.md) | `restore` accepted a disk that had lost its log |
 | [restore-refuses-damaged-record](restore-refuses-damaged-record.md) | `restore` refused a directory for a record that it replaces |
 | [restore-under-an-earlier-edition](restore-under-an-earlier-edition.md) | A restore undid the editions after its backup |
+| [resumed-gateway-trusts-old-readings](resumed-gateway-trusts-old-readings.md) | A gateway that resumed from a suspension confirmed an early finish time |
 | [retention-and-wrong-clocks](retention-and-wrong-clocks.md) | One wrong clock deleted finished requests on all gateways |
 | [retention-drops-group-binding](retention-drops-group-binding.md) | Retention deleted the binding of a group that only 0.1.0 had used |
+| [retention-hides-a-replacement](retention-hides-a-replacement.md) | Retention hid a replacement from `sign --retry-refused` |
 | [retired-group-enrolled-unseen](retired-group-enrolled-unseen.md) | `manifest enroll` accepted a retired group unseen |
 | [retired-requester-left-requests-pending](retired-requester-left-requests-pending.md) | Requests of a retired client key stayed pending for a day |
 | [retired-signer-misses-its-edition](retired-signer-misses-its-edition.md) | A retired signer does not receive the edition that retires it |
 | [retry-joins-earlier-hook-runs](retry-joins-earlier-hook-runs.md) | A retry was refused by the hook runs of an earlier request |
 | [retry-refused-and-cancellation](retry-refused-and-cancellation.md) | `sign --retry-refused` undid a cancellation, or was ignored |
+| [retry-replaces-its-own-refusal](retry-replaces-its-own-refusal.md) | `sign --retry-refused` replaced its own refusals |
 | [revocation-reported-as-failure](revocation-reported-as-failure.md) | `tokens revoke` reported a failure for its own revocation |
 | [revoked-token-calls-in-progress](revoked-token-calls-in-progress.md) | Calls in progress outlived the revocation of their token |
+| [rollback-to-0-1-discarded-the-log](rollback-to-0-1-discarded-the-log.md) | Going back to 0.1.0 just after the raise discarded the log |
+| [second-header-behind-large-cases](second-header-behind-large-cases.md) | A second header waited for the checks of large cases |
 | [setup-lock-in-the-data-directory](setup-lock-in-the-data-directory.md) | Setup commands waited for a running signer |
 | [shared-hook-queries-are-not-preempted](shared-hook-queries-are-not-preempted.md) | Hung hook queries that two coordinators shared were not preempted |
 | [shares-after-the-last-flush](shares-after-the-last-flush.md) | A stopping signer sent shares that its audit log did not count |
@@ -292,6 +303,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [slow-denials-never-refused](slow-denials-never-refused.md) | Slow hooks never got a request refused |
 | [slow-followers-grew-logs](slow-followers-grew-logs.md) | One slow follower made a log grow without bound |
 | [slow-links-between-gateways](slow-links-between-gateways.md) | A round trip of 400 ms between gateways failed every call |
+| [slow-signer-disk](slow-signer-disk.md) | A member with a slow disk stalled its groups |
 | [slow-uploads-exceed-memory-budget](slow-uploads-exceed-memory-budget.md) | Slow uploads held five times their charged memory |
 | [sole-voter-fetched-the-common-log](sole-voter-fetched-the-common-log.md) | A sole voter fetched its learner's whole log at each start |
 | [spaces-around-an-idempotency-key](spaces-around-an-idempotency-key.md) | One idempotency key named two requests |
@@ -305,6 +317,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [store-suspicions](store-suspicions.md) | Suspicions about the store that did not reproduce |
 | [stuck-groups-block-admission](stuck-groups-block-admission.md) | Stuck groups made healthy groups get 429 |
 | [timeout-hid-an-untrusted-certificate](timeout-hid-an-untrusted-certificate.md) | A timeout hid an untrusted certificate |
+| [token-lease-outlasted-a-suspension](token-lease-outlasted-a-suspension.md) | A resumed gateway accepted a revoked token |
 | [token-lifetime-from-a-wrong-clock](token-lifetime-from-a-wrong-clock.md) | One wrong clock prolonged a token |
 | [token-sent-to-a-plaintext-proxy](token-sent-to-a-plaintext-proxy.md) | A token reached `HTTP_PROXY` in clear text |
 | [torn-index-journal](torn-index-journal.md) | A torn write of the index journal prevented every start |
