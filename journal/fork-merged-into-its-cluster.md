@@ -32,8 +32,14 @@ Now each replica records a hash of every committed membership entry with the ind
 different hash at one index. The gate, a snapshot's receiver and each link's listener compare those. Only committed entries count, so one history never conflicts with itself, and the gate's model needs no new action: the check only prevents steps after a loss.
 A first version used only applied entries, and missed a replica that had crashed before its state was fsynced. The committed entries of its log now count too.
 
+**Forks with two voters.** An independent model's check on real processes rolled back the first two gateways of five. Their leader added the other three and overwrote their logs: a link carries the history
+as of its sender's last committed membership, and an addition is replicated before it commits. With a short log, the two followed the cluster on top of their own applied state, since only a sole voter compared payloads.
+Both cases need a peer that the fork's membership lacks. So a leader now fetches such a peer's history before it adds it, and a replica follows or copies one only if that log holds its applied entries with the same payloads.
+Neither refuses a valid leader of the same history. The fork's leader stops once the histories differ and the other one has grown from its members.
+
 | rejected | cause |
 | --- | --- |
+| Comparing payloads within each append | Appends must reach Raft in link order, and entries before the append's previous log id differ too. |
 | That history in the snapshot's metadata | Release 0.2.0 parses it. The receiver fetches the history with a request of its own. |
 | Refusing a source whose history has a gap | Every cluster of 0.2.0 has one, so a gateway that it had removed could not be listed again with its `data_dir`. |
 | Stopping either side of a conflict between running replicas | Each has a majority of its own voters, and neither can tell which one its operator wants. Both log the cause. |
@@ -48,7 +54,9 @@ A first version used only applied entries, and missed a replica that had crashed
 **What remains.** A fork is still copied if it has added and removed its other gateways under release 0.2.0 and has purged those entries: nothing of them is left to compare.
 A gateway that runs 0.2.0 compares nothing, and sends no history. A fork that has changed no member, lacks the file `fork`, and ends before the index at which its cluster grew, recovers from a snapshot as a stale disk does if its peers
 have purged the entries to compare. It then lacks what it acknowledged alone.
+A fork with several voters serves until it has fetched the edition and reaches an added gateway, for the [same reason](editions-rolled-back-with-the-disk.md) as a sole voter. Its leader adds peers unchecked while a member runs 0.2.0.
+The comparison with a non-member is periodic, so it misses a fork whose first different entry is less than 100 ms old.
 
-**Cost.** Each membership entry costs each replica one more synced file, of at most 12 kB, which each link also carries once. Each start and each snapshot take one more round trip. Each start fetches one more entry. A sole voter that cannot write the file removes no learner. A sole voter that restarts beside a learner first [compares their common log](sole-voter-fetched-the-common-log.md). The intact gateways wait for an operator if the fork has the highest log. A forged notice now stops a single gateway across restarts, until a restore.
+**Cost.** A follower that has missed its leader's addition first hashes their common log, and needs its own link to that leader. Each membership entry costs each replica one more synced file, of at most 12 kB, which each link also carries once. Each start and each snapshot take one more round trip. Each start fetches one more entry. A sole voter that cannot write the file removes no learner. A sole voter that restarts beside a learner first [compares their common log](sole-voter-fetched-the-common-log.md). The intact gateways wait for an operator if the fork has the highest log. A forged notice now stops a single gateway across restarts, until a restore.
 
 **Tests.** The unit tests in `crates/replication/src/fork.rs` and `membership_history.rs`, which tries all pairs of logs of up to five entries. The `fork_*` and `known_issue_fork_*` tests, `sole_voter_removes_no_learner_until_it_has_recorded_the_removal`, and `first_replica_restarts_beside_a_learner_and_completes_the_growth`, in `crates/replication/tests/operations/membership.rs`.

@@ -17,7 +17,7 @@ use crate::node::Node;
 use crate::rpc::{PeerClient, Request, Response};
 use crate::{Error, GateState};
 
-const FORK_CAUSE: &str = "its cluster has added replicas that this replica's data directory lacks. This replica has led alone since a rollback, and the cluster lacks what it has acknowledged since then; move this replica's data directory aside, and start it with the latest manifest. If no such cluster exists, restore from that directory instead";
+const FORK_CAUSE: &str = "its cluster has added replicas that this replica's data directory lacks. This replica has led alone, or with other rolled-back replicas, since a rollback, and the cluster lacks what it has acknowledged since then; move this replica's data directory aside, and start it with the latest manifest. If no such cluster exists, restore from that directory instead";
 
 /// Makes each later start stay in the boot gate, and returns the error that stops this one.
 pub(crate) async fn record_fork(node: &Node, peer_name: String) -> Error {

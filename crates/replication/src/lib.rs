@@ -49,6 +49,7 @@ mod storage;
 mod storage_contract_tests;
 mod tasks;
 mod types;
+mod unadded_peers;
 #[cfg(test)]
 mod upgrade_tests;
 

@@ -19,6 +19,7 @@ use crate::membership::{Membership, NODE_ID_LIMIT, PublicKey, RaftMembership};
 use crate::node::Node;
 use crate::peer_table::{PeerList, PeerTable};
 use crate::rpc::PeerConnection;
+use crate::unadded_peers::list_addable_keys;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// A replica has caught up if it holds what was committed this many checks ago. That exceeds the
@@ -42,8 +43,8 @@ pub(crate) async fn change_membership(node: &Node, raft: &Raft) -> Result<(), Er
     let mut is_raise_durable = false;
     loop {
         let checked_keys = match node.is_sole_voter() {
-            true => Some(check_unadded_peers(node).await?),
-            false => None,
+            true => check_unadded_peers(node).await?,
+            false => list_addable_keys(node).await?,
         };
         let metrics = raft.metrics().borrow_watched().clone();
         let current = Membership::from(metrics.membership_config.membership());
@@ -80,11 +81,7 @@ pub(crate) async fn change_membership(node: &Node, raft: &Raft) -> Result<(), Er
         let has_earlier_release = (peers.list_members().iter())
             .any(|(_, client)| client.data.is_connected() && client.get_feature_version() < 3);
         // Each sweep needs a learner, so a mistaken key would block a restart even under a corrected list.
-        let can_add = |key: &PublicKey| {
-            has_earlier_release
-                || (checked_keys.as_ref())
-                    .map_or_else(|| peers.is_connected(key), |keys| keys.contains(key))
-        };
+        let can_add = |key: &PublicKey| has_earlier_release || checked_keys.contains(key);
         let mut step = match (is_leading, current.has_keys()) {
             (false, _) => None,
             (true, false) => is_raise_durable

@@ -54,6 +54,11 @@ impl MembershipHistory {
         other.0.iter().for_each(|span| self.push_span(*span));
     }
 
+    /// Returns the index of the last membership entry.
+    pub fn get_last_entry_index(&self) -> Option<u64> {
+        self.0.last().map(|span| span.first_index)
+    }
+
     pub fn conflicts_with(&self, other: &Self) -> bool {
         other.0.iter().any(|span| {
             let start = (self.0).partition_point(|own| own.end_index <= span.first_index);

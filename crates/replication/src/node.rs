@@ -1,5 +1,6 @@
 //! The state that a replica's tasks share.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -31,6 +32,8 @@ pub(crate) struct Node {
     pub peers: Arc<PeerTable>,
     /// The replicas that were declared lost since this start.
     pub lost_keys: parking_lot::Mutex<Vec<PublicKey>>,
+    /// The keys outside the membership whose logs were found to hold this replica's applied entries.
+    pub verified_keys: parking_lot::Mutex<BTreeSet<PublicKey>>,
     /// Weak, so that the queue closes with the last handle of the replica.
     pub proposals: mpsc::WeakSender<Proposal>,
     /// Set after the boot gate.
@@ -65,6 +68,7 @@ impl Node {
         let node = Self {
             peers: Arc::new(peers),
             lost_keys: Default::default(),
+            verified_keys: Default::default(),
             status: StatusPublisher::default(),
             failover: Arc::new(FailoverHandle::new(&config)),
             config,

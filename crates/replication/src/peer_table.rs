@@ -134,11 +134,6 @@ impl PeerTable {
         self.state.lock().clients.get(key).cloned()
     }
 
-    pub fn is_connected(&self, key: &PublicKey) -> bool {
-        self.find_client(key)
-            .is_some_and(|client| client.data.is_connected())
-    }
-
     /// This replica's own key is that of its operator's commands.
     pub fn is_authorized(&self, key: &PublicKey) -> bool {
         *key == self.own_key

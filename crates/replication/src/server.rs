@@ -283,6 +283,13 @@ async fn answer_request(
             _ if node.peers.find_node_id(&peer_key).is_none() && node.is_sole_voter() => Err(
                 CallError::Rejected("this sole voter has not added the sender".to_owned()),
             ),
+            _ if node.peers.find_node_id(&peer_key).is_none()
+                && !node.verified_keys.lock().contains(&peer_key) =>
+            {
+                Err(CallError::Rejected(
+                    "the sender is no member, and its log is not known to hold this replica's applied entries".to_owned(),
+                ))
+            }
             (Some(raft), Request::InstallSnapshot { vote, last_log_id }) => {
                 let installation =
                     install_leader_snapshot(node, raft, &peer_key, vote, last_log_id);

@@ -22,6 +22,7 @@ use crate::raft_network::RaftNetwork;
 use crate::read_barrier::{BarrierSender, serve_barriers, wait_for_barrier};
 use crate::revocation::exchange_reports;
 use crate::server::serve_requests;
+use crate::unadded_peers::verify_unadded_peers;
 use crate::{Error, GateState};
 
 pub(crate) enum StopMode {
@@ -152,6 +153,7 @@ async fn run_raft(node: &Node) -> Result<(), Error> {
     tokio::select! {
         error = failover.run() => Err(error),
         error = wait_for_rollback_notice(node) => Err(error),
+        never = verify_unadded_peers(node) => match never {},
         result = open_gate => result,
     }
 }

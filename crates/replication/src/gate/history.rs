@@ -14,7 +14,7 @@ use crate::membership_history::fetch_membership_history;
 use crate::node::Node;
 use crate::rpc::messages::EntryHash;
 use crate::rpc::{FetchResponse, PeerClient, Request, Response};
-use crate::types::LogId;
+use crate::types::{LogId, get_next_index};
 
 /// `target` is the highest log id of any peer, and `source` holds it.
 pub(super) async fn has_same_history(
@@ -27,13 +27,16 @@ pub(super) async fn has_same_history(
     if (node.storage.get_membership_history()).conflicts_with(&source_history) {
         return Ok(false);
     }
-    if node.is_sole_voter() && !has_same_entries(node, source, target).await? {
+    if node.is_sole_voter() && !has_same_entries(node, source, 0, target).await? {
         return Ok(false);
     }
     let log = &node.storage.log;
     if log.lock_index().get_last_log_id() <= Some(target) {
         if !has_same_membership(node, source, source_membership).await? {
             return Ok(false);
+        }
+        if !node.is_sole_voter() && node.peers.find_node_id(&source.public_key).is_none() {
+            return Ok(compare_logs(node, source, 0).await? == LogComparison::Consistent);
         }
         let Some(applied) = node.storage.applier.get_applied_log_id() else {
             return Ok(true);
@@ -52,6 +55,56 @@ pub(super) async fn has_same_history(
     Ok(target.index >= committed_end_index
         || target.index + 1 < index.get_first_index()
         || index.get_log_id(target.index) == Some(target))
+}
+
+#[derive(PartialEq, Eq)]
+pub(crate) enum LogComparison {
+    Consistent,
+    /// The peer lags, or has another history.
+    AppliedEntryMissing,
+    /// The peer has another history.
+    DifferentPayloads,
+}
+
+/// Checks that the log of `peer` holds this replica's applied entries, with the same payloads from
+/// `first_index` on. Entries that either log has purged are not compared.
+pub(crate) async fn compare_logs(
+    node: &Node,
+    peer: &PeerClient,
+    first_index: u64,
+) -> Result<LogComparison, CallError> {
+    let mut target = node.storage.applier.get_applied_log_id();
+    if let Some(applied) = target
+        && let FetchResponse::TargetMissing = find_entry(peer, applied).await?
+    {
+        return Ok(LogComparison::AppliedEntryMissing);
+    }
+    // Raft would also keep unapplied entries whose log ids the peer holds, so search for the last one.
+    let end_index = get_next_index(node.storage.log.lock_index().get_last_log_id());
+    let mut range = get_next_index(target)..end_index;
+    while !range.is_empty() {
+        let index = range.start.midpoint(range.end);
+        let Some(log_id) = node.storage.log.lock_index().get_log_id(index) else {
+            let cause = format!("entry {index} was removed during the comparison");
+            return Err(CallError::Failed(cause));
+        };
+        match find_entry(peer, log_id).await? {
+            FetchResponse::TargetMissing => range.end = index,
+            _ => (target, range.start) = (Some(log_id), index + 1),
+        }
+    }
+    Ok(match target.filter(|target| target.index >= first_index) {
+        Some(target) if !has_same_entries(node, peer, first_index, target).await? => {
+            match find_entry(peer, target).await? {
+                FetchResponse::Entries { .. } => LogComparison::DifferentPayloads,
+                _ => {
+                    let cause = format!("entry {} was removed during the comparison", target.index);
+                    return Err(CallError::Failed(cause));
+                }
+            }
+        }
+        _ => LogComparison::Consistent,
+    })
 }
 
 /// Compares the payload of the last membership entry that is known to be committed. A fork may
@@ -78,10 +131,11 @@ async fn has_same_membership(
 /// payloads tell. All its entries are committed, so a higher log must contain the last one.
 ///
 /// Both histories can hold the same entry at one log id, so this compares all entries that both logs
-/// retain.
+/// retain, from `min_index` on.
 async fn has_same_entries(
     node: &Node,
     source: &PeerClient,
+    min_index: u64,
     target: LogId,
 ) -> Result<bool, CallError> {
     let log = &node.storage.log;
@@ -94,10 +148,10 @@ async fn has_same_entries(
         let Some(last) = last.filter(is_retained) else {
             return Ok(true);
         };
-        (index.get_first_index(), last)
+        (index.get_first_index().max(min_index), last)
     };
     if source.get_feature_version() < 3 {
-        return has_same_fetched_entries(log, source, last).await;
+        return has_same_fetched_entries(log, source, first_index, last).await;
     }
     let request = Request::HashEntries {
         first_index,
@@ -164,6 +218,7 @@ pub(crate) async fn hash_entries(
 async fn has_same_fetched_entries(
     log: &LogStore,
     source: &PeerClient,
+    min_index: u64,
     last: LogId,
 ) -> Result<bool, CallError> {
     let mut next_log_id = Some(last);
@@ -172,8 +227,8 @@ async fn has_same_fetched_entries(
         let end_index = log_id.index + 1;
         let (first_index, own_entries) = {
             let index = log.lock_index();
-            let first_index =
-                (end_index.saturating_sub(max_entry_count)).max(index.get_first_index());
+            let first_index = (end_index.saturating_sub(max_entry_count))
+                .max(index.get_first_index().max(min_index));
             if first_index >= end_index || index.get_log_id(log_id.index) != Some(log_id) {
                 break;
             }

@@ -27,7 +27,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub(crate) use self::declaration::{accept_declaration, declare_lost};
-pub(crate) use self::history::hash_entries;
+pub(crate) use self::history::{LogComparison, compare_logs, hash_entries};
 pub(crate) use self::new_entry::commit_empty_entry;
 pub(crate) use self::probe::{answer_detailed_probe, answer_probe, probe_peer, probe_periodically};
 use crate::catch_up::{CopyError, copy_log};

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use frostproof_replication::{
-    Error, GateState, HandoverPriority, Peer, ReplicaConfig, StateMachine, restore,
+    Error, GateState, HandoverPriority, Peer, ReplicaConfig, SnapshotSource, StateMachine, restore,
 };
 use futures::FutureExt;
 
@@ -853,6 +853,104 @@ async fn fork_with_several_voters_and_its_running_cluster_do_not_overwrite_each_
         cluster.commit_commands(1, 5, 100).await;
         cluster.assert_nothing_lost().await;
     }
+}
+
+/// Grows a cluster from the replicas 0 and 1 to five, and rolls those two back. Returns while they
+/// have committed `forked_count` commands of their own, beside the other three.
+async fn start_two_voter_fork(forked_count: usize) -> Deployment {
+    let indexes = [0, 1, 2, 3, 4];
+    let mut deployment = Deployment::launch(5, &[0, 1]).await;
+    deployment.cluster.crash_all().await;
+    let old_configs = deployment.cluster.configs[..2].to_vec();
+    for index in [0, 1] {
+        deployment.cluster.back_up_disk(index);
+    }
+    deployment.start_voters(&[0, 1]).await;
+    deployment.cluster.commit_commands(0, 20, 100).await;
+    deployment.publish_peers(&indexes, &indexes);
+    deployment.start_voters(&indexes).await;
+    deployment.commit_serial(&indexes, &indexes).await;
+    let cluster = &mut deployment.cluster;
+    cluster.assert_nothing_lost().await;
+    for (index, config) in old_configs.into_iter().enumerate() {
+        cluster.crash_node(index).await;
+        cluster.restore_disk(index);
+        cluster.configs[index] = config;
+    }
+    cluster.commit_commands(2, 5, 100).await;
+    deployment.start_voters(&[0, 1]).await;
+    commit_forked_commands(&deployment.cluster, forked_count, 100).await;
+    deployment
+}
+
+#[tokio::test]
+async fn fork_with_two_voters_stops_instead_of_adding_or_following_its_former_peers() {
+    // The fork's log ends before or after the index of the growth.
+    for forked_count in [2, 60] {
+        let mut deployment = start_two_voter_fork(forked_count).await;
+        deployment.publish_peers_again(&[0, 1, 2, 3, 4], &[0, 1]);
+        let cluster = &mut deployment.cluster;
+        let failures = [0, 1].map(|index| Box::pin(cluster.get_replica(index).wait_for_failure()));
+        let error = (limit_duration("failure", futures::future::select_all(failures)).await).0;
+        assert!(error.to_string().contains("since a rollback"), "{error}");
+        cluster.commit_commands(2, 5, 100).await;
+        for index in [0, 1] {
+            let applied = (cluster.get_machine(index).state.lock()).get_sequence_numbers();
+            assert!(!applied.contains_key(&15), "replica {index}");
+            cluster.crash_node(index).await;
+        }
+        cluster.assert_nothing_lost().await;
+    }
+}
+
+#[tokio::test]
+async fn fork_with_two_voters_and_a_short_log_follows_no_former_peer() {
+    let mut deployment = start_two_voter_fork(2).await;
+    // Without a majority, replica 0 commits no membership that would show the fork.
+    deployment.cluster.crash_node(1).await;
+    deployment.publish_peers_again(&[0, 1, 2, 3, 4], &[0]);
+    // Time for the entries that it must not take.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    let cluster = &mut deployment.cluster;
+    let applied = cluster.get_machine(0).state.lock().get_sequence_numbers();
+    assert!(!applied.contains_key(&15));
+
+    let snapshot = cluster.get_machine(0).clone().create_snapshot().unwrap();
+    snapshot.persist().unwrap();
+    cluster.crash_node(0).await;
+    cluster.start_node(0).await;
+    assert_refused(cluster, 0, "different histories").await;
+}
+
+#[tokio::test]
+async fn fork_with_two_voters_keeps_no_unapplied_entry_under_a_reused_log_id() {
+    let mut deployment = start_two_voter_fork(2).await;
+    for index in [0, 1] {
+        deployment.cluster.crash_node(index).await;
+    }
+    deployment.publish_peers_again(&[0, 1, 2, 3, 4], &[0]);
+    let cluster = &mut deployment.cluster;
+    cluster.start_node(0).await;
+    // Under other log ids than the cluster's, the entries count as uncommitted and are replaced.
+    let is_refused = |gate: &GateState| has_mismatch(gate, "different histories");
+    cluster
+        .wait_for_gate(0, |gate| gate.is_open() || is_refused(gate))
+        .await;
+    if !cluster.get_status(0).gate.is_open() {
+        cluster.crash_node(0).await;
+    }
+    cluster.assert_nothing_lost().await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: two rolled-back replicas form a cluster")]
+async fn known_issue_all_voters_of_an_earlier_list_form_a_cluster_after_a_rollback() {
+    let cluster = start_two_voter_fork(1).await.cluster;
+    let applied = cluster.get_machine(0).state.lock().get_sequence_numbers();
+    assert!(
+        applied.len() >= cluster.history.get_acknowledged_count(),
+        "known issue: two rolled-back replicas form a cluster, without acknowledged commands"
+    );
 }
 
 #[tokio::test]
