@@ -8,7 +8,7 @@ An independent model compared the limits that the manual of 0.2.0 admits with th
 | limit | state |
 | --- | --- |
 | Stale disks on a majority of gateways lose requests unnoticed. So does a rollback of a single gateway. | No fix while a majority suffices to commit: every copy may be gone, and an old disk is a valid earlier state. |
-| So does a rollback of a gateway's disk and manifest to when it was the only one. | [Partly fixed](editions-rolled-back-with-the-disk.md): its peers tell it. No fix while none of them reaches it. |
+| So does a rollback of a gateway's disk and manifest to when it was the only one, or of all gateways of an earlier list. | [Partly fixed](editions-rolled-back-with-the-disk.md): its peers tell it. No fix while none of them reaches it. |
 | A single gateway takes damage to its last write for an incomplete write, and drops it. | Nothing can recover the only copy. Detection is possible, not built: a second synced write before each acknowledgement would tell the two apart. |
 | `declare-lost` can lose requests if another disk was rolled back. | No fix: the two disks may have held the only copies. [The model](restart-beside-a-dead-peer.md) shows the loss. The command refuses if it finds a disk empty or damaged. |
 | That declaration ends when the other gateways restart. | Possible, not built, and a lasting one would prolong the risk above. |
