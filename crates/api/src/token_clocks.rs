@@ -15,19 +15,25 @@ const CLOCK_POLL_INTERVAL: Duration = Duration::from_millis(100);
 impl Api {
     /// An expiry is stored, so it must not depend on one clock.
     pub async fn wait_for_agreed_time(&self) -> Result<u64, Problem> {
+        // After a suspension, this needs a new link, which invalidates stale clock readings.
+        self.barrier.synchronize(Instant::now()).await?;
         let get_time = || (self.context.clock).get_agreed_unix_ms(self.get_min_clock_count());
         let detail = "expires_in_seconds needs a majority of the gateways' clocks to be known and to agree within a minute";
         wait_for_readings(get_time, detail).await
     }
 
     /// Returns whether the expiry of `token` would be checked by this gateway's clock alone, although
-    /// another one should be available.
+    /// another one should be available, or is undecided while the other clocks are read again.
     pub fn needs_peer_clock(&self, token: &TokenRecord) -> bool {
         let clock = &self.context.clock;
-        token.limits.expires_at_unix_ms.is_some()
-            && !clock.has_peer_reading()
-            && clock.has_peers()
-            && self.get_min_clock_count() > 1
+        token
+            .limits
+            .expires_at_unix_ms
+            .is_some_and(|expiry_unix_ms| {
+                (!clock.has_peer_reading() && clock.has_peers() && self.get_min_clock_count() > 1)
+                    || (clock.is_refreshing_readings()
+                        && clock.has_passed(expiry_unix_ms).is_none())
+            })
     }
 
     pub async fn wait_for_peer_clock(&self, token: &TokenRecord) -> Result<(), Problem> {

@@ -17,6 +17,8 @@ const TOLERANCE_MS: u64 = 60_000;
 const MAX_READING_AGE_MS: i64 = 5_000;
 /// A later answer is discarded: a pause or a stalled link may have made it that much too early.
 const MAX_ROUND_TRIP_MS: i64 = 5_000;
+/// Peers are queried each second, so those that run replace an invalidated reading within this time.
+const REFRESH_TIMEOUT_MS: i64 = 2_000;
 /// Without peers, a step of the clock must hold for this long.
 const STEP_CONFIRMATION_MS: i64 = 3_600_000;
 
@@ -39,8 +41,9 @@ struct Readings {
     peers: BTreeMap<PublicKey, Option<Reading>>,
     /// The median's range before an edition replaced all known peers, or a replaced voter's time.
     previous_median_range: Option<[Reading; 2]>,
-    /// A query up to this monotonic time may precede a suspension, so its answer confirms no event.
-    invalidated_at_ms: i64,
+    /// The last announced time that contradicted the readings. A query up to its monotonic time may
+    /// precede a suspension, so its answer confirms no event and decides no lifetime.
+    invalidation: Option<Reading>,
     own: Reading,
     /// The first own reading after the start or the last step.
     last_step: Reading,
@@ -130,6 +133,11 @@ impl ClusterClock {
         self.update_readings().has_passed(unix_ms)
     }
 
+    /// Returns whether answers that replace invalidated readings are still expected.
+    pub fn is_refreshing_readings(&self) -> bool {
+        self.update_readings().is_refreshing_readings()
+    }
+
     fn update_readings(&self) -> MutexGuard<'_, Readings> {
         let mut readings = self.readings.lock().expect("lock is not poisoned");
         readings.record_own_reading(Reading {
@@ -163,7 +171,7 @@ impl Readings {
         Self {
             peers: BTreeMap::new(),
             previous_median_range: None,
-            invalidated_at_ms: -1,
+            invalidation: None,
             own,
             last_step: own,
             reference: own,
@@ -199,14 +207,18 @@ impl Readings {
 
     fn record_answer(&mut self, key: &PublicKey, queried_at_ms: i64, unix_ms: u64) -> Option<bool> {
         let round_trip_ms = self.own.monotonic_ms.saturating_sub(queried_at_ms);
-        (queried_at_ms > self.invalidated_at_ms && (0..=MAX_ROUND_TRIP_MS).contains(&round_trip_ms))
+        (0..=MAX_ROUND_TRIP_MS.min(self.get_max_valid_age_ms()))
+            .contains(&round_trip_ms)
             .then(|| self.record_peer_time(key, unix_ms))
     }
 
     fn record_announced_time(&mut self, key: &PublicKey, unix_ms: u64) {
         if self.has_known_peer() {
             if unix_ms.saturating_sub(self.get_event_unix_ms()) >= TOLERANCE_MS {
-                self.invalidated_at_ms = self.own.monotonic_ms;
+                self.invalidation = Some(Reading {
+                    unix_ms,
+                    ..self.own
+                });
             }
         } else if !self.peers.is_empty()
             && !self.peers.contains_key(key)
@@ -219,6 +231,17 @@ impl Readings {
             };
             self.previous_median_range = Some([reading; 2]);
         }
+    }
+
+    fn get_max_valid_age_ms(&self) -> i64 {
+        (self.invalidation).map_or(i64::MAX, |reading| reading.get_age_ms(self.own) - 1)
+    }
+
+    fn is_refreshing_readings(&self) -> bool {
+        let max_age_ms = self.get_max_valid_age_ms();
+        max_age_ms < REFRESH_TIMEOUT_MS
+            && (self.peers.values().flatten())
+                .any(|reading| reading.get_age_ms(self.own) > max_age_ms)
     }
 
     fn record_peer_time(&mut self, key: &PublicKey, unix_ms: u64) -> bool {
@@ -257,8 +280,7 @@ impl Readings {
     }
 
     fn is_event_time_confirmed(&self, unix_ms: u64) -> bool {
-        let valid_age_ms = self.own.monotonic_ms - self.invalidated_at_ms - 1;
-        let times = self.list_times(MAX_READING_AGE_MS.min(valid_age_ms));
+        let times = self.list_times(MAX_READING_AGE_MS.min(self.get_max_valid_age_ms()));
         !self.peers.is_empty()
             && (times.get(1)).is_some_and(|time| time.saturating_sub(TOLERANCE_MS) <= unix_ms)
     }
@@ -294,14 +316,14 @@ impl Readings {
         if self.peers.is_empty() {
             return (self.own.unix_ms, self.own.unix_ms);
         }
-        let times = self.list_times(i64::MAX);
-        let earliest_index = times.len().saturating_sub(self.get_majority_count());
-        (times[earliest_index], self.get_majority_unix_ms())
+        let times = self.list_valid_times();
+        let count = self.get_majority_count().min(times.len());
+        (times[times.len() - count], times[count - 1])
     }
 
     fn get_agreed_unix_ms(&self, min_clock_count: usize) -> Option<u64> {
         let (earliest_unix_ms, latest_unix_ms) = self.get_median_range();
-        let known_count = self.list_times(i64::MAX).len();
+        let known_count = self.list_valid_times().len();
         (known_count >= self.get_majority_count().min(min_clock_count)
             && latest_unix_ms - earliest_unix_ms < TOLERANCE_MS)
             .then_some(earliest_unix_ms)
@@ -327,6 +349,16 @@ impl Readings {
     fn get_majority_count(&self) -> usize {
         let clock_count = 1 + self.peers.len().max(1);
         clock_count / 2 + 1
+    }
+
+    /// Omits invalidated readings. Until the first new one, the announced time is the second clock.
+    fn list_valid_times(&self) -> Vec<u64> {
+        let mut times = self.list_times(self.get_max_valid_age_ms());
+        if times.len() == 1 && self.has_known_peer() {
+            times.extend((self.invalidation).map(|reading| reading.extrapolate_unix_ms(self.own)));
+            times.sort_unstable();
+        }
+        times
     }
 
     /// Returns the current time of each known clock, in ascending order.
@@ -560,6 +592,68 @@ mod tests {
             assert_eq!(readings.get_event_unix_ms(), START_UNIX_MS);
             assert!(is_confirmed(&readings));
         }
+    }
+
+    /// No new link precedes a timeout, or a result that has waited in a socket.
+    #[test]
+    #[should_panic(expected = "known issue: readings from before a suspension confirmed a time")]
+    fn known_issue_resumed_gateway_confirms_an_early_finish_time_before_any_new_link() {
+        let suspended_at_unix_ms = START_UNIX_MS - 86_400_000;
+        let mut readings = create_readings(suspended_at_unix_ms, &[Some(suspended_at_unix_ms); 2]);
+        advance_clock(&mut readings, 1000, suspended_at_unix_ms);
+        let unix_ms = readings.get_event_unix_ms();
+        assert!(
+            unix_ms >= START_UNIX_MS || !readings.is_event_time_confirmed(unix_ms),
+            "known issue: readings from before a suspension confirmed a time"
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: readings from before a suspension extended a lifetime")]
+    fn known_issue_resumed_gateway_accepts_an_expired_token_before_any_new_link() {
+        let suspended_at_unix_ms = START_UNIX_MS - 86_400_000;
+        let readings = create_readings(suspended_at_unix_ms, &[Some(suspended_at_unix_ms); 2]);
+        assert!(
+            readings.has_passed(START_UNIX_MS) != Some(false),
+            "known issue: readings from before a suspension extended a lifetime"
+        );
+    }
+
+    #[test]
+    fn invalidated_readings_extend_no_lifetime() {
+        let key = PublicKey([0; 32]);
+        let suspended_at_unix_ms = START_UNIX_MS - 86_400_000;
+        for peer_count in [1, 2, 4] {
+            for own_unix_ms in [suspended_at_unix_ms, START_UNIX_MS] {
+                let peer_times = vec![Some(suspended_at_unix_ms); peer_count];
+                let mut readings = create_readings(own_unix_ms, &peer_times);
+                readings.record_announced_time(&key, START_UNIX_MS);
+                for monotonic_ms in [1, 1000, 100_000] {
+                    advance_clock(&mut readings, monotonic_ms, own_unix_ms);
+                    assert_ne!(readings.has_passed(START_UNIX_MS), Some(false));
+                    assert_eq!(readings.has_passed(2 * START_UNIX_MS), Some(false));
+                    let agreed_unix_ms = readings.get_agreed_unix_ms(2);
+                    assert!(agreed_unix_ms.is_none_or(|unix_ms| unix_ms >= START_UNIX_MS));
+                    readings.record_answer(&key, monotonic_ms, START_UNIX_MS + monotonic_ms as u64);
+                }
+                assert!(!readings.is_refreshing_readings());
+            }
+        }
+    }
+
+    #[test]
+    fn new_readings_outvote_a_wrong_announced_time() {
+        let keys = [0, 1].map(|index| PublicKey([index; 32]));
+        let mut readings = create_readings(START_UNIX_MS, &[Some(START_UNIX_MS); 2]);
+        readings.record_announced_time(&keys[0], WRONG_TIMES[1]);
+        let unix_ms = advance_clock(&mut readings, 1000, START_UNIX_MS);
+        for (key, peer_unix_ms) in keys.iter().zip([WRONG_TIMES[1], unix_ms]) {
+            assert!(readings.is_refreshing_readings());
+            assert_eq!(readings.has_passed(unix_ms + 1), None);
+            readings.record_answer(key, 1000, peer_unix_ms);
+        }
+        assert!(!readings.is_refreshing_readings());
+        assert_eq!(readings.has_passed(unix_ms + 1), Some(false));
     }
 
     #[test]

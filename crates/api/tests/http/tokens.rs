@@ -448,6 +448,16 @@ async fn gateway_without_clock_readings_accepts_no_expired_token() {
 }
 
 #[tokio::test]
+async fn resumed_gateway_accepts_no_expired_token() {
+    let (_cluster, leader, _) = Cluster::start(Default::default()).await;
+    set_peer_clocks(&leader, [Some(0); 2]);
+    let (client, _) = issue_token(&leader.client, json!({"expires_in_seconds": 3600})).await;
+    let unix_ms = frostproof_node::get_unix_ms() + DAY_MS as u64;
+    (leader.clock).record_announced_time(&frostproof_protocol::PublicKey([0; 32]), unix_ms);
+    (client.get("/v1/groups").await).expect_problem(503, "unavailable");
+}
+
+#[tokio::test]
 async fn token_stays_valid_when_an_edition_replaces_all_other_gateways() {
     let (_cluster, leader, _) = Cluster::start(Default::default()).await;
     set_peer_clocks(&leader, [Some(0); 2]);

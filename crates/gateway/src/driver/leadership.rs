@@ -23,7 +23,7 @@ use super::{
     clock_exchange::ClockSender,
     documents::DocumentSender,
     link_events::LinkEvents,
-    term::{Term, receive_verdicts},
+    term::{OutcomeDater, Term, receive_verdicts},
     view_publisher::ViewPublisher,
 };
 use crate::{
@@ -76,23 +76,6 @@ impl<H> DriverInputs<H> {
             monotonic: self.started_at.elapsed(),
             unix_ms: get_unix_ms(),
         }
-    }
-
-    /// The state machine knows only this gateway's clock.
-    fn date_outcome(&self, command: Command) -> Command {
-        let Command::Finish {
-            request_id,
-            mut outcome,
-        } = command
-        else {
-            return command;
-        };
-        outcome.finished_at_unix_ms = self.clock.get_event_unix_ms();
-        let is_time_confirmed = self
-            .clock
-            .is_event_time_confirmed(outcome.finished_at_unix_ms);
-        self.reader
-            .create_finish_command(request_id, outcome, is_time_confirmed)
     }
 
     fn create_standby(&self, links: &LinkTable) -> (Gateway, UnboundedReceiver<StoreEvent>) {
@@ -165,6 +148,9 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
                 () = link_events.receive_events(&mut events) => {
                     for event in &events {
                         self.clock_sender.handle_link_event(event, &self.inputs.manifest.borrow());
+                        if let (LinkEvent::Connected(_), Some(term)) = (event, &mut self.term) {
+                            term.require_barrier();
+                        }
                     }
                     (events.drain(..).filter_map(|event| publisher.filter_event(event)))
                         .for_each(|event| self.handle_link_event(event));
@@ -228,7 +214,14 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
             self.drain_store_events();
             let now = self.inputs.get_now();
             self.gateway.start_term(now, number);
-            self.term = Some(Term::new(number, self.inputs.replica.clone(), now));
+            let dater = OutcomeDater {
+                clock: self.inputs.clock.clone(),
+                reader: self.inputs.reader.clone(),
+            };
+            self.term = Some(Term::new(number, self.inputs.replica.clone(), dater, now));
+        }
+        if let (None, Some(term)) = (status.leading_term, &mut self.term) {
+            term.require_barrier();
         }
     }
 
@@ -488,7 +481,13 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
                         self.inputs.documents.queue_document(link, document);
                     }
                 }
-                Output::Propose(command) => term.queue_command(&self.inputs.date_outcome(*command)),
+                Output::Propose(command) => match *command {
+                    Command::Finish {
+                        request_id,
+                        outcome,
+                    } => term.queue_outcome(request_id, outcome),
+                    command => term.queue_command(&command),
+                },
                 Output::Disconnect(peer) => self.links.close_link(&peer),
             }
         }

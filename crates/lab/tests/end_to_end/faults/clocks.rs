@@ -1,8 +1,9 @@
 //! Jumps of the wall clock.
 
-use std::{fs, net::TcpListener};
+use std::{fs, net::TcpListener, time::Duration};
 
 use frostproof::cluster::NodeRole;
+use frostproof_client::Client;
 use frostproof_lab::{
     harness::{WAIT_TIMEOUT, wait_until},
     load::Workload,
@@ -243,18 +244,71 @@ async fn cancellation_at_a_resumed_gateway_is_not_deleted_early() -> anyhow::Res
     Ok(())
 }
 
+/// The leader receives a signature while its readings seem recent, and no other gateway runs.
+#[tokio::test(flavor = "multi_thread")]
+async fn signature_at_a_resumed_leader_is_not_deleted_early() -> anyhow::Result<()> {
+    let cluster = FaultCluster::start().await;
+    let request = create_request("group-0", "day 0");
+    let expired = cluster.client.sign(&request, WAIT_TIMEOUT).await?.id;
+    (cluster.network).block_traffic(|sender, _| sender.starts_with("signer"));
+    let request = create_request("group-0", "day 20");
+    let retained = cluster.client.submit(&request, WAIT_TIMEOUT).await?;
+
+    let gateways = cluster.list_gateways().await?;
+    for name in &gateways[1..] {
+        cluster.kill_node(name)?;
+        cluster.set_clock_offset(name, 20 * 24 * HOUR_S)?;
+    }
+    let client = cluster.connect_to_gateway(&gateways[0])?;
+    let has_no_leader = async || Ok(client.get_status().await?.leader.is_none().then_some(()));
+    wait_until("the leader has lost its majority", has_no_leader).await?;
+    cluster.network.heal_partition();
+    // Nothing shows the signature's arrival. If it is later, the assertions still hold.
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    cluster.restart_nodes(&gateways[1..]).await?;
+    let signed = cluster.client.sign(&request, WAIT_TIMEOUT).await?;
+    assert_eq!(signed.id, retained);
+
+    for name in &gateways {
+        cluster.kill_node(name)?;
+        cluster.set_clock_offset(name, 31 * 24 * HOUR_S)?;
+        let path = &cluster.cluster.get_node(name)?.config;
+        let config = fs::read_to_string(path)?;
+        fs::write(path, format!("retention_days = 30\n{config}"))?;
+    }
+    cluster.restart_nodes(&gateways).await?;
+    let is_deleted =
+        async || Ok((!is_request_stored(&cluster.client, &expired).await).then_some(()));
+    wait_until("the request of day 0 is deleted", is_deleted).await?;
+    assert!(is_request_stored(&cluster.client, &retained).await);
+    Ok(())
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn follower_expires_requests_by_the_period_of_a_leader_with_a_new_disk() -> anyhow::Result<()>
 {
+    const MAX_ATTEMPT_COUNT: usize = 5;
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        if let Some(is_retained) = run_expiry_at_follower().await? {
+            assert!(is_retained, "the follower applied its shorter period");
+            return Ok(());
+        }
+    }
+    anyhow::bail!("an election occurred in each of {MAX_ATTEMPT_COUNT} attempts")
+}
+
+/// Waits for the deletion of a 31-day-old request, and returns whether a 2-day-old one remains.
+/// Returns `None` after an election, since the follower may have deleted either as a leader.
+async fn run_expiry_at_follower() -> anyhow::Result<Option<bool>> {
     const DAY_MS: u64 = 86_400_000;
     let (cluster, expired) = assert_unconfirmed_finish_time_expires_nothing(false).await?;
     let request = create_request("group-0", "day 31");
     let retained = cluster.client.sign(&request, WAIT_TIMEOUT).await?.id;
-    let get_term = async || {
-        let status = cluster.client.get_status().await.unwrap();
+    let get_term = async |client: &Client| {
+        let status = client.get_status().await.unwrap();
         status.other_fields["term"].as_u64().unwrap()
     };
-    let term = get_term().await;
+    let term = get_term(&cluster.client).await;
     let name = &cluster.list_gateways().await?[1];
     cluster.kill_node(name)?;
     let node = cluster.cluster.get_node(name)?;
@@ -269,9 +323,9 @@ async fn follower_expires_requests_by_the_period_of_a_leader_with_a_new_disk() -
     let is_deleted =
         async || Ok((!is_request_stored(&cluster.client, &expired).await).then_some(()));
     wait_until("the request is deleted", is_deleted).await?;
-    // After an election, that gateway may have led with its own period.
-    assert!(is_request_stored(&cluster.client, &retained).await || get_term().await > term);
-    Ok(())
+    let is_retained = is_request_stored(&cluster.client, &retained).await;
+    let follower_term = get_term(&cluster.connect_to_gateway(name)?).await;
+    Ok((follower_term == term).then_some(is_retained))
 }
 
 /// Each of `marks` is a running time and the end sequence of the requests that had finished by then.
