@@ -72,6 +72,7 @@ pub(crate) struct Call {
     profile: CallProfile,
     is_single_item_batch: bool,
     is_submission: bool,
+    is_publication: bool,
     avoided_gateways: Vec<usize>,
 }
 
@@ -99,6 +100,7 @@ impl Call {
             wait: Duration::ZERO,
             is_single_item_batch: false,
             is_submission: false,
+            is_publication: false,
             avoided_gateways: Vec::new(),
         }
     }
@@ -140,6 +142,12 @@ impl Call {
         self.mark_idempotent()
     }
 
+    /// One gateway may refuse an edition that another has put into effect.
+    pub fn mark_publication(mut self) -> Self {
+        self.is_publication = true;
+        self
+    }
+
     pub fn avoid_gateways(mut self, indexes: Vec<usize>) -> Self {
         self.avoided_gateways = indexes;
         self
@@ -147,7 +155,7 @@ impl Call {
 
     /// Returns whether an attempt that ended with `result` may have stored a request unnoticed.
     fn is_outcome_unknown(&self, result: &Result<Response, SendError>) -> bool {
-        self.is_submission
+        (self.is_submission || self.is_publication)
             && match result {
                 Ok(response) if response.status < 500 => false,
                 // A gateway fails a whole batch only before it stores an item. A proxy may do so afterwards.
@@ -263,6 +271,15 @@ impl Gateways {
         let result = timeout_at(deadline, execution).await;
         let failures = lock_failures();
         match result {
+            Ok(Err(error)) if failures.may_be_stored && call.is_publication => {
+                Err(Error::Timeout {
+                    id: None,
+                    cause: format!(
+                        "an earlier attempt may have put the edition into effect ({}), and a later one failed ({error}); check the manifest status before reusing its serial",
+                        failures.describe_causes()
+                    ),
+                })
+            }
             Ok(Err(error)) if failures.may_be_stored => Err(error.mark_possibly_stored()),
             Ok(result) => result,
             Err(_) => Err(Error::Timeout {

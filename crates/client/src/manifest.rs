@@ -41,12 +41,14 @@ pub struct Uploads<S> {
 /// These calls need an admin token.
 impl Client {
     /// Returns once a majority of the gateways has stored the edition.
+    ///
+    /// A refusal after an attempt with an unknown outcome is returned as [`Error::Timeout`].
     pub async fn publish_manifest(
         &self,
         signed_manifest: &impl Serialize,
     ) -> Result<ManifestStatus, Error> {
         let call = Call::new(Method::PUT, &["manifest"]).set_body(signed_manifest);
-        self.execute_lookup(call.set_wait(PUBLICATION_WAIT_SECONDS))
+        self.execute_lookup(call.mark_publication().set_wait(PUBLICATION_WAIT_SECONDS))
             .await?
             .parse_body()
     }

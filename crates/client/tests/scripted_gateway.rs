@@ -599,6 +599,24 @@ async fn rejection_is_not_final_if_an_earlier_attempt_may_have_stored_the_reques
 }
 
 #[tokio::test]
+async fn refusal_is_not_final_if_an_earlier_attempt_may_have_published_the_edition() {
+    for first_status in [503, 429, 400] {
+        let (url, _) = start_gateway(move |_, call_index| match call_index {
+            0 => create_response(create_problem_body(first_status)),
+            _ => create_response(create_problem_body(400)),
+        })
+        .await;
+        let result = create_client(&[&url]).publish_manifest(&json!({})).await;
+        match (result, first_status) {
+            (Err(Error::Timeout { cause, .. }), 503)
+                if cause.contains("HTTP 503") && cause.contains("HTTP 400") => {}
+            (Err(Error::Rejected(Problem { status: 400, .. })), 429 | 400) => {}
+            (result, _) => panic!("{first_status}: {result:?}"),
+        }
+    }
+}
+
+#[tokio::test]
 async fn rejected_hedge_leaves_the_outcome_at_a_silent_gateway_unknown() {
     let silent = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let silent_url = format!("http://{}", silent.local_addr().unwrap());
