@@ -8,10 +8,11 @@ A later restart of the first gateway evicted it, and left no gateway ready.
 **Cause.** The file had the fence after its rename, and the memory did not. The gateway that ran the command only passed the error to the operator.
 `log/key` and `log/removed-learners` could differ from their values in memory in the same way.
 
-**Fix.** `GateRecord` itself stops the replica, whoever the caller is: on each error in writing `gate`, and for the other files, `memberships` included,
-on an error that may follow the rename. An earlier error changes no file and is handled as before, so a full disk stops no further replica.
+**Fix.** `GateRecord` itself stops the replica, whoever the caller is, on an error that may follow the rename of any of its files.
+An earlier error changes no file and is handled as before, so a full disk stops no further replica.
 
-**Cost.** A gateway exits if it cannot store the fences of its own declaration, as its peers already did.
-The declaration may then be in effect, so the operator starts the gateway and repeats `declare-lost`.
+**Failed attempt.** The first fix stopped it on each error in writing `gate`. `declare-lost` at a gateway with a full disk then ended that gateway, and the cluster's reads.
 
-**Test.** `replica_that_cannot_replace_its_fences_during_its_own_declaration_stops`. No test fails the directory's fsync, which needs a FUSE file system.
+**Cost.** After such a stop the declaration may be in effect, so the operator starts the gateway and repeats `declare-lost`.
+
+**Test.** `replica_that_cannot_replace_its_fences_during_its_own_declaration_keeps_running`. No test covers the stop: failing the directory's fsync needs a FUSE file system.

@@ -17,4 +17,10 @@ A directory without `log/gate` and `log/key` now needs a committed vote in its l
 after a recovery and is absent on a replaced disk, nor just any vote, which the gate stores before it copies, tells the cases apart. Cost: the directory of an
 earlier release that has seen no leader since its recovery or restore needs the option, although it is complete.
 
-**Tests.** `restore_refuses_a_directory_that_has_lost_its_log` and `log_without_gate_records_is_complete_only_after_its_recovery`.
+**Three gaps** remained, which a check of disk faults found. `declare-lost` did not use the rule. A `log/key` from before a return to 0.1.0 vouched for a later log.
+And 0.1.0 also discards a log in place, if the state is behind it, which keeps the committed vote. Now `LogIndex::is_complete` alone decides, from the log's records,
+for the restore and for the mark that each start sets. After a backward reset, the log must reach its former last entry again. A gateway that passes the boot gate with a log that does not
+count as complete repeats the identity record: only then, and at an initialization or a restore, does that record follow a vote. Every release can replay it.
+
+**Tests.** `discarded_log_without_a_gate_record_blocks_restore_and_declaration`, `backward_reset_makes_the_log_incomplete_until_it_is_recovered`,
+`restore_refuses_a_directory_that_has_lost_its_log` and `log_without_gate_records_is_complete_only_after_its_recovery`.

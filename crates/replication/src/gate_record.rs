@@ -119,22 +119,16 @@ impl GateRecord {
     }
 
     /// Returns false if the record in `directory` says that the disk lacks data, or is unreadable.
-    ///
-    /// Release 0.1.0 kept no record, and stored the identity and a vote before it copied the log. Of
-    /// its disks, only `has_committed_vote` shows that the current log has passed the gate.
-    pub fn is_disk_complete(directory: &Path, has_committed_vote: bool) -> bool {
-        match read_value::<Record>(&directory.join(GATE_FILE_NAME)) {
-            Ok(Some(record)) => !record.is_incomplete,
-            Ok(None) => has_committed_vote || directory.join(KEY_FILE_NAME).exists(),
-            Err(_) => false,
-        }
+    pub fn is_disk_complete(directory: &Path) -> bool {
+        read_value::<Record>(&directory.join(GATE_FILE_NAME))
+            .is_ok_and(|record| !record.unwrap_or_default().is_incomplete)
     }
 
     pub fn get_record(&self) -> Record {
         self.durable.lock().clone()
     }
 
-    /// Blocks until the change is durable. Each error stops the replica.
+    /// Blocks until the change is durable.
     pub fn update_record(&self, update: impl FnOnce(&mut Record)) -> io::Result<()> {
         let _writer = self.writer.lock();
         let mut record = self.get_record();
@@ -142,8 +136,7 @@ impl GateRecord {
         if record == *self.durable.lock() {
             return Ok(());
         }
-        (self.write_value(GATE_FILE_NAME, &record))
-            .map_err(|error| self.record_failure(GATE_FILE_NAME, error))?;
+        self.write_value(GATE_FILE_NAME, &record)?;
         *self.durable.lock() = record;
         Ok(())
     }

@@ -28,9 +28,7 @@ pub fn has_complete_log(config: &ReplicaConfig) -> Result<bool, Error> {
         }
         result => result?,
     };
-    let index = log.lock_index();
-    Ok(index.metadata.identity.is_some()
-        && GateRecord::is_disk_complete(&config.data_dir, index.has_committed_vote))
+    Ok(log.lock_index().is_complete() && GateRecord::is_disk_complete(&config.data_dir))
 }
 
 fn open_log(config: &ReplicaConfig) -> std::io::Result<LogStore> {

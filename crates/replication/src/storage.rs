@@ -199,7 +199,7 @@ impl Storage {
         let log_identity = self.log.lock_index().metadata.identity;
         let state_identity = self.applier.get_applied_state().map(|state| state.identity);
         let is_single_replica = config.peers.len() == 1;
-        if log_identity.is_none() && !is_single_replica {
+        if !self.log.lock_index().is_complete() && !is_single_replica {
             self.set_incomplete(true).await?;
         }
         let Some(identity) = state_identity.or(log_identity) else {

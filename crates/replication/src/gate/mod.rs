@@ -73,6 +73,12 @@ pub(crate) async fn pass_gate(node: &Node) -> Result<(ClusterIdentity, usize), E
             check_replica_count(node)?;
             node.update_peers();
             if let Some(node_id) = node.peers.find_node_id(&node.peers.own_key) {
+                let log = &node.storage.log;
+                if !log.lock_index().is_complete() {
+                    // Marks the log as complete, with a record that every release can replay.
+                    log.write_records(vec![Record::Identity(plan.identity)])
+                        .await?;
+                }
                 node.storage.set_incomplete(false).await?;
                 node.storage.record_disk_key(&node.config).await?;
                 return Ok((plan.identity, node_id));

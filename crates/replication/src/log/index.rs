@@ -60,9 +60,10 @@ impl Slot {
 #[derive(Default)]
 pub(crate) struct LogIndex {
     pub metadata: LogMetadata,
-    /// The retained records hold a committed vote, which the boot gate never writes. The vote of the
-    /// initialization counts as one.
-    pub has_committed_vote: bool,
+    /// A retained record shows that this log has passed the boot gate, or has begun a cluster.
+    has_passed_gate: bool,
+    /// The last entry that a backward reset has discarded, until the log reaches it again.
+    discarded_log_id: Option<LogId>,
     slots: VecDeque<Slot>,
     /// The number of leading slots whose payload was evicted.
     evicted_count: usize,
@@ -71,6 +72,13 @@ pub(crate) struct LogIndex {
 }
 
 impl LogIndex {
+    /// Returns false if the log is new or was discarded, and is not known to have been recovered since.
+    ///
+    /// The files beside the log cannot tell: release 0.1.0 discards a log without updating them.
+    pub fn is_complete(&self) -> bool {
+        self.metadata.identity.is_some() && self.has_passed_gate && self.discarded_log_id.is_none()
+    }
+
     pub fn get_last_log_id(&self) -> Option<LogId> {
         self.slots
             .back()
@@ -165,13 +173,28 @@ impl LogIndex {
                 self.slots.drain(..purged_count);
                 self.evicted_count = self.evicted_count.saturating_sub(purged_count);
             }
-            Record::Reset { .. } => self.slots.clear(),
+            Record::Reset { purged } => {
+                if get_next_index(*purged) < get_next_index(self.metadata.purged) {
+                    self.discarded_log_id = self.discarded_log_id.max(self.get_last_log_id());
+                }
+                self.slots.clear();
+            }
+            // A recovery stores the identity before any vote. It follows one only after an
+            // initialization, a restore, or the end of the boot gate.
+            Record::Identity(_) if self.metadata.vote.is_some() => {
+                self.has_passed_gate = true;
+                self.discarded_log_id = None;
+            }
             Record::Checkpoint { .. } | Record::Identity(_) | Record::Vote(_) => {}
         }
         self.evicted_count = self.evicted_count.min(self.slots.len());
         self.metadata.apply_record(record);
-        self.has_committed_vote |=
+        // The boot gate writes no committed vote, and no command is acknowledged in term 0.
+        self.has_passed_gate |=
             (self.metadata.vote).is_some_and(|vote| vote.is_committed || vote.ballot.term == 0);
+        if self.get_last_log_id() >= self.discarded_log_id {
+            self.discarded_log_id = None;
+        }
         let retained = self.get_first_index()..get_next_index(self.get_last_log_id());
         self.memberships
             .retain(|(index, _)| retained.contains(index));

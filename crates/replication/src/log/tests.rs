@@ -13,7 +13,9 @@ use tempfile::TempDir;
 
 use super::segment::{FIRST_FRAME_OFFSET, is_segment_path};
 use super::{LogStore, MAX_QUEUED_BYTES, Record};
-use crate::types::{Ballot, CommandBatch, Entry, LogId, Payload, Vote, get_next_index};
+use crate::types::{
+    Ballot, ClusterIdentity, CommandBatch, Entry, LogId, Payload, Vote, get_next_index,
+};
 
 const SEGMENT_BYTES: u64 = 16 << 10;
 
@@ -361,4 +363,37 @@ fn log_without_its_newest_segments_is_damaged() {
         fs::remove_file(path).unwrap();
     }
     assert_damaged(&directory);
+}
+
+#[test]
+fn backward_reset_makes_the_log_incomplete_until_it_is_recovered() {
+    let directory = TempDir::new().unwrap();
+    let is_complete_after = |records: &[Record]| {
+        (open_log(&directory).write_records_blocking(records)).unwrap();
+        open_log(&directory).lock_index().is_complete()
+    };
+    let identity = || {
+        Record::Identity(ClusterIdentity {
+            cluster_id: Default::default(),
+            replica_count: 3,
+            incarnation: 1,
+        })
+    };
+    let entries = Vec::from_iter((0..4).map(|index| Record::Entry(build_entry(1, index, 10))));
+    let purged = build_entry(1, 1, 10).log_id;
+    let vote = |is_committed| {
+        Record::Vote(Vote {
+            ballot: purged.ballot,
+            is_committed,
+        })
+    };
+    let reset_records = [Record::Purge(purged), Record::Reset { purged: None }];
+    assert!(!is_complete_after(&[identity(), vote(false)]));
+    assert!(!is_complete_after(&entries));
+    assert!(is_complete_after(&[vote(true)]));
+    assert!(!is_complete_after(&reset_records));
+    assert!(!is_complete_after(&entries[..3]));
+    assert!(is_complete_after(&entries[3..]));
+    assert!(!is_complete_after(&reset_records));
+    assert!(is_complete_after(&[identity()]));
 }

@@ -1,10 +1,10 @@
 //! Restarts while another replica is dead (G5 and G6).
 
-use frostproof_replication::{Error, GateState, OperatorClient};
+use frostproof_replication::{Error, GateState, OperatorClient, has_complete_log};
 
 use crate::cluster::{Cluster, limit_duration, wait_until};
 use crate::foreign_peers::launch_with_spare_machine;
-use crate::support::get_node_name;
+use crate::support::{get_node_directory, get_node_name};
 
 async fn declare_lost(
     cluster: &Cluster,
@@ -74,7 +74,7 @@ async fn intact_old_and_empty_disks_rejoin_while_one_of_five_is_dead() {
 }
 
 #[tokio::test]
-async fn replica_that_cannot_replace_its_fences_during_its_own_declaration_stops() {
+async fn replica_that_cannot_replace_its_fences_during_its_own_declaration_keeps_running() {
     let mut cluster = Cluster::launch(3).await;
     cluster.crash_all().await;
     for index in [0, 1] {
@@ -87,18 +87,40 @@ async fn replica_that_cannot_replace_its_fences_during_its_own_declaration_stops
     let gate_path = cluster.configs[0].data_dir.join("gate");
     let _ = std::fs::remove_file(&gate_path);
     std::fs::create_dir(&gate_path).unwrap();
-    limit_duration("declaration", async {
-        // The replica may stop before it sends the cause.
-        while (declare_lost(&cluster, 0, &[2], false).await.unwrap_err())
-            .contains("waiting for peer")
-        {}
-    })
-    .await;
-    let failure = limit_duration("failure", cluster.get_replica(0).wait_for_failure()).await;
-    assert!(
-        matches!(&failure, Error::Io(cause) if cause.contains(gate_path.to_str().unwrap())),
-        "{failure}"
-    );
+    expect_declaration(&cluster, 0, &[2], false, Err("Is a directory")).await;
+    std::fs::remove_dir(&gate_path).unwrap();
+    expect_declaration(&cluster, 0, &[2], false, Ok(())).await;
+    cluster.wait_for_gate(0, GateState::is_open).await;
+    cluster.commit_commands(0, 5, 100).await;
+}
+
+/// Release 0.1.0 discards a log without updating `gate`.
+#[tokio::test]
+async fn discarded_log_without_a_gate_record_blocks_restore_and_declaration() {
+    let mut cluster = Cluster::launch(3).await;
+    cluster.commit_commands(0, 40, 50_000).await;
+    // The new log gets its identity from the persisted state.
+    let state_path = get_node_directory(&cluster.configs[0]).join("state");
+    wait_until("a persisted state", || state_path.exists()).await;
+    cluster.crash_all().await;
+    let data_dir = cluster.configs[0].data_dir.clone();
+    std::fs::remove_dir_all(data_dir.join("log")).unwrap();
+    cluster.start_node(0).await;
+    cluster
+        .wait_for_gate(0, |gate| matches!(gate, GateState::WaitingForPeer { .. }))
+        .await;
+    cluster.crash_node(0).await;
+    std::fs::remove_file(data_dir.join("gate")).unwrap();
+    assert!(data_dir.join("key").exists());
+    assert!(!has_complete_log(&cluster.configs[0]).unwrap());
+
+    for index in [0, 1] {
+        cluster.start_node(index).await;
+    }
+    for index in [0, 1] {
+        wait_for_blocked_gate(&cluster, index, 2).await;
+    }
+    expect_declaration(&cluster, 1, &[2], false, Err("--accept-data-loss")).await;
 }
 
 #[tokio::test]
