@@ -247,6 +247,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [python-rejects-an-intermediate-authority](python-rejects-an-intermediate-authority.md) | Python's `ca_file` trusted only self-signed certificates |
 | [python-tests-on-other-interpreters](python-tests-on-other-interpreters.md) | Two Python tests failed on other interpreters |
 | [redefined-group-replaces-approval](redefined-group-replaces-approval.md) | Approving a draft withdrew a running group's terms |
+| [refusal-after-an-unknown-publication](refusal-after-an-unknown-publication.md) | `manifest publish` reported a refusal for an edition that was in effect |
 | [refusal-waits-for-member-links](refusal-waits-for-member-links.md) | A policy refusal waited while no gateway reached the members |
 | [refused-edition-took-effect](refused-edition-took-effect.md) | An edition that got 400 took effect |
 | [rejected-group-reported-as-healthy](rejected-group-reported-as-healthy.md) | A group that no coordinator knew was reported as healthy |

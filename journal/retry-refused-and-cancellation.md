@@ -38,13 +38,14 @@ A pause of 2 s made an earlier one seem later, and so did a slow response.
 Taking the difference of an early and a late reading as time that the client had lost mixed up two gateways' clocks, hid a step of 30 s, and missed a later pause, as a check of that fix showed.
 
 **Cost.** `cancel` takes 1 s longer. A run that finds a refusal without a replacement reads the status three times, and makes up to three further look-ups for each cancellation. A gateway keeps up to 4 MB of ages.
-Each retry reads the status three more times at its start, and waits up to 2 s for that.
+Each retry also reads the status at its start, and waits up to 2 s for that. It repeats only a slow reading: three readings at a round trip of 350 ms used up the time in which the age decides (`retry_takes_one_initial_reading_of_a_gateway_that_lacks_a_clock`).
 If the gateways' clocks differ by over 1 s, a retry directly after `cancel` can keep a cancellation that it looks up after 4 s or more.
 A refusal other than a cancellation that a wrong clock dated in the future is kept until that time; another `--release` label gives new keys.
 
 **What remains.** If the responding gateway restarts or has an outage during the run, only wall clocks span the gap: to both sides, a cancellation just before the start looks like one just after it whose finish time is early.
 There, and at a gateway of 0.2.0, a clock that steps forward or that dated the cancellation early can still let it be replaced (`known_issue_retry_trusts_the_finish_time_after_a_restart_of_its_gateway`).
 So can an error of up to 5 s at any gateway, which resembles a pause (`known_issue_small_step_of_the_wall_clocks_resembles_a_pause`), and a slew that speeds up the clocks of all gateways, as it does a single one's.
+A slow gateway clock that is corrected during the run resembles a pause of the client, so the run keeps the cancellations within that error.
 The client's clocks are unchecked before the first reading, and if no gateway gives a usable one within 2 s (`known_issue_stock_tool_retry_trusts_a_slow_clock_without_a_gateway_at_its_start`).
 Where the wall clocks decide and the gateway lacks a peer's clock, the run keeps a cancellation of the last minute, or any while no majority is known. After a `cancel` they decide once the run has read its files for over 4 s, or if its gateway restarts or has an outage at the start (`known_issue_unknown_clock_keeps_a_cancellation_before_a_long_read`).
 

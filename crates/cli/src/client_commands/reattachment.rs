@@ -63,9 +63,13 @@ impl StartTime {
             let Ok(reading) = client.read_clock(timeout).await else {
                 return;
             };
-            if sent_at.elapsed() < MAX_INITIAL_ROUND_TRIP && !lacks_peer_clock(reading) {
-                let unix_ms = self.subtract_age(reading.earliest_unix_ms);
-                self.initial_earliest_unix_ms = self.initial_earliest_unix_ms.max(Some(unix_ms));
+            // Each further call shortens the time in which a cancellation's age decides.
+            if lacks_peer_clock(reading) {
+                return;
+            }
+            if sent_at.elapsed() < MAX_INITIAL_ROUND_TRIP {
+                self.initial_earliest_unix_ms = Some(self.subtract_age(reading.earliest_unix_ms));
+                return;
             }
         }
     }

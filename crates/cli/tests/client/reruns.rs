@@ -589,8 +589,8 @@ fn truncate_listing(bytes: &mut [u8]) {
     }
 }
 
-#[test]
-fn retry_of_a_new_file_without_a_release_lists_nothing_and_makes_few_lookups() {
+/// Retries a new file without a release, and returns the request lines that precede its submission.
+fn record_request_lines(edit_response: fn(&mut [u8])) -> Vec<String> {
     let harness = Harness::start_default();
     harness.write_files("package", 1);
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
@@ -601,15 +601,32 @@ fn retry_of_a_new_file_without_a_release_lists_nothing_and_makes_few_lookups() {
         let _ = sender.send(text.lines().next().unwrap_or_default().to_owned());
         true
     };
-    start_editing_proxy(&harness, listener, record_request, truncate_listing);
+    start_editing_proxy(&harness, listener, record_request, edit_response);
     let command = format!("{SIGN} --retry-refused --url http://{address}");
     harness.run_command(&command.replace("--release v1 ", ""), 0);
-    let request_lines: HashSet<_> = (request_lines.try_iter())
+    (request_lines.try_iter())
         .take_while(|line| !line.starts_with("POST"))
+        .collect()
+}
+
+#[test]
+fn retry_of_a_new_file_without_a_release_lists_nothing_and_makes_few_lookups() {
+    let request_lines: HashSet<_> = (record_request_lines(truncate_listing).into_iter())
         .filter(|line| line.starts_with("GET /v1/requests"))
         .collect();
     assert_eq!(request_lines.len(), 5, "{request_lines:?}");
     assert!((request_lines.iter()).all(|line| line.starts_with("GET /v1/requests/")));
+}
+
+#[test]
+fn retry_takes_one_initial_reading_of_a_gateway_that_lacks_a_clock() {
+    let request_lines =
+        record_request_lines(|bytes| edit_times(bytes, b"\"earliest_now_unix_ms\":", b"10"));
+    let reading_count = (request_lines.iter())
+        .take_while(|line| !line.starts_with("GET /v1/requests/"))
+        .filter(|line| line.starts_with("GET /v1/status"))
+        .count();
+    assert!(reading_count <= 1, "{request_lines:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
