@@ -14,6 +14,7 @@ use tempfile::TempDir;
 use tokio::net::TcpSocket;
 use tokio::task::JoinSet;
 use tokio_util::io::InspectReader;
+use tokio_util::sync::CancellationToken;
 
 use crate::support::{
     TestMachine, build_command, build_configs, copy_directory, enable_logging, get_node_directory,
@@ -95,6 +96,33 @@ impl Connector for CountingConnector {
     }
 }
 
+/// Ends and refuses the connections to `addresses` once `partition` is cancelled.
+pub struct PartitionConnector {
+    pub addresses: Vec<String>,
+    pub partition: CancellationToken,
+}
+
+impl Connector for PartitionConnector {
+    fn connect<'a>(&'a self, address: &'a str) -> StreamFuture<'a> {
+        if !self.addresses.iter().any(|other| other == address) {
+            return TcpConnector.connect(address);
+        }
+        Box::pin(async move {
+            let mut stream = TcpConnector.connect(address).await?;
+            let (local, mut remote) = tokio::io::duplex(1 << 16);
+            let partition = self.partition.clone();
+            tokio::spawn(async move {
+                tokio::select! {
+                    biased;
+                    () = partition.cancelled() => {}
+                    _ = tokio::io::copy_bidirectional(&mut stream, &mut remote) => {}
+                }
+            });
+            Ok(Box::new(local) as BoxedStream)
+        })
+    }
+}
+
 pub struct Cluster {
     pub configs: Vec<ReplicaConfig>,
     pub history: History,
@@ -159,13 +187,22 @@ impl Cluster {
 
     /// Returns the count of the bytes that the replica receives on the links that it dials.
     pub async fn start_node_with_byte_count(&mut self, index: usize) -> Arc<AtomicU64> {
+        let byte_count = Arc::<AtomicU64>::default();
+        self.start_node_with_connector(index, CountingConnector(byte_count.clone()))
+            .await;
+        byte_count
+    }
+
+    pub async fn start_node_with_connector(
+        &mut self,
+        index: usize,
+        connector: impl Connector + 'static,
+    ) {
         let config = self.configs[index].clone();
         let machine = TestMachine::open(get_node_directory(&config));
-        let byte_count = Arc::<AtomicU64>::default();
-        let connector = Arc::new(CountingConnector(byte_count.clone()));
-        let replica = Replica::start_with_connector(config, machine.clone(), connector).await;
+        let replica =
+            Replica::start_with_connector(config, machine.clone(), Arc::new(connector)).await;
         self.nodes[index] = Some((replica.unwrap(), machine));
-        byte_count
     }
 
     pub async fn start_node(&mut self, index: usize) {

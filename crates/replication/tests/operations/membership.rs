@@ -9,8 +9,9 @@ use frostproof_replication::{
     Error, GateState, HandoverPriority, Peer, ReplicaConfig, SnapshotSource, StateMachine, restore,
 };
 use futures::FutureExt;
+use tokio_util::sync::CancellationToken;
 
-use crate::cluster::{Cluster, limit_duration, wait_until};
+use crate::cluster::{Cluster, PartitionConnector, limit_duration, wait_until};
 use crate::dead_peer::expect_declaration;
 use crate::support::{TestMachine, build_command, get_node_directory, get_node_name};
 
@@ -221,6 +222,66 @@ async fn mistaken_addresses_stop_neither_running_nor_restarted_replicas() {
     deployment.cluster.crash_all().await;
     deployment.start_voters(&[0, 1]).await;
     deployment.cluster.assert_nothing_lost().await;
+}
+
+#[tokio::test]
+#[should_panic(
+    expected = "known issue: a follower with stale addresses refuses the added replicas"
+)]
+async fn known_issue_follower_with_stale_addresses_refuses_the_added_replicas() {
+    let mut deployment = Deployment::launch(6, &[0, 1, 2]).await;
+    let machines = deployment.machines.clone();
+    let partition = CancellationToken::new();
+    deployment.cluster.crash_all().await;
+    for (index, peer_indexes) in [(0, &[2][..]), (1, &[2]), (2, &[0, 1])] {
+        let connector = PartitionConnector {
+            addresses: Vec::from_iter(
+                peer_indexes
+                    .iter()
+                    .map(|peer| machines[*peer].address.clone()),
+            ),
+            partition: partition.clone(),
+        };
+        deployment
+            .cluster
+            .start_node_with_connector(index, connector)
+            .await;
+    }
+    deployment.start_voters(&[0, 1, 2]).await;
+    deployment.cluster.assert_nothing_lost().await;
+    partition.cancel();
+
+    // Replica 2 gets only a list with addresses at which nothing listens.
+    let indexes = [0, 1, 2, 3, 4];
+    for index in [3, 4] {
+        deployment.machines[index].address = machines[5].address.clone();
+    }
+    deployment.publish_peers(&indexes, &[2]);
+    deployment.machines = machines;
+    deployment.publish_peers(&indexes, &[0, 1, 3, 4]);
+    let cluster = &mut deployment.cluster;
+    for index in [3, 4] {
+        cluster.start_node(index).await;
+    }
+    wait_until("voters", || {
+        [3, 4]
+            .map(|index| cluster.get_status(index))
+            .iter()
+            .all(|status| status.gate.is_open() && status.voter_names.len() == 5)
+    })
+    .await;
+    cluster.commit_commands(3, 5, 100).await;
+    for index in [0, 1] {
+        cluster.crash_node(index).await;
+    }
+
+    let commit = cluster.commit_commands(3, 1, 100);
+    let result = tokio::time::timeout(Duration::from_secs(3), commit).await;
+    assert!(
+        result.is_ok(),
+        "known issue: a follower with stale addresses refuses the added replicas"
+    );
+    cluster.assert_nothing_lost().await;
 }
 
 /// Restarts replicas 0 to 2, with those at `full_indexes` below their disk reserve.
