@@ -25,3 +25,6 @@ If the link fails during such a report, the handover starts up to a second later
 **Tests.** `large_transcript_is_resent_only_after_its_transfer_or_to_a_new_leader`, `transfer_delays_no_small_transcript_and_none_for_another_gateway`, `piece_is_recent_only_at_its_receiver_and_for_max_age`,
 `transfer_at_the_start_of_a_term_causes_no_handover` and `later_transfer_allows_a_handover`.
 The two drivers' parts were checked only on a cluster behind a rate-limited proxy, since a count of handovers depends on the machine's load.
+
+**Open.** An independent model's check of the limit on handovers saw 2 to 6 of them in 6 of 16 runs, on a shared uplink of 1 to 4 Mbit/s. At 2 Mbit/s the exclusion took 39 to over 90 s, against 37 s without that limit.
+The likely cause is that the new leader's first piece arrives late (`known_issue_restarted_transfer_whose_first_piece_is_late_allows_another_handover`). The limit stays, since without it a leader's own slow link delays every group.

@@ -31,3 +31,6 @@ A link outlasts the suspension only if its other end was stopped too.
 
 **Tests.** `cancellation_at_a_resumed_gateway_is_not_deleted_early` and `signature_at_a_resumed_leader_is_not_deleted_early` on processes, where the other clocks jump while the links are down; no test suspends a machine.
 `resumed_gateway_confirms_no_early_finish_time`, `announced_time_dates_no_event_and_invalidates_readings_only_if_it_is_ahead`, `invalidated_readings_extend_no_lifetime`, `new_readings_outvote_a_wrong_announced_time`, `resumed_gateway_accepts_no_expired_token`.
+
+**Open cost.** A clock that is ahead looks like a resumption, so its new link also discards a dead peer's reading, and expiring tokens get 503
+(`known_issue_wrong_announced_time_discards_the_reading_of_a_dead_peer`). Keeping that reading would accept expired tokens after a suspension.

@@ -324,6 +324,16 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: a restarted transfer allows another handover")]
+    fn known_issue_restarted_transfer_whose_first_piece_is_late_allows_another_handover() {
+        assert_eq!(
+            list_sender_states(&[4, 5, 6]),
+            [false; 3],
+            "known issue: a restarted transfer allows another handover"
+        );
+    }
+
+    #[test]
     fn later_transfer_allows_a_handover() {
         assert_eq!(list_sender_states(&[10, 11, 12]), [true; 3]);
         assert_eq!(

@@ -642,6 +642,21 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: the expiry of a valid token is undecided")]
+    fn known_issue_wrong_announced_time_discards_the_reading_of_a_dead_peer() {
+        let key = PublicKey([0; 32]);
+        let mut readings = create_readings(START_UNIX_MS, &[Some(START_UNIX_MS); 2]);
+        readings.record_announced_time(&key, WRONG_TIMES[1]);
+        let unix_ms = advance_clock(&mut readings, 10_000, START_UNIX_MS);
+        readings.record_answer(&key, 10_000, WRONG_TIMES[1]);
+        assert_eq!(
+            readings.has_passed(unix_ms + 1),
+            Some(false),
+            "known issue: the expiry of a valid token is undecided"
+        );
+    }
+
+    #[test]
     fn new_readings_outvote_a_wrong_announced_time() {
         let keys = [0, 1].map(|index| PublicKey([index; 32]));
         let mut readings = create_readings(START_UNIX_MS, &[Some(START_UNIX_MS); 2]);

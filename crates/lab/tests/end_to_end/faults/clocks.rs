@@ -251,7 +251,9 @@ async fn signature_at_a_resumed_leader_is_not_deleted_early() -> anyhow::Result<
     let request = create_request("group-0", "day 0");
     let expired = cluster.client.sign(&request, WAIT_TIMEOUT).await?.id;
     (cluster.network).block_traffic(|sender, _| sender.starts_with("signer"));
-    let request = create_request("group-0", "day 20");
+    let mut request = create_request("group-0", "day 20");
+    // The default deadline would pass when the clocks jump.
+    request.deadline_seconds = Some(100 * 86_400);
     let retained = cluster.client.submit(&request, WAIT_TIMEOUT).await?;
 
     let gateways = cluster.list_gateways().await?;
