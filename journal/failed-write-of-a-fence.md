@@ -14,5 +14,6 @@ An earlier error changes no file and is handled as before, so a full disk stops 
 **Failed attempt.** The first fix stopped it on each error in writing `gate`. `declare-lost` at a gateway with a full disk then ended that gateway, and the cluster's reads.
 
 **Cost.** After such a stop the declaration may be in effect, so the operator starts the gateway and repeats `declare-lost`.
+A gateway still exits if it cannot store the fences of a peer's declaration, also for a full disk, so free its space first.
 
 **Test.** `replica_that_cannot_replace_its_fences_during_its_own_declaration_keeps_running`. No test covers the stop: failing the directory's fsync needs a FUSE file system.

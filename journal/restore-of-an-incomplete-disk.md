@@ -24,3 +24,6 @@ count as complete repeats the identity record: only then, and at an initializati
 
 **Tests.** `discarded_log_without_a_gate_record_blocks_restore_and_declaration`, `backward_reset_makes_the_log_incomplete_until_it_is_recovered`,
 `restore_refuses_a_directory_that_has_lost_its_log` and `log_without_gate_records_is_complete_only_after_its_recovery`.
+
+**Open cost.** A snapshot that the boot gate installs after a partial copy deletes the segments with the last committed vote. Until that gateway has seen a leader, both commands ask for the option, although its disk is intact.
+An independent model's check of this rule found that. Repeating the identity record with the snapshot's reset is untried (`known_issue_snapshot_after_an_uncommitted_vote_makes_an_intact_log_incomplete`).

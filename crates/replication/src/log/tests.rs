@@ -397,3 +397,34 @@ fn backward_reset_makes_the_log_incomplete_until_it_is_recovered() {
     assert!(!is_complete_after(&reset_records));
     assert!(is_complete_after(&[identity()]));
 }
+
+#[test]
+#[should_panic(expected = "known issue: an intact log counts as incomplete")]
+fn known_issue_snapshot_after_an_uncommitted_vote_makes_an_intact_log_incomplete() {
+    let directory = TempDir::new().unwrap();
+    let log = open_log(&directory);
+    let identity = Record::Identity(ClusterIdentity {
+        cluster_id: Default::default(),
+        replica_count: 3,
+        incarnation: 1,
+    });
+    let vote = |term, is_committed| {
+        Record::Vote(Vote {
+            ballot: Ballot { term, node_id: 0 },
+            is_committed,
+        })
+    };
+    (log.write_records_blocking(&[identity, vote(1, true), vote(2, false)])).unwrap();
+    for index in 0..8 {
+        write_entries(&log, &[build_entry(1, index, SEGMENT_BYTES as usize / 2)]);
+    }
+    assert!(log.lock_index().is_complete());
+    let purged = Some(build_entry(2, 100, 10).log_id);
+    (log.write_records_blocking(&[Record::Reset { purged }])).unwrap();
+    log.0.pool.run_maintenance().unwrap();
+    drop(log);
+    assert!(
+        open_log(&directory).lock_index().is_complete(),
+        "known issue: an intact log counts as incomplete"
+    );
+}
