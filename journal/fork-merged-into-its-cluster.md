@@ -57,10 +57,11 @@ have purged the entries to compare. It then lacks what it acknowledged alone.
 A fork with several voters serves until it has fetched the edition and reaches an added gateway, for the [same reason](editions-rolled-back-with-the-disk.md) as a sole voter. Its leader adds peers unchecked while a member runs 0.2.0.
 The comparison with a non-member is periodic, so it misses a fork whose first different entry is less than 100 ms old.
 
-**A follower with stale addresses.** An independent model's check of membership changes found an outage that this comparison introduced. A follower loads an edition with wrong addresses for two new gateways, and
-misses both the correction and their addition. It dialed only the addresses in its edition and its log, so it could not compare, and refused their votes and the entries that held the correct addresses. When the other two gateways failed, three of five
-elected no leader. Now `Identify` carries the sender's address in its own log, and a listener whose log lacks the sender falls back to it. The comparison is unchanged, and the dialed link still authenticates the key.
-The test is `follower_with_stale_addresses_forms_a_majority_with_the_added_replicas`.
+**Open: a follower with stale addresses.** An independent model's check of membership changes found an outage that this comparison introduced. A follower loads an edition with wrong addresses for two new gateways, and
+misses both the correction and their addition. It dials only the addresses in its edition and its log, so it cannot compare, and refuses their votes and the entries that hold the correct addresses. If the other two gateways then fail, three of five
+elect no leader. Nothing is lost. The test is `known_issue_follower_with_stale_addresses_refuses_the_added_replicas`.
+A fix that dialed the address which a non-member announces is undone. A check of it showed that the leader then reached gateways that were listed again with a mistaken address, and made them voters at that address.
+After ordinary restarts of the others, the cluster had no leader. The leader would also have to add a key only once its configured address has answered, which is untried.
 
 **Cost.** A follower that has missed its leader's addition first hashes their common log, and needs its own link to that leader. Each membership entry costs each replica one more synced file, of at most 12 kB, which each link also carries once. Each start and each snapshot take one more round trip. Each start fetches one more entry. A sole voter that cannot write the file removes no learner. A sole voter that restarts beside a learner first [compares their common log](sole-voter-fetched-the-common-log.md). The intact gateways wait for an operator if the fork has the highest log. A forged notice now stops a single gateway across restarts, until a restore.
 

@@ -93,15 +93,10 @@ impl Node {
         let identity = self.storage.log.lock_index().metadata.identity;
         let mut own_fences = self.storage.gate.get_record().fences;
         own_fences.retain(|fence| fence.key == self.peers.own_key);
-        let address = self.storage.get_membership().and_then(|membership| {
-            let node_id = membership.find_node_id(&self.peers.own_key)?;
-            Some(membership.members[&node_id].address.clone())
-        });
         let link_identity = identity.map(|identity| LinkIdentity {
             incarnation: identity.incarnation,
             own_fences,
             membership_history: self.storage.get_membership_history(),
-            address,
         });
         self.peers.dialer.link_identity.send_replace(link_identity);
         if let Some(identity) = identity {

@@ -28,8 +28,6 @@ struct State {
     membership: Arc<Membership>,
     /// The newest membership that a peer has reported. The leader may be among its members only.
     reported: Arc<Membership>,
-    /// The address that each peer has sent on its own link.
-    announced_addresses: BTreeMap<PublicKey, String>,
     clients: BTreeMap<PublicKey, Arc<PeerClient>>,
     /// Also the clients that only Raft or a sweep holds.
     live_clients: BTreeMap<PublicKey, Weak<PeerClient>>,
@@ -93,12 +91,8 @@ impl PeerTable {
         }
     }
 
-    pub fn record_announced_address(&self, key: PublicKey, address: String) {
-        self.state.lock().announced_addresses.insert(key, address);
-    }
-
     /// Returns the one client of `peer`. A configured address overrides that of `peer`, and the one in
-    /// the log is dialed while it does not answer. If the log lacks `peer`, its announced address is.
+    /// the log is dialed while it does not answer.
     pub fn connect(&self, peer: &Peer) -> Arc<PeerClient> {
         let configured = self.configured.borrow();
         let peer = (configured.peers.iter())
@@ -106,16 +100,18 @@ impl PeerTable {
             .unwrap_or(peer);
         let State {
             membership,
-            announced_addresses,
             live_clients,
             ..
         } = &mut *self.state.lock();
-        let fallback_address = (membership.find_node_id(&peer.public_key))
-            .map(|node_id| &membership.members[&node_id].address)
-            .or_else(|| announced_addresses.get(&peer.public_key))
-            .filter(|address| **address != peer.address);
-        let addresses =
-            Vec::from_iter([&peer.address].into_iter().chain(fallback_address).cloned());
+        let stored = (membership.members.values()).filter(|member| {
+            member.public_key == peer.public_key && member.address != peer.address
+        });
+        let addresses = Vec::from_iter(
+            [peer]
+                .into_iter()
+                .chain(stored)
+                .map(|peer| peer.address.clone()),
+        );
         if let Some(client) = live_clients.get(&peer.public_key).and_then(Weak::upgrade) {
             client.set_addresses(addresses);
             return client;

@@ -220,15 +220,8 @@ async fn answer_request(
     let sender_check = session.check_sender(node, &request);
     let result = match request {
         Request::Identify(identity) => {
-            let address = identity.address.clone();
             *session.sender_identity.lock() = Some(identity);
             *session.history_check.lock() = None;
-            // A lost machine may have the same key at another address.
-            if let Some(address) = address
-                && session.check_sender(node, &Request::Probe).is_ok()
-            {
-                node.peers.record_announced_address(peer_key, address);
-            }
             return Ok(());
         }
         Request::Probe => Ok(Response::Probe(gate::answer_probe(node))),

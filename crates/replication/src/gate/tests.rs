@@ -280,7 +280,6 @@ async fn overloaded_replica_records_the_identity_of_a_link() {
         incarnation: 2,
         own_fences: Default::default(),
         membership_history: Default::default(),
-        address: None,
     });
     link.send_with_backpressure(encode_frame(NOTIFICATION_ID, &identify))
         .await

@@ -107,8 +107,6 @@ pub(crate) struct LinkIdentity {
     pub own_fences: Fences,
     /// Sent again after the commit of a membership.
     pub membership_history: MembershipHistory,
-    /// The sender's address in its log, for a listener whose log lacks the sender.
-    pub address: Option<String>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
