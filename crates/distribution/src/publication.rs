@@ -6,7 +6,7 @@ use bytes::Bytes;
 use frostproof_protocol::{Manifest, PublicKey, Role};
 use frostproof_provision::{
     Extractor,
-    publication::{PartSignature, Signatures, SignedManifest, copy_header},
+    publication::{PartSignature, Signatures, SignedManifest},
 };
 
 use crate::message::Offer;
@@ -21,7 +21,7 @@ pub(crate) struct Publication {
 impl Publication {
     /// `signatures` has passed [`Signatures::verify`] with the whole `manifest`.
     pub fn new(manifest: Arc<Manifest>, signatures: Signatures) -> Self {
-        let header_json = serde_json::to_vec(&copy_header(manifest.get_document()));
+        let header_json = serde_json::to_vec(&manifest.get_document().copy_header());
         Self {
             header_json: header_json.expect("a manifest has no map").into(),
             extractor: Extractor::new(manifest.clone()),

@@ -25,8 +25,9 @@ pub use descriptor::{Enrollment, GroupDescriptor, MAX_MEMBER_COUNT, Member, Memb
 pub use ed25519_dalek::SigningKey;
 pub use encoding::{Canonical, DecodeError};
 pub use manifest::{
-    CoordinatorEntry, FormerGateway, GatewayEntry, Group, GroupEntry, MANIFEST_VERSION, Manifest,
-    ManifestDocument, ManifestError, MemberEntry, Peer, RequesterEntry, Role, SignerEntry,
+    CoordinatorEntry, EditionHeader, EditionRecords, FormerGateway, GatewayEntry, Group,
+    GroupEntry, MANIFEST_VERSION, Manifest, ManifestDocument, ManifestError, MemberEntry, Peer,
+    RecordKey, RecordKind, RequesterEntry, Role, SignerEntry,
 };
 pub use names::{Name, NameError};
 pub use package_builder::PackageBuilder;

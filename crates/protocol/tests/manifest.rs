@@ -189,3 +189,46 @@ fn each_error_names_the_entry_and_the_cause() {
         assert!(message.contains(expected_message), "{pointer}: {message}");
     }
 }
+
+fn split_into_records(document: &Value) -> (Manifest, EditionRecords) {
+    let manifest = Manifest::from_json(document.to_string().as_bytes()).unwrap();
+    let records = manifest.get_document().iter_records().collect();
+    (manifest, records)
+}
+
+#[test]
+fn records_restore_the_document_and_an_insertion_changes_two() {
+    let mut document = create_document();
+    let (original, original_records) = split_into_records(&document);
+    let added = json!({"name": "added", "organization": "Added", "key": encode_bytes(9)});
+    document["signers"].as_array_mut().unwrap().insert(0, added);
+    let (changed, mut records) = split_into_records(&document);
+    assert_eq!(
+        ManifestDocument::from_records(&records).unwrap(),
+        *changed.get_document()
+    );
+    let changes = (records.iter()).filter(|(key, value)| original_records.get(key) != Some(value));
+    assert_eq!(changes.count(), 2);
+    assert_ne!(original.get_digest(), changed.get_digest());
+
+    records.remove(&RecordKey::new(RecordKind::Signer, "signer-1"));
+    let error = ManifestDocument::from_records(&records).unwrap_err();
+    assert!(matches!(error, ManifestError::Records(RecordKind::Signer)));
+}
+
+#[test]
+fn digest_is_stable_and_covers_the_serial_and_the_order() {
+    let mut document = create_document();
+    let digest = split_into_records(&document).0.get_digest();
+    // Stores and signed headers hold it.
+    assert_eq!(
+        digest.to_string(),
+        "5663c5bbbe3c5c8366205de73b59cb91f46a60de18475b00ae090a5fae45d557"
+    );
+    assert_ne!(
+        parse_modified("/serial", json!(2)).unwrap().get_digest(),
+        digest
+    );
+    document["groups"].as_array_mut().unwrap().reverse();
+    assert_ne!(split_into_records(&document).0.get_digest(), digest);
+}

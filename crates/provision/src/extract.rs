@@ -12,8 +12,6 @@ use frostproof_protocol::{
     Manifest, ManifestDocument, Name, PublicKey, RequesterEntry, Role, SignerEntry,
 };
 
-use crate::publication::copy_header;
-
 /// Ignores an id that `manifest` does not list. For many extracts, use one [`Extractor`].
 pub fn extract_manifest<'a>(
     manifest: &Manifest,
@@ -116,7 +114,7 @@ impl NameIndex {
                 .map(|index| copy_signer(&document.signers[index]))
                 .collect(),
             groups: groups.cloned().collect(),
-            ..copy_header(document)
+            ..document.copy_header()
         }
     }
 }

@@ -9,8 +9,8 @@ use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use frostproof_protocol::{
-    Canonical, Hash, Manifest, ManifestDocument, PublicKey, Signature, SigningKey, sign_message,
-    verify_signature,
+    Canonical, EditionHeader, Hash, Manifest, ManifestDocument, PublicKey, Signature, Signed,
+    SigningKey, sign_message, verify_signature,
 };
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +22,8 @@ use crate::{
 };
 
 pub const SIGNATURES_FILE_NAME: &str = "manifest-signatures.json";
+/// Separate, since release 0.3.0 rejects an unknown field in [`SIGNATURES_FILE_NAME`].
+pub const EDITION_HEADER_FILE_NAME: &str = "edition-header.json";
 const REGISTRY_KEYS_FILE_NAME: &str = "registry.pub";
 const MAX_REGISTRY_KEYS_BYTES: u64 = 4 << 10;
 const MIN_EXTRACTS_PER_THREAD: usize = 64;
@@ -56,6 +58,16 @@ impl RegistryKeys {
 
     pub fn contains(&self, key: &PublicKey) -> bool {
         self.keys.contains(key)
+    }
+
+    pub fn verify_edition_header(&self, header: &Signed<EditionHeader>) -> Result<()> {
+        ensure!(
+            self.keys.iter().any(|key| header.verify(key).is_ok()),
+            format_args!("the header of edition {}", header.body.serial),
+            "no key in {} has signed it",
+            self.path.display()
+        );
+        Ok(())
     }
 
     /// Returns the index, in file order, of the key under which [`Self::verify_header`] accepts `part`.
@@ -118,7 +130,7 @@ impl EditionDigest {
     pub fn new(header: &ManifestDocument, content: ContentDigest) -> Self {
         Self {
             serial: header.serial,
-            header_hash: hash_json(&copy_header(header)).0,
+            header_hash: hash_json(&header.copy_header()).0,
             content,
         }
     }
@@ -147,27 +159,13 @@ fn encode_part(
     impl Canonical for ManifestPart {
         const DOMAIN_TAG: &'static str = "frostproof/v1/manifest-part";
     }
-    let (header_hash, _) = hash_json(&copy_header(document));
+    let (header_hash, _) = hash_json(&document.copy_header());
     ManifestPart {
         header_hash,
         signer_key,
         content,
     }
     .to_canonical_bytes()
-}
-
-/// Returns `document` without its content.
-pub fn copy_header(document: &ManifestDocument) -> ManifestDocument {
-    ManifestDocument {
-        version: document.version,
-        deployment_id: document.deployment_id.clone(),
-        serial: document.serial,
-        gateways: document.gateways.clone(),
-        coordinators: document.coordinators.clone(),
-        requesters: Vec::new(),
-        signers: Vec::new(),
-        groups: Vec::new(),
-    }
 }
 
 /// The content of [`SIGNATURES_FILE_NAME`].
@@ -249,6 +247,18 @@ impl Signatures {
     pub fn save(&self, directory: &Path) -> Result<()> {
         replace_json(&directory.join(SIGNATURES_FILE_NAME), self)
     }
+}
+
+/// Reads [`EDITION_HEADER_FILE_NAME`] in `directory`, unless it does not exist. Verifies nothing.
+pub fn load_edition_header(directory: &Path) -> Result<Option<Signed<EditionHeader>>> {
+    read_optional_json(
+        &directory.join(EDITION_HEADER_FILE_NAME),
+        MAX_MANIFEST_BYTES,
+    )
+}
+
+pub fn save_edition_header(directory: &Path, header: &Signed<EditionHeader>) -> Result<()> {
+    replace_json(&directory.join(EDITION_HEADER_FILE_NAME), header)
 }
 
 /// A manifest or an extract in transit. `D` is a document, or a reference to one.

@@ -1,5 +1,6 @@
 //! The manifest as it is written in JSON. An extract has the same form with fewer entries.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{Enrollment, Format, Identifier, Name, PayloadLimit, Point, PublicKey, Signed};
@@ -21,7 +22,7 @@ pub struct ManifestDocument {
     pub groups: Vec<GroupEntry>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct GatewayEntry {
     pub name: Name,

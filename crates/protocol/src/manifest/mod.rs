@@ -1,17 +1,21 @@
 //! The manifest, checked for structure and indexed. Curve checks are the provision crate's job.
 
 mod document;
+mod edition_header;
 mod group;
+mod records;
 
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 use serde::Deserialize;
 
 pub use document::*;
+pub use edition_header::EditionHeader;
 pub use group::Group;
+pub use records::{EditionRecords, RecordKey, RecordKind};
 
 use crate::{
     Hash, Name, PublicKey,
@@ -26,6 +30,8 @@ pub enum ManifestError {
     Version(u32),
     #[error("{entry}: {cause}")]
     Entry { entry: String, cause: String },
+    #[error("the records of kind {0:?} are malformed or incomplete")]
+    Records(RecordKind),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -51,6 +57,7 @@ pub struct Manifest {
     groups_by_id: BTreeMap<Name, Arc<Group>>,
     groups_by_hash: HashMap<Hash, Arc<Group>>,
     peers: HashMap<PublicKey, Peer>,
+    digest: OnceLock<Hash>,
 }
 
 impl Manifest {
@@ -116,7 +123,13 @@ impl Manifest {
             groups_by_id,
             groups_by_hash,
             peers,
+            digest: OnceLock::new(),
         })
+    }
+
+    /// Identifies the edition. The first call hashes the whole document.
+    pub fn get_digest(&self) -> Hash {
+        *self.digest.get_or_init(|| self.document.compute_digest())
     }
 
     /// Takes time in proportion to the number of requesters.

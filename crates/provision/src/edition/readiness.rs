@@ -8,10 +8,7 @@ use super::{
     Plan, create_document,
     share_table::{ShareTable, is_same_share, list_previous_shares},
 };
-use crate::{
-    Error, PublicShares, Result, error::ResultExt, map_in_parallel, publication::copy_header,
-    validate_group,
-};
+use crate::{Error, PublicShares, Result, error::ResultExt, map_in_parallel, validate_group};
 
 const MIN_GROUPS_PER_THREAD: usize = 64;
 
@@ -59,7 +56,7 @@ pub fn remove_unready_groups(
                 .map(|member| signers[&member.signer].clone())
                 .collect(),
             groups: vec![entry],
-            ..copy_header(&document)
+            ..document.copy_header()
         });
         let extract = extract.with_subject(format_args!("the entry of group {id}"))?;
         validate_group(&extract.get_groups()[&id]).map(|()| group_key)

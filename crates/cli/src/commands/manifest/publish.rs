@@ -5,9 +5,13 @@ use std::{collections::BTreeMap, path::PathBuf};
 use anyhow::{Context, Result, bail};
 use frostproof_client::ManifestStatus;
 use frostproof_formats::compute_key_id;
+use frostproof_protocol::Signed;
 use frostproof_provision::{
     load_manifest, load_signing_key,
-    publication::{SIGNATURES_FILE_NAME, Signatures, SignedManifest},
+    publication::{
+        EDITION_HEADER_FILE_NAME, SIGNATURES_FILE_NAME, Signatures, SignedManifest,
+        save_edition_header,
+    },
     read_manifest, summarize_names,
 };
 
@@ -43,10 +47,11 @@ impl SignArguments {
             );
         }
         Signatures::sign(&manifest, &key).save(&self.directory)?;
-        println!(
-            "Wrote {}.",
-            self.directory.join(SIGNATURES_FILE_NAME).display()
-        );
+        let header = Signed::sign(manifest.build_edition_header(), &key);
+        save_edition_header(&self.directory, &header)?;
+        for name in [SIGNATURES_FILE_NAME, EDITION_HEADER_FILE_NAME] {
+            println!("Wrote {}.", self.directory.join(name).display());
+        }
         Ok(())
     }
 }
