@@ -2,27 +2,69 @@
 //!
 //! Proposals and look-ups are tasks of their own, so they end even if their clients disconnect.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
-use frostproof_store::{Outcome, RequestHeader};
+use frostproof_node::ClusterClock;
 use futures::{FutureExt, future::join_all};
 use tokio::{
     sync::oneshot,
-    time::{Instant, sleep, timeout_at},
+    time::{Instant, sleep},
 };
+use tokio_util::sync::CancellationToken;
 
 use crate::{
-    acceptance::{Acceptor, Answer, CallSize, LookUp, Output, Proposal, Submission, WindowPermit},
+    acceptance::{
+        Acceptor, Answer, Authorizer, CallSize, LookUp, Output, Proposal, Submission, WindowPermit,
+    },
     authentication::Caller,
-    context::Api,
+    config::AdmissionLimits,
+    context::ApiContext,
+    disk_space::DiskMonitor,
     group_binding::create_unlisted_group_problem,
+    jobs::Jobs,
+    local_state::LocalState,
     problem::{ErrorCode, Problem},
+    proposer::Proposer,
     request_body::NewRequest,
 };
 
-pub(crate) type AnswerSender = oneshot::Sender<Answer>;
+type AnswerSender = oneshot::Sender<Answer>;
 
-impl Api {
+pub(crate) struct AcceptanceDriver {
+    acceptor: Mutex<Acceptor<AnswerSender>>,
+    authorizer: Authorizer,
+    disk_monitor: DiskMonitor,
+    clock: Arc<ClusterClock>,
+    state: Arc<LocalState>,
+    proposer: Arc<Proposer>,
+    jobs: Arc<Jobs>,
+    shutdown: CancellationToken,
+}
+
+impl AcceptanceDriver {
+    pub fn new(
+        context: &ApiContext,
+        limits: AdmissionLimits,
+        state: Arc<LocalState>,
+        proposer: Arc<Proposer>,
+        jobs: Arc<Jobs>,
+        shutdown: CancellationToken,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            acceptor: Mutex::new(Acceptor::new(limits, context.reader.clone())),
+            authorizer: Authorizer::new(&context.node_key),
+            disk_monitor: DiskMonitor::new(context.data_dir.clone(), limits.min_free_disk_bytes),
+            clock: context.clock.clone(),
+            state,
+            proposer,
+            jobs,
+            shutdown,
+        })
+    }
+
     /// Starts the submissions, and returns a future for their answers, in order. With
     /// `CallSize::Large` it reads the disk.
     pub fn submit_requests(
@@ -31,7 +73,7 @@ impl Api {
         call_size: CallSize,
         requests: Vec<Result<NewRequest, Problem>>,
     ) -> impl Future<Output = Vec<Answer>> + use<> {
-        let (manifest, reader) = (self.get_manifest(), &self.context.reader);
+        let (manifest, reader) = (self.state.get_manifest(), &self.state.reader);
         let unlisted_groups =
             Vec::from_iter(requests.iter().enumerate().filter_map(|(index, request)| {
                 let group = &request.as_ref().ok()?.group;
@@ -47,7 +89,7 @@ impl Api {
                     &manifest,
                     reader,
                     &self.authorizer,
-                    self.context.clock.get_unix_ms(),
+                    self.clock.get_unix_ms(),
                     &mut rand::rng(),
                 )
             });
@@ -64,21 +106,26 @@ impl Api {
         if call_size == CallSize::Large || !submissions.iter().any(reads_disk) {
             self.start_submissions(call_size, std::mem::take(&mut submissions));
         }
-        let (api, received_at) = (self.clone(), caller.received_at);
+        let (driver, received_at) = (self.clone(), caller.received_at);
         async move {
             if !submissions.is_empty() {
-                api.run_blocking(move |api| api.start_submissions(call_size, submissions))
+                let job_driver = driver.clone();
+                driver
+                    .jobs
+                    .run_read(move || job_driver.start_submissions(call_size, submissions))
                     .await;
             }
             let mut answers = answers.await;
             if !unlisted_groups.is_empty() {
-                Box::pin(api.confirm_unknown_groups(&mut answers, unlisted_groups, received_at))
+                Box::pin(driver.confirm_unknown_groups(&mut answers, unlisted_groups, received_at))
                     .await;
             }
             let problems = answers
                 .iter_mut()
                 .filter_map(|answer| answer.as_mut().err());
-            api.replace_outdated_rejections(&manifest, problems);
+            driver
+                .state
+                .replace_outdated_rejections(&manifest, problems);
             answers
         }
     }
@@ -91,13 +138,13 @@ impl Api {
     ) {
         let disk_check = self.disk_monitor.check_disk_space();
         for (_, submission) in &mut submissions {
-            submission.reject_if_finished(&self.context.reader);
+            submission.reject_if_finished(&self.state.reader);
             if let Err(problem) = &disk_check {
                 submission.reject_request(problem);
             }
         }
         self.update_acceptor(|acceptor| {
-            acceptor.set_cluster_view(self.context.cluster_view.borrow().clone());
+            acceptor.set_cluster_view(self.state.get_cluster_view());
             for (sender, submission) in submissions {
                 acceptor.handle_submission(sender, call_size, submission);
             }
@@ -111,89 +158,16 @@ impl Api {
         groups: Vec<(usize, String)>,
         instant: Instant,
     ) {
-        let barrier = self.barrier.synchronize(instant).await;
+        let barrier = self.state.barrier.synchronize(instant).await;
         for (index, group) in groups {
             if let Err(problem) = &mut answers[index]
                 && problem.get_code() == ErrorCode::GroupNotFound
             {
                 if let Err(cause) = &barrier {
                     *problem = cause.clone();
-                } else if self.context.reader.get_group_binding(&group).is_some() {
+                } else if self.state.reader.get_group_binding(&group).is_some() {
                     *problem = create_unlisted_group_problem(&group);
                 }
-            }
-        }
-    }
-
-    /// Fills in the outcomes that arrive before `deadline`, shutdown, isolation and the revocation of
-    /// the caller's token. Each other request was pending at some time during the call.
-    pub async fn wait_for_outcomes(
-        self: &Arc<Self>,
-        caller: &Caller,
-        answers: &mut [Answer],
-        deadline: Instant,
-    ) {
-        if deadline <= Instant::now() {
-            return;
-        }
-        let is_authorized = || {
-            self.context
-                .reader
-                .get_token(&caller.token.token_hash)
-                .is_some()
-        };
-        let requests = (answers.iter_mut().flatten()).filter(|request| request.outcome.is_none());
-        let waits = join_all(requests.map(|request| async {
-            let outcome = self.wait_for_outcome(&request.header).await;
-            request.outcome = outcome.filter(|_| is_authorized());
-        }));
-        let isolation = self.isolation.get_token();
-        tokio::select! {
-            biased;
-            _ = timeout_at(deadline, waits) => {}
-            () = isolation.cancelled() => {}
-            () = self.shutdown.cancelled() => {}
-        }
-        // The read of an outcome that this gateway has applied may have failed, or outlasted the wait.
-        for answer in answers {
-            if let Ok(request) = answer
-                && request.outcome.is_none()
-                && !self.context.reader.is_pending(&request.header.id)
-            {
-                let id = request.header.id;
-                match self
-                    .run_blocking(move |api| api.context.reader.get_request(&id))
-                    .await
-                {
-                    Ok(stored) => {
-                        request.outcome = stored
-                            .filter(|stored| stored.header == request.header)
-                            .and_then(|stored| stored.outcome)
-                            .filter(|_| is_authorized())
-                    }
-                    Err(error) => *answer = Err(error.into()),
-                }
-            }
-        }
-    }
-
-    /// Under retention, the store can hold an earlier or later request with the id in `header`.
-    async fn wait_for_outcome(self: &Arc<Self>, header: &RequestHeader) -> Option<Outcome> {
-        let (id, reader) = (header.id, &self.context.reader);
-        loop {
-            if (reader.get_pending_request(&id)).is_some_and(|pending| pending.header == *header)
-                && let Some(outcome) = reader.wait_for_outcome(&id).await
-            {
-                return Some(outcome);
-            }
-            // The request has finished, or this gateway has not applied it yet.
-            let stored = self
-                .load_request(id, Instant::now(), |_| true)
-                .await
-                .ok()?
-                .filter(|stored| stored.header == *header)?;
-            if stored.outcome.is_some() {
-                return stored.outcome;
             }
         }
     }
@@ -218,9 +192,12 @@ impl Api {
     }
 
     async fn commit_proposal(self: Arc<Self>, proposal: Proposal) {
+        let driver = self.clone();
         let (proposal, commands) = self
-            .run_job(None, proposal.get_call_size(), |api| {
-                let proposal = proposal.authorize_requests(&api.authorizer, &api.context.reader);
+            .jobs
+            .run_computation(None, proposal.get_call_size(), move || {
+                let proposal =
+                    proposal.authorize_requests(&driver.authorizer, &driver.state.reader);
                 let commands = proposal
                     .create_commands()
                     .map(|command| command.encode())
@@ -229,7 +206,7 @@ impl Api {
             })
             .await;
         let started_at = Instant::now();
-        let result = self.propose_commands(commands).await;
+        let result = self.proposer.propose_commands(commands).await;
         self.update_acceptor(|acceptor| {
             acceptor.handle_commit(proposal, result, started_at.elapsed())
         });
@@ -241,10 +218,11 @@ impl Api {
     }
 
     async fn run_look_up(self: Arc<Self>, look_up: LookUp<AnswerSender>) {
-        let barrier = self.barrier.synchronize(Instant::now()).await;
-        let answers = self.run_blocking(|api| {
-            let reader = barrier.map(|()| api.context.reader.clone());
-            Vec::from_iter(look_up.run(reader, &api.get_manifest()))
+        let barrier = self.state.barrier.synchronize(Instant::now()).await;
+        let state = self.state.clone();
+        let answers = self.jobs.run_read(move || {
+            let reader = barrier.map(|()| state.reader.clone());
+            Vec::from_iter(look_up.run(reader, &state.get_manifest()))
         });
         for (sender, answer) in answers.await {
             drop(sender.send(answer));

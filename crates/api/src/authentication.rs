@@ -3,17 +3,20 @@
 use std::{sync::Arc, time::Duration};
 
 use axum::{
-    extract::FromRequestParts,
+    extract::{FromRef, FromRequestParts},
     http::{HeaderValue, header, request::Parts},
 };
 use frostproof_node::get_unix_ms;
 use frostproof_protocol::{Group, Hash, Name};
-use frostproof_store::{Command, TokenLimits, TokenRecord, TokenScope};
+use frostproof_store::{Command, StoreReader, TokenLimits, TokenRecord, TokenScope};
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    context::Api,
+    barrier::ReadBarrier,
+    isolation::IsolationMonitor,
+    local_state::LocalState,
     problem::{ErrorCode, Problem},
+    token_clocks::TokenClock,
 };
 
 /// How often a diagnostic call that waits for the lease checks whether a leader is known.
@@ -62,13 +65,6 @@ pub(crate) struct Caller {
 }
 
 impl Caller {
-    /// Fails if the token's revocation has been committed, which the lease does not rule out.
-    pub async fn confirm_token(&self, api: &Api) -> Result<(), Problem> {
-        api.barrier.synchronize(Instant::now()).await?;
-        let token = api.context.reader.get_token(&self.token.token_hash);
-        token.map(drop).ok_or_else(create_revoked_problem)
-    }
-
     pub fn can_access(&self, group: &Name) -> bool {
         self.token.scope.includes(group)
     }
@@ -77,8 +73,12 @@ impl Caller {
         check_scope(&self.token, group)
     }
 
-    pub async fn get_accessible_group(&self, api: &Api, id: &str) -> Result<Arc<Group>, Problem> {
-        let group = api.load_group(id, self.received_at).await?;
+    pub async fn get_accessible_group(
+        &self,
+        state: &LocalState,
+        id: &str,
+    ) -> Result<Arc<Group>, Problem> {
+        let group = state.load_group(id, self.received_at).await?;
         self.check_access(group.get_id())?;
         Ok(group)
     }
@@ -95,12 +95,17 @@ pub(crate) fn check_scope(token: &TokenRecord, group: &Name) -> Result<(), Probl
     Err(Problem::new(ErrorCode::Forbidden, detail))
 }
 
-impl FromRequestParts<Arc<Api>> for Caller {
+impl<S: Sync> FromRequestParts<S> for Caller
+where
+    Arc<Authenticator>: FromRef<S>,
+{
     type Rejection = Problem;
 
-    async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Result<Self, Problem> {
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Problem> {
         let received_at = Instant::now();
-        let token = authenticate_token(api, &compute_token_hash(parts)?, received_at).await?;
+        let token = Arc::<Authenticator>::from_ref(state)
+            .authenticate_token(&compute_token_hash(parts)?, received_at)
+            .await?;
         if token.limits.is_read_only && !parts.method.is_safe() {
             let detail = format!("token {} is read-only", token.id);
             return Err(Problem::new(ErrorCode::Forbidden, detail));
@@ -109,74 +114,78 @@ impl FromRequestParts<Arc<Api>> for Caller {
     }
 }
 
-/// Fails if the token has expired, or a call that revoked it has returned.
-pub(crate) async fn authenticate_token(
-    api: &Api,
-    token_hash: &Hash,
-    received_at: Instant,
-) -> Result<Arc<TokenRecord>, Problem> {
-    let get_token = || api.context.reader.get_token(token_hash);
-    loop {
-        api.barrier.acquire_lease().await?;
-        let token = match get_token() {
-            Some(token) => token,
-            None => {
-                // Another gateway may have issued the token a moment ago.
-                api.barrier.synchronize(received_at).await?;
-                get_token().ok_or_else(create_revoked_problem)?
-            }
-        };
-        if !api.needs_peer_clock(&token) {
-            return api.check_expiry(token);
-        }
-        // The lease can expire during this wait, so the check repeats.
-        api.wait_for_peer_clock(&token).await?;
-    }
+pub(crate) struct Authenticator {
+    reader: StoreReader,
+    barrier: Arc<ReadBarrier>,
+    isolation: Arc<IsolationMonitor>,
+    clock: Arc<TokenClock>,
 }
 
-impl Api {
+impl Authenticator {
+    pub fn new(
+        reader: StoreReader,
+        barrier: Arc<ReadBarrier>,
+        isolation: Arc<IsolationMonitor>,
+        clock: Arc<TokenClock>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            reader,
+            barrier,
+            isolation,
+            clock,
+        })
+    }
+
+    /// Fails if the token has expired, or a call that revoked it has returned.
+    pub async fn authenticate_token(
+        &self,
+        token_hash: &Hash,
+        received_at: Instant,
+    ) -> Result<Arc<TokenRecord>, Problem> {
+        let get_token = || self.reader.get_token(token_hash);
+        loop {
+            self.barrier.acquire_lease().await?;
+            let token = match get_token() {
+                Some(token) => token,
+                None => {
+                    // Another gateway may have issued the token a moment ago.
+                    self.barrier.synchronize(received_at).await?;
+                    get_token().ok_or_else(Problem::from_revoked_token)?
+                }
+            };
+            if !self.clock.needs_peer_clock(&token) {
+                return self.clock.check_expiry(token);
+            }
+            // The lease can expire during this wait, so the check repeats.
+            self.clock.wait_for_peer_clock(&token).await?;
+        }
+    }
+
+    /// Fails if the token's revocation has been committed, which the lease does not rule out.
+    pub async fn confirm_token(&self, token: &TokenRecord) -> Result<(), Problem> {
+        self.barrier.synchronize(Instant::now()).await?;
+        let token = self.reader.get_token(&token.token_hash);
+        token.map(drop).ok_or_else(Problem::from_revoked_token)
+    }
+
     /// Judges by the local token table, which may lag.
     pub fn is_token_valid(&self, token_hash: &Hash) -> bool {
-        let token = self.context.reader.get_token(token_hash);
-        token.is_some_and(|token| self.check_expiry(token).is_ok())
+        let token = self.reader.get_token(token_hash);
+        token.is_some_and(|token| self.clock.check_expiry(token).is_ok())
     }
-
-    fn check_expiry(&self, token: Arc<TokenRecord>) -> Result<Arc<TokenRecord>, Problem> {
-        let Some(expiry_unix_ms) = token.limits.expires_at_unix_ms else {
-            return Ok(token);
-        };
-        let (clock, id) = (&self.context.clock, &token.id);
-        match clock.has_passed(expiry_unix_ms) {
-            Some(false) => Ok(token),
-            Some(true) => {
-                let age_ms = clock.get_unix_ms().saturating_sub(expiry_unix_ms);
-                let detail = format!("token {id} expired {} s ago", age_ms / 1000);
-                Err(Problem::new(ErrorCode::Unauthenticated, detail))
-            }
-            None => {
-                let detail =
-                    format!("the gateways' clocks disagree on whether token {id} has expired");
-                Err(Problem::new(ErrorCode::Unavailable, detail))
-            }
-        }
-    }
-}
-
-pub(crate) fn create_revoked_problem() -> Problem {
-    Problem::new(
-        ErrorCode::Unauthenticated,
-        "the token is unknown or revoked",
-    )
 }
 
 /// A [`Caller`] whose token is an admin token.
 pub(crate) struct Admin(pub Caller);
 
-impl FromRequestParts<Arc<Api>> for Admin {
+impl<S: Sync> FromRequestParts<S> for Admin
+where
+    Arc<Authenticator>: FromRef<S>,
+{
     type Rejection = Problem;
 
-    async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Result<Self, Problem> {
-        let caller = Caller::from_request_parts(parts, api).await?;
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Problem> {
+        let caller = Caller::from_request_parts(parts, state).await?;
         if caller.token.scope != TokenScope::Admin {
             return Err(Problem::new(
                 ErrorCode::Forbidden,
@@ -191,29 +200,39 @@ impl FromRequestParts<Arc<Api>> for Admin {
 /// metrics are needed most during an outage, and contain no client's data.
 pub(crate) struct DiagnosticCaller(pub Arc<TokenRecord>);
 
-impl FromRequestParts<Arc<Api>> for DiagnosticCaller {
+impl<S: Sync> FromRequestParts<S> for DiagnosticCaller
+where
+    Arc<Authenticator>: FromRef<S>,
+{
     type Rejection = Problem;
 
-    async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Result<Self, Problem> {
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Problem> {
         let token_hash = compute_token_hash(parts)?;
-        let get_token = || api.context.reader.get_token(&token_hash);
+        let authenticator = Arc::<Authenticator>::from_ref(state);
+        let Authenticator {
+            reader,
+            barrier,
+            isolation,
+            clock,
+        } = &*authenticator;
+        let get_token = || reader.get_token(&token_hash);
         if get_token().is_some() {
             let wait_until_leaderless = async {
-                while api.isolation.has_leader() {
+                while isolation.has_leader() {
                     sleep(LEADER_CHECK_INTERVAL).await;
                 }
             };
             tokio::select! {
-                lease = api.barrier.acquire_lease() => if api.isolation.has_leader() { lease? },
+                lease = barrier.acquire_lease() => if isolation.has_leader() { lease? },
                 () = wait_until_leaderless => {}
             }
             if let Some(token) = get_token()
-                && !(api.isolation.has_leader() && api.needs_peer_clock(&token))
+                && !(isolation.has_leader() && clock.needs_peer_clock(&token))
             {
-                return api.check_expiry(token).map(Self);
+                return clock.check_expiry(token).map(Self);
             }
         }
-        Ok(Self(Caller::from_request_parts(parts, api).await?.token))
+        Ok(Self(Caller::from_request_parts(parts, state).await?.token))
     }
 }
 

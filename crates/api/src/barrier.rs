@@ -15,8 +15,8 @@ use tokio::{
 
 use crate::{
     CommandLog, LogError,
-    context::LOG_TIMEOUT,
     isolation::{ISOLATED_CAUSE, IsolationMonitor},
+    limits::LOG_TIMEOUT,
     problem::{ErrorCode, Problem},
 };
 

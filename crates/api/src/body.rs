@@ -1,5 +1,7 @@
 //! Bounds on request bodies: their size, their time and their total memory.
 
+use std::sync::Arc;
+
 use axum::body::{Body, Bytes, HttpBody};
 use frostproof_protocol::{Hash, json::parse_json};
 use http_body_util::BodyExt;
@@ -7,22 +9,29 @@ use serde::Deserialize;
 use tokio::time::{Instant, timeout_at};
 
 use crate::{
-    authentication::{Caller, authenticate_token},
-    context::Api,
-    memory_budget::MemoryPermit,
+    authentication::{Authenticator, Caller},
+    limits::{IDLE_TIMEOUT, SMALL_BODY_BYTES, STALL_TIMEOUT},
+    memory_budget::{MemoryBudget, MemoryPermit},
     problem::{ErrorCode, Problem},
-    server::{IDLE_TIMEOUT, STALL_TIMEOUT},
 };
-
-/// So much of each body is exempt from the memory budgets, so that large calls cannot starve small
-/// ones. Processing it takes less time than waking another thread and being woken by it.
-pub(crate) const SMALL_BODY_BYTES: usize = 64 << 10;
 
 /// A buffer grows to `Content-Length` once the rest is at most this multiple of the received bytes.
 /// Each doubling would leave a copy that stays resident.
 const MAX_RESERVATION_FACTOR: usize = 8;
 
-impl Api {
+pub(crate) struct BodyReader {
+    budget: Arc<MemoryBudget>,
+    authenticator: Arc<Authenticator>,
+}
+
+impl BodyReader {
+    pub fn new(capacity_bytes: u32, authenticator: Arc<Authenticator>) -> Arc<Self> {
+        Arc::new(Self {
+            budget: MemoryBudget::new(capacity_bytes),
+            authenticator,
+        })
+    }
+
     pub async fn read_body(
         &self,
         caller: &Caller,
@@ -34,7 +43,9 @@ impl Api {
             .read_body_of(token_hash, received_at, body, max_bytes)
             .await?;
         // The token may have been revoked, or have expired, during the upload.
-        authenticate_token(self, &token_hash, received_at).await?;
+        self.authenticator
+            .authenticate_token(&token_hash, received_at)
+            .await?;
         Ok(body)
     }
 
@@ -47,7 +58,7 @@ impl Api {
         max_bytes: usize,
     ) -> Result<(Bytes, MemoryPermit), Problem> {
         let mut bytes = Vec::new();
-        let mut permit = self.request_budget.create_permit(owner);
+        let mut permit = self.budget.create_permit(owner);
         loop {
             // The lower bound is the rest of Content-Length, so the refusal precedes the upload.
             if body.size_hint().lower().saturating_add(bytes.len() as u64) > max_bytes as u64 {

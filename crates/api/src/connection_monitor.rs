@@ -19,8 +19,10 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    authentication::hash_bearer_token, context::Api, response_meter::CallCharge,
-    server::STALL_TIMEOUT,
+    authentication::{Authenticator, hash_bearer_token},
+    call_memory::CallMemory,
+    limits::STALL_TIMEOUT,
+    response_meter::CallCharge,
 };
 
 /// No budget can refuse a rejection or a probe's answer. While so many of them are unread, of a few
@@ -81,7 +83,7 @@ impl ConnectionMonitor {
     }
 
     /// Returns whether `headers` hold a valid token, and the connection had none.
-    pub fn record_token(&self, api: &Api, headers: &HeaderMap) -> bool {
+    pub fn record_token(&self, authenticator: &Authenticator, headers: &HeaderMap) -> bool {
         let token_hash = &mut self.lock_state().token_hash;
         if token_hash.is_some() {
             return false;
@@ -89,13 +91,17 @@ impl ConnectionMonitor {
         *token_hash = (headers
             .get(header::AUTHORIZATION)
             .and_then(hash_bearer_token))
-        .filter(|hash| api.is_token_valid(hash));
+        .filter(|hash| authenticator.is_token_valid(hash));
         token_hash.is_some()
     }
 
     /// Fails when the connection must be dropped. Succeeds when it should close after its calls,
     /// because its token is no longer valid and it has shown no other for a whole period.
-    pub async fn watch_connection(&self, api: &Api) -> Result<(), &'static str> {
+    pub async fn watch_connection(
+        &self,
+        authenticator: &Authenticator,
+        memory: &CallMemory,
+    ) -> Result<(), &'static str> {
         let (mut had_unread_response, mut has_lost_token) = (false, false);
         let mut stall_duration = Duration::ZERO;
         loop {
@@ -108,7 +114,7 @@ impl ConnectionMonitor {
             if had_unread_response && !has_progress && state.running_count == 0 {
                 stall_duration += STALL_TIMEOUT;
                 let is_proxied = state.is_proxied && state.token_hash.is_some();
-                if !(is_proxied && api.can_extend_stall(stall_duration)) {
+                if !(is_proxied && memory.can_extend_stall(stall_duration)) {
                     return Err("the client reads no response");
                 }
             } else {
@@ -118,7 +124,10 @@ impl ConnectionMonitor {
             if has_lost_token && state.token_hash.is_none() {
                 return Ok(());
             }
-            has_lost_token = (state.token_hash.take_if(|hash| !api.is_token_valid(hash))).is_some();
+            has_lost_token = (state
+                .token_hash
+                .take_if(|hash| !authenticator.is_token_valid(hash)))
+            .is_some();
         }
     }
 

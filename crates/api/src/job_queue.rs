@@ -28,8 +28,8 @@ struct QueueState {
     /// Of the job that started last.
     round: u64,
     next_sequence: u64,
-    /// How many more workers may start.
-    spare_worker_count: usize,
+    worker_count: usize,
+    max_worker_count: usize,
 }
 
 /// Removes the job from the queue when its call ends, since the call's memory permits end too.
@@ -40,12 +40,14 @@ struct QueuedJob<'a> {
 
 impl JobQueue {
     pub fn new(max_worker_count: usize) -> Arc<Self> {
+        assert!(max_worker_count > 0, "max_worker_count is 0");
         Arc::new(Self(Mutex::new(QueueState {
             jobs: BTreeMap::new(),
             job_counts: HashMap::new(),
             round: 0,
             next_sequence: 0,
-            spare_worker_count: max_worker_count,
+            worker_count: 0,
+            max_worker_count,
         })))
     }
 
@@ -69,8 +71,8 @@ impl JobQueue {
     fn push_job(self: &Arc<Self>, owner: JobOwner, job: Job) -> QueuedJob<'_> {
         let mut state = self.lock_state();
         let key = state.insert_job(owner, job);
-        if state.spare_worker_count > 0 {
-            state.spare_worker_count -= 1;
+        if state.worker_count < state.max_worker_count {
+            state.worker_count += 1;
             drop(state);
             let queue = self.clone();
             tokio::task::spawn_blocking(move || {
@@ -89,7 +91,13 @@ impl JobQueue {
             state.round = key.0;
             state.remove_job(key)
         });
-        state.spare_worker_count += usize::from(job.is_none());
+        if job.is_none() {
+            assert!(
+                state.job_counts.is_empty(),
+                "job_counts counts a job that is not queued"
+            );
+            state.worker_count -= 1;
+        }
         job
     }
 

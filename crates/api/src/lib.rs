@@ -2,12 +2,16 @@
 //!
 //! Every gateway answers every call. It proposes commands to the replicated log and reads its own
 //! applied state. This crate does not dispatch requests, and never depends on the gateway crate.
+//!
+//! `server` accepts connections, and `routes` has the handlers. Each of the other modules is a part
+//! that owns its state, and imports neither of those two. `routes/parts.rs` constructs the parts.
 
 pub mod acceptance;
 mod acceptance_driver;
 mod authentication;
 mod barrier;
 mod body;
+mod call_memory;
 mod cancellation_age;
 mod command_log;
 mod config;
@@ -18,21 +22,28 @@ mod extract;
 mod group_binding;
 mod isolation;
 mod job_queue;
+mod jobs;
+mod limits;
 mod lingering_stream;
+mod local_state;
 mod memory_budget;
 mod metrics;
 mod openapi;
+mod outcomes;
 mod problem;
+mod proposer;
 mod request_body;
 mod request_view;
 mod response_meter;
 mod returned_enrollments;
 mod routes;
+mod serve_error;
 mod server;
 mod threads;
 mod tls;
 mod token_clocks;
 mod unread_body;
+mod uploader;
 
 pub use authentication::{create_admin_token_command, generate_token};
 pub use command_log::{CommandLog, LogError};
@@ -41,7 +52,8 @@ pub use context::ApiContext;
 pub use metrics::ApiMetrics;
 pub use problem::Problem;
 pub use request_body::NewRequest;
-pub use server::{ApiServer, ServeError};
+pub use serve_error::ServeError;
+pub use server::ApiServer;
 
 /// Binds `config.listen` and serves on threads of its own, as many as the caller's runtime has.
 /// No load of calls can then delay the caller's tasks by more than their share of the cores.

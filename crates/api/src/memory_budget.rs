@@ -113,5 +113,10 @@ impl Drop for MemoryPermit {
             0 => usage.token_bytes.remove(&self.token_hash),
             own_bytes => usage.token_bytes.insert(self.token_hash, own_bytes),
         };
+        assert_eq!(
+            usage.total_bytes == 0,
+            usage.token_bytes.is_empty(),
+            "total_bytes is not the sum of token_bytes"
+        );
     }
 }

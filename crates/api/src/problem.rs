@@ -139,6 +139,13 @@ impl Problem {
         Self::new(ErrorCode::Unavailable, detail)
     }
 
+    pub(crate) fn from_revoked_token() -> Self {
+        Self::new(
+            ErrorCode::Unauthenticated,
+            "the token is unknown or revoked",
+        )
+    }
+
     pub fn from_malformed(detail: impl Display) -> Self {
         Self::new(ErrorCode::MalformedRequest, detail)
     }

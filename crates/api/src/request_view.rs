@@ -14,7 +14,7 @@ use frostproof_store::RequestResult;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{acceptance::Acknowledged, context::Api, problem::PROBLEM_CONTENT_TYPE};
+use crate::{acceptance::Acknowledged, local_state::LocalState, problem::PROBLEM_CONTENT_TYPE};
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -105,10 +105,10 @@ struct PendingFields {
 }
 
 impl PendingFields {
-    fn new(api: &Api, group: &Group) -> Self {
-        let view = api.context.cluster_view.borrow().clone();
+    fn new(local_state: &LocalState, group: &Group) -> Self {
+        let view = local_state.get_cluster_view();
         let (cause, detail) = match view
-            .get_availability(group, &api.context.reader)
+            .get_availability(group, &local_state.reader)
             .find_obstacle()
         {
             Some(obstacle) => obstacle,
@@ -175,7 +175,7 @@ impl RequestState {
 impl RequestView {
     /// Without `statement`, the view omits the fields that are built from it.
     pub fn new(
-        api: &Api,
+        local_state: &LocalState,
         request: Acknowledged,
         statement: Option<Statement>,
         has_envelope: bool,
@@ -239,7 +239,7 @@ impl RequestView {
             replayed: is_replayed,
             statement: statement.as_ref().map(Into::into).unwrap_or_default(),
             pending: match state {
-                RequestState::Pending => PendingFields::new(api, &group),
+                RequestState::Pending => PendingFields::new(local_state, &group),
                 _ => PendingFields::default(),
             },
             signed,

@@ -16,14 +16,14 @@ use tokio::{
     sync::mpsc,
     time::{Instant, timeout},
 };
-use tokio_util::task::task_tracker::TaskTrackerToken;
+use tokio_util::task::{TaskTracker, task_tracker::TaskTrackerToken};
 
 use crate::{
-    authentication::hash_bearer_token,
-    body::SMALL_BODY_BYTES,
-    context::Api,
+    authentication::{Authenticator, hash_bearer_token},
+    call_memory::{CallMemory, ResponseCharge, create_call_memory_problem, get_body_bytes},
+    limits::SMALL_BODY_BYTES,
     memory_budget::MemoryPermit,
-    problem::{ErrorCode, Problem},
+    problem::Problem,
 };
 
 /// What a waiting call holds beside its body: its task, its futures and its HTTP/2 stream.
@@ -33,9 +33,6 @@ const INCLUDED_BYTES: usize = 2 << 10;
 /// A connection takes a large response in slices of this size, and buffers about one of them.
 pub(crate) const SLICE_BYTES: usize = 32 << 10;
 const SLICE_TIMEOUT: Duration = Duration::from_secs(15);
-/// A proxy's buffers take a response in steps of hundreds of kilobytes, so a slow reader behind one
-/// seems to stall for minutes. This equals `timeout client` in `deploy/haproxy/haproxy.cfg`.
-const PROXY_STALL_TIMEOUT: Duration = Duration::from_secs(310);
 /// The owner of all calls whose token this gateway does not know.
 const UNKNOWN_TOKEN_HASH: Hash = Hash([0; 32]);
 
@@ -46,62 +43,11 @@ pub(crate) struct CallCharge {
     _call: Option<TaskTrackerToken>,
 }
 
-/// The extension of a large response that the response budget covers.
-#[derive(Clone)]
-struct ResponseCharge {
-    _permit: Arc<MemoryPermit>,
-}
-
-impl Api {
-    pub fn charge_call(&self, owner: Hash, size_bytes: usize) -> Result<MemoryPermit, Problem> {
-        let mut permit = self.call_budget.create_permit(owner);
-        match permit.try_grow(size_bytes) {
-            true => Ok(permit),
-            false => Err(create_call_memory_problem()),
-        }
-    }
-
-    /// Returns whether a response to a call with a `Via` header and a valid token is kept after
-    /// `stall_duration` without progress. It is not while its memory may be needed.
-    pub fn can_extend_stall(&self, stall_duration: Duration) -> bool {
-        stall_duration < PROXY_STALL_TIMEOUT
-            && !self.response_budget.is_under_pressure()
-            && !self.call_budget.is_under_pressure()
-    }
-
-    /// Does nothing for a response that is small or already charged.
-    pub fn charge_response(
-        &self,
-        owner: Hash,
-        mut response: Response,
-    ) -> Result<Response, Problem> {
-        let size_bytes = get_body_bytes(&response).saturating_sub(SMALL_BODY_BYTES);
-        if size_bytes == 0 || response.extensions().get::<ResponseCharge>().is_some() {
-            return Ok(response);
-        }
-        let mut permit = self.response_budget.create_permit(owner);
-        // A response that exceeds the whole budget is sent alone.
-        if !permit.try_grow(size_bytes.min(self.response_budget.compute_token_limit(0))) {
-            let detail = "unread responses fill this token's part of http.max_buffered_body_bytes";
-            return Err(Problem::new(ErrorCode::Unavailable, detail));
-        }
-        response.extensions_mut().insert(ResponseCharge {
-            _permit: Arc::new(permit),
-        });
-        Ok(response)
-    }
-}
-
-/// Not 429: the request may be a retry of a stored one.
-fn create_call_memory_problem() -> Problem {
-    let detail = "other calls fill this token's part of http.max_call_memory_bytes";
-    Problem::new(ErrorCode::Unavailable, detail)
-}
-
-fn get_body_bytes(response: &Response) -> usize {
-    (response.headers().get(header::CONTENT_LENGTH))
-        .and_then(|value| value.to_str().ok()?.parse().ok())
-        .unwrap_or(response.body().size_hint().lower() as usize)
+pub(crate) struct ResponseMeter {
+    pub authenticator: Arc<Authenticator>,
+    pub memory: Arc<CallMemory>,
+    /// The calls that are being handled, or whose large response is being written.
+    pub calls: TaskTracker,
 }
 
 fn compute_call_bytes(request: &Request) -> usize {
@@ -122,16 +68,18 @@ fn compute_call_bytes(request: &Request) -> usize {
 
 /// Also counts the call as in progress, for a shutdown.
 pub(crate) async fn meter_response(
-    State(api): State<Arc<Api>>,
+    State(meter): State<Arc<ResponseMeter>>,
     request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
-    let call = api.calls.token();
+    let call = meter.calls.token();
     let token_hash = (request.headers().get(header::AUTHORIZATION)).and_then(hash_bearer_token);
-    let valid_hash = token_hash.filter(|hash| api.is_token_valid(hash));
+    let valid_hash = token_hash.filter(|hash| meter.authenticator.is_token_valid(hash));
     // A call without a token, such as a probe, is never refused.
     let call_bytes = token_hash.map_or(0, |_| compute_call_bytes(&request));
-    let mut permit = api.charge_call(valid_hash.unwrap_or(UNKNOWN_TOKEN_HASH), call_bytes)?;
+    let mut permit = meter
+        .memory
+        .charge_call(valid_hash.unwrap_or(UNKNOWN_TOKEN_HASH), call_bytes)?;
     // Such a response may hold an acknowledgement, or a token that is shown only once.
     let has_effect = !request.method().is_safe();
     let is_proxied = valid_hash.is_some() && request.headers().contains_key(header::VIA);
@@ -150,7 +98,9 @@ pub(crate) async fn meter_response(
         return Ok(response);
     }
     // The call may have waited for a token that another gateway had just issued.
-    let mut response = api.charge_response(token_hash.unwrap_or(UNKNOWN_TOKEN_HASH), response)?;
+    let mut response = meter
+        .memory
+        .charge_response(token_hash.unwrap_or(UNKNOWN_TOKEN_HASH), response)?;
     let charge = response.extensions_mut().remove::<ResponseCharge>();
     response.extensions_mut().insert(Arc::new(CallCharge {
         _permit: permit,
@@ -162,7 +112,8 @@ pub(crate) async fn meter_response(
     (response.headers_mut()).insert(header::CONTENT_LENGTH, size_bytes.into());
     Ok(response.map(|body| {
         let (sender, receiver) = mpsc::channel(1);
-        let can_extend_stall = move |duration| is_proxied && api.can_extend_stall(duration);
+        let can_extend_stall =
+            move |duration| is_proxied && meter.memory.can_extend_stall(duration);
         tokio::spawn(send_slices(
             body.into_data_stream(),
             sender,

@@ -3,24 +3,28 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use axum::http::StatusCode;
+use frostproof_distribution::Publisher;
 use frostproof_protocol::{Enrollment, Signed};
 
 use crate::{
-    acceptance::CallSize,
-    context::Api,
+    local_state::LocalState,
     problem::Problem,
-    routes::uploads::{commit_upload, create_enrollment_command},
+    uploader::{Uploader, create_enrollment_command},
 };
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
-pub(crate) async fn commit_returned_enrollments(api: Arc<Api>) {
+pub(crate) async fn commit_returned_enrollments(
+    publisher: Arc<Publisher>,
+    state: Arc<LocalState>,
+    uploader: Arc<Uploader>,
+) {
     let mut pending = HashMap::new();
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
-        pending.extend(api.context.publisher.take_enrollments());
+        pending.extend(publisher.take_enrollments());
         for (operator_key, enrollment) in std::mem::take(&mut pending) {
-            match commit_enrollment(&api, enrollment.clone()).await {
+            match commit_enrollment(&state, &uploader, enrollment.clone()).await {
                 Ok(()) => {}
                 Err(problem) if problem.get_status() == StatusCode::BAD_REQUEST => {
                     let error = problem.into_detail();
@@ -33,22 +37,27 @@ pub(crate) async fn commit_returned_enrollments(api: Arc<Api>) {
     }
 }
 
-async fn commit_enrollment(api: &Arc<Api>, enrollment: Signed<Enrollment>) -> Result<(), Problem> {
-    let Some(signer) = api
+async fn commit_enrollment(
+    state: &LocalState,
+    uploader: &Uploader,
+    enrollment: Signed<Enrollment>,
+) -> Result<(), Problem> {
+    let Some(signer) = state
         .get_manifest()
         .get_signer(&enrollment.body.operator_key)
         .cloned()
     else {
         return Ok(());
     };
-    let create_command = move |api: &Arc<Api>| create_enrollment_command(api, signer, enrollment);
+    let create_command =
+        move |state: &LocalState| create_enrollment_command(state, signer, enrollment);
     // Nearly always it is stored already, which needs no call to the leader.
-    if api
-        .run_job(None, CallSize::Large, create_command.clone())
+    if uploader
+        .prepare_command(create_command.clone())
         .await?
         .is_some()
     {
-        commit_upload(api, create_command).await?;
+        uploader.commit_upload(create_command).await?;
     }
     Ok(())
 }

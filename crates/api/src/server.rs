@@ -15,6 +15,7 @@ use axum::{
     response::Response,
 };
 use frostproof_node::{BoundedListener, ConnectionPermit};
+use frostproof_protocol::Manifest;
 use frostproof_transport::{
     BoxedStream, bind_tcp_listener, get_max_unauthenticated_connections, get_open_file_limit,
 };
@@ -29,19 +30,29 @@ use hyper_util::{
     service::TowerToHyperService,
 };
 use tokio::{net::TcpStream, runtime::Handle, time::timeout};
-use tokio_util::{sync::DropGuard, task::TaskTracker};
-
-use crate::{
-    ApiContext, HttpConfig, connection_monitor::ConnectionMonitor, context::Api,
-    extract::MAX_WAIT_SECONDS, lingering_stream::LingeringStream, response_meter::SLICE_BYTES,
-    threads::start_threads, tls::TlsServer, unread_body::discard_body_on_drop,
+use tokio_util::{
+    sync::{CancellationToken, DropGuard},
+    task::TaskTracker,
 };
 
-/// How long a client may make no progress: in the TLS handshake, before its first request, in a
-/// request body and in a large response. It outlasts five retransmissions of one segment.
-pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(10);
-/// Longer than the pool timeouts of common clients, so that the client closes first.
-pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+use crate::{
+    authentication::Authenticator,
+    call_memory::CallMemory,
+    config::HttpConfig,
+    connection_monitor::ConnectionMonitor,
+    context::ApiContext,
+    extract::MAX_WAIT_SECONDS,
+    limits::{IDLE_TIMEOUT, SMALL_BODY_BYTES, STALL_TIMEOUT},
+    lingering_stream::LingeringStream,
+    response_meter::SLICE_BYTES,
+    returned_enrollments::commit_returned_enrollments,
+    routes::{Parts, build_router},
+    serve_error::ServeError,
+    threads::start_threads,
+    tls::TlsServer,
+    unread_body::discard_body_on_drop,
+};
+
 /// Covers TLS and the first request from the other side of the world.
 const AUTHENTICATION_GRACE_PERIOD: Duration = Duration::from_secs(1);
 /// Below the 30 s after which container runtimes send SIGKILL.
@@ -50,21 +61,6 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 /// For the store's tables, the log's segments and the runtimes.
 const RESERVED_FILE_COUNT: usize = 2048;
 const MAX_CONCURRENT_STREAMS: u32 = 4096;
-
-#[derive(Debug, thiserror::Error)]
-pub enum ServeError {
-    #[error(
-        "http_listen is {0}, which is not a loopback address: set http.tls.certificate_file and http.tls.key_file, or http.tls_terminated_by_proxy = true"
-    )]
-    PlaintextOnPublicAddress(SocketAddr),
-    #[error("{setting}: {cause}")]
-    Setting {
-        setting: &'static str,
-        cause: String,
-    },
-    #[error(transparent)]
-    Io(#[from] io::Error),
-}
 
 /// Dropping the server stops it without waiting for calls in progress.
 #[must_use = "dropping the server stops it"]
@@ -86,22 +82,32 @@ impl ApiServer {
         let (runtimes, _threads) = start_threads(thread_count)?;
         let first_runtime = runtimes[0].clone();
         let _runtime_context = first_runtime.enter();
-        let api = Api::new(context, options, thread_count);
+        let shutdown = CancellationToken::new();
+        let parts = Parts::new(&context, options, thread_count, &shutdown);
         let listener = bind_tcp_listener(*listen)?;
         let local_address = listener.local_addr()?;
 
-        let max_connections = limit_connections(options.max_connections.get() as usize, &api)?;
+        let max_connections = limit_connections(
+            options.max_connections.get() as usize,
+            &parts.state.get_manifest(),
+        )?;
         let listener = BoundedListener::new(listener, max_connections, AUTHENTICATION_GRACE_PERIOD);
 
-        let shutdown = api.shutdown.clone();
-        let enrollments = crate::returned_enrollments::commit_returned_enrollments(api.clone());
+        let enrollments = commit_returned_enrollments(
+            parts.publisher.clone(),
+            parts.state.clone(),
+            parts.uploader.clone(),
+        );
         tokio::spawn(shutdown.clone().run_until_cancelled_owned(enrollments));
         let server = Arc::new(Server {
             tls,
-            service: TowerToHyperService::new(crate::routes::build_router(api.clone())),
+            service: TowerToHyperService::new(build_router(parts.clone(), &context)),
             tasks: TaskTracker::new(),
             uncharged_response_count: Arc::default(),
-            api,
+            calls: parts.meter.calls.clone(),
+            authenticator: parts.authenticator.clone(),
+            memory: parts.memory.clone(),
+            shutdown: shutdown.clone(),
         });
         let accept_loop = server.clone().accept_connections(listener, runtimes);
         server
@@ -128,35 +134,31 @@ impl ApiServer {
     /// in progress have their whole responses. Call it before stopping the replica.
     pub async fn stop(self) {
         drop(self.stop_on_drop);
-        let Server { api, tasks, .. } = &*self.server;
-        api.calls.close();
+        let Server { calls, tasks, .. } = &*self.server;
+        calls.close();
         tasks.close();
         let drain = async {
             loop {
-                api.calls.wait().await;
+                calls.wait().await;
                 // Lets clients read what is in the socket buffers. An idle one may never close.
                 let _ = timeout(CLOSE_TIMEOUT, tasks.wait()).await;
-                if api.calls.is_empty() {
+                if calls.is_empty() {
                     return;
                 }
             }
         };
         if timeout(SHUTDOWN_TIMEOUT, drain).await.is_err() {
-            tracing::warn!(
-                call_count = api.calls.len(),
-                "stopping with calls in progress"
-            );
+            tracing::warn!(call_count = calls.len(), "stopping with calls in progress");
         }
     }
 }
 
 /// Lowers `max_connections` to what the open-file limit leaves beside the gateway's other needs.
-fn limit_connections(max_connections: usize, api: &Api) -> io::Result<usize> {
+fn limit_connections(max_connections: usize, manifest: &Manifest) -> io::Result<usize> {
     let (open_file_limit, listener_share) = (
         get_open_file_limit()?,
         get_max_unauthenticated_connections()?,
     );
-    let manifest = api.get_manifest();
     let link_count =
         manifest.get_document().signers.len() + manifest.get_document().coordinators.len();
     // The other listeners are for links, replication and metrics.
@@ -180,7 +182,10 @@ struct Server {
     service: TowerToHyperService<Router>,
     tasks: TaskTracker,
     uncharged_response_count: Arc<AtomicUsize>,
-    api: Arc<Api>,
+    calls: TaskTracker,
+    authenticator: Arc<Authenticator>,
+    memory: Arc<CallMemory>,
+    shutdown: CancellationToken,
 }
 
 impl Server {
@@ -212,8 +217,7 @@ impl Server {
         stream.set_nodelay(true)?;
         // Otherwise megabytes of one HTTP/2 response wait in the kernel, ahead of a probe's answer.
         #[cfg(target_os = "linux")]
-        socket2::SockRef::from(&stream)
-            .set_tcp_notsent_lowat(crate::body::SMALL_BODY_BYTES as u32)?;
+        socket2::SockRef::from(&stream).set_tcp_notsent_lowat(SMALL_BODY_BYTES as u32)?;
         let stream = LingeringStream::new(stream);
         let stream: BoxedStream = match &self.tls {
             Some(tls) => {
@@ -228,7 +232,7 @@ impl Server {
         );
         let service = service_fn(|request: Request<Incoming>| {
             let call = monitor.start_call(request.headers());
-            if monitor.record_token(&self.api, request.headers()) {
+            if monitor.record_token(&self.authenticator, request.headers()) {
                 permit.mark_authenticated();
             }
             let mut request = request.map(Body::new);
@@ -250,11 +254,11 @@ impl Server {
         let http = configure_http();
         let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service));
         // A child token has its own lock, so connections do not contend when they poll it.
-        let shutdown = self.api.shutdown.child_token();
+        let shutdown = self.shutdown.child_token();
         tokio::select! {
             biased;
             result = connection.as_mut() => return result,
-            result = monitor.watch_connection(&self.api) => result?,
+            result = monitor.watch_connection(&self.authenticator, &self.memory) => result?,
             () = shutdown.cancelled() => {}
         }
         connection.as_mut().graceful_shutdown();

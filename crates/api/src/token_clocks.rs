@@ -1,23 +1,67 @@
 //! The clocks that a gateway must have read before it starts or checks a token's lifetime.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
-use frostproof_store::TokenRecord;
+use frostproof_node::ClusterClock;
+use frostproof_store::{StoreReader, TokenRecord};
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    context::{Api, LOG_TIMEOUT},
+    barrier::ReadBarrier,
+    command_log::CommandLog,
+    context::ApiContext,
+    limits::LOG_TIMEOUT,
     problem::{ErrorCode, Problem},
 };
 
 const CLOCK_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-impl Api {
+pub(crate) struct TokenClock {
+    clock: Arc<ClusterClock>,
+    replica: Arc<dyn CommandLog>,
+    reader: StoreReader,
+    barrier: Arc<ReadBarrier>,
+}
+
+impl TokenClock {
+    pub fn new(context: &ApiContext, barrier: Arc<ReadBarrier>) -> Arc<Self> {
+        Arc::new(Self {
+            clock: context.clock.clone(),
+            replica: context.replica.clone(),
+            reader: context.reader.clone(),
+            barrier,
+        })
+    }
+
+    pub fn get_unix_ms(&self) -> u64 {
+        self.clock.get_unix_ms()
+    }
+
+    pub fn check_expiry(&self, token: Arc<TokenRecord>) -> Result<Arc<TokenRecord>, Problem> {
+        let Some(expiry_unix_ms) = token.limits.expires_at_unix_ms else {
+            return Ok(token);
+        };
+        let (clock, id) = (&self.clock, &token.id);
+        match clock.has_passed(expiry_unix_ms) {
+            Some(false) => Ok(token),
+            Some(true) => {
+                let age_ms = clock.get_unix_ms().saturating_sub(expiry_unix_ms);
+                let detail = format!("token {id} expired {} s ago", age_ms / 1000);
+                Err(Problem::new(ErrorCode::Unauthenticated, detail))
+            }
+            None => {
+                let detail =
+                    format!("the gateways' clocks disagree on whether token {id} has expired");
+                Err(Problem::new(ErrorCode::Unavailable, detail))
+            }
+        }
+    }
+
     /// An expiry is stored, so it must not depend on one clock.
     pub async fn wait_for_agreed_time(&self) -> Result<u64, Problem> {
         // After a suspension, this needs a new link, which invalidates stale clock readings.
         self.barrier.synchronize(Instant::now()).await?;
-        let get_time = || (self.context.clock).get_agreed_unix_ms(self.get_min_clock_count());
+        let get_time = || (self.clock).get_agreed_unix_ms(self.get_min_clock_count());
         let detail = "expires_in_seconds needs a majority of the gateways' clocks to be known and to agree within a minute";
         wait_for_readings(get_time, detail).await
     }
@@ -25,7 +69,7 @@ impl Api {
     /// Returns whether the expiry of `token` would be checked by this gateway's clock alone, although
     /// another one should be available, or is undecided while the other clocks are read again.
     pub fn needs_peer_clock(&self, token: &TokenRecord) -> bool {
-        let clock = &self.context.clock;
+        let clock = &self.clock;
         token
             .limits
             .expires_at_unix_ms
@@ -43,10 +87,10 @@ impl Api {
 
     /// Added gateways may not have started, so as many clocks as a majority of the log's voters suffice.
     fn get_min_clock_count(&self) -> usize {
-        let status = self.context.replica.get_status();
+        let status = self.replica.get_status();
         match status.voter_names.len() {
             // Gateways of 0.2.0 send no time.
-            _ if self.context.reader.get_command_version() < 3 => 1,
+            _ if self.reader.get_command_version() < 3 => 1,
             0 => usize::MAX,
             // A learner's clock does not replace that of the sole voter, which is the leader.
             1 if status.leading_term.is_none() => 2,

@@ -14,7 +14,7 @@ use http_body_util::BodyExt;
 use hyper::body::{Frame, SizeHint};
 use tokio::{runtime::Handle, time::timeout};
 
-use crate::{lingering_stream::LINGER_TIMEOUT, server::IDLE_TIMEOUT};
+use crate::{limits::IDLE_TIMEOUT, lingering_stream::LINGER_TIMEOUT};
 
 /// Set once the call has a response, and then called for each discarded frame.
 pub(crate) type ProgressCallback = Arc<OnceLock<Box<dyn Fn() + Send + Sync>>>;

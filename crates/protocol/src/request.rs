@@ -68,14 +68,6 @@ impl Format {
     pub fn is_exclusive(self) -> bool {
         matches!(self, Self::Raw | Self::Minisign)
     }
-
-    /// Returns the first command version of the gateways' log that has this format.
-    pub fn get_command_version(self) -> u32 {
-        match self {
-            Self::Dsse | Self::Sshsig | Self::Raw => 1,
-            Self::Openpgp | Self::Minisign => 2,
-        }
-    }
 }
 
 impl FromStr for Format {

@@ -17,7 +17,7 @@ pub(super) struct WaitingCall<Call> {
     /// The answer unless the request is stored.
     pub rejection: Option<Problem>,
     /// What this call proposed. The log may commit that twice, and report the second response.
-    pub proposed: Option<Box<(RequestHeader, Option<RequestOrigin>)>>,
+    pub proposed: Option<Box<(RequestHeader, RequestOrigin)>>,
 }
 
 pub struct LookUp<Call>(pub(super) Vec<WaitingCall<Call>>);
@@ -37,7 +37,7 @@ impl<Call> LookUp<Call> {
                     return Err(rejection.unwrap_or_else(|| Problem::new(ErrorCode::Unavailable, detail)));
                 };
                 let mut request = acknowledge_replay(stored, statement_hash, manifest)?;
-                request.is_replayed = (proposed.as_deref()).is_none_or(|(header, origin)| *header != request.header || *origin != request.origin);
+                request.is_replayed = (proposed.as_deref()).is_none_or(|(header, origin)| *header != request.header || Some(origin) != request.origin.as_ref());
                 Ok(request)
             });
             (call, answer)

@@ -33,18 +33,17 @@ use self::{
 };
 pub use self::{
     look_up::LookUp,
-    proposal::{AuthorizedProposal, CallSize, PAUSE_FACTOR, Proposal, WINDOW_BYTES, WindowPermit},
+    proposal::{AuthorizedProposal, PAUSE_FACTOR, Proposal, WINDOW_BYTES, WindowPermit},
     submission::{Authorizer, Submission},
 };
-use crate::{
-    AdmissionLimits, authentication::create_revoked_problem,
-    group_binding::create_mismatch_problem, problem::Problem,
-};
+pub use crate::limits::CallSize;
+use crate::{AdmissionLimits, group_binding::create_mismatch_problem, problem::Problem};
 
 /// A request that is durable (D1).
 #[derive(Debug)]
 pub struct Acknowledged {
     pub header: RequestHeader,
+    /// `None` if release 0.1.0 accepted the request.
     pub origin: Option<RequestOrigin>,
     pub outcome: Option<Outcome>,
     pub group: Arc<Group>,
@@ -285,12 +284,12 @@ impl<Call> Acceptor<Call> {
         let answer = match response {
             Response::Applied => Ok(Box::new(Acknowledged {
                 header,
-                origin,
+                origin: Some(origin),
                 outcome: None,
                 group,
                 is_replayed: false,
             })),
-            Response::Unauthorized => Err(create_revoked_problem()),
+            Response::Unauthorized => Err(Problem::from_revoked_token()),
             Response::Unchanged | Response::Conflict => {
                 first_call.rejection = (response == Response::Conflict)
                     .then(|| create_mismatch_problem(&header.group));

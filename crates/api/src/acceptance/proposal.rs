@@ -7,7 +7,7 @@ use frostproof_protocol::{Group, Hash, Name, Priority};
 use frostproof_store::{Command, Request, RequestHeader, RequestOrigin, StoreReader};
 
 use super::{Authorizer, submission::ValidRequest};
-use crate::body::SMALL_BODY_BYTES;
+use crate::limits::{CallSize, SMALL_BODY_BYTES};
 
 /// What one queue may have in the log ahead of a new request: 8 ms of a gigabit link.
 pub const WINDOW_BYTES: usize = 1 << 20;
@@ -16,23 +16,6 @@ const HEADER_BYTES: usize = 512;
 /// Every other commit waits while a large payload is in the log. So if there are others, the next
 /// one follows after this many times the duration of its commit.
 pub const PAUSE_FACTOR: u32 = 3;
-
-/// The size of the call that carries a request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum CallSize {
-    Small,
-    Large,
-}
-
-impl CallSize {
-    pub fn from_body_bytes(body_bytes: usize) -> Self {
-        if body_bytes <= SMALL_BODY_BYTES {
-            Self::Small
-        } else {
-            Self::Large
-        }
-    }
-}
 
 /// Each has its own queue and window, so that no request waits for a much larger one to make room.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -87,8 +70,7 @@ pub struct AuthorizedProposal {
 
 pub(super) struct ProposedRequest {
     pub request: Arc<Request>,
-    /// `None` at command version 1.
-    pub origin: Option<RequestOrigin>,
+    pub origin: RequestOrigin,
     pub group: Arc<Group>,
     /// Another gateway committed it while it was queued here, so it needs no command.
     pub is_stored: bool,
@@ -154,7 +136,6 @@ impl Proposal {
         authorizer: &Authorizer,
         reader: &StoreReader,
     ) -> AuthorizedProposal {
-        let command_version = reader.get_command_version();
         let is_large_payload = self.permit.class == TrafficClass::LargePayload;
         let authorize_request = |request: ValidRequest| {
             let ValidRequest {
@@ -184,11 +165,11 @@ impl Proposal {
                     header,
                     statement: fields.statement,
                 }),
-                origin: (command_version >= 2).then(|| RequestOrigin {
+                origin: RequestOrigin {
                     descriptor_hash: group.descriptor_hash,
                     call_id,
                     token_id: token.id.clone(),
-                }),
+                },
                 group,
                 is_stored: is_large_payload && matches!(reader.get_request(&id), Ok(Some(_))),
                 token_hash: token.token_hash,
@@ -220,13 +201,8 @@ impl AuthorizedProposal {
     pub fn create_commands(&self) -> impl Iterator<Item = Command> {
         let requests = self.requests.iter().filter(|proposed| !proposed.is_stored);
         requests.map(|proposed| {
-            let request = proposed.request.clone();
-            match proposed.origin.clone() {
-                Some(origin) => {
-                    Command::Accept { request, origin }.require_token(proposed.token_hash)
-                }
-                None => Command::Submit(request),
-            }
+            let (request, origin) = (proposed.request.clone(), proposed.origin.clone());
+            Command::Accept { request, origin }.require_token(proposed.token_hash)
         })
     }
 }

@@ -65,7 +65,7 @@ impl Submission {
             (fields.idempotency_key.as_deref()).map(|key| derive_request_id(&group_id, key));
         let id = derived_id.unwrap_or_else(|| RequestId(rng.random()));
         let request = group.and_then(|group| {
-            check_group_settings(&group, &fields, reader)?;
+            check_group_settings(&group, &fields)?;
             check_group_ready(manifest, reader, &group)?;
             authorizer
                 .check_authorization(&group, statement_hash, fields.authorization)
@@ -122,11 +122,7 @@ impl Submission {
     }
 }
 
-fn check_group_settings(
-    group: &Group,
-    request: &NewRequest,
-    reader: &StoreReader,
-) -> Result<(), Problem> {
+fn check_group_settings(group: &Group, request: &NewRequest) -> Result<(), Problem> {
     let group_id = group.get_id();
     if group.retired {
         return Err(Problem::new(
@@ -157,10 +153,6 @@ fn check_group_settings(
         let detail =
             format!("public_key and user_id must be the key and the id of group {group_id}");
         return Err(Problem::new(ErrorCode::FormatNotAllowed, detail));
-    }
-    if format.get_command_version() > reader.get_command_version() {
-        let detail = format!("format {format} is available once all gateways are upgraded");
-        return Err(Problem::new(ErrorCode::Unavailable, detail));
     }
     Ok(())
 }

@@ -14,12 +14,14 @@ use serde::Serialize;
 use tokio::{sync::Semaphore, time::Instant};
 use utoipa::ToSchema;
 
+use super::submit::SubmissionParts;
 use crate::{
     acceptance::CallSize,
     authentication::Caller,
-    body::SMALL_BODY_BYTES,
-    context::Api,
+    call_memory::CallMemory,
     extract::{Query, WaitQuery},
+    limits::SMALL_BODY_BYTES,
+    metrics::ApiMetrics,
     openapi,
     problem::Problem,
     request_body::{NewRequest, split_batch},
@@ -50,7 +52,8 @@ enum BatchResult {
 }
 
 struct BatchCall {
-    api: Arc<Api>,
+    parts: Arc<SubmissionParts>,
+    metrics: ApiMetrics,
     caller: Caller,
     query: WaitQuery,
     deadline: Instant,
@@ -73,21 +76,28 @@ struct EncodedChunk {
     responses((status = 200, description = "One result for each item", body = BatchResults), (status = 413)),
 )]
 pub(super) async fn submit_batch(
-    State(api): State<Arc<Api>>,
+    State(parts): State<Arc<SubmissionParts>>,
+    State(memory): State<Arc<CallMemory>>,
+    State(metrics): State<ApiMetrics>,
     caller: Caller,
     Query(query): Query<WaitQuery>,
     body: Body,
 ) -> Result<Response, Problem> {
     let deadline = query.compute_deadline(caller.received_at)?;
-    let (bytes, _body_permit) = api.read_body(&caller, body, MAX_BATCH_BODY_BYTES).await?;
+    let (bytes, _body_permit) = parts
+        .bodies
+        .read_body(&caller, body, MAX_BATCH_BODY_BYTES)
+        .await?;
     let mut call_size = CallSize::from_body_bytes(bytes.len());
     let token_hash = caller.token.token_hash;
-    let (item_count, chunks, _item_permit) = api
-        .run_job(Some(token_hash), call_size, move |api| {
+    let (item_count, chunks, _item_permit) = parts
+        .jobs
+        .run_computation(Some(token_hash), call_size, move || {
             let items = split_batch(&bytes)?;
             // The largest batch fits into any budget.
-            let max_bytes = api.call_budget.compute_token_limit(0) / 2;
-            let permit = api.charge_call(token_hash, (items.len() * ITEM_BYTES).min(max_bytes))?;
+            let max_bytes = memory.compute_max_call_bytes() / 2;
+            let permit =
+                memory.charge_call(token_hash, (items.len() * ITEM_BYTES).min(max_bytes))?;
             Ok::<_, Problem>((items.len(), group_into_chunks(items), permit))
         })
         .await?;
@@ -95,8 +105,9 @@ pub(super) async fn submit_batch(
         call_size = CallSize::Large;
     }
     let call = BatchCall {
-        job_permits: Semaphore::new(api.max_job_count),
-        api,
+        job_permits: Semaphore::new(parts.jobs.get_max_job_count()),
+        parts,
+        metrics,
         caller,
         query,
         deadline,
@@ -111,11 +122,11 @@ fn group_into_chunks(items: Vec<Bytes>) -> Vec<Vec<Bytes>> {
     let mut chunk_bytes = 0;
     let is_same_chunk = |item: &Bytes, _next: &Bytes| {
         chunk_bytes += item.len();
-        let has_room = chunk_bytes < SMALL_BODY_BYTES;
-        if !has_room {
+        let has_capacity = chunk_bytes < SMALL_BODY_BYTES;
+        if !has_capacity {
             chunk_bytes = 0;
         }
-        has_room
+        has_capacity
     };
     items.chunk_by(is_same_chunk).map(<[_]>::to_vec).collect()
 }
@@ -125,7 +136,7 @@ impl BatchCall {
         let (caller, query) = (self.caller.clone(), self.query);
         let call_size = self.call_size;
         let (statements, answers) = self
-            .run_job(move |api| {
+            .run_job(move |parts| {
                 let requests =
                     Vec::from_iter(items.iter().map(|item| NewRequest::parse_batch_item(item)));
                 let statements = Vec::from_iter(
@@ -135,24 +146,28 @@ impl BatchCall {
                 );
                 (
                     statements,
-                    api.submit_requests(&caller, call_size, requests),
+                    parts
+                        .acceptance
+                        .submit_requests(&caller, call_size, requests),
                 )
             })
             .await;
         let mut answers = answers.await;
-        self.api
+        self.parts
+            .outcomes
             .wait_for_outcomes(&self.caller, &mut answers, self.deadline)
             .await;
 
-        self.run_job(move |api| {
+        let metrics = self.metrics.clone();
+        self.run_job(move |parts| {
             let mut retry_after = None;
             let results =
                 answers.into_iter().zip(statements).map(|item| match item {
                     (Ok(request), statement) => BatchResult::Acknowledged(Box::new(
-                        RequestView::new(api, *request, statement, query.has_envelope()),
+                        RequestView::new(&parts.state, *request, statement, query.has_envelope()),
                     )),
                     (Err(problem), _) => {
-                        api.context.metrics.record_rejection(problem.get_status());
+                        metrics.record_rejection(problem.get_status());
                         retry_after = problem.get_retry_after_header().or(retry_after.take());
                         BatchResult::Rejected(problem)
                     }
@@ -169,11 +184,17 @@ impl BatchCall {
 
     async fn run_job<T: Send + 'static>(
         &self,
-        work: impl FnOnce(&Arc<Api>) -> T + Send + 'static,
+        work: impl FnOnce(&SubmissionParts) -> T + Send + 'static,
     ) -> T {
         let _permit = self.job_permits.acquire().await;
-        self.api
-            .run_job(Some(self.caller.token.token_hash), self.call_size, work)
+        let parts = self.parts.clone();
+        self.parts
+            .jobs
+            .run_computation(
+                Some(self.caller.token.token_hash),
+                self.call_size,
+                move || work(&parts),
+            )
             .await
     }
 }

@@ -10,12 +10,13 @@ use frostproof_store::ExclusionRecord;
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use super::Page;
+use super::page::Page;
 use crate::{
     authentication::Caller,
-    context::Api,
     extract::{PageQuery, Path, Query},
     group_binding::resolve_group,
+    jobs::Jobs,
+    local_state::LocalState,
     problem::{ErrorCode, Problem},
 };
 
@@ -49,12 +50,12 @@ impl From<&ExclusionRecord> for ExclusionView {
     responses((status = 200, description = "Exclusions in the token's scope", body = Page<ExclusionView>)),
 )]
 pub(super) async fn list_exclusions(
-    State(api): State<Arc<Api>>,
+    State(state): State<Arc<LocalState>>,
     caller: Caller,
     Query(query): Query<PageQuery>,
 ) -> Result<Json<Page<ExclusionView>>, Problem> {
-    api.barrier.synchronize(caller.received_at).await?;
-    api.context.reader.read_exclusions(|records| {
+    state.barrier.synchronize(caller.received_at).await?;
+    state.reader.read_exclusions(|records| {
         Page::from_entries(
             (0..).zip(records),
             query.parse_cursor()?,
@@ -78,12 +79,12 @@ pub(super) struct Equivocation {
     responses((status = 200, description = "Bans apply to all groups", body = Page<Equivocation>)),
 )]
 pub(super) async fn list_equivocations(
-    State(api): State<Arc<Api>>,
+    State(state): State<Arc<LocalState>>,
     caller: Caller,
     Query(query): Query<PageQuery>,
 ) -> Result<Json<Page<Equivocation>>, Problem> {
-    api.barrier.synchronize(caller.received_at).await?;
-    let bans = (0..).zip(api.context.reader.list_bans());
+    state.barrier.synchronize(caller.received_at).await?;
+    let bans = (0..).zip(state.reader.list_bans());
     Page::from_entries(bans, query.parse_cursor()?, query.limit, |ban| {
         Some(Equivocation {
             coordinator: ban.coordinator.to_string(),
@@ -96,7 +97,7 @@ pub(super) async fn list_equivocations(
 
 /// Returns the bundle and, for an exclusion, its group.
 fn load_evidence(
-    api: &Api,
+    state: &LocalState,
     caller: &Caller,
     id: &str,
 ) -> Result<(Evidence, Option<Name>), Problem> {
@@ -107,8 +108,7 @@ fn load_evidence(
         )
     };
     let evidence_id: Hash = id.parse().map_err(|_| create_not_found())?;
-    let evidence = api
-        .context
+    let evidence = state
         .reader
         .get_evidence(&evidence_id)?
         .ok_or_else(create_not_found)?;
@@ -116,7 +116,7 @@ fn load_evidence(
         // It holds two hashes and no message.
         Evidence::Equivocation(_) => None,
         Evidence::Exclusion(_) => {
-            let group = api.context.reader.read_exclusions(|records| {
+            let group = state.reader.read_exclusions(|records| {
                 records
                     .iter()
                     .find(|record| record.evidence_id == evidence_id)
@@ -141,13 +141,14 @@ fn load_evidence(
     ),
 )]
 pub(super) async fn get_evidence(
-    State(api): State<Arc<Api>>,
+    State(state): State<Arc<LocalState>>,
+    State(jobs): State<Arc<Jobs>>,
     caller: Caller,
     Path(evidence_id): Path<String>,
 ) -> Result<impl IntoResponse, Problem> {
-    api.barrier.synchronize(caller.received_at).await?;
-    api.run_list_job(caller, move |api, caller| {
-        let (evidence, _) = load_evidence(api, caller, &evidence_id)?;
+    state.barrier.synchronize(caller.received_at).await?;
+    jobs.build_list_response(caller.token.token_hash, move || {
+        let (evidence, _) = load_evidence(&state, &caller, &evidence_id)?;
         Ok((
             [(header::CONTENT_TYPE, "application/json")],
             encode_bundle_json(&evidence),
@@ -165,14 +166,15 @@ pub(super) async fn get_evidence(
     ),
 )]
 pub(super) async fn get_evidence_manifest(
-    State(api): State<Arc<Api>>,
+    State(state): State<Arc<LocalState>>,
+    State(jobs): State<Arc<Jobs>>,
     caller: Caller,
     Path(evidence_id): Path<String>,
 ) -> Result<impl IntoResponse, Problem> {
-    api.barrier.synchronize(caller.received_at).await?;
-    api.run_list_job(caller, move |api, caller| {
-        let (_, group_id) = load_evidence(api, caller, &evidence_id)?;
-        let (manifest, reader) = (api.get_manifest(), &api.context.reader);
+    state.barrier.synchronize(caller.received_at).await?;
+    jobs.build_list_response(caller.token.token_hash, move || {
+        let (_, group_id) = load_evidence(&state, &caller, &evidence_id)?;
+        let (manifest, reader) = (state.get_manifest(), &state.reader);
         let mut extract = extract_manifest(&manifest, &group_id);
         if let Some(id) = group_id {
             let group = resolve_group(&manifest, reader, &id)?;

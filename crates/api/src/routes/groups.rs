@@ -9,12 +9,13 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use utoipa::{IntoParams, ToSchema};
 
-use super::{Page, evidence::ExclusionView};
+use super::{evidence::ExclusionView, page::Page};
 use crate::{
     authentication::Caller,
-    context::Api,
     extract::{Path, Query},
     group_binding::{check_group_ready, resolve_group},
+    jobs::Jobs,
+    local_state::LocalState,
     problem::Problem,
 };
 
@@ -57,8 +58,8 @@ struct MemberView {
 }
 
 impl GroupView {
-    fn new(api: &Api, group: &Group) -> Self {
-        let (reader, descriptor) = (&api.context.reader, &group.descriptor);
+    fn new(state: &LocalState, group: &Group) -> Self {
+        let (reader, descriptor) = (&state.reader, &group.descriptor);
         let mut exclusions = Vec::new();
         if reader.get_excluded_mask(&group.descriptor_hash) != 0 {
             reader.read_exclusions(|records| {
@@ -68,11 +69,11 @@ impl GroupView {
                 exclusions.extend(records.map(ExclusionView::from));
             });
         }
-        let view = api.context.cluster_view.borrow().clone();
+        let view = state.get_cluster_view();
         let availability = view.get_availability(group, reader);
         let detail = match group.retired {
             true => Some(format!("group {} is retired", group.get_id())),
-            false => (check_group_ready(&api.get_manifest(), reader, group)
+            false => (check_group_ready(&state.get_manifest(), reader, group)
                 .err()
                 .map(Problem::into_detail))
             .or_else(|| Some(availability.find_obstacle()?.1)),
@@ -85,7 +86,7 @@ impl GroupView {
                 let exclusion = exclusions
                     .iter()
                     .find(|exclusion| exclusion.member == *name);
-                let (state, reason, since_unix_ms) =
+                let (member_state, reason, since_unix_ms) =
                     match (exclusion, availability.get_outage(name)) {
                         (Some(exclusion), _) => {
                             ("excluded", None, Some(exclusion.excluded_at_unix_ms))
@@ -101,7 +102,7 @@ impl GroupView {
                     name: name.to_string(),
                     organization: member.organization.clone(),
                     excluded: exclusion.is_some(),
-                    state,
+                    state: member_state,
                     reason,
                     since_unix_ms,
                 }
@@ -143,21 +144,27 @@ pub(super) struct ListQuery {
     responses((status = 200, description = "Groups in the token's scope", body = Page<GroupView>)),
 )]
 pub(super) async fn list_groups(
-    State(api): State<Arc<Api>>,
+    State(state): State<Arc<LocalState>>,
+    State(jobs): State<Arc<Jobs>>,
     caller: Caller,
     Query(query): Query<ListQuery>,
 ) -> Result<Response, Problem> {
-    api.barrier.synchronize(caller.received_at).await?;
-    api.run_list_job(caller, move |api, caller| {
-        let (manifest, reader) = (api.get_manifest(), &api.context.reader);
+    state.barrier.synchronize(caller.received_at).await?;
+    jobs.build_list_response(caller.token.token_hash, move || {
+        let (manifest, reader) = (state.get_manifest(), &state.reader);
         let mut ids = BTreeSet::from_iter(reader.list_bound_groups());
         ids.extend(manifest.get_groups().keys().cloned());
         let entries = ids.iter().map(|id| (&**id, id));
         let page = Page::from_entries(entries, query.cursor.as_deref(), query.limit, |id| {
             caller.can_access(id).then_some(id)
         })?;
-        page.try_map(|id| Ok(GroupView::new(api, &*resolve_group(&manifest, reader, id)?)))
-            .map(Json)
+        page.try_map(|id| {
+            Ok(GroupView::new(
+                &state,
+                &*resolve_group(&manifest, reader, id)?,
+            ))
+        })
+        .map(Json)
     })
     .await
 }
@@ -168,13 +175,13 @@ pub(super) async fn list_groups(
     responses((status = 200, description = "The group", body = GroupView), (status = 403), (status = 404)),
 )]
 pub(super) async fn get_group(
-    State(api): State<Arc<Api>>,
+    State(state): State<Arc<LocalState>>,
     caller: Caller,
     Path(group): Path<String>,
 ) -> Result<Json<GroupView>, Problem> {
-    let group = caller.get_accessible_group(&api, &group).await?;
-    api.barrier.synchronize(caller.received_at).await?;
-    Ok(Json(GroupView::new(&api, &group)))
+    let group = caller.get_accessible_group(&state, &group).await?;
+    state.barrier.synchronize(caller.received_at).await?;
+    Ok(Json(GroupView::new(&state, &group)))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -191,11 +198,11 @@ pub(super) struct KeyQuery {
     responses((status = 200, description = "The content of a key file", body = String), (status = 404), (status = 503)),
 )]
 pub(super) async fn get_public_key(
-    State(api): State<Arc<Api>>,
+    State(state): State<Arc<LocalState>>,
     Path(group): Path<String>,
     Query(query): Query<KeyQuery>,
 ) -> Result<String, Problem> {
-    let group = api.load_group(&group, Instant::now()).await?;
+    let group = state.load_group(&group, Instant::now()).await?;
     Ok(encode_public_key(
         &group.descriptor.group_key,
         query.format.unwrap_or(KeyFormat::Pem),

@@ -3,19 +3,24 @@
 use std::{sync::Arc, time::Duration};
 
 use axum::{Json, body::Body, extract::State, response::Response};
-use frostproof_distribution::InstallationFailure;
-use frostproof_protocol::{Enrollment, Name, PublicKey, Signed, get_public_key};
+use frostproof_distribution::{InstallationFailure, Publisher};
+use frostproof_protocol::{Enrollment, Name, PublicKey, Signed};
 use frostproof_provision::PublicShares;
 use serde::Serialize;
 use tokio::time::Instant;
 use utoipa::ToSchema;
 
-use super::{Page, uploads::load_public_shares};
+use super::page::Page;
 use crate::{
-    authentication::Admin,
-    context::{Api, LOG_TIMEOUT},
+    authentication::{Admin, Authenticator},
+    body::BodyReader,
+    command_log::CommandLog,
     extract::{PageQuery, Query, WaitQuery},
+    jobs::Jobs,
+    limits::LOG_TIMEOUT,
+    local_state::LocalState,
     problem::{ErrorCode, Problem},
+    uploader::load_public_shares,
 };
 
 /// Room for about 20,000 groups of 15.
@@ -48,11 +53,11 @@ struct NodeSerial {
 }
 
 impl ManifestStatus {
-    fn new(api: &Api) -> Self {
-        let (manifest, publisher) = (api.get_manifest(), &api.context.publisher);
+    fn new(state: &LocalState, publisher: &Publisher) -> Self {
+        let manifest = state.get_manifest();
         let document = manifest.get_document();
         let mut serials = publisher.list_loaded_serials();
-        serials.insert(get_public_key(&api.context.node_key), document.serial);
+        serials.insert(state.own_key, document.serial);
         let gateways = document.gateways.iter().map(|node| ("gateway", node.key));
         let coordinators = document
             .coordinators
@@ -111,13 +116,18 @@ impl ManifestStatus {
 }
 
 /// Lists the other gateways that have `serial` in `status`, but have not confirmed its signatures.
-fn list_stale_gateways(api: &Api, status: &ManifestStatus, serial: u64) -> Vec<Name> {
-    let mut confirmed_keys = api.context.publisher.list_confirmed_peers(serial);
-    confirmed_keys.insert(get_public_key(&api.context.node_key));
+fn list_stale_gateways(
+    state: &LocalState,
+    publisher: &Publisher,
+    status: &ManifestStatus,
+    serial: u64,
+) -> Vec<Name> {
+    let mut confirmed_keys = publisher.list_confirmed_peers(serial);
+    confirmed_keys.insert(state.own_key);
     let has_serial = |name: &Name| {
         (status.nodes.iter()).any(|node| *node.name == **name && node.serial == Some(serial))
     };
-    (api.get_manifest().get_document().gateways.iter())
+    (state.get_manifest().get_document().gateways.iter())
         .filter(|gateway| !confirmed_keys.contains(&gateway.key) && has_serial(&gateway.name))
         .map(|gateway| gateway.name.clone())
         .collect()
@@ -134,23 +144,31 @@ fn list_stale_gateways(api: &Api, status: &ManifestStatus, serial: u64) -> Vec<N
         (status = 403), (status = 413),
     ),
 )]
+#[expect(clippy::too_many_arguments, reason = "each is an extractor")]
 pub(super) async fn publish_manifest(
-    State(api): State<Arc<Api>>,
+    State(state): State<Arc<LocalState>>,
+    State(publisher): State<Arc<Publisher>>,
+    State(jobs): State<Arc<Jobs>>,
+    State(bodies): State<Arc<BodyReader>>,
+    State(authenticator): State<Arc<Authenticator>>,
+    State(log): State<Arc<dyn CommandLog>>,
     Admin(caller): Admin,
     Query(query): Query<WaitQuery>,
     body: Body,
 ) -> Result<Json<ManifestStatus>, Problem> {
     let deadline = query.compute_deadline(caller.received_at)?;
-    let (json, body_permit) = api.read_body(&caller, body, MAX_PUBLICATION_BYTES).await?;
+    let (json, body_permit) = bodies
+        .read_body(&caller, body, MAX_PUBLICATION_BYTES)
+        .await?;
     let authorization = {
-        let (api, caller) = (api.clone(), caller.clone());
+        let token = caller.token.clone();
         async move {
             // The publisher holds the body until now, even if the call has ended.
             drop(body_permit);
-            Ok(caller.confirm_token(&api).await?)
+            Ok(authenticator.confirm_token(&token).await?)
         }
     };
-    let publication = api.context.publisher.publish_edition(json, authorization);
+    let publication = publisher.publish_edition(json, authorization);
     let serial = publication.await.map_err(|error| {
         error.downcast().unwrap_or_else(|error| {
             let code = match error.is::<InstallationFailure>() {
@@ -167,9 +185,12 @@ pub(super) async fn publish_manifest(
     );
     let deadline = deadline.max(Instant::now() + LOG_TIMEOUT);
     loop {
-        let status = api.run_blocking(|api| ManifestStatus::new(api)).await;
-        let voter_names = api.context.replica.get_status().voter_names;
-        let stale_names = list_stale_gateways(&api, &status, serial);
+        let parts = (state.clone(), publisher.clone());
+        let status = jobs
+            .run_read(move || ManifestStatus::new(&parts.0, &parts.1))
+            .await;
+        let voter_names = log.get_status().voter_names;
+        let stale_names = list_stale_gateways(&state, &publisher, &status, serial);
         let has_majority =
             status.has_majority(serial, &Vec::from_iter(voter_names.values()), &stale_names);
         // The caller's next call may reach any gateway, so it waits for all that are connected.
@@ -196,11 +217,15 @@ pub(super) async fn publish_manifest(
     responses((status = 200, description = "This gateway's view", body = ManifestStatus), (status = 403)),
 )]
 pub(super) async fn get_manifest_status(
-    State(api): State<Arc<Api>>,
+    State(state): State<Arc<LocalState>>,
+    State(publisher): State<Arc<Publisher>>,
+    State(jobs): State<Arc<Jobs>>,
     Admin(caller): Admin,
 ) -> Result<Response, Problem> {
-    api.run_list_job(caller, |api, _| Ok(Json(ManifestStatus::new(api))))
-        .await
+    jobs.build_list_response(caller.token.token_hash, move || {
+        Ok(Json(ManifestStatus::new(&state, &publisher)))
+    })
+    .await
 }
 
 #[derive(Serialize, ToSchema)]
@@ -221,13 +246,14 @@ pub(super) struct Uploads {
     responses((status = 200, description = "One item for each signer", body = Page<Uploads>), (status = 403)),
 )]
 pub(super) async fn list_uploads(
-    State(api): State<Arc<Api>>,
+    State(state): State<Arc<LocalState>>,
+    State(jobs): State<Arc<Jobs>>,
     Admin(caller): Admin,
     Query(query): Query<PageQuery>,
 ) -> Result<Response, Problem> {
-    api.barrier.synchronize(caller.received_at).await?;
-    api.run_list_job(caller, move |api, _| {
-        let manifest = api.get_manifest();
+    state.barrier.synchronize(caller.received_at).await?;
+    jobs.build_list_response(caller.token.token_hash, move || {
+        let manifest = state.get_manifest();
         let mut keys = Vec::from_iter(
             manifest
                 .get_document()
@@ -243,8 +269,8 @@ pub(super) async fn list_uploads(
         page.try_map(|operator_key| {
             Ok(Uploads {
                 operator_key,
-                public_shares: load_public_shares(api, &operator_key)?.map(|(shares, _)| shares),
-                enrollment: api.context.reader.get_uploaded_enrollment(&operator_key)?,
+                public_shares: load_public_shares(&state, &operator_key)?.map(|(shares, _)| shares),
+                enrollment: state.reader.get_uploaded_enrollment(&operator_key)?,
             })
         })
         .map(Json)

@@ -4,11 +4,13 @@ mod batches;
 mod evidence;
 mod groups;
 mod manifest;
+mod page;
+mod parts;
 mod requests;
 mod status;
 mod submit;
 mod tokens;
-pub(crate) mod uploads;
+mod uploads;
 
 use std::sync::Arc;
 
@@ -19,19 +21,19 @@ use axum::{
     routing::get,
 };
 use bytes::Bytes;
-use serde::Serialize;
-use utoipa::ToSchema;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
+pub(crate) use self::parts::Parts;
+use self::parts::RouterState;
 use crate::{
-    context::Api,
-    extract::{reject_unexpected_query, validate_page_size},
+    context::ApiContext,
+    extract::reject_unexpected_query,
     metrics, openapi,
     problem::{ErrorCode, Problem},
     response_meter::meter_response,
 };
 
-pub(crate) fn build_router(api: Arc<Api>) -> Router {
+pub(crate) fn build_router(parts: Arc<Parts>, context: &ApiContext) -> Router {
     let (router, document) = OpenApiRouter::with_openapi(openapi::create_base_document())
         .routes(routes!(submit::submit_request))
         .routes(routes!(batches::submit_batch))
@@ -69,14 +71,17 @@ pub(crate) fn build_router(api: Arc<Api>) -> Router {
             operations_without_query,
             reject_unexpected_query,
         ))
-        .route_layer(middleware::from_fn_with_state(api.clone(), meter_response))
+        .route_layer(middleware::from_fn_with_state(
+            parts.meter.clone(),
+            meter_response,
+        ))
         .route("/openapi.json", get(get_document))
         .route_layer(middleware::from_fn_with_state(
-            api.context.metrics.clone(),
+            context.metrics.clone(),
             metrics::record_call,
         ))
-        .with_state(api.clone())
-        .merge(api.context.extra_routes.clone())
+        .with_state(RouterState(parts))
+        .merge(context.extra_routes.clone())
         .method_not_allowed_fallback(|method: Method, uri: Uri| async move {
             Problem::new(
                 ErrorCode::MethodNotAllowed,
@@ -92,44 +97,4 @@ pub(crate) fn build_router(api: Arc<Api>) -> Router {
                 ),
             )
         })
-}
-
-#[derive(Serialize, ToSchema)]
-struct Page<T> {
-    items: Vec<T>,
-    /// Null on the last page. Any other page may be short or empty.
-    #[schema(required)]
-    next_cursor: Option<String>,
-}
-
-impl<T> Page<T> {
-    fn try_map<U>(self, view: impl FnMut(T) -> Result<U, Problem>) -> Result<Page<U>, Problem> {
-        Ok(Page {
-            items: self.items.into_iter().map(view).collect::<Result<_, _>>()?,
-            next_cursor: self.next_cursor,
-        })
-    }
-
-    /// Pages through `entries`, whose keys ascend. A cursor is the key of the next visible entry,
-    /// so a key must not change when other entries are added or removed. `view` returns `None`
-    /// for a hidden entry.
-    fn from_entries<K: Ord + ToString, E>(
-        entries: impl Iterator<Item = (K, E)>,
-        cursor: Option<K>,
-        limit: Option<usize>,
-        mut view: impl FnMut(E) -> Option<T>,
-    ) -> Result<Self, Problem> {
-        let page_size = validate_page_size(limit)?;
-        let mut visible = entries
-            .skip_while(|(key, _)| Some(key) < cursor.as_ref())
-            .filter_map(|(key, entry)| Some((key, view(entry)?)));
-        Ok(Self {
-            items: visible
-                .by_ref()
-                .take(page_size)
-                .map(|(_, item)| item)
-                .collect(),
-            next_cursor: visible.next().map(|(key, _)| key.to_string()),
-        })
-    }
 }

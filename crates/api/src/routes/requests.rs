@@ -7,21 +7,25 @@ use axum::{
     extract::State,
     response::{IntoResponse, Response},
 };
+use frostproof_node::ClusterClock;
 use frostproof_protocol::RequestId;
 use frostproof_store::{Outcome, RefusalCode, RequestFilter, RequestResult, RequestStatus};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use utoipa::{IntoParams, ToSchema};
 
-use super::Page;
+use super::page::Page;
 use crate::{
-    acceptance::{Acknowledged, CallSize},
+    acceptance::Acknowledged,
     authentication::Caller,
-    cancellation_age::CANCELLATION_AGE_HEADER,
-    context::Api,
+    cancellation_age::{CANCELLATION_AGE_HEADER, ReadinessMonitor},
     extract::{Path, Query, WaitQuery, validate_page_size},
     group_binding::resolve_request_group,
+    jobs::Jobs,
+    local_state::LocalState,
+    outcomes::OutcomeWaiter,
     problem::{ErrorCode, Problem},
+    proposer::Proposer,
     request_view::{RequestState, RequestView},
 };
 
@@ -32,10 +36,14 @@ fn create_not_found(id: &str) -> Problem {
     )
 }
 
-async fn load_request(api: &Arc<Api>, caller: &Caller, id: &str) -> Result<RequestStatus, Problem> {
+async fn load_request(
+    state: &LocalState,
+    caller: &Caller,
+    id: &str,
+) -> Result<RequestStatus, Problem> {
     let request_id: RequestId = id.parse().map_err(|_| create_not_found(id))?;
     // An id is derived from the idempotency key, so a 403 would confirm another group's key.
-    let stored = api.load_request(request_id, caller.received_at, |group| {
+    let stored = state.load_request(request_id, caller.received_at, |group| {
         caller.can_access(group)
     });
     stored.await?.ok_or_else(|| create_not_found(id))
@@ -52,51 +60,66 @@ async fn load_request(api: &Arc<Api>, caller: &Caller, id: &str) -> Result<Reque
     ),
 )]
 pub(super) async fn get_request(
-    State(api): State<Arc<Api>>,
+    State(state): State<Arc<LocalState>>,
+    State(jobs): State<Arc<Jobs>>,
+    State(outcomes): State<Arc<OutcomeWaiter>>,
+    State(readiness): State<Arc<ReadinessMonitor>>,
     caller: Caller,
     Path(id): Path<String>,
     Query(query): Query<WaitQuery>,
 ) -> Result<Response, Problem> {
     let deadline = query.compute_deadline(caller.received_at)?;
-    let stored = load_request(&api, &caller, &id).await?;
+    let stored = load_request(&state, &caller, &id).await?;
     let sequence = stored.sequence;
-    let mut answers = [Acknowledged::from_stored(stored, &api.get_manifest()).map(Box::new)];
-    api.wait_for_outcomes(&caller, &mut answers, deadline).await;
+    let mut answers = [Acknowledged::from_stored(stored, &state.get_manifest()).map(Box::new)];
+    outcomes
+        .wait_for_outcomes(&caller, &mut answers, deadline)
+        .await;
     let [answer] = answers;
     let request = *answer?;
     let is_cancelled = (request.outcome.as_ref()).is_some_and(Outcome::is_cancellation);
-    let mut response =
-        build_response(&api, &caller, request, sequence, query.has_envelope()).await?;
+    let mut response = build_response(
+        &state,
+        &jobs,
+        &caller,
+        request,
+        sequence,
+        query.has_envelope(),
+    )
+    .await?;
     if is_cancelled {
-        let age = api.context.reader.get_cancellation_age(sequence);
-        (response.headers_mut()).insert(CANCELLATION_AGE_HEADER, api.readiness.format_age(age));
+        let age = state.reader.get_cancellation_age(sequence);
+        (response.headers_mut()).insert(CANCELLATION_AGE_HEADER, readiness.format_age(age));
     }
     Ok(response)
 }
 
 /// Reads the statement at `sequence`. That comes last, so that waiting calls hold no payloads.
 async fn build_response(
-    api: &Arc<Api>,
+    state: &Arc<LocalState>,
+    jobs: &Jobs,
     caller: &Caller,
     request: Acknowledged,
     sequence: u64,
     has_envelope: bool,
 ) -> Result<Response, Problem> {
     if request.outcome.is_none()
-        && let Some(pending) = api.context.reader.get_pending_request(&request.header.id)
+        && let Some(pending) = state.reader.get_pending_request(&request.header.id)
         && pending.header == request.header
     {
         let statement = Some(pending.statement.clone());
-        return Ok(RequestView::new(api, request, statement, has_envelope).into_response());
+        return Ok(RequestView::new(state, request, statement, has_envelope).into_response());
     }
-    let token_hash = caller.token.token_hash;
-    api.run_job(Some(token_hash), CallSize::Large, move |api| {
-        let statement = (api.context.reader.get_statement(sequence)?)
+    let state = state.clone();
+    jobs.build_large_response(caller.token.token_hash, move || {
+        let statement = (state.reader.get_statement(sequence)?)
             .ok_or_else(|| create_not_found(&request.header.id.to_string()))?;
-        api.charge_response(
-            token_hash,
-            RequestView::new(api, request, Some(statement), has_envelope).into_response(),
-        )
+        Ok(RequestView::new(
+            &state,
+            request,
+            Some(statement),
+            has_envelope,
+        ))
     })
     .await
 }
@@ -113,41 +136,37 @@ async fn build_response(
     ),
 )]
 pub(super) async fn cancel_request(
-    State(api): State<Arc<Api>>,
+    State(state): State<Arc<LocalState>>,
+    State(jobs): State<Arc<Jobs>>,
+    State(proposer): State<Arc<Proposer>>,
+    State(clock): State<Arc<ClusterClock>>,
     mut caller: Caller,
     Path(id): Path<String>,
 ) -> Result<Response, Problem> {
-    let mut stored = load_request(&api, &caller, &id).await?;
+    let mut stored = load_request(&state, &caller, &id).await?;
     if stored.outcome.is_none() {
-        if api.context.reader.get_command_version() < 2 {
-            let detail = "cancellation is available once all gateways are upgraded";
-            return Err(Problem::new(ErrorCode::Unavailable, detail));
-        }
         let result = RequestResult::Refused {
             code: RefusalCode::Cancelled,
             detail: format!("token {} cancelled the request", caller.token.id),
         };
         let outcome = Outcome {
-            finished_at_unix_ms: api.context.clock.get_event_unix_ms(),
+            finished_at_unix_ms: clock.get_event_unix_ms(),
             result,
         };
-        let is_time_confirmed =
-            (api.context.clock).is_event_time_confirmed(outcome.finished_at_unix_ms);
-        let command = (api.context.reader).create_finish_command(
-            stored.header.id,
-            outcome,
-            is_time_confirmed,
-        );
-        api.propose_command(&caller, command).await?;
+        let is_time_confirmed = (clock).is_event_time_confirmed(outcome.finished_at_unix_ms);
+        let command =
+            (state.reader).create_finish_command(stored.header.id, outcome, is_time_confirmed);
+        proposer.propose_authorized(&caller.token, command).await?;
         // The first committed outcome wins, and this gateway may not have applied it.
         caller.received_at = Instant::now();
-        stored = load_request(&api, &caller, &id).await?;
+        stored = load_request(&state, &caller, &id).await?;
     }
     let sequence = stored.sequence;
     build_response(
-        &api,
+        &state,
+        &jobs,
         &caller,
-        Acknowledged::from_stored(stored, &api.get_manifest())?,
+        Acknowledged::from_stored(stored, &state.get_manifest())?,
         sequence,
         true,
     )
@@ -181,12 +200,12 @@ struct Attempt {
     responses((status = 200, description = "The attempts", body = Attempts), (status = 404)),
 )]
 pub(super) async fn list_attempts(
-    State(api): State<Arc<Api>>,
+    State(state): State<Arc<LocalState>>,
     caller: Caller,
     Path(id): Path<String>,
 ) -> Result<Json<Attempts>, Problem> {
-    let stored = load_request(&api, &caller, &id).await?;
-    let group = resolve_request_group(&api.get_manifest(), &stored)?;
+    let stored = load_request(&state, &caller, &id).await?;
+    let group = resolve_request_group(&state.get_manifest(), &stored)?;
     let Some(RequestResult::Signed {
         coordinator,
         attempts,
@@ -254,14 +273,15 @@ fn parse_id_prefix(prefix: &str) -> Result<RangeInclusive<RequestId>, Problem> {
     responses((status = 200, description = "Requests in the token's scope", body = Page<RequestView>), (status = 403), (status = 404)),
 )]
 pub(super) async fn list_requests(
-    State(api): State<Arc<Api>>,
+    State(state): State<Arc<LocalState>>,
+    State(jobs): State<Arc<Jobs>>,
     caller: Caller,
     Query(query): Query<ListQuery>,
 ) -> Result<Response, Problem> {
     let page_size = validate_page_size(query.limit)?;
-    api.barrier.synchronize(caller.received_at).await?;
+    state.barrier.synchronize(caller.received_at).await?;
     let group = match &query.group {
-        Some(id) => Some(caller.get_accessible_group(&api, id).await?),
+        Some(id) => Some(caller.get_accessible_group(&state, id).await?),
         None => None,
     };
     let filter = RequestFilter {
@@ -279,17 +299,15 @@ pub(super) async fn list_requests(
             RequestState::Refused => frostproof_store::RequestState::Refused,
         }),
     };
-    api.run_list_job(caller, move |api, caller| {
-        let page = api.context.reader.list_requests(
-            &filter,
-            query.cursor,
-            page_size,
-            &caller.token.scope,
-        )?;
-        let manifest = api.get_manifest();
+    jobs.build_list_response(caller.token.token_hash, move || {
+        let page =
+            state
+                .reader
+                .list_requests(&filter, query.cursor, page_size, &caller.token.scope)?;
+        let manifest = state.get_manifest();
         let items = (page.items.into_iter()).map(|status| {
             Ok(RequestView::new(
-                api,
+                &state,
                 Acknowledged::from_stored(status, &manifest)?,
                 None,
                 false,

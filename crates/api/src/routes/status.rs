@@ -6,16 +6,18 @@ use std::{
 };
 
 use axum::{Json, extract::State, http::header, response::IntoResponse};
-use frostproof_node::{METRICS_CONTENT_TYPE, encode_metrics, get_unix_ms};
-use frostproof_protocol::{Name, get_public_key};
+use frostproof_node::{ClusterClock, METRICS_CONTENT_TYPE, encode_metrics, get_unix_ms};
+use frostproof_protocol::Name;
 use frostproof_store::{ClusterView, RATE_WINDOW_MS};
+use prometheus_client::registry::Registry;
 use serde::Serialize;
 use serde_json::{Value, json};
 use utoipa::ToSchema;
 
 use crate::{
     authentication::DiagnosticCaller,
-    context::Api,
+    command_log::CommandLog,
+    local_state::LocalState,
     problem::{ErrorCode, Problem},
 };
 
@@ -98,12 +100,14 @@ fn restrict_view(
 /// Get this gateway's view of the cluster
 #[utoipa::path(get, path = "/v1/status", tag = "operations", responses((status = 200, description = "The status", body = Status)))]
 pub(super) async fn get_status(
-    State(api): State<Arc<Api>>,
+    State(state): State<Arc<LocalState>>,
+    State(log): State<Arc<dyn CommandLog>>,
+    State(clock): State<Arc<ClusterClock>>,
     DiagnosticCaller(token): DiagnosticCaller,
 ) -> Json<Status> {
-    let (manifest, reader) = (api.get_manifest(), &api.context.reader);
+    let (manifest, reader) = (state.get_manifest(), &state.reader);
     let document = manifest.get_document();
-    let log = api.context.replica.get_status();
+    let log = log.get_status();
     let now_unix_ms = get_unix_ms();
     let mut activity = reader.summarize_activity(&token.scope, now_unix_ms);
     let waits_ms = &mut activity.recent_waits_ms;
@@ -119,7 +123,7 @@ pub(super) async fn get_status(
             .values()
             .filter(|group| is_visible(group.get_id())),
     );
-    let view = api.context.cluster_view.borrow().clone();
+    let view = state.get_cluster_view();
     let (signer_count, cluster) = if token.scope.get_groups().is_some() {
         let members = HashSet::from_iter(groups.iter().flat_map(|group| &group.member_names));
         (members.len(), restrict_view(&view, &members, &is_visible))
@@ -133,7 +137,7 @@ pub(super) async fn get_status(
     Json(Status {
         leader: log.get_leader_name().map(str::to_owned),
         gateway: manifest
-            .get_peer(&get_public_key(&api.context.node_key))
+            .get_peer(&state.own_key)
             .map(|peer| peer.name.to_string()),
         gateways: (document.gateways.iter())
             .map(|gateway| gateway.name.to_string())
@@ -151,7 +155,7 @@ pub(super) async fn get_status(
             .count(),
         signer_count,
         now_unix_ms,
-        earliest_now_unix_ms: api.context.clock.get_earliest_event_unix_ms(),
+        earliest_now_unix_ms: clock.get_earliest_event_unix_ms(),
         is_counted_from_start: token.scope.get_groups().is_some(),
         has_deleted_requests: reader.get_totals().pruned_count > 0,
         accepted_request_count: activity.signed_count
@@ -189,8 +193,10 @@ pub(super) async fn get_health() -> &'static str {
     get, path = "/readyz", tag = "operations", security(()),
     responses((status = 200, description = "Ready", body = String), (status = 503)),
 )]
-pub(super) async fn get_readiness(State(api): State<Arc<Api>>) -> Result<&'static str, Problem> {
-    check_readiness(&api.context.replica.get_status()).map(|()| "ready\n")
+pub(super) async fn get_readiness(
+    State(log): State<Arc<dyn CommandLog>>,
+) -> Result<&'static str, Problem> {
+    check_readiness(&log.get_status()).map(|()| "ready\n")
 }
 
 fn check_readiness(log: &frostproof_replication::Status) -> Result<(), Problem> {
@@ -210,7 +216,7 @@ fn check_readiness(log: &frostproof_replication::Status) -> Result<(), Problem> 
     responses((status = 200, description = "The metrics", body = String, content_type = "application/openmetrics-text"), (status = 403)),
 )]
 pub(super) async fn get_metrics(
-    State(api): State<Arc<Api>>,
+    State(registry): State<Arc<Registry>>,
     DiagnosticCaller(token): DiagnosticCaller,
 ) -> Result<impl IntoResponse, Problem> {
     if token.scope.get_groups().is_some() {
@@ -219,6 +225,6 @@ pub(super) async fn get_metrics(
     }
     Ok((
         [(header::CONTENT_TYPE, METRICS_CONTENT_TYPE)],
-        encode_metrics(&api.context.registry),
+        encode_metrics(&registry),
     ))
 }

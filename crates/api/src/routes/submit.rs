@@ -12,10 +12,14 @@ use frostproof_protocol::MAX_PAYLOAD_BYTES;
 
 use crate::{
     acceptance::CallSize,
+    acceptance_driver::AcceptanceDriver,
     authentication::Caller,
-    context::Api,
+    body::BodyReader,
     extract::{Path, Query, WaitQuery},
+    jobs::Jobs,
+    local_state::LocalState,
     openapi,
+    outcomes::OutcomeWaiter,
     problem::Problem,
     request_body::NewRequest,
     request_view::RequestView,
@@ -23,6 +27,15 @@ use crate::{
 
 /// Base64 adds a third, and some JSON encoders escape each `/` in it.
 const MAX_REQUEST_BODY_BYTES: usize = 3 * MAX_PAYLOAD_BYTES;
+
+/// The parts that a submission passes through.
+pub(crate) struct SubmissionParts {
+    pub bodies: Arc<BodyReader>,
+    pub jobs: Arc<Jobs>,
+    pub acceptance: Arc<AcceptanceDriver>,
+    pub outcomes: Arc<OutcomeWaiter>,
+    pub state: Arc<LocalState>,
+}
 
 /// Submit a request
 ///
@@ -44,7 +57,7 @@ const MAX_REQUEST_BODY_BYTES: usize = 3 * MAX_PAYLOAD_BYTES;
     ),
 )]
 pub(super) async fn submit_request(
-    State(api): State<Arc<Api>>,
+    State(parts): State<Arc<SubmissionParts>>,
     caller: Caller,
     Path(group): Path<String>,
     Query(query): Query<WaitQuery>,
@@ -53,16 +66,21 @@ pub(super) async fn submit_request(
 ) -> Result<Response, Problem> {
     let deadline = query.compute_deadline(caller.received_at)?;
     let idempotency_key = parse_idempotency_key(&headers)?;
-    let (bytes, body_permit) = api.read_body(&caller, body, MAX_REQUEST_BODY_BYTES).await?;
+    let (bytes, body_permit) = parts
+        .bodies
+        .read_body(&caller, body, MAX_REQUEST_BODY_BYTES)
+        .await?;
     let call_size = CallSize::from_body_bytes(bytes.len());
     let (owner, submitter) = (Some(caller.token.token_hash), caller.clone());
-    let (statement, answers) = api
-        .run_job(owner, call_size, move |api| {
+    let acceptance = parts.acceptance.clone();
+    let (statement, answers) = parts
+        .jobs
+        .run_computation(owner, call_size, move || {
             let request = NewRequest::parse_single(&bytes, group, idempotency_key)?;
             let statement = query.retain_statement(&request.statement);
             Ok::<_, Problem>((
                 statement,
-                api.submit_requests(&submitter, call_size, vec![Ok(request)]),
+                acceptance.submit_requests(&submitter, call_size, vec![Ok(request)]),
             ))
         })
         .await?;
@@ -70,11 +88,16 @@ pub(super) async fn submit_request(
     let is_replayed = answers.iter().flatten().any(|request| request.is_replayed);
     // Admission bounds the payloads of new requests, but not the copies that retries hold.
     let _retained_permit = is_replayed.then_some(body_permit);
-    api.wait_for_outcomes(&caller, &mut answers, deadline).await;
+    parts
+        .outcomes
+        .wait_for_outcomes(&caller, &mut answers, deadline)
+        .await;
     let request = answers.remove(0)?;
-    Ok(api
-        .run_job(owner, call_size, move |api| {
-            RequestView::new(api, *request, statement, query.has_envelope()).into_response()
+    let state = parts.state.clone();
+    Ok(parts
+        .jobs
+        .run_computation(owner, call_size, move || {
+            RequestView::new(&state, *request, statement, query.has_envelope()).into_response()
         })
         .await)
 }

@@ -14,16 +14,17 @@ use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 use utoipa::ToSchema;
 
-use super::Page;
+use super::page::Page;
 use crate::{
-    authentication::{Admin, Caller, create_token_record},
+    authentication::{Admin, Caller, create_token_record, generate_token},
     barrier::LEASE_DURATION,
-    body::parse_body,
-    context::Api,
+    body::{BodyReader, parse_body},
     extract::{PageQuery, Path, Query},
-    generate_token,
+    local_state::LocalState,
     problem::{ErrorCode, Problem},
+    proposer::Proposer,
     request_body::{validate_integer, validate_label},
+    token_clocks::TokenClock,
 };
 
 const MAX_TOKEN_BODY_BYTES: usize = 1 << 20;
@@ -88,7 +89,7 @@ impl From<&TokenRecord> for TokenView {
 }
 
 async fn resolve_scope(
-    api: &Api,
+    state: &LocalState,
     caller: &Caller,
     request: &NewToken,
 ) -> Result<TokenScope, Problem> {
@@ -104,7 +105,7 @@ async fn resolve_scope(
         (Some(ids), false) => {
             let mut groups = Vec::new();
             for id in ids {
-                let group = api.load_group(id, caller.received_at).await?;
+                let group = state.load_group(id, caller.received_at).await?;
                 groups.push(group.get_id().clone());
             }
             Ok(TokenScope::Groups(groups))
@@ -118,39 +119,40 @@ async fn resolve_scope(
     responses((status = 201, description = "The token", body = IssuedToken), (status = 403), (status = 404), (status = 413)),
 )]
 pub(super) async fn create_token(
-    State(api): State<Arc<Api>>,
+    State(state): State<Arc<LocalState>>,
+    State(proposer): State<Arc<Proposer>>,
+    State(bodies): State<Arc<BodyReader>>,
+    State(clock): State<Arc<TokenClock>>,
     Admin(caller): Admin,
     body: Body,
 ) -> Result<impl IntoResponse, Problem> {
-    let (bytes, _body_permit) = api.read_body(&caller, body, MAX_TOKEN_BODY_BYTES).await?;
+    let (bytes, _body_permit) = bodies
+        .read_body(&caller, body, MAX_TOKEN_BODY_BYTES)
+        .await?;
     let request: NewToken = parse_body(&bytes)?;
     validate_label("name", &request.name)?;
     let lifetime_seconds = (request.expires_in_seconds)
         .map(|seconds| validate_integer("expires_in_seconds", seconds, u32::MAX.into()))
         .transpose()?;
     let created_at_unix_ms = match lifetime_seconds {
-        Some(_) => api.wait_for_agreed_time().await?,
-        None => api.context.clock.get_unix_ms(),
+        Some(_) => clock.wait_for_agreed_time().await?,
+        None => clock.get_unix_ms(),
     };
     let limits = TokenLimits {
         is_read_only: request.read_only,
         expires_at_unix_ms: lifetime_seconds.map(|seconds| created_at_unix_ms + 1000 * seconds),
     };
-    if limits != TokenLimits::default() && api.context.reader.get_command_version() < 2 {
-        let detail =
-            "read_only and expires_in_seconds are available once all gateways are upgraded";
-        return Err(Problem::new(ErrorCode::Unavailable, detail));
-    }
     let token = generate_token();
     let record = create_token_record(
         &token,
         &request.name,
-        resolve_scope(&api, &caller, &request).await?,
+        resolve_scope(&state, &caller, &request).await?,
         limits,
         created_at_unix_ms,
     );
     let view = TokenView::from(&record);
-    api.propose_command(&caller, Command::AddToken(record))
+    proposer
+        .propose_authorized(&caller.token, Command::AddToken(record))
         .await?;
     tracing::info!(token_id = view.id, name = ?view.name, admin_token_id = caller.token.id, "issued a token");
     Ok((
@@ -166,12 +168,12 @@ pub(super) async fn create_token(
     responses((status = 200, description = "Tokens that are not revoked, including expired ones", body = Page<TokenView>), (status = 403)),
 )]
 pub(super) async fn list_tokens(
-    State(api): State<Arc<Api>>,
+    State(state): State<Arc<LocalState>>,
     Admin(caller): Admin,
     Query(query): Query<PageQuery>,
 ) -> Result<Json<Page<TokenView>>, Problem> {
-    api.barrier.synchronize(caller.received_at).await?;
-    let tokens = api.context.reader.list_tokens().into_iter();
+    state.barrier.synchronize(caller.received_at).await?;
+    let tokens = state.reader.list_tokens().into_iter();
     let entries = tokens.map(|record| (record.get_sort_key(), record));
     Page::from_entries(entries, query.parse_cursor()?, query.limit, |record| {
         Some(record.as_ref().into())
@@ -187,7 +189,8 @@ pub(super) async fn list_tokens(
     responses((status = 204, description = "Revoked"), (status = 403), (status = 404)),
 )]
 pub(super) async fn revoke_token(
-    State(api): State<Arc<Api>>,
+    State(state): State<Arc<LocalState>>,
+    State(proposer): State<Arc<Proposer>>,
     Admin(caller): Admin,
     Path(id): Path<String>,
 ) -> Result<StatusCode, Problem> {
@@ -195,9 +198,8 @@ pub(super) async fn revoke_token(
         let detail = "an admin token cannot revoke itself; issue another admin token and revoke this one with it";
         return Err(Problem::new(ErrorCode::Forbidden, detail));
     }
-    api.barrier.synchronize(caller.received_at).await?;
-    let Some(record) = api
-        .context
+    state.barrier.synchronize(caller.received_at).await?;
+    let Some(record) = state
         .reader
         .list_tokens()
         .into_iter()
@@ -208,13 +210,14 @@ pub(super) async fn revoke_token(
             format!("no token has the id {id:?}, or it is revoked"),
         ));
     };
-    api.propose_command(
-        &caller,
-        Command::RevokeToken {
-            token_hash: record.token_hash,
-        },
-    )
-    .await?;
+    proposer
+        .propose_authorized(
+            &caller.token,
+            Command::RevokeToken {
+                token_hash: record.token_hash,
+            },
+        )
+        .await?;
     tracing::info!(
         token_id = id,
         admin_token_id = caller.token.id,

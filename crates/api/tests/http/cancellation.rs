@@ -42,17 +42,3 @@ async fn cancellation_refuses_a_pending_request_for_good_and_leaves_a_signed_one
     let signed = follower.client.post(&path, "").await.expect_status(200);
     assert_eq!(leader.client.get_request(&signed).await.json, signed);
 }
-
-#[tokio::test]
-async fn cancellation_waits_until_all_gateways_know_its_refusal_code() {
-    let (cluster, leader, _) = Cluster::with_command_version(1)
-        .start_gateways(Default::default())
-        .await;
-    let (path, _) = submit_request(&leader.client, "key").await;
-    leader
-        .client
-        .post(&path, "")
-        .await
-        .expect_problem(503, "unavailable");
-    assert_eq!(cluster.reader.get_totals().refused_count, 0);
-}

@@ -70,12 +70,20 @@ pub struct ModelReplica {
     pub overtaking_command: Mutex<Option<Command>>,
     /// Commits each request first as the equal request of another call.
     pub is_racing: AtomicBool,
+    /// Stores requests as release 0.1.0 did.
+    pub omits_origin: AtomicBool,
     pub voter_count: AtomicUsize,
 }
 
 impl ModelReplica {
     fn commit_command(&self, command: Bytes) -> Bytes {
-        let command: Command = borsh::from_slice(&command).unwrap();
+        let mut command: Command = borsh::from_slice(&command).unwrap();
+        if self.omits_origin.load(Ordering::Relaxed)
+            && let Command::Authorized { command: inner, .. } = &command
+            && let Command::Accept { request, .. } = &**inner
+        {
+            command = Command::Submit(request.clone());
+        }
         let mut log = self.log.lock().unwrap();
         if self.is_racing.load(Ordering::Relaxed)
             && let Command::Authorized { command, .. } = command.clone()
@@ -374,6 +382,7 @@ impl Cluster {
             is_duplicating: false.into(),
             overtaking_command: Mutex::default(),
             is_racing: false.into(),
+            omits_origin: false.into(),
             voter_count: 1.into(),
         });
         let mut registry = Registry::default();

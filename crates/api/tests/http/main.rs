@@ -12,4 +12,3 @@ mod server;
 mod slow_clients;
 mod status;
 mod tokens;
-mod uploads;

@@ -117,26 +117,26 @@ async fn gateway_with_older_manifest_gives_no_final_answer_for_a_stored_key() {
 
 #[tokio::test]
 async fn gateway_whose_manifest_changes_a_group_key_serves_nothing_of_that_group() {
-    for (signing_version, reading_version) in [(1, 1), (1, 2), (2, 2)] {
-        let cluster = Cluster::with_command_version(signing_version);
-        let (mut cluster, leader, _) = cluster.start_gateways(Default::default()).await;
+    for has_origin in [false, true] {
+        let (mut cluster, leader, _) = Cluster::start(Default::default()).await;
         let follower = restart_follower(&mut cluster, |document| {
             document.groups[0].id = document.groups.remove(0).id;
             frostproof_evidence::fixture::enroll_signers(document);
         })
         .await;
         let body = create_dsse_body("release");
+        leader
+            .replica
+            .omits_origin
+            .store(!has_origin, Ordering::Relaxed);
         let request = leader
             .client
             .submit_request("group-0", "key", &body, 0)
             .await
             .expect_status(202);
         cluster.sign_request(get_id(&request));
-        if reading_version > signing_version {
-            cluster.commit_command(Command::RaiseCommandVersion(reading_version));
-        }
-        // At version 2 the store itself refuses the request of a gateway that lags.
-        if signing_version == 1 {
+        // With an origin, the store itself refuses the request of a gateway that lags.
+        if !has_origin {
             cluster.replicate_log();
         }
         for reply in [

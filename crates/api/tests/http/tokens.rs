@@ -248,17 +248,6 @@ async fn waiting_call_gets_no_signature_after_the_revocation_of_its_token() {
 }
 
 #[tokio::test]
-async fn revoked_admin_revokes_nobody_on_a_lagging_gateway_at_command_version_1() {
-    let cluster = Cluster::with_command_version(1);
-    let (cluster, _leader, follower) = cluster.start_gateways(Default::default()).await;
-    let (client, issued) = issue_token(&follower.client, json!({"admin": true})).await;
-    let (_, other_admin) = issue_token(&client, json!({"admin": true})).await;
-    cluster.commit_command(create_revocation(&issued));
-    let reply = revoke_token(&client, &other_admin).await;
-    reply.expect_problem(401, "unauthenticated");
-}
-
-#[tokio::test]
 async fn revoked_token_reads_no_status_on_a_lagging_gateway_that_has_a_leader() {
     let (_cluster, leader, follower) = Cluster::start(Default::default()).await;
     let (client, issued) = issue_token(&follower.client, json!({})).await;
@@ -271,21 +260,6 @@ async fn revoked_token_reads_no_status_on_a_lagging_gateway_that_has_a_leader() 
         .get("/v1/status")
         .await
         .expect_problem(503, "unavailable");
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: two admins revoke each other at command version 1")]
-async fn known_issue_concurrent_revocations_at_command_version_1() {
-    let cluster = Cluster::with_command_version(1);
-    let (_cluster, leader, _) = cluster.start_gateways(Default::default()).await;
-    let (client, issued) = issue_token(&leader.client, json!({"admin": true})).await;
-    let (_, other_admin) = issue_token(&client, json!({"admin": true})).await;
-    *leader.replica.overtaking_command.lock().unwrap() = Some(create_revocation(&issued));
-    let reply = revoke_token(&client, &other_admin).await;
-    assert_ne!(
-        reply.status, 204,
-        "known issue: two admins revoke each other at command version 1"
-    );
 }
 
 #[tokio::test]

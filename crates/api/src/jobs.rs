@@ -1,0 +1,94 @@
+//! Work that must not run on the threads that serve connections.
+
+use std::sync::Arc;
+
+use axum::response::{IntoResponse, Response};
+use frostproof_protocol::Hash;
+
+use crate::{
+    call_memory::CallMemory,
+    job_queue::{JobOwner, JobQueue},
+    limits::CallSize,
+    problem::Problem,
+};
+
+/// The three queues bound the blocking threads, each of which holds about a megabyte of heap.
+pub(crate) struct Jobs {
+    max_job_count: usize,
+    computation_queue: Arc<JobQueue>,
+    read_queue: Arc<JobQueue>,
+    list_queue: Arc<JobQueue>,
+    memory: Arc<CallMemory>,
+}
+
+impl Jobs {
+    pub fn new(thread_count: usize, memory: Arc<CallMemory>) -> Arc<Self> {
+        // The other half of the threads' cores stays free for small calls, replication and dispatch.
+        let max_job_count = thread_count.div_ceil(2);
+        Arc::new(Self {
+            max_job_count,
+            computation_queue: JobQueue::new(max_job_count),
+            read_queue: JobQueue::new(2 * thread_count),
+            list_queue: JobQueue::new(max_job_count),
+            memory,
+        })
+    }
+
+    /// Returns how many computations of large calls run at once.
+    pub fn get_max_job_count(&self) -> usize {
+        self.max_job_count
+    }
+
+    /// Runs `work`, which reads a few records from the disk.
+    pub async fn run_read<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        self.read_queue.run_job(None, work).await
+    }
+
+    /// Runs `work` on this thread for a small call, and in a fair queue for a large one.
+    pub async fn run_computation<T: Send + 'static>(
+        &self,
+        owner: JobOwner,
+        call_size: CallSize,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        match call_size {
+            CallSize::Small => work(),
+            CallSize::Large => self.computation_queue.run_job(owner, work).await,
+        }
+    }
+
+    /// Builds a response from many records.
+    pub async fn build_list_response<T: IntoResponse>(
+        &self,
+        token_hash: Hash,
+        work: impl FnOnce() -> Result<T, Problem> + Send + 'static,
+    ) -> Result<Response, Problem> {
+        self.build_response(&self.list_queue, token_hash, work)
+            .await
+    }
+
+    /// Builds a response from one record, which may be large.
+    pub async fn build_large_response<T: IntoResponse>(
+        &self,
+        token_hash: Hash,
+        work: impl FnOnce() -> Result<T, Problem> + Send + 'static,
+    ) -> Result<Response, Problem> {
+        self.build_response(&self.computation_queue, token_hash, work)
+            .await
+    }
+
+    /// The response is encoded and charged before the next job of `queue` starts.
+    async fn build_response<T: IntoResponse>(
+        &self,
+        queue: &Arc<JobQueue>,
+        token_hash: Hash,
+        work: impl FnOnce() -> Result<T, Problem> + Send + 'static,
+    ) -> Result<Response, Problem> {
+        let memory = self.memory.clone();
+        let job = move || memory.charge_response(token_hash, work()?.into_response());
+        queue.run_job(Some(token_hash), job).await
+    }
+}

@@ -1,0 +1,109 @@
+//! What this gateway has applied, loaded and heard from the leader, and the look-ups that need a
+//! read barrier only if the local answer can be outdated.
+
+use std::{cell::LazyCell, io, sync::Arc};
+
+use frostproof_distribution::Publisher;
+use frostproof_protocol::{Group, Manifest, Name, PublicKey, RequestId, get_public_key};
+use frostproof_store::{ClusterView, RequestStatus, StoreReader};
+use tokio::{sync::watch, time::Instant};
+
+use crate::{
+    barrier::ReadBarrier,
+    context::ApiContext,
+    group_binding::resolve_group,
+    jobs::Jobs,
+    problem::{ErrorCode, Problem},
+};
+
+pub(crate) struct LocalState {
+    pub reader: StoreReader,
+    pub barrier: Arc<ReadBarrier>,
+    /// This gateway's node key.
+    pub own_key: PublicKey,
+    manifest: watch::Receiver<Arc<Manifest>>,
+    cluster_view: watch::Receiver<Arc<ClusterView>>,
+    publisher: Arc<Publisher>,
+    jobs: Arc<Jobs>,
+}
+
+impl LocalState {
+    pub fn new(context: &ApiContext, barrier: Arc<ReadBarrier>, jobs: Arc<Jobs>) -> Arc<Self> {
+        Arc::new(Self {
+            reader: context.reader.clone(),
+            barrier,
+            own_key: get_public_key(&context.node_key),
+            manifest: context.manifest.clone(),
+            cluster_view: context.cluster_view.clone(),
+            publisher: context.publisher.clone(),
+            jobs,
+        })
+    }
+
+    pub fn get_cluster_view(&self) -> Arc<ClusterView> {
+        self.cluster_view.borrow().clone()
+    }
+
+    pub fn get_manifest(&self) -> Arc<Manifest> {
+        self.manifest.borrow().clone()
+    }
+
+    /// Returns the group, unless the cluster had bound `id` to another descriptor by `instant`.
+    pub async fn load_group(&self, id: &str, instant: Instant) -> Result<Arc<Group>, Problem> {
+        // A binding is immutable.
+        if self.reader.get_group_binding(id).is_none() {
+            self.barrier.synchronize(instant).await?;
+        }
+        let manifest = self.get_manifest();
+        let mut group = resolve_group(&manifest, &self.reader, id);
+        self.replace_outdated_rejections(&manifest, group.as_mut().err());
+        group
+    }
+
+    /// Makes the rejections that follow from `manifest` retryable, if another gateway has a later edition.
+    pub fn replace_outdated_rejections<'a>(
+        &self,
+        manifest: &Manifest,
+        problems: impl IntoIterator<Item = &'a mut Problem>,
+    ) {
+        let serial = manifest.get_document().serial;
+        let is_outdated = LazyCell::new(|| {
+            let serials = self.publisher.list_loaded_serials();
+            (manifest.get_document().gateways.iter())
+                .any(|gateway| serials.get(&gateway.key) > Some(&serial))
+        });
+        for problem in problems {
+            if problem.get_code().depends_on_manifest() && *is_outdated {
+                let detail = format!(
+                    "another gateway has a later edition than serial {serial}, by which {problem}"
+                );
+                *problem = Problem::new(ErrorCode::ManifestMismatch, detail);
+            }
+        }
+    }
+
+    /// Returns the request as it was at some time after `instant`, if `is_visible` accepts its group.
+    pub async fn load_request(
+        &self,
+        id: RequestId,
+        instant: Instant,
+        is_visible: impl Fn(&Name) -> bool,
+    ) -> Result<Option<RequestStatus>, Problem> {
+        let is_visible = |stored: &RequestStatus| is_visible(&stored.header.group);
+        let stored = self.read_request(id).await?.filter(is_visible);
+        // A finished request is immutable, but retention frees an id that is derived from a key.
+        if (stored.as_ref()).is_some_and(|stored| {
+            stored.outcome.is_some() && stored.header.idempotency_key.is_none()
+        }) {
+            return Ok(stored);
+        }
+        self.barrier.synchronize(instant).await?;
+        Ok(self.read_request(id).await?.filter(is_visible))
+    }
+
+    /// Returns the request as this gateway has applied it.
+    pub async fn read_request(&self, id: RequestId) -> io::Result<Option<RequestStatus>> {
+        let reader = self.reader.clone();
+        self.jobs.run_read(move || reader.get_request(&id)).await
+    }
+}
