@@ -5,7 +5,7 @@
 //! Every round has new inputs and every result is checked. The `cold` column evicts the L1 and L2
 //! caches before each party runs, as other processes do between the rounds of an idle signer.
 
-#[path = "../tests/common/mod.rs"]
+#[path = "../tests/frost/common.rs"]
 mod common;
 
 use std::hint::black_box;

@@ -6,8 +6,6 @@ use curve25519_dalek::Scalar;
 use frostproof_frost::{KeyShare, NonceGenerator, Round, SignatureVerifier};
 use serde_json::Value;
 
-mod common;
-
 /// Returns the randomness that a vector prescribes.
 struct ReplayRng(Vec<u8>);
 
@@ -56,7 +54,8 @@ fn check_frost_vector(name: &str, group_key_field: &str) {
             .unwrap();
         let identifier = Scalar::from(output["identifier"].as_u64().unwrap()).to_bytes();
         let secret = decode_array(&participant["participant_share"]);
-        let verifying_share = common::encode_public_key(&Scalar::from_bytes_mod_order(secret));
+        let verifying_share =
+            crate::common::encode_public_key(&Scalar::from_bytes_mod_order(secret));
         let randomness = ["hiding_nonce_randomness", "binding_nonce_randomness"]
             .map(|field| decode_bytes(&output[field]));
         let generator = NonceGenerator::from_secret_share(&secret).unwrap();

@@ -1,11 +1,10 @@
 //! The offline commands, on a 10-of-15 group from distributed key generation.
 
-mod support;
-
 use std::fs;
 
 use frost_ed25519::keys::KeyPackage;
-use support::Shell;
+
+use crate::support::Shell;
 
 const BUILD: &str = "frostproof manifest build plan.toml --public-shares public --enrollments enrolled --output-directory edition";
 

@@ -1,9 +1,8 @@
 //! Runs the commands of `docs/formats.md` against a cluster of real processes.
 
-mod support;
-
 use frostproof_protocol::Format;
-use support::{Shell, read_documented_commands, start_cluster};
+
+use crate::support::{Shell, read_documented_commands, start_cluster};
 
 /// Signs with the section's first block. Each further block is a verifier, which must succeed, and
 /// must then fail with its item of `expected_errors` after `alteration` has changed what was signed.

@@ -1,11 +1,10 @@
 //! P8: whoever delivers the manifest cannot widen a group's terms.
 
-mod support;
-
 use frostproof::cluster::{NodeRole, Signal, Supervisor};
 use frostproof_protocol::{Format, ManifestDocument, RequesterEntry};
 use frostproof_provision::{LOADED_EDITION_FILE_NAME, read_manifest, save_manifest};
-use support::{PROGRAM, Shell, TIMEOUT, call_gateway, start_cluster, wait_until};
+
+use crate::support::{PROGRAM, Shell, TIMEOUT, call_gateway, start_cluster, wait_until};
 
 /// Returns the value of `metric` on each node of `role`.
 fn read_metric(supervisor: &Supervisor, role: NodeRole, metric: &str) -> Vec<u64> {

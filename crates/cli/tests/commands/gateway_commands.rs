@@ -1,7 +1,5 @@
 //! The subcommands of `frostproof gateway`, as an operator types them.
 
-mod support;
-
 use std::{
     fs,
     os::unix::fs::PermissionsExt,
@@ -12,7 +10,8 @@ use std::{
 use frostproof::cluster::Signal;
 use frostproof_protocol::Format;
 use rustix::process::{Pid, kill_process};
-use support::{PROGRAM, Shell, TIMEOUT, start_cluster, wait_until};
+
+use crate::support::{PROGRAM, Shell, TIMEOUT, start_cluster, wait_until};
 
 #[test]
 fn backup_is_restored_and_each_command_says_what_it_did() {

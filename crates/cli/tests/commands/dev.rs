@@ -1,9 +1,8 @@
-mod support;
-
 use std::net::TcpStream;
 
 use frostproof::cluster::Cluster;
-use support::{Shell, wait_until};
+
+use crate::support::{Shell, wait_until};
 
 const START_SCRIPT: &str = r#"
 rm -f output

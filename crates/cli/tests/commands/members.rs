@@ -1,13 +1,12 @@
 //! What members and their signers do after the first group of `docs/setup.md`.
 
-mod support;
-
 use std::{sync::Barrier, thread};
 
 use frostproof_node::get_unix_ms;
 use frostproof_provision::{create_signer_token, load_signing_key};
 use serde_json::{Value, json};
-use support::{Shell, call_gateway, setup_guide::SetupGuide, wait_until};
+
+use crate::support::{Shell, call_gateway, setup_guide::SetupGuide, wait_until};
 
 /// `wait_for_serial` fails once a signer has refused a reload.
 const FUNCTIONS_SCRIPT: &str = r#"

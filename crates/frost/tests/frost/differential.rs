@@ -1,10 +1,7 @@
 //! Compares every output of a round with `frost-ed25519`.
 
-mod common;
-
 use std::collections::BTreeMap;
 
-use common::{SigningSet, generate_scalar};
 use curve25519_dalek::Scalar;
 use frost_ed25519::keys::{KeyPackage, SigningShare, VerifyingShare};
 use frost_ed25519::round1::SigningNonces;
@@ -13,6 +10,8 @@ use frostproof_frost::{Error, Round, SignatureVerifier};
 use proptest::prelude::*;
 use rand::rngs::StdRng;
 use rand::{Rng, RngExt, SeedableRng};
+
+use crate::common::{SigningSet, generate_scalar};
 
 /// Adapts `StdRng` to the older `rand_core` of the reference library.
 struct ReferenceRng(StdRng);
@@ -154,9 +153,4 @@ fn every_participant_count_matches_reference() {
     for count in 1..=frostproof_frost::MAX_PARTICIPANT_COUNT {
         compare_round(count, count, b"release", count as u64);
     }
-}
-
-#[test]
-fn portable_backend_passes() {
-    common::rerun_with_portable_backend();
 }

@@ -1,8 +1,5 @@
 //! Compares `SignatureVerifier` and `MessageSigner` with ed25519-dalek.
 
-mod common;
-
-use common::generate_scalar;
 use curve25519_dalek::constants::EIGHT_TORSION;
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
@@ -10,6 +7,8 @@ use frostproof_frost::{MessageSigner, SignatureVerifier};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use sha2::{Digest, Sha512};
+
+use crate::common::generate_scalar;
 
 /// Returns the verdict that both libraries agree on, or `None` if both reject the key.
 fn compare_verdicts(public_key: &[u8; 32], message: &[u8], signature: &[u8; 64]) -> Option<bool> {
@@ -131,9 +130,4 @@ fn non_canonical_encodings_match() {
             );
         }
     }
-}
-
-#[test]
-fn portable_backend_passes() {
-    common::rerun_with_portable_backend();
 }

@@ -21,6 +21,7 @@ fn full_log_pipe_does_not_block_the_logging_thread() {
         return (0..10_000).for_each(|_| tracing::error!(text));
     }
     let mut child = Command::new(env::current_exe().unwrap())
+        .arg("full_log_pipe_does_not_block_the_logging_thread")
         .env(CHILD_VARIABLE, "1")
         .env_remove("RUST_LOG")
         .stdout(Stdio::null())

@@ -1,12 +1,11 @@
 //! Inputs for which no round, share or signature may be produced.
 
-mod common;
-
-use common::SigningSet;
 use curve25519_dalek::Scalar;
 use curve25519_dalek::constants::EIGHT_TORSION;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use frostproof_frost::{Error, KeyShare, Nonce, Round, WireCommitment, validate_commitment};
+
+use crate::common::SigningSet;
 
 type CommitmentList = Vec<([u8; 32], WireCommitment)>;
 
@@ -150,9 +149,4 @@ fn foreign_secret_share_is_rejected() {
         &set.group_key,
     );
     assert_eq!(result.err(), Some(Error::KeyShareMismatch));
-}
-
-#[test]
-fn portable_backend_passes() {
-    common::rerun_with_portable_backend();
 }

@@ -15,7 +15,7 @@ fn run_in_child(name: &str) -> Option<bool> {
         let directory = tempfile::tempdir().unwrap();
         let marker_path = directory.path().join("marker");
         let output = Command::new(env::current_exe().unwrap())
-            .args(["--exact", name])
+            .args(["--exact", &format!("restart::{name}")])
             .env(MARKER_VARIABLE, &marker_path)
             .output()
             .unwrap();

@@ -1,7 +1,5 @@
 //! Runs the commands of `docs/setup.md`. Only the port numbers are replaced.
 
-mod support;
-
 use std::{
     fs,
     sync::{
@@ -15,7 +13,8 @@ use frost_ed25519::{Signature, keys::KeyPackage};
 use frostproof_formats::{DsseEnvelope, build_message};
 use frostproof_protocol::Statement;
 use serde_json::Value;
-use support::{Shell, call_gateway, setup_guide::SetupGuide, wait_until};
+
+use crate::support::{Shell, call_gateway, setup_guide::SetupGuide, wait_until};
 
 /// Of three new groups, one lacks a share of `gamma` and one has a wrong one. No signer gets a signal.
 const ADD_GROUPS_SCRIPT: &str = r#"

@@ -1,0 +1,12 @@
+//! The commands of operators and members, against clusters of real processes.
+
+mod approvals;
+mod cluster;
+mod dev;
+mod gateway_commands;
+mod members;
+mod provisioning;
+mod setup_guide;
+mod stock_tools;
+#[path = "../support/mod.rs"]
+mod support;

@@ -1,0 +1,4 @@
+//! The judge and the bundles.
+
+mod bundles;
+mod judge;

@@ -1,0 +1,4 @@
+//! Statements, messages and signature files.
+
+mod ecosystems;
+mod signature_files;

@@ -1,0 +1,4 @@
+//! What the three roles share as processes.
+
+mod dialers;
+mod startup;

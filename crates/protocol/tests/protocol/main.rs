@@ -1,0 +1,5 @@
+//! Encodings and the manifest.
+
+mod encoding;
+mod json;
+mod manifest;

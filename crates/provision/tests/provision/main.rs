@@ -1,0 +1,4 @@
+//! Key files, manifests and approvals.
+
+mod loading;
+mod terms;
