@@ -19,6 +19,7 @@ const FORMAT_TAGS: [[u8; 23]; COMMAND_VERSION as usize] = [
     *b"frostproof-snapshot-v1\n",
     *b"frostproof-snapshot-v2\n",
     *b"frostproof-snapshot-v3\n",
+    *b"frostproof-snapshot-v4\n",
 ];
 const BUFFER_BYTES: usize = 256 << 10;
 
