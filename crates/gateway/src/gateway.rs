@@ -153,7 +153,11 @@ impl Gateway {
                 context.connected_coordinators.remove(&coordinator_key);
                 self.reports.remove_coordinator(&coordinator_key);
             }
-            StoreEvent::TokenAdded(_) | StoreEvent::TokenRevoked(_) => {}
+            StoreEvent::TokenAdded(_)
+            | StoreEvent::TokenRevoked(_)
+            | StoreEvent::TokenStarted(..)
+            | StoreEvent::Ticked { .. }
+            | StoreEvent::RetentionSet(_) => {}
         }
     }
 

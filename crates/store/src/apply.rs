@@ -12,19 +12,19 @@ use crate::{
     Outcome, Request, RequestHeader, RequestOrigin, RequestResult, Response, StoreEvent,
     StoreReader, TokenRecord, Totals,
     checkpoint::check_command_version,
-    group_binding::save_authorization_binding,
     keys::{Key, Table, append_sequence},
     records::StoredHeader,
+    retention::Tombstone,
+    running_time::RunningTime,
     transaction::Transaction,
 };
-
-const MAX_PRUNE_COUNT: usize = 1000;
 
 pub(crate) struct Applier<'a> {
     pub(crate) transaction: Transaction<'a>,
     pub(crate) reader: &'a StoreReader,
     pub(crate) totals: Totals,
     pub(crate) command_version: u32,
+    pub(crate) running_time: Arc<RunningTime>,
     pub(crate) events: Vec<StoreEvent>,
 }
 
@@ -39,7 +39,7 @@ impl Applier<'_> {
                 token_hash,
                 command,
             } => {
-                return match self.has_token(&token_hash)? {
+                return match self.has_token(&token_hash)? && !self.has_token_expired(&token_hash)? {
                     true => self.apply(*command),
                     false => Ok(Response::Unauthorized),
                 };
@@ -85,7 +85,7 @@ impl Applier<'_> {
                 finished_before_unix_ms,
             } => self.prune_requests(
                 |_, outcome, _| outcome.finished_at_unix_ms < finished_before_unix_ms,
-                |_, _| (),
+                false,
             )?,
             Command::PruneAndKeepBindings {
                 finished_before_unix_ms,
@@ -97,16 +97,28 @@ impl Applier<'_> {
                         && sequence >= unconfirmed_end_sequence
                         && outcome.finished_at_unix_ms < finished_before_unix_ms
                 };
-                self.prune_requests(is_expired, save_authorization_binding)?
+                self.prune_requests(is_expired, true)?
             }
             Command::SetClockConfirmation { is_confirmed } => {
                 self.set_clock_confirmation(is_confirmed)?
             }
-            Command::PruneBySequence { end_sequence } => self.prune_requests(
-                |sequence, _, _| sequence < end_sequence,
-                save_authorization_binding,
-            )?,
+            Command::PruneBySequence { end_sequence } => {
+                self.prune_requests(|sequence, _, _| sequence < end_sequence, true)?
+            }
             Command::RaiseCommandVersion(version) => self.raise_command_version(version)?,
+            Command::StartRunningTime { local, unix_ms } => {
+                self.start_running_time(&local, unix_ms)?
+            }
+            Command::Tick {
+                expected_running_ms,
+                elapsed_ms,
+                unix_ms,
+            } => self.apply_tick(expected_running_ms, elapsed_ms, unix_ms)?,
+            Command::SetRetention(policy) => return self.set_retention(policy),
+            Command::PruneExpired {
+                end_sequence,
+                policy_revision,
+            } => self.prune_expired_requests(end_sequence, policy_revision)?,
         };
         Ok(if is_changed {
             Response::Applied
@@ -153,9 +165,14 @@ impl Applier<'_> {
         let header = &request.header;
         let id_key = Table::RequestId.build_key(&header.id);
         if let Some(sequence) = self.transaction.read(&id_key)? {
-            let StoredHeader { header: stored, .. } = self
-                .transaction
-                .read_required(&Table::Header.build_sequence_key(sequence))?;
+            let header_key = Table::Header.build_sequence_key(sequence);
+            let stored = match self.transaction.read::<StoredHeader>(&header_key)? {
+                Some(stored) => stored.header,
+                None => {
+                    let key = Table::Tombstone.build_sequence_key(sequence);
+                    self.transaction.read_required::<Tombstone>(&key)?.header
+                }
+            };
             let is_same =
                 stored.statement_hash == header.statement_hash && stored.group == header.group;
             return Ok(if is_same {
@@ -256,51 +273,6 @@ impl Applier<'_> {
             }
             _ => Ok(None),
         }
-    }
-
-    /// Calls `save_binding` for each deleted request of command version 1.
-    fn prune_requests(
-        &mut self,
-        is_expired: impl Fn(u64, &Outcome, bool) -> bool,
-        save_binding: fn(&mut Transaction, &RequestHeader),
-    ) -> io::Result<bool> {
-        let first_sequence = self.totals.pruned_count;
-        for sequence in (first_sequence..self.totals.accepted_count).take(MAX_PRUNE_COUNT) {
-            let outcome: Option<Outcome> = self
-                .transaction
-                .read(&Table::Outcome.build_sequence_key(sequence))?;
-            let unconfirmed_key = Table::UnconfirmedFinishTime.build_sequence_key(sequence);
-            let is_time_confirmed = !self.transaction.contains(&unconfirmed_key)?;
-            if outcome.is_none_or(|outcome| !is_expired(sequence, &outcome, is_time_confirmed)) {
-                break;
-            }
-            if !is_time_confirmed {
-                self.transaction.delete(unconfirmed_key);
-            }
-            let StoredHeader { header, origin } = self
-                .transaction
-                .read_required(&Table::Header.build_sequence_key(sequence))?;
-            if origin.is_none() {
-                save_binding(&mut self.transaction, &header);
-            }
-            self.transaction
-                .delete(Table::RequestId.build_key(&header.id));
-            let keys = [
-                Table::Header,
-                Table::Statement,
-                Table::Outcome,
-                Table::Refused,
-            ]
-            .map(|table| table.build_sequence_key(sequence));
-            for key in keys
-                .into_iter()
-                .chain(build_label_keys(&header, origin.as_ref(), sequence))
-            {
-                self.transaction.delete(key);
-            }
-            self.totals.pruned_count += 1;
-        }
-        Ok(self.totals.pruned_count > first_sequence)
     }
 
     fn open_case(&mut self, record: Arc<CaseRecord>) -> io::Result<bool> {
@@ -462,7 +434,7 @@ impl Applier<'_> {
     }
 
     /// Returns false for an unknown or revoked token.
-    fn has_token(&self, token_hash: &Hash) -> io::Result<bool> {
+    pub(crate) fn has_token(&self, token_hash: &Hash) -> io::Result<bool> {
         let key = Table::Token.build_key(token_hash);
         // The working set holds the state before this batch.
         if !self.transaction.is_changed(&key) {

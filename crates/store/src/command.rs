@@ -9,8 +9,8 @@ use frostproof_protocol::{
 };
 
 use crate::{
-    CaseAnswers, CaseKey, CaseRecord, MemberKey, Outcome, PublicSharesRecord, Request,
-    RequestOrigin, TokenRecord, keys::encode_value,
+    CaseAnswers, CaseKey, CaseRecord, LocalRunningTime, MemberKey, Outcome, PublicSharesRecord,
+    Request, RequestOrigin, RetentionPolicy, TokenRecord, keys::encode_value,
 };
 
 /// The newest command version. Version 1 ends with [`Command::Prune`], and version 2 with
@@ -69,7 +69,7 @@ pub enum Command {
         bundle: Box<ExclusionBundle>,
         unix_ms: u64,
     },
-    /// Applies `command` only if the token is not revoked at this index of the log.
+    /// Applies `command` only if the token is neither revoked nor past its running time at this index.
     Authorized {
         token_hash: Hash,
         command: Box<Command>,
@@ -103,6 +103,26 @@ pub enum Command {
         request_id: RequestId,
         outcome: Outcome,
     },
+    /// Starts the running time, once, from that of the proposer. A token of an earlier release gets
+    /// the lifetime that it has left at `unix_ms`. This and the later variants need version 4.
+    StartRunningTime {
+        local: LocalRunningTime,
+        unix_ms: u64,
+    },
+    /// Advances the running time if it is `expected_running_ms`. `unix_ms` is only for monitoring.
+    Tick {
+        expected_running_ms: u64,
+        elapsed_ms: u64,
+        unix_ms: u64,
+    },
+    /// Conflicts unless its revision follows that of the stored policy.
+    SetRetention(RetentionPolicy),
+    /// Like `PruneBySequence`, and keeps a tombstone of each refused request. Ignored if the
+    /// retention policy has changed.
+    PruneExpired {
+        end_sequence: u64,
+        policy_revision: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -113,7 +133,7 @@ pub enum Response {
     /// The request id of a `Submit` is stored with another statement, or its group is bound to
     /// another descriptor.
     Conflict,
-    /// The token of an `Authorized` is revoked.
+    /// The token of an `Authorized` is revoked or has expired.
     Unauthorized,
 }
 

@@ -22,6 +22,7 @@ pub(crate) struct EntryCounter {
     /// By the first byte of the key.
     entry_counts: [u64; 256],
     evidence_bytes: u64,
+    tombstone_count: u64,
 }
 
 impl EntryCounter {
@@ -30,6 +31,7 @@ impl EntryCounter {
             totals: Totals::default(),
             entry_counts: [0; 256],
             evidence_bytes: 0,
+            tombstone_count: 0,
         }
     }
 
@@ -40,6 +42,8 @@ impl EntryCounter {
             self.totals = Checkpoint::decode(value)?.totals;
         } else if table == Table::Case as u8 || table == Table::Evidence as u8 {
             self.evidence_bytes += value.len() as u64;
+        } else if table == Table::TombstoneCount as u8 {
+            self.tombstone_count = borsh::from_slice(value)?;
         }
         Ok(())
     }
@@ -52,7 +56,12 @@ impl EntryCounter {
         let verdict_count = count(Table::Exclusion) + count(Table::Ban);
         verify_counts([
             ("checkpoints", count(Table::Checkpoint), has_entries.into()),
-            ("request ids", count(Table::RequestId), stored_count),
+            (
+                "request ids",
+                count(Table::RequestId),
+                stored_count + self.tombstone_count,
+            ),
+            ("tombstones", count(Table::Tombstone), self.tombstone_count),
             ("headers", count(Table::Header), stored_count),
             ("statements", count(Table::Statement), stored_count),
             ("group index entries", count(Table::ByGroup), stored_count),

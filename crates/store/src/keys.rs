@@ -66,6 +66,18 @@ pub(crate) enum Table {
     PublicShares = 24,
     /// Operator key to `Signed<Enrollment>`.
     Enrollment = 25,
+    /// One value, in milliseconds. This and the later tables need command version 4.
+    RunningTime = 26,
+    /// Running time to `Mark`.
+    Mark = 27,
+    /// Token hash to that hash and the running time at which the token expires.
+    TokenExpiry = 28,
+    /// One `RetentionPolicy`.
+    RetentionPolicy = 29,
+    /// Sequence to `Tombstone`.
+    Tombstone = 30,
+    /// One value: the number of entries in `Tombstone`.
+    TombstoneCount = 31,
 }
 
 /// Whether `key` is written at most once before it is deleted, and never afterwards.

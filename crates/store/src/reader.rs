@@ -11,7 +11,7 @@ use tokio::sync::watch;
 use crate::{
     BanRecord, CaseAnswers, CaseKey, CaseRecord, ExclusionRecord, GroupBinding, Outcome,
     PendingLoad, PriorityLoads, RequestStatus, Subscription, TokenRecord, Totals, backend::Backend,
-    keys::Table, records::StoredHeader, working_set::WorkingSet,
+    keys::Table, records::StoredHeader, retention::Tombstone, working_set::WorkingSet,
 };
 
 /// Methods that return `io::Result` may read the disk; the others use memory only.
@@ -54,7 +54,12 @@ impl StoreReader {
         let header = self
             .backend
             .read(&Table::Header.build_sequence_key(sequence))?;
-        Ok(header.map(|StoredHeader { header, origin }| RequestStatus {
+        let Some(StoredHeader { header, origin }) = header else {
+            let tombstone: Option<Tombstone> =
+                (self.backend).read(&Table::Tombstone.build_sequence_key(sequence))?;
+            return Ok(tombstone.map(|tombstone| tombstone.into_status(sequence)));
+        };
+        Ok(Some(RequestStatus {
             sequence,
             header,
             origin,
@@ -62,6 +67,7 @@ impl StoreReader {
         }))
     }
 
+    /// Returns `None` for a deleted request, also if it has a tombstone.
     pub fn get_statement(&self, sequence: u64) -> io::Result<Option<Statement>> {
         self.backend
             .read(&Table::Statement.build_sequence_key(sequence))

@@ -76,9 +76,13 @@ impl<B: Backend> Store<B> {
         commands: Vec<Command>,
         position: AppliedPosition,
     ) -> io::Result<Vec<Response>> {
-        let (totals, first_pending_sequence) = {
+        let (totals, first_pending_sequence, running_time) = {
             let working_set = self.reader.lock();
-            (working_set.totals, working_set.get_first_pending_sequence())
+            (
+                working_set.totals,
+                working_set.get_first_pending_sequence(),
+                working_set.running_time.clone(),
+            )
         };
         let mut transaction = Transaction::new(&*self.backend);
         transaction.reserve(commands.len(), borsh::object_length(&commands)?);
@@ -87,6 +91,7 @@ impl<B: Backend> Store<B> {
             reader: &self.reader,
             totals,
             command_version: self.reader.get_command_version(),
+            running_time,
             events: Vec::new(),
         };
         let responses = commands
@@ -97,6 +102,7 @@ impl<B: Backend> Store<B> {
             mut transaction,
             totals,
             command_version,
+            running_time,
             events,
             ..
         } = applier;
@@ -120,6 +126,7 @@ impl<B: Backend> Store<B> {
         // After the commit: a request that has left the working set must be readable from the backend.
         let mut working_set = self.reader.lock();
         working_set.totals = totals;
+        working_set.running_time = running_time;
         working_set.command_version = command_version;
         events
             .into_iter()

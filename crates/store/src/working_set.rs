@@ -9,13 +9,14 @@ use tokio::sync::{mpsc, watch};
 
 use crate::{
     BanRecord, CaseAnswers, CaseKey, CaseRecord, ExclusionRecord, GroupBinding, LoadTable, Outcome,
-    Request, RequestOrigin, TokenRecord, Totals,
+    Request, RequestOrigin, RetentionPolicy, TokenRecord, Totals,
     activity::Activity,
     backend::{Backend, Order},
     cancellations::CancellationHistory,
     group_binding::load_group_bindings,
     keys::{Table, parse_sequence},
     records::StoredHeader,
+    running_time::RunningTime,
     transaction::Transaction,
 };
 
@@ -39,11 +40,19 @@ pub enum StoreEvent {
     Banned(BanRecord),
     TokenAdded(Arc<TokenRecord>),
     TokenRevoked(Hash),
+    /// With the running time at which the token expires.
+    TokenStarted(Hash, u64),
+    Ticked {
+        running_ms: u64,
+        /// `None` in a subscription's initial events.
+        leader_unix_ms: Option<u64>,
+    },
+    RetentionSet(Arc<RetentionPolicy>),
 }
 
 /// The current state as events, and every later event.
 pub struct Subscription {
-    /// Bans, exclusions, open cases and pending requests, in that order.
+    /// Bans, exclusions, open cases, pending requests and the running time, in that order.
     pub initial_events: Vec<StoreEvent>,
     /// Closes when a snapshot replaces the state. Admission control bounds its length: a request
     /// stays pending until the subscriber has handled its `Accepted` event.
@@ -74,6 +83,12 @@ pub(crate) struct WorkingSet {
     pub(crate) excluded_masks: HashMap<Hash, u64>,
     pub(crate) bans: Vec<BanRecord>,
     pub(crate) tokens: HashMap<Hash, Arc<TokenRecord>>,
+    /// Those with a lifetime that no tick has started yet.
+    pub(crate) unstarted_tokens: HashMap<Hash, Arc<TokenRecord>>,
+    /// In running time.
+    pub(crate) token_expiries: HashMap<Hash, u64>,
+    pub(crate) running_time: Arc<RunningTime>,
+    pub(crate) retention_policy: Arc<RetentionPolicy>,
     pub(crate) activity: Activity,
     pub(crate) cancellations: CancellationHistory,
     pub(crate) prune_cutoff_unix_ms: Option<u64>,
@@ -93,6 +108,9 @@ impl WorkingSet {
         let mut working_set = Self {
             totals,
             group_bindings: load_group_bindings(backend, &totals)?,
+            running_time: Arc::new(RunningTime::load(&reader)?),
+            retention_policy: (reader.read(&Table::RetentionPolicy.get_prefix())?)
+                .unwrap_or_default(),
             ..Self::default()
         };
 
@@ -126,6 +144,7 @@ impl WorkingSet {
         }
         let tokens: Vec<Option<Arc<TokenRecord>>> =
             reader.read_prefix(Table::Token.get_prefix())?;
+        let expiries: Vec<(Hash, u64)> = reader.read_prefix(Table::TokenExpiry.get_prefix())?;
         exclusions
             .into_iter()
             .map(|(_, record)| StoreEvent::Excluded(record))
@@ -135,6 +154,7 @@ impl WorkingSet {
             )
             .chain(cases.into_iter().map(StoreEvent::CaseOpened))
             .chain(tokens.into_iter().flatten().map(StoreEvent::TokenAdded))
+            .chain((expiries.into_iter()).map(|(hash, ms)| StoreEvent::TokenStarted(hash, ms)))
             .for_each(|event| working_set.handle_event(event));
         Ok(working_set)
     }
@@ -151,10 +171,15 @@ impl WorkingSet {
                 request: self.pending[id].request.clone(),
                 origin: self.pending[id].origin.clone(),
             });
+        let running_ms = self.running_time.running_ms;
         let initial_events = (self.bans.iter().cloned().map(StoreEvent::Banned))
             .chain(self.exclusions.iter().cloned().map(StoreEvent::Excluded))
             .chain(self.cases.values().cloned().map(StoreEvent::CaseOpened))
             .chain(requests)
+            .chain((running_ms > 0).then_some(StoreEvent::Ticked {
+                running_ms,
+                leader_unix_ms: None,
+            }))
             .collect();
         Subscription {
             initial_events,
@@ -232,11 +257,21 @@ impl WorkingSet {
             }
             StoreEvent::Banned(record) => self.bans.push(record),
             StoreEvent::TokenAdded(record) => {
+                if record.limits.expires_at_unix_ms.is_some() {
+                    (self.unstarted_tokens).insert(record.token_hash, record.clone());
+                }
                 self.tokens.insert(record.token_hash, record);
             }
             StoreEvent::TokenRevoked(token_hash) => {
                 self.tokens.remove(&token_hash);
+                self.unstarted_tokens.remove(&token_hash);
             }
+            StoreEvent::TokenStarted(token_hash, expiry_ms) => {
+                self.unstarted_tokens.remove(&token_hash);
+                self.token_expiries.insert(token_hash, expiry_ms);
+            }
+            StoreEvent::Ticked { .. } => {}
+            StoreEvent::RetentionSet(policy) => self.retention_policy = policy,
         }
     }
 

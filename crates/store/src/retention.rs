@@ -1,0 +1,211 @@
+//! The replicated retention period, the deletion of requests, and the tombstones of refused ones.
+
+use std::{collections::BTreeMap, io, num::NonZeroU32, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use frostproof_protocol::{Manifest, PublicKey};
+
+use crate::{
+    Command, Outcome, RefusalCode, RequestHeader, RequestOrigin, RequestResult, RequestStatus,
+    Response, StoreEvent, StoreReader,
+    apply::{Applier, build_label_keys},
+    group_binding::save_authorization_binding,
+    keys::Table,
+    records::StoredHeader,
+};
+
+/// Part of the meaning of each command that deletes requests.
+const MAX_PRUNE_COUNT: usize = 1000;
+
+/// `None` keeps requests forever.
+pub type RetentionDays = Option<NonZeroU32>;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RetentionPolicy {
+    /// One more than that of the policy which this one replaces.
+    pub revision: u64,
+    /// Once an admin has set a period, `configured_days` has no effect.
+    pub admin_days: Option<RetentionDays>,
+    /// The `retention_days` of each gateway that has one.
+    pub configured_days: BTreeMap<PublicKey, NonZeroU32>,
+}
+
+/// What remains of a refused request, so that its idempotency key never signs. It is in the index,
+/// and so keeps no value segment.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Tombstone {
+    pub(crate) header: RequestHeader,
+    origin: Option<RequestOrigin>,
+    code: RefusalCode,
+    finished_at_unix_ms: u64,
+}
+
+impl RetentionPolicy {
+    /// Returns the admin's period, or else the longest of the listed gateways' settings.
+    pub fn get_days(&self, manifest: &Manifest) -> RetentionDays {
+        self.admin_days.unwrap_or_else(|| {
+            let gateways = manifest.get_document().gateways.iter();
+            let settings: Option<Vec<_>> = gateways
+                .map(|gateway| self.configured_days.get(&gateway.key).copied())
+                .collect();
+            settings?.into_iter().max()
+        })
+    }
+
+    pub fn create_admin_command(&self, days: RetentionDays) -> Command {
+        self.create_command(|policy| policy.admin_days = Some(days))
+    }
+
+    /// Returns `None` if the policy already holds this setting of the gateway.
+    pub fn create_setting_command(&self, key: PublicKey, days: RetentionDays) -> Option<Command> {
+        (self.configured_days.get(&key).copied() != days).then(|| {
+            self.create_command(|policy| {
+                policy.configured_days.remove(&key);
+                policy.configured_days.extend(days.map(|days| (key, days)));
+            })
+        })
+    }
+
+    fn create_command(&self, update: impl FnOnce(&mut Self)) -> Command {
+        let mut policy = self.clone();
+        policy.revision += 1;
+        update(&mut policy);
+        Command::SetRetention(policy)
+    }
+}
+
+impl Tombstone {
+    pub(crate) fn into_status(self, sequence: u64) -> RequestStatus {
+        let result = RequestResult::Refused {
+            code: self.code,
+            detail: "retention has deleted the statement and the details".to_owned(),
+        };
+        RequestStatus {
+            sequence,
+            header: self.header,
+            origin: self.origin,
+            outcome: Some(Outcome {
+                finished_at_unix_ms: self.finished_at_unix_ms,
+                result,
+            }),
+        }
+    }
+}
+
+impl Applier<'_> {
+    fn read_retention_policy(&self) -> io::Result<RetentionPolicy> {
+        let key = Table::RetentionPolicy.get_prefix();
+        Ok(self.transaction.read(&key)?.unwrap_or_default())
+    }
+
+    pub(crate) fn set_retention(&mut self, policy: RetentionPolicy) -> io::Result<Response> {
+        let stored = self.read_retention_policy()?;
+        if stored == policy {
+            return Ok(Response::Unchanged);
+        }
+        if stored.revision + 1 != policy.revision {
+            return Ok(Response::Conflict);
+        }
+        (self.transaction).put(Table::RetentionPolicy.get_prefix(), &policy);
+        self.events.push(StoreEvent::RetentionSet(Arc::new(policy)));
+        Ok(Response::Applied)
+    }
+
+    pub(crate) fn prune_expired_requests(
+        &mut self,
+        end_sequence: u64,
+        policy_revision: u64,
+    ) -> io::Result<bool> {
+        if self.read_retention_policy()?.revision != policy_revision {
+            return Ok(false);
+        }
+        let sequences =
+            self.totals.pruned_count..end_sequence.min(self.find_first_pending_sequence()?);
+        let mut tombstone_count = 0;
+        for sequence in sequences.clone().take(MAX_PRUNE_COUNT) {
+            let mut outcome = None;
+            if (self.transaction).contains(&Table::Refused.build_sequence_key(sequence))? {
+                let key = Table::Outcome.build_sequence_key(sequence);
+                outcome = Some(self.transaction.read_required(&key)?);
+            }
+            let StoredHeader { header, origin } = self.delete_oldest_request(true)?;
+            let Some(Outcome {
+                finished_at_unix_ms,
+                result: RequestResult::Refused { code, .. },
+            }) = outcome
+            else {
+                (self.transaction).delete(Table::RequestId.build_key(&header.id));
+                continue;
+            };
+            let tombstone = Tombstone {
+                header,
+                origin,
+                code,
+                finished_at_unix_ms,
+            };
+            (self.transaction).put(Table::Tombstone.build_sequence_key(sequence), &tombstone);
+            tombstone_count += 1;
+        }
+        if tombstone_count > 0 {
+            let key = Table::TombstoneCount.get_prefix();
+            let stored_count: u64 = self.transaction.read(&key)?.unwrap_or(0);
+            self.transaction.put(key, &(stored_count + tombstone_count));
+        }
+        Ok(!sequences.is_empty())
+    }
+
+    /// Applies the commands of versions 1 to 3, which leave no tombstones. `is_expired` gets the
+    /// sequence, the outcome, and whether a second clock confirmed the finish time.
+    pub(crate) fn prune_requests(
+        &mut self,
+        is_expired: impl Fn(u64, &Outcome, bool) -> bool,
+        keeps_bindings: bool,
+    ) -> io::Result<bool> {
+        let first_sequence = self.totals.pruned_count;
+        for sequence in (first_sequence..self.totals.accepted_count).take(MAX_PRUNE_COUNT) {
+            let outcome: Option<Outcome> =
+                (self.transaction).read(&Table::Outcome.build_sequence_key(sequence))?;
+            let unconfirmed_key = Table::UnconfirmedFinishTime.build_sequence_key(sequence);
+            let is_time_confirmed = !self.transaction.contains(&unconfirmed_key)?;
+            if outcome.is_none_or(|outcome| !is_expired(sequence, &outcome, is_time_confirmed)) {
+                break;
+            }
+            let header = self.delete_oldest_request(keeps_bindings)?.header;
+            (self.transaction).delete(Table::RequestId.build_key(&header.id));
+        }
+        Ok(self.totals.pruned_count > first_sequence)
+    }
+
+    /// Deletes all records of a finished request but that of its id.
+    fn delete_oldest_request(&mut self, keeps_binding: bool) -> io::Result<StoredHeader> {
+        let sequence = self.totals.pruned_count;
+        self.totals.pruned_count += 1;
+        let stored: StoredHeader =
+            (self.transaction).read_required(&Table::Header.build_sequence_key(sequence))?;
+        if keeps_binding && stored.origin.is_none() {
+            save_authorization_binding(&mut self.transaction, &stored.header);
+        }
+        for table in [Table::Refused, Table::UnconfirmedFinishTime] {
+            let key = table.build_sequence_key(sequence);
+            if self.transaction.contains(&key)? {
+                self.transaction.delete(key);
+            }
+        }
+        [Table::Header, Table::Statement, Table::Outcome]
+            .map(|table| table.build_sequence_key(sequence))
+            .into_iter()
+            .chain(build_label_keys(
+                &stored.header,
+                stored.origin.as_ref(),
+                sequence,
+            ))
+            .for_each(|key| self.transaction.delete(key));
+        Ok(stored)
+    }
+}
+
+impl StoreReader {
+    pub fn get_retention_policy(&self) -> Arc<RetentionPolicy> {
+        self.lock().retention_policy.clone()
+    }
+}
