@@ -104,7 +104,7 @@ impl NameIndex {
             requesters: requester_indexes
                 .into_iter()
                 .map(|index| RequesterEntry {
-                    // A signer of 0.1.0 rejects this field.
+                    // The registry's signatures cover extracts without this field.
                     former_gateway: None,
                     ..document.requesters[index].clone()
                 })

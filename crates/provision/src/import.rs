@@ -37,7 +37,7 @@ pub struct PublicShare {
     pub group_key: PublicKey,
     pub identifier: Identifier,
     pub verifying_share: Point,
-    /// The most that the member's release supports.
+    /// Only `manifest build` of release 0.3.0 reads it, as the group's default limit.
     #[serde(default, skip_serializing_if = "PayloadLimit::is_default")]
     pub max_payload_bytes: PayloadLimit,
 }

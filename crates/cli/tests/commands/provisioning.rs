@@ -97,14 +97,14 @@ rekey() {
 }
 
 #[test]
-fn new_group_gets_the_payload_limit_that_all_its_members_support() {
+fn payload_limit_follows_the_plan_and_not_the_public_shares() {
     let mut shell = import_group();
     let build_limits = format!(
         "rm -rf edition; {BUILD} --draft > /dev/null; grep -o 'max_payload_bytes[^,]*' edition/signers/s0.json || true"
     );
     assert!(shell.run(&build_limits).contains("8388608"));
     shell.run("sed -i s/8388608/1048576/ public/s3.json");
-    assert!(!shell.run(&build_limits).contains("max_payload_bytes"));
+    assert!(shell.run(&build_limits).contains("8388608"));
     shell.run("sed -i 's/id = \"g\",/& max_payload_bytes = 2000000,/' plan.toml");
     assert!(shell.run(&build_limits).contains("2000000"));
     shell.run("sed -i 's/= 2000000/= 9000000/' plan.toml");
@@ -118,32 +118,13 @@ fn new_group_gets_the_payload_limit_that_all_its_members_support() {
 fn removing_the_payload_limit_from_the_plan_restores_the_default() {
     let mut shell = import_group();
     shell.run("sed 's/serial = 1/serial = 2/' plan.toml > next.toml");
-    shell.run("sed -i 's/id = \"g\",/& max_payload_bytes = 8192,/' plan.toml");
-    shell.run(&format!(
-        "{BUILD} --draft; for n in s? s??; do enroll $n; done; {BUILD}"
-    ));
-    let build_next = "rm -rf next; frostproof manifest build next.toml --previous edition/manifest.json --output-directory next";
-    shell.run(&format!("{build_next} --public-shares public"));
-    let limit = shell.run("grep -o 'max_payload_bytes[^,]*' next/manifest.json");
-    assert!(limit.contains("8388608"), "{limit}");
-    shell.assert_failure(build_next, "the default of max_payload_bytes is unknown");
-}
-
-#[test]
-#[should_panic(expected = "known issue: the removed limit is kept")]
-fn known_issue_build_without_public_shares_keeps_a_removed_payload_limit() {
-    let mut shell = import_group();
-    shell.run("sed 's/serial = 1/serial = 2/' plan.toml > next.toml");
     shell.run("sed -i 's/id = \"g\",/& max_payload_bytes = 1048576,/' plan.toml");
     shell.run(&format!(
         "{BUILD} --draft; for n in s? s??; do enroll $n; done; {BUILD}"
     ));
     shell.run("frostproof manifest build next.toml --previous edition/manifest.json --output-directory next");
     let limit = shell.run("grep -o 'max_payload_bytes[^,]*' next/manifest.json || true");
-    assert!(
-        limit.contains("8388608"),
-        "known issue: the removed limit is kept"
-    );
+    assert!(limit.contains("8388608"), "{limit}");
 }
 
 #[test]

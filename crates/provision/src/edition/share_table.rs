@@ -17,7 +17,6 @@ pub(super) struct ShareTable<'a> {
     plan: &'a Plan,
 }
 
-/// The `max_payload_bytes` of each share is its group's limit, which the plan may have set.
 pub(super) fn list_previous_shares(
     previous: Option<&Manifest>,
 ) -> impl Iterator<Item = ((PublicKey, &Name), PublicShare)> {
@@ -29,7 +28,7 @@ pub(super) fn list_previous_shares(
                 group_key: group.descriptor.group_key,
                 identifier: member.identifier,
                 verifying_share: member.verifying_share,
-                max_payload_bytes: group.max_payload_bytes,
+                max_payload_bytes: PayloadLimit::MAX,
             };
             ((member.operator_key, id), share)
         })
@@ -45,20 +44,6 @@ pub(super) fn is_same_share(left: &PublicShare, right: &PublicShare) -> bool {
         }
 }
 
-/// Fails if the lowest limit of `shares` is not that of a release, and so is an earlier plan's setting.
-fn compute_default_payload_limit(id: &Name, shares: &[PublicShare]) -> Result<PayloadLimit> {
-    let limits = shares.iter().map(|share| share.max_payload_bytes);
-    let limit = limits.min().unwrap_or_default();
-    ensure!(
-        limit.is_default() || limit == PayloadLimit::MAX,
-        format_args!("group {id}"),
-        "the default of max_payload_bytes is unknown, since {} is not the limit of a release; \
-         set max_payload_bytes in the plan, or pass all members' files with --public-shares",
-        limit.0
-    );
-    Ok(limit)
-}
-
 impl<'a> ShareTable<'a> {
     /// Shares of signers or groups that `plan` does not list are unused: they may be for a later edition.
     pub fn new(
@@ -70,7 +55,6 @@ impl<'a> ShareTable<'a> {
         let file_shares = public_shares.iter().flat_map(|file| {
             (file.shares.iter()).map(|(id, share)| ((file.operator_key, id), *share))
         });
-        // The files take precedence, since only they state the limit that a member supports.
         for ((operator_key, id), share) in file_shares.chain(list_previous_shares(previous)) {
             ensure!(
                 is_same_share(shares.entry((operator_key, id)).or_insert(share), &share),
@@ -182,10 +166,8 @@ impl<'a> ShareTable<'a> {
             threshold,
             group_key,
             formats: group.formats.as_ref().unwrap_or(&defaults.formats).clone(),
-            max_payload_bytes: match group.max_payload_bytes.or(defaults.max_payload_bytes) {
-                Some(limit) => limit,
-                None => compute_default_payload_limit(&group.id, shares)?,
-            },
+            max_payload_bytes: (group.max_payload_bytes.or(defaults.max_payload_bytes))
+                .unwrap_or(PayloadLimit::MAX),
             requesters: requesters.clone(),
             members,
             retired: group.retired,

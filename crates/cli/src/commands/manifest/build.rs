@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use frostproof_node::load_config;
-use frostproof_protocol::{Manifest, PayloadLimit};
+use frostproof_protocol::Manifest;
 use frostproof_provision::{
     EnrollmentFile, PublicShares, check_enrollments, check_new_enrollments,
     edition::{
@@ -86,14 +86,7 @@ impl Arguments {
             for uploads in call_gateways(&self.connection, None, async |client| {
                 client.list_uploads::<PublicShares>().await
             })? {
-                public_shares.extend(uploads.public_shares.map(|mut upload| {
-                    // One member must not lower the limit of a published group, or fail the build.
-                    upload.shares.retain(|id, share| {
-                        share.max_payload_bytes == PayloadLimit::MAX
-                            || previous.is_none_or(|previous| previous.get_group(id).is_none())
-                    });
-                    upload
-                }));
+                public_shares.extend(uploads.public_shares);
                 enrollments.extend(uploads.enrollment);
             }
             for cause in remove_unready_groups(&mut plan, &mut public_shares, previous)? {

@@ -138,9 +138,7 @@ fn format_status(status: &ManifestStatus) -> String {
     }
     let rows = names_by_serial.into_iter().rev().map(|(serial, names)| {
         [
-            serial.map_or("offline, or release 0.1".to_owned(), |serial| {
-                serial.to_string()
-            }),
+            serial.map_or("offline".to_owned(), |serial| serial.to_string()),
             names.len().to_string(),
             summarize_names(names).unwrap_or_default(),
         ]
