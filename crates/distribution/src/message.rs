@@ -7,7 +7,7 @@ use frostproof_protocol::{
     wire::{decode_message, encode_message},
 };
 use frostproof_provision::publication::{EditionDigest, PartSignature};
-use frostproof_transport::{Link, LinkVersion};
+use frostproof_transport::Link;
 
 /// The first byte of these frames. A role's own messages start with a variant index.
 const FRAME_TAG: u8 = u8::MAX;
@@ -59,7 +59,5 @@ pub(crate) fn decode_frame<M: BorshDeserialize>(frame: &[u8]) -> Option<M> {
 
 /// A failure means that the link ends, and both sides start again on the next one.
 pub(crate) fn send_message(link: &Link, message: &impl BorshSerialize) {
-    if link.get_version() >= LinkVersion::V2 {
-        let _ = link.send(encode_frame(message));
-    }
+    let _ = link.send(encode_frame(message));
 }

@@ -9,7 +9,7 @@ use std::{
 use frostproof_api::acceptance::Authorizer;
 use frostproof_protocol::{
     Hash, Manifest, Name, PublicKey, Role, SignerEntry, SigningKey,
-    wire::{CoordinatorToGateway, DeclineQuery, DeclineReason, SignerToGateway},
+    wire::{CoordinatorToGateway, DeclineReason, SignerToGateway},
 };
 use frostproof_store::{ClusterView, StoreEvent, StoreReader};
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -322,7 +322,10 @@ impl Gateway {
                 sent_at_us,
                 decline,
             } => {
-                let answer = DeclineAnswer::new(decline, Duration::from_micros(sent_at_us));
+                let answer = DeclineAnswer {
+                    decline,
+                    query_sent_at: Duration::from_micros(sent_at_us),
+                };
                 (self.dispatcher).handle_decline_answer(context, &sender, &query, &answer)
             }
             SignerToGateway::SlowDenial(id) => {
@@ -331,14 +334,8 @@ impl Gateway {
         }
     }
 
-    /// The driver calls this in place of sending a `QueryDecline` on a link below version 3.
-    pub fn handle_unsupported_query(&mut self, signer: PublicKey, query: &DeclineQuery) {
-        let answer = DeclineAnswer::Unsupported;
-        (self.dispatcher).handle_decline_answer(&mut self.context, &signer, query, &answer)
-    }
-
     /// The driver calls this in place of sending a `Ping` if a missing `Pong` would prove nothing:
-    /// link version 1 has neither, and a bulk transfer on a slow link delays them by any time.
+    /// a bulk transfer on a slow link delays both by any time.
     pub fn cancel_ping(&mut self, signer: &PublicKey) {
         self.context.ping_times.remove(signer);
     }

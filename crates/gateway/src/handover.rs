@@ -4,9 +4,7 @@
 use std::{collections::BTreeMap, mem, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
-use frostproof_protocol::{Group, PublicKey, SignerEntry, wire::decode_message};
-use frostproof_transport::LinkOptions;
+use frostproof_protocol::{Group, PublicKey, SignerEntry};
 
 use crate::context::Context;
 
@@ -59,19 +57,13 @@ pub(crate) struct Handover {
 }
 
 struct LinkProbe {
-    started_at: Duration,
     next_ping_at: Duration,
     answered_at: Option<Duration>,
 }
 
 impl LinkProbe {
     fn is_confirmed(&self, now: Duration) -> bool {
-        let options = LinkOptions::default();
-        match self.answered_at {
-            Some(answered_at) => now < answered_at + 2 * PING_INTERVAL,
-            // A signer of version 0.1 receives no ping, but the transport closes a dead link by then.
-            None => now > self.started_at + options.idle_timeout + options.heartbeat_interval,
-        }
+        (self.answered_at).is_some_and(|answered_at| now < answered_at + 2 * PING_INTERVAL)
     }
 }
 
@@ -109,16 +101,11 @@ impl TransferGracePeriod {
 }
 
 impl Reachability {
-    /// Adds coordinators that the gateway may reach although it has not heard them.
-    pub(crate) fn add_coordinators(&mut self, keys: impl IntoIterator<Item = PublicKey>) {
-        self.coordinators.extend(keys);
-    }
-
     pub(crate) fn can_dispatch(&self, manifest_serial: u64) -> bool {
         !self.coordinators.is_empty() && self.manifest_serial >= manifest_serial
     }
 
-    /// The assumed report of a follower of version 0.1 has no serial.
+    /// The report of a follower that has published none has serial 0.
     pub(crate) fn excludes_later_edition(&self, manifest_serial: u64) -> bool {
         (1..=manifest_serial).contains(&self.manifest_serial)
     }
@@ -141,29 +128,6 @@ impl Reachability {
     }
 }
 
-/// Substitutes `assumed_report` for the empty report of a follower of version 0.1. Such a follower
-/// may be unable to lead, so `previous_successor` is omitted if another follower has a coordinator.
-pub(crate) fn decode_reports(
-    encoded_reports: Vec<(usize, Bytes)>,
-    assumed_report: &Reachability,
-    previous_successor: Option<usize>,
-) -> Vec<(usize, Reachability)> {
-    let (mut reports, mut repeated_report) = (Vec::new(), None);
-    for (index, bytes) in encoded_reports {
-        if !bytes.is_empty() {
-            reports.extend(decode_message(&bytes).ok().map(|report| (index, report)));
-        } else if Some(index) == previous_successor {
-            repeated_report = Some((index, assumed_report.clone()));
-        } else {
-            reports.push((index, assumed_report.clone()));
-        }
-    }
-    if (reports.iter()).all(|(_, report)| report.coordinators.is_empty()) {
-        reports.extend(repeated_report);
-    }
-    reports
-}
-
 impl Handover {
     pub(crate) fn select_ping_targets(
         &mut self,
@@ -177,7 +141,6 @@ impl Handover {
                 continue;
             }
             let mut probe = previous_probes.remove(&entry.key).unwrap_or(LinkProbe {
-                started_at: now,
                 next_ping_at: now,
                 answered_at: None,
             });
@@ -293,8 +256,6 @@ impl Handover {
 
 #[cfg(test)]
 mod tests {
-    use frostproof_protocol::wire::encode_message;
-
     use super::*;
 
     /// Returns whether a follower's report still lists the sender, for each of `transfer_seconds`.
@@ -306,7 +267,7 @@ mod tests {
         for second in 0..100 {
             let is_sending = transfer_seconds.contains(&second);
             let mut reports = [(0, Reachability::default())];
-            reports[0].1.add_coordinators([sender, other]);
+            reports[0].1.coordinators = vec![sender, other];
             let now = term_started_at + Duration::from_secs(second);
             grace_period.filter_reports(now, &mut reports, |key| is_sending && *key == sender);
             let [(_, report)] = reports;
@@ -340,22 +301,5 @@ mod tests {
             list_sender_states(&[1, 2, 10, 11]),
             [false, false, true, true]
         );
-    }
-
-    #[test]
-    fn follower_without_a_report_is_retried_only_as_the_last_candidate() {
-        let (mut connected, isolated) = (Reachability::default(), Reachability::default());
-        connected.add_coordinators([PublicKey([1; 32])]);
-        for (other_report, previous_successor, is_candidate) in [
-            (&connected, None, true),
-            (&connected, Some(0), true),
-            (&connected, Some(3), false),
-            (&isolated, Some(3), true),
-        ] {
-            let encoded = vec![(0, encode_message(other_report)), (3, Bytes::new())];
-            let reports = decode_reports(encoded, &connected, previous_successor);
-            assert!(reports.contains(&(0, other_report.clone())));
-            assert_eq!(reports.contains(&(3, connected.clone())), is_candidate);
-        }
     }
 }

@@ -35,12 +35,8 @@ impl<M: WireMessage> EncodedMessage<M> {
     }
 
     fn send_on_link(&self, link: &Link) -> Result<(), SendError> {
-        if link.get_version() < LinkVersion::V3 && self.message.requires_version_3() {
+        if link.get_version() < LinkVersion::V4 && self.message.requires_version_4() {
             return Ok(());
-        }
-        if link.get_version() == LinkVersion::V1 && self.frame[0] >= M::VERSION_1_VARIANT_COUNT {
-            let mut messages = self.message.downgrade_message().into_iter();
-            return messages.try_for_each(|message| Self::new(message).send_on_link(link));
         }
         match self.message.get_payload_owner() {
             Some(owner) => link.send_bulk(owner.0, self.frame.clone()),

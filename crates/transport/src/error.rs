@@ -2,6 +2,8 @@
 
 use std::{io, time::Duration};
 
+use crate::PeerKey;
+
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum LinkError {
     #[error(transparent)]
@@ -16,6 +18,11 @@ pub(crate) enum LinkError {
         "this is the gateway's other listener: check address and replication_address in the manifest"
     )]
     OtherListener,
+    #[error(
+        "the peer with key {} runs a release before 0.3.0, whose link version is below 3: upgrade it to 0.3.0 or later. A running cluster must be at 0.3.0 before any node goes beyond it",
+        hex::encode(.0)
+    )]
+    UnsupportedRelease(PeerKey),
     #[error("the hello frame does not start with the frostproof tag")]
     InvalidHello,
     #[error("the peer uses hello version {actual}, expected {expected}")]

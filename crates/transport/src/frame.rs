@@ -17,7 +17,6 @@ const MAX_PREALLOCATED_BYTES: usize = 64 << 10;
 /// thread's other links.
 const BODY_GROWTH_FACTOR: usize = 16;
 
-/// Link version 1 has only `Frame`.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Kind {
     Frame,
@@ -195,7 +194,7 @@ fn create_unconnected_decoder(max_frame_bytes: usize) -> FrameDecoder {
         max_frame_bytes,
         ..Default::default()
     };
-    let link = Link::new([0; 32], crate::LinkVersion::V2, max_frame_bytes, &options);
+    let link = Link::new([0; 32], crate::LinkVersion::V4, max_frame_bytes, &options);
     FrameDecoder::new(link, max_frame_bytes)
 }
 

@@ -37,11 +37,6 @@ pub(crate) async fn connect_session(
             stream,
         )
         .await?;
-    if stream.get_ref().1.alpn_protocol()
-        == Some(tls::get_version_3_protocol(!options.is_replication))
-    {
-        return Err(LinkError::OtherListener);
-    }
     exchange_hellos(stream.into(), options).await
 }
 
@@ -84,6 +79,15 @@ async fn exchange_hellos(
     mut stream: TlsStream<BoxedStream>,
     options: &LinkOptions,
 ) -> Result<Session, LinkError> {
+    let (_, state) = stream.get_ref();
+    let spki = state.peer_certificates().and_then(<[_]>::first);
+    let peer_key = tls::parse_peer_key(spki.ok_or(rustls::Error::NoCertificatesPresented)?)?;
+    let (version, is_replication) = (state.alpn_protocol().and_then(tls::parse_protocol))
+        .ok_or(LinkError::UnsupportedRelease(peer_key))?;
+    if is_replication != options.is_replication {
+        return Err(LinkError::OtherListener);
+    }
+
     stream.write_all(&encode_hello(options)).await?;
     stream.flush().await?;
 
@@ -92,10 +96,10 @@ async fn exchange_hellos(
     if tag != HELLO_TAG {
         return Err(LinkError::InvalidHello);
     }
-    let version = stream.read_u16().await?;
-    if version != HELLO_VERSION {
+    let hello_version = stream.read_u16().await?;
+    if hello_version != HELLO_VERSION {
         return Err(LinkError::UnsupportedVersion {
-            actual: version,
+            actual: hello_version,
             expected: HELLO_VERSION,
         });
     }
@@ -112,15 +116,10 @@ async fn exchange_hellos(
             (stream, rustls::Connection::from(tls))
         }
     };
-    let spki = tls.peer_certificates().and_then(<[_]>::first);
     Ok(Session {
         stream,
-        peer_key: tls::parse_peer_key(spki.ok_or(rustls::Error::NoCertificatesPresented)?)?,
-        version: match tls.alpn_protocol() {
-            Some(tls::VERSION_3_PROTOCOL | tls::REPLICATION_PROTOCOL) => LinkVersion::V3,
-            Some(tls::VERSION_2_PROTOCOL) => LinkVersion::V2,
-            _ => LinkVersion::V1,
-        },
+        peer_key,
+        version,
         tls: Box::new(tls),
         peer_max_frame_bytes,
         peer_idle_timeout,

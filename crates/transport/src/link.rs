@@ -25,12 +25,12 @@ use crate::{
 /// bounds are lower. One owner may use half of this.
 const MAX_QUEUED_BULK_BYTES: usize = 256 << 20;
 
-/// The highest version that both ends know. It covers the framing and the messages in the frames.
+/// The highest version that both ends know. It determines which messages the frames may hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum LinkVersion {
-    V1,
-    V2,
+    /// Release 0.3.0. Lower versions are refused.
     V3,
+    V4,
 }
 
 /// Identifies a link within this process. A later link has a greater id.
@@ -115,7 +115,7 @@ impl Link {
             max_frame_bytes,
             max_queued_bytes: options.max_queued_bytes,
             queue: Mutex::new(QueueState {
-                frames: SendQueue::new(version, peer_max_frame_bytes),
+                frames: SendQueue::new(peer_max_frame_bytes),
                 is_closed: false,
                 has_waiting_senders: false,
                 last_piece_received_at: None,
@@ -197,7 +197,7 @@ impl Link {
     }
 
     /// Returns whether the receiver of a bulk frame, in either direction, has yet to drop it. Its bytes
-    /// may fill the network's buffers, which no frame overtakes. Version 1 confirms no receipt.
+    /// may fill the network's buffers, which no frame overtakes.
     pub fn has_bulk_transfer(&self) -> bool {
         self.has_outgoing_bulk_transfer()
             || self.0.peer_credit_bytes.load(Ordering::Relaxed) < self.0.max_frame_bytes
@@ -240,7 +240,7 @@ impl Link {
     pub fn close(&self) {
         let mut queue = self.lock_queue();
         queue.is_closed = true;
-        queue.frames = SendQueue::new(self.0.version, 0);
+        queue.frames = SendQueue::new(0);
         drop(queue);
         self.0.connection_waker.wake();
         self.0.queue_drained.notify_waiters();

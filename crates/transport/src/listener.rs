@@ -1,7 +1,7 @@
 //! Accepts links from authorized keys, with bounds on handshakes and on links per key.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     fmt, io,
     net::SocketAddr,
     sync::{Arc, Mutex, MutexGuard},
@@ -126,6 +126,7 @@ pub fn spawn_listener_with_acceptor(
         options,
         events: Box::new(events),
         links: Mutex::default(),
+        unsupported_peers: Mutex::default(),
         next_warning_at: Mutex::new(Instant::now()),
     });
     let task_listener = listener.clone();
@@ -147,6 +148,8 @@ struct Listener {
     events: Box<dyn EventRouter>,
     /// Each key's links, oldest first.
     links: Mutex<HashMap<PeerKey, Vec<Link>>>,
+    /// The authorized keys that were refused for their release. Each gets one warning.
+    unsupported_peers: Mutex<HashSet<PeerKey>>,
     next_warning_at: Mutex<Instant>,
 }
 
@@ -274,14 +277,24 @@ impl Listener {
     }
 
     fn log_handshake_failure(&self, address: SocketAddr, error: &LinkError) {
-        let now = Instant::now();
-        let mut next_warning_at = self.next_warning_at.lock().expect("log lock is poisoned");
-        if now >= *next_warning_at {
-            *next_warning_at = now + HANDSHAKE_WARNING_INTERVAL;
+        if self.try_record_warning(error) {
             tracing::warn!(%address, %error, "rejected a connection");
         } else {
             tracing::debug!(%address, %error, "rejected a connection");
         }
+    }
+
+    fn try_record_warning(&self, error: &LinkError) -> bool {
+        if let LinkError::UnsupportedRelease(key) = error {
+            return (self.unsupported_peers.lock().expect("log lock is poisoned")).insert(*key);
+        }
+        let now = Instant::now();
+        let mut next_warning_at = self.next_warning_at.lock().expect("log lock is poisoned");
+        let is_due = now >= *next_warning_at;
+        if is_due {
+            *next_warning_at = now + HANDSHAKE_WARNING_INTERVAL;
+        }
+        is_due
     }
 
     fn lock_links(&self) -> MutexGuard<'_, HashMap<PeerKey, Vec<Link>>> {

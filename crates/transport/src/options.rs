@@ -21,7 +21,7 @@ pub struct LinkOptions {
     /// The timeout for connecting, the TLS handshake and the hello frames together.
     pub handshake_timeout: Duration,
     /// A gateway has two listeners with one key. A dialer refuses the one whose value differs from
-    /// its own, unless that is of link version 1 or 2.
+    /// its own.
     pub is_replication: bool,
     /// Listener only: a further connection replaces an unfinished handshake. A low open-file limit
     /// lowers it.

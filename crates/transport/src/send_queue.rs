@@ -5,10 +5,7 @@ use std::{collections::VecDeque, mem};
 use bytes::Bytes;
 use frostproof_flow::{Cost, FairQueue};
 
-use crate::{
-    LinkVersion,
-    frame::{HEADER_BYTES, Kind, encode_header, pop_and_shrink},
-};
+use crate::frame::{HEADER_BYTES, Kind, encode_header, pop_and_shrink};
 
 /// One TLS record. A smaller frame gains nothing from being overtaken.
 pub(crate) const PIECE_BYTES: usize = 16 << 10;
@@ -16,7 +13,6 @@ pub(crate) const PIECE_BYTES: usize = 16 << 10;
 pub(crate) const FRAME_OVERHEAD_BYTES: usize = size_of::<Bytes>();
 
 pub(crate) struct SendQueue {
-    version: LinkVersion,
     frames: VecDeque<Bytes>,
     pub ordered_bytes: usize,
     written_frame_count: usize,
@@ -35,9 +31,8 @@ pub(crate) struct SendQueue {
 }
 
 impl SendQueue {
-    pub fn new(version: LinkVersion, credit_bytes: usize) -> Self {
+    pub fn new(credit_bytes: usize) -> Self {
         Self {
-            version,
             frames: VecDeque::new(),
             ordered_bytes: 0,
             written_frame_count: 0,
@@ -111,9 +106,6 @@ impl SendQueue {
                 return None;
             }
             let (_, (_, frame)) = self.bulk_frames.pop()?;
-            if self.version == LinkVersion::V1 {
-                return Some((Kind::Frame, frame));
-            }
             self.remaining_bulk = frame;
         }
         let byte_count = self

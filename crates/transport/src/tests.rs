@@ -18,7 +18,10 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use crate::{handshake::connect_session, *};
+use crate::{
+    handshake::{accept_session, connect_session},
+    *,
+};
 
 const EVENT_TIMEOUT: Duration = Duration::from_secs(600);
 const CLIENT_IP: [u8; 4] = [127, 0, 0, 1];
@@ -176,10 +179,9 @@ impl Server {
         }
     }
 
-    /// Completes the TLS handshake as an authorized client of link version 1, and writes `plaintext`.
+    /// Completes the TLS handshake as an authorized client, and writes `plaintext`.
     async fn write_plaintext(&self, plaintext: &[u8]) -> impl ByteStream {
-        let mut config = create_identity(CLIENT_SEED).build_client_config(get_key(SERVER_SEED));
-        Arc::make_mut(&mut config).alpn_protocols.clear();
+        let config = create_identity(CLIENT_SEED).build_client_config(get_key(SERVER_SEED));
         let mut stream = tokio_rustls::TlsConnector::from(config)
             .connect("memory".try_into().unwrap(), self.open_stream().await)
             .await
@@ -610,23 +612,60 @@ async fn full_bulk_queue_rejects_one_owner_and_keeps_the_link() {
     client.link.send_bulk([2; 32], frame).unwrap();
 }
 
-#[tokio::test(start_paused = true)]
-async fn dialer_that_offers_no_version_receives_whole_frames() {
-    let (mut server, client) = connect_pair(LinkOptions::default()).await;
-    assert_eq!(
-        [&client.link, &client.server_link].map(Link::get_version),
-        [LinkVersion::V3; 2]
+/// Returns the dialer's and the listener's result. A list of ALPN protocols replaces that end's own.
+async fn negotiate_version(
+    [dialer_protocols, listener_protocols]: [Option<&[&str]>; 2],
+    is_replication: [bool; 2],
+) -> [Result<LinkVersion, String>; 2] {
+    let encode_protocols = |names: &[&str]| names.iter().map(|name| Vec::from(*name)).collect();
+    let mut client_config = create_identity(CLIENT_SEED).build_client_config(get_key(SERVER_SEED));
+    let mut server_config =
+        create_identity(SERVER_SEED).build_server_config(Arc::new(|_| true), is_replication[1]);
+    if let Some(names) = dialer_protocols {
+        Arc::make_mut(&mut client_config).alpn_protocols = encode_protocols(names);
+    }
+    if let Some(names) = listener_protocols {
+        Arc::make_mut(&mut server_config).alpn_protocols = encode_protocols(names);
+    }
+    let options = is_replication.map(|is_replication| LinkOptions {
+        is_replication,
+        ..Default::default()
+    });
+    let (client, server) = duplex(4096);
+    let results = tokio::join!(
+        connect_session(Box::new(client), client_config, &options[0]),
+        accept_session(Box::new(server), server_config, &options[1])
     );
-    let mut hello = HELLO.to_vec();
-    hello[12..16].copy_from_slice(&50_000_u32.to_be_bytes());
-    let mut stream = server.write_plaintext(&hello).await;
-    let link = server.events.expect_connected().await;
-    assert_eq!(link.get_version(), LinkVersion::V1);
-    stream.read_exact(&mut hello).await.unwrap();
-    for _ in 0..3 {
-        link.send_bulk([1; 32], vec![7; 50_000].into()).unwrap();
-        assert_eq!(stream.read_u32().await.unwrap(), 50_000);
-        stream.read_exact(&mut vec![0; 50_000]).await.unwrap();
+    <[_; 2]>::from(results).map(|result| Ok(result.map_err(|error| error.to_string())?.version))
+}
+
+#[tokio::test]
+async fn link_has_version_4_unless_one_end_runs_release_0_3() {
+    let dialer_protocols = ["frostproof-replication/3", "frostproof/3", "frostproof/2"];
+    for (is_replication, name) in [(false, "frostproof/3"), (true, "frostproof-replication/3")] {
+        for (protocols, expected) in [
+            ([None, None], LinkVersion::V4),
+            ([Some(&dialer_protocols[..]), None], LinkVersion::V3),
+            ([None, Some(&[name, "frostproof/2"][..])], LinkVersion::V3),
+        ] {
+            let results = negotiate_version(protocols, [is_replication; 2]).await;
+            assert_eq!(results, [Ok(expected), Ok(expected)]);
+            let [result, _] = negotiate_version(protocols, [!is_replication, is_replication]).await;
+            assert!(result.unwrap_err().contains("other listener"));
+        }
+    }
+}
+
+#[tokio::test]
+async fn refusal_of_a_release_before_0_3_names_its_key_and_the_upgrade_path() {
+    for old_protocols in [&[][..], &["frostproof/2"]] {
+        let [_, listener_result] = negotiate_version([Some(old_protocols), None], [false; 2]).await;
+        let [dialer_result, _] = negotiate_version([None, Some(old_protocols)], [false; 2]).await;
+        for (result, seed) in [(listener_result, CLIENT_SEED), (dialer_result, SERVER_SEED)] {
+            let message = result.unwrap_err();
+            assert!(message.contains(&hex::encode(get_key(seed))), "{message}");
+            assert!(message.contains("upgrade it to 0.3.0"), "{message}");
+        }
     }
 }
 

@@ -20,7 +20,7 @@ use rustls::{
     version::TLS13,
 };
 
-use crate::Authorizer;
+use crate::{Authorizer, LinkVersion};
 
 /// An Ed25519 public key in the encoding of RFC 8032.
 pub type PeerKey = [u8; 32];
@@ -30,17 +30,27 @@ const SPKI_PREFIX: [u8; 12] = [
     0x30, 0x2a, 0x30, 0x05, 0x06, 0x03, 0x2b, 0x65, 0x70, 0x03, 0x21, 0x00,
 ];
 
-/// Offered by a dialer and selected by a listener that knows link version 2 (RFC 7301).
-pub(crate) const VERSION_2_PROTOCOL: &[u8] = b"frostproof/2";
-pub(crate) const VERSION_3_PROTOCOL: &[u8] = b"frostproof/3";
-/// Version 3 at a listener with [`crate::LinkOptions::is_replication`].
-pub(crate) const REPLICATION_PROTOCOL: &[u8] = b"frostproof-replication/3";
+/// The ALPN protocol (RFC 7301) of each version, newest first, at a listener without and with
+/// [`crate::LinkOptions::is_replication`]. A dialer offers all, and so learns which listener it reached.
+const PROTOCOLS: [(LinkVersion, [&[u8]; 2]); 2] = [
+    (
+        LinkVersion::V4,
+        [b"frostproof/4", b"frostproof-replication/4"],
+    ),
+    (
+        LinkVersion::V3,
+        [b"frostproof/3", b"frostproof-replication/3"],
+    ),
+];
+/// Of release 0.2.0. It only completes the TLS handshake, so that the refusal can name the peer's key.
+const UNSUPPORTED_PROTOCOL: &[u8] = b"frostproof/2";
 
-pub(crate) fn get_version_3_protocol(is_replication: bool) -> &'static [u8] {
-    match is_replication {
-        true => REPLICATION_PROTOCOL,
-        false => VERSION_3_PROTOCOL,
-    }
+/// Returns the link's version, and the listener's `is_replication`.
+pub(crate) fn parse_protocol(protocol: &[u8]) -> Option<(LinkVersion, bool)> {
+    PROTOCOLS.iter().find_map(|(version, names)| {
+        let index = names.iter().position(|name| *name == protocol)?;
+        Some((*version, index == 1))
+    })
 }
 
 /// The key with which a node authenticates its links.
@@ -82,9 +92,11 @@ impl Identity {
             .with_client_cert_resolver(Arc::new(resolver));
         config.resumption = Resumption::disabled();
         config.enable_sni = false;
-        config.alpn_protocols = [REPLICATION_PROTOCOL, VERSION_3_PROTOCOL, VERSION_2_PROTOCOL]
+        let protocols = PROTOCOLS.into_iter().flat_map(|(_, names)| names);
+        config.alpn_protocols = protocols
+            .chain([UNSUPPORTED_PROTOCOL])
             .map(Vec::from)
-            .into();
+            .collect();
         Arc::new(config)
     }
 
@@ -102,8 +114,13 @@ impl Identity {
         // A resumed session would skip the authorization of the key.
         config.session_storage = Arc::new(NoServerSessionStorage {});
         config.send_tls13_tickets = 0;
-        let protocol = get_version_3_protocol(is_replication);
-        config.alpn_protocols = vec![protocol.to_vec(), VERSION_2_PROTOCOL.to_vec()];
+        let protocols = PROTOCOLS
+            .map(|(_, names)| names[usize::from(is_replication)])
+            .into_iter();
+        config.alpn_protocols = protocols
+            .chain([UNSUPPORTED_PROTOCOL])
+            .map(Vec::from)
+            .collect();
         Arc::new(config)
     }
 }

@@ -322,31 +322,3 @@ fn policy_declines_count_after_a_transfer_that_outlasts_its_round() {
     network.run_for(ms(31_000));
     assert!(has_reported_policy_declines(&network));
 }
-
-/// Signers of 0.2.0 and earlier send no `SlowDenial`, so only this report could refuse the request.
-#[test]
-#[should_panic(expected = "known issue: slow denials of earlier releases are never reported")]
-fn known_issue_coordinator_reports_no_denials_of_slow_hooks() {
-    let [is_fast_reported, is_slow_reported] = [ms(100), ms(1000)].map(|hook_time_unit| {
-        let mut network = Network::new(create_single_set_config());
-        network.set_behavior(0..15, Behavior::PolicyDecline);
-        for (factor, signer) in (10..).zip(&mut network.signers) {
-            signer.reply_delay = hook_time_unit * factor;
-        }
-        network.start();
-        let index = network.create_request(0, Priority::Normal);
-        let request_id = network.requests[index].dispatch.request_id;
-        // The leader cancels each dispatch at the end of its lease.
-        for _ in 0..60 {
-            network.dispatch_request(0, index);
-            network.run_for(ms(5000));
-            network.broadcast_from_gateway(GatewayToCoordinator::Cancel { request_id });
-        }
-        has_reported_policy_declines(&network)
-    });
-    assert!(is_fast_reported);
-    assert!(
-        is_slow_reported,
-        "known issue: slow denials of earlier releases are never reported"
-    );
-}

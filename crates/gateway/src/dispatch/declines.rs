@@ -26,29 +26,14 @@ const RELAY_DELAY: Duration = Duration::from_millis(500);
 /// from the relayed query, only direct answers count.
 const RELAY_TIMEOUT: Duration = Duration::from_secs(1);
 
-pub(crate) enum DeclineAnswer {
-    Declined {
-        decline: CurrentDecline,
-        /// The member measured `age_ms` no earlier than this.
-        query_sent_at: Duration,
-    },
-    NotDeclined,
-    /// The member's release knows no query, so its reported decline counts.
-    Unsupported,
-}
-
-impl DeclineAnswer {
-    pub(crate) fn new(decline: Option<CurrentDecline>, query_sent_at: Duration) -> Self {
-        decline.map_or(Self::NotDeclined, |decline| Self::Declined {
-            decline,
-            query_sent_at,
-        })
-    }
+pub(crate) struct DeclineAnswer {
+    pub decline: Option<CurrentDecline>,
+    /// The member measured `age_ms` no earlier than this.
+    pub query_sent_at: Duration,
 }
 
 /// The queries that follow one report, or one `SlowDenial`.
 pub(super) struct Confirmation {
-    reported_declines: Vec<(MemberIndex, PolicyReason)>,
     confirmed_declines: BTreeMap<MemberIndex, PolicyReason>,
     awaited_mask: u64,
     /// The members whose denying hook may have started before `request_received_at`.
@@ -113,7 +98,7 @@ impl Dispatcher {
             _ => record.sent_at,
         };
         let confirmation =
-            Confirmation::start(context, group, pending, started_at, reported_declines);
+            Confirmation::start(context, group, pending, started_at, &reported_declines);
         (self.timers).set(Timer::DeclineRelay(id, index), now + RELAY_DELAY);
         let record = (pending.find_dispatch_mut(index)).expect("the dispatch is recorded");
         record.confirmation = Some(confirmation);
@@ -210,7 +195,10 @@ impl Dispatcher {
         }
         relayed.checked_mask |= 1 << member_index;
         status.verify(operator_key).ok()?;
-        let answer = DeclineAnswer::new(decline, relayed.sent_at);
+        let answer = DeclineAnswer {
+            decline,
+            query_sent_at: relayed.sent_at,
+        };
         confirmation.try_add_answer(now, member_index, &answer);
         self.try_finish_confirmation(context, id, Some(index))
     }
@@ -231,7 +219,7 @@ impl Dispatcher {
             return None;
         }
         accepted_at.insert(member_index, now);
-        let confirmation = Confirmation::start(context, group, pending, now, Vec::new());
+        let confirmation = Confirmation::start(context, group, pending, now, &[]);
         *pending.find_confirmation_mut(None)? = Some(confirmation);
         Some(())
     }
@@ -300,7 +288,7 @@ impl Confirmation {
         group: &Group,
         pending: &PendingRequest,
         started_at: Duration,
-        reported_declines: Vec<(MemberIndex, PolicyReason)>,
+        reported_declines: &[(MemberIndex, PolicyReason)],
     ) -> Box<Self> {
         let query = GatewayToSigner::QueryDecline {
             query: pending.create_decline_query(group),
@@ -319,7 +307,6 @@ impl Confirmation {
             }
         }
         Box::new(Self {
-            reported_declines,
             confirmed_declines: BTreeMap::new(),
             awaited_mask,
             early_denial_mask: 0,
@@ -348,23 +335,19 @@ impl Confirmation {
             return false;
         }
         self.awaited_mask &= !(1 << member_index);
-        let reason = match answer {
-            DeclineAnswer::Declined {
-                decline,
-                query_sent_at,
-            } if decline.reason == PolicyReason::DeniedByHook => {
+        let reason = match answer.decline {
+            Some(decline) if decline.reason == PolicyReason::DeniedByHook => {
                 let [age, hook_duration] =
                     [decline.age_ms, decline.hook_duration_ms].map(Duration::from_millis);
-                let min_start_time = query_sent_at.checked_sub(age.saturating_add(hook_duration));
+                let min_start_time = answer
+                    .query_sent_at
+                    .checked_sub(age.saturating_add(hook_duration));
                 let is_early = min_start_time < Some(self.request_received_at);
                 self.early_denial_mask |= u64::from(is_early) << member_index;
                 let is_recent = age.saturating_sub(hook_duration) <= now - self.min_verdict_time;
                 (is_recent && !is_early).then_some(decline.reason)
             }
-            DeclineAnswer::Declined { decline, .. } => Some(decline.reason),
-            DeclineAnswer::NotDeclined => None,
-            DeclineAnswer::Unsupported => (self.reported_declines.iter())
-                .find_map(|(index, reason)| (*index == member_index).then_some(*reason)),
+            decline => decline.map(|decline| decline.reason),
         };
         (self.confirmed_declines).extend(reason.map(|reason| (member_index, reason)));
         true

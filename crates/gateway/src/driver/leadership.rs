@@ -10,7 +10,7 @@ use frostproof_protocol::{
 };
 use frostproof_replication::{HandoverPriority, Replica, Status};
 use frostproof_store::{ClusterView, Command, RefusalCode, RequestResult, StoreEvent, StoreReader};
-use frostproof_transport::{LinkEvent, LinkVersion};
+use frostproof_transport::{Link, LinkEvent};
 use tokio::{
     sync::{
         mpsc::{UnboundedReceiver, error::TryRecvError},
@@ -26,10 +26,7 @@ use super::{
     term::{OutcomeDater, Term, receive_verdicts},
     view_publisher::ViewPublisher,
 };
-use crate::{
-    Gateway, Hooks, Metrics, Now, Output, REACHABILITY_INTERVAL, Reachability,
-    handover::decode_reports,
-};
+use crate::{Gateway, Hooks, Metrics, Now, Output, REACHABILITY_INTERVAL, Reachability};
 
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
 /// Longer than an election. After a restore, the old cluster's leader never learns of a successor.
@@ -60,8 +57,6 @@ pub(super) struct LeaderDriver<H> {
     gateway: Gateway,
     store_events: UnboundedReceiver<StoreEvent>,
     term: Option<Term>,
-    /// The `requested_successor` of this gateway's previous term.
-    previous_successor: Option<usize>,
     /// Connected nodes may still follow a term of this gateway.
     has_announced_term: bool,
     leaderless_since: Option<Instant>,
@@ -110,7 +105,6 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
             gateway,
             store_events,
             term: None,
-            previous_successor: None,
             has_announced_term: false,
             leaderless_since: None,
             clock_sender: ClockSender::default(),
@@ -191,9 +185,7 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
     }
 
     fn restart_standby(&mut self) {
-        if let Some(term) = self.term.take() {
-            self.previous_successor = term.requested_successor;
-        }
+        self.term = None;
         (self.gateway, self.store_events) = self.inputs.create_standby(&self.links);
     }
 
@@ -270,32 +262,22 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
                 self.links
                     .send_message(&key, &EncodedMessage::new(GatewayToSigner::Ping));
             }
-            let mut report = self.gateway.update_reachability(now).clone();
-            // A coordinator of version 0.1 sends nothing to a follower, so its open link has to do.
-            report.add_coordinators(
-                self.view_publisher
-                    .iter_lost_coordinators(&manifest)
-                    .filter(|key| {
-                        (self.links.get_link(key))
-                            .is_some_and(|link| link.get_version() == LinkVersion::V1)
-                    }),
-            );
-            return replica.publish_follower_report(encode_message(&report));
+            let report = self.gateway.update_reachability(now);
+            return replica.publish_follower_report(encode_message(report));
         }
         let Some(node_id) = replica.watch_status().borrow().leader_index else {
             return self.view_publisher.receive_view(now);
         };
         self.view_publisher.publish_view(now, &mut self.gateway);
-        // A follower of version 0.1 reports nothing. It is worth a try once the leader has no coordinator.
-        let mut assumed_report = Reachability::default();
-        if !self.view_publisher.has_coordinator() {
-            assumed_report.add_coordinators(self.view_publisher.iter_lost_coordinators(&manifest));
-        }
-        let mut reports = decode_reports(
-            replica.get_follower_reports(),
-            &assumed_report,
-            self.previous_successor,
-        );
+        // A follower's report is empty until it has published the first.
+        let mut reports = Vec::from_iter((replica.get_follower_reports().into_iter()).map(
+            |(index, bytes)| {
+                (
+                    index,
+                    decode_message::<Reachability>(&bytes).unwrap_or_default(),
+                )
+            },
+        ));
         let voter_names = replica.watch_status().borrow().voter_names.clone();
         let needed_names = self.gateway.list_needed_requesters();
         let requester_index = (reports.iter())
@@ -460,16 +442,11 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
                 Output::SendToCoordinator(peer, message) => self
                     .links
                     .send_message(&peer, &EncodedMessage::new(message)),
-                Output::SendToSigner(peer, GatewayToSigner::QueryDecline { query, .. })
-                    if (self.links.get_link(&peer))
-                        .is_some_and(|link| link.get_version() < LinkVersion::V3) =>
-                {
-                    self.gateway.handle_unsupported_query(peer, &query)
-                }
                 Output::SendToSigner(peer, GatewayToSigner::Ping)
-                    if self.links.get_link(&peer).is_some_and(|link| {
-                        link.get_version() == LinkVersion::V1 || link.has_bulk_transfer()
-                    }) =>
+                    if self
+                        .links
+                        .get_link(&peer)
+                        .is_some_and(Link::has_bulk_transfer) =>
                 {
                     self.gateway.cancel_ping(&peer)
                 }

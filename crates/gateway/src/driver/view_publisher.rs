@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use frostproof_protocol::{
-    Manifest, Name, PublicKey,
+    Name,
     wire::{decode_message, encode_message},
 };
 use frostproof_replication::{Replica, Status};
@@ -46,24 +46,6 @@ impl ViewPublisher {
 
     pub(super) fn is_offline_at_leader(&self, signer_name: &Name) -> bool {
         self.last_view.offline_signers.contains_key(signer_name)
-    }
-
-    /// Returns the coordinators that the leader has no link to, or has not heard for seconds.
-    pub(super) fn iter_lost_coordinators(
-        &self,
-        manifest: &Manifest,
-    ) -> impl Iterator<Item = PublicKey> {
-        let is_lost = |name: &Name| {
-            (self.last_view.coordinators.iter())
-                .any(|view| view.name == *name && !view.is_connected && !view.is_banned)
-        };
-        (manifest.get_document().coordinators.iter())
-            .filter(move |entry| is_lost(&entry.name))
-            .map(|entry| entry.key)
-    }
-
-    pub(super) fn has_coordinator(&self) -> bool {
-        self.last_view.has_coordinator()
     }
 
     /// For a follower.

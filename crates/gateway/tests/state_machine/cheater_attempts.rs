@@ -2,16 +2,9 @@
 
 use std::time::Duration;
 
-use frostproof_gateway::Output;
-use frostproof_protocol::{
-    Priority,
-    wire::{CoordinatorToGateway, GatewayToCoordinator},
-};
+use frostproof_protocol::Priority;
 
-use crate::{
-    blame::{create_round, send_accusations, submit_transcript},
-    harness::{Harness, NO_DEADLINE},
-};
+use crate::harness::{Harness, NO_DEADLINE};
 
 #[test]
 fn leader_that_hears_no_coordinator_dispatches_a_request_once() {
@@ -89,48 +82,4 @@ fn heartbeats_that_arrive_in_batches_stop_no_dispatch() {
             "interval_ms is {interval_ms}"
         );
     }
-}
-
-/// A coordinator of 0.2.0 omits the accused only for 5 s after its last proof or announcement of the case.
-/// Five members are offline here, so every set has the accused, and the sixth accuser reaches no leader.
-#[test]
-#[should_panic(expected = "known issue: a coordinator of 0.2.0 keeps selecting the accused")]
-fn known_issue_coordinator_of_release_0_2_selects_the_accused_while_its_case_is_open() {
-    const SUSPENSION: Duration = Duration::from_secs(5);
-    let mut harness = Harness::new();
-    (harness.gateway).handle_disconnect(harness.get_now(), harness.coordinators[1]);
-    let round = create_round(&harness, b"m", 0);
-    let proof = round.create_invalid_proof(0);
-    submit_transcript(&mut harness, &round, &proof);
-    send_accusations(&mut harness, &round, &proof, 1..6);
-    harness.submit_request("group-0", "a", NO_DEADLINE);
-    let (mut suspended_until, mut spoiled_count) = (Duration::ZERO, 0);
-    for _ in 0..600 {
-        for output in harness.outputs.drain(..) {
-            if let Output::SendToCoordinator(_, GatewayToCoordinator::CaseOpened { .. }) = output {
-                suspended_until = harness.elapsed + SUSPENSION;
-            }
-        }
-        while let Some((coordinator, dispatch)) = harness.dispatches.pop_front() {
-            if harness.elapsed >= suspended_until {
-                suspended_until = harness.elapsed + SUSPENSION;
-                spoiled_count += 1;
-            }
-            let message = CoordinatorToGateway::Blocked {
-                request_id: dispatch.request_id,
-                offline_mask: 0b1_1111 << 10,
-                declined_mask: 0,
-                silent_mask: 1,
-                declines: Vec::new(),
-                decline_reasons: Vec::new(),
-            };
-            harness.send_as_coordinator(coordinator, message);
-        }
-        harness.advance_clock(100);
-    }
-    assert_eq!(harness.reader.get_open_case_count(), 1);
-    assert!(
-        spoiled_count <= 3,
-        "known issue: a coordinator of 0.2.0 keeps selecting the accused: spoiled_count is {spoiled_count}"
-    );
 }

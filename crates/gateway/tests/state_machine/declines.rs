@@ -276,34 +276,6 @@ fn member_that_answers_neither_query_nor_ping_counts_as_offline() {
     assert_eq!([0, 1].map(is_reachable), [true, false]);
 }
 
-#[test]
-fn member_of_an_earlier_release_counts_by_its_reported_decline() {
-    let mut harness = Harness::new();
-    let query = start_confirmation(&mut harness, 0);
-    for key in list_member_keys(&harness, 1..15) {
-        harness.gateway.handle_unsupported_query(key, &query);
-    }
-    harness.process_outputs();
-    assert_eq!(harness.reader.get_totals().refused_count, 0);
-    confirm_declines(&mut harness, query, 0..1, PolicyReason::NameNotAllowed, 0);
-    assert_eq!(harness.reader.get_totals().refused_count, 1);
-}
-
-#[test]
-#[should_panic(expected = "known issue: replayed declines of earlier releases refuse a request")]
-fn known_issue_coordinator_replays_declines_of_an_earlier_release() {
-    let mut harness = Harness::new();
-    let query = start_confirmation(&mut harness, 0);
-    for key in list_member_keys(&harness, 0..15) {
-        harness.gateway.handle_unsupported_query(key, &query);
-    }
-    harness.process_outputs();
-    assert!(
-        harness.get_result(query.request_id).is_none(),
-        "known issue: replayed declines of earlier releases refuse a request"
-    );
-}
-
 /// Returns the coordinator that relays the query 500 ms after its report, and a declining member's answer.
 fn wait_for_relayed_query(harness: &mut Harness) -> (PublicKey, DeclineStatus) {
     harness.outputs.clear();
@@ -443,7 +415,7 @@ fn relayed_denial_counts_only_if_its_hook_started_after_the_acceptance() {
     }
 }
 
-/// Like those of 0.2.0, the model's coordinators relay no query.
+/// The model's coordinators relay no query.
 #[test]
 #[should_panic(expected = "known issue: a refusal waits for the leader's links to the members")]
 fn known_issue_policy_refusal_waits_without_direct_or_relayed_answers() {

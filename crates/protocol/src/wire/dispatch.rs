@@ -58,7 +58,7 @@ pub enum GatewayToCoordinator {
         identifiers: Vec<Identifier>,
     },
     /// Follows `PolicyDeclined`. The coordinator relays it to the members, which the leader may not
-    /// reach. Since link version 3.
+    /// reach.
     QueryDecline {
         query: Box<DeclineQuery>,
         nonce: Hash,
@@ -123,7 +123,7 @@ pub enum CoordinatorToGateway {
         /// The transient declines, for display only.
         decline_reasons: Vec<(MemberIndex, DeclineReason)>,
     },
-    /// A member's unverified answer to `QueryDecline`. Since link version 3.
+    /// A member's unverified answer to `QueryDecline`.
     DeclineStatus {
         operator_key: PublicKey,
         status: Box<Signed<DeclineStatus>>,

@@ -39,7 +39,7 @@ pub enum GatewayToSigner {
     Case(Box<Case>),
     /// From the leader if a case is overdue, and from a follower while the leader does not reach the signer.
     Ping,
-    /// Precedes a refusal by policy. Since link version 3.
+    /// Precedes a refusal by policy.
     QueryDecline {
         query: DeclineQuery,
         /// By the leader's monotonic clock.
@@ -74,7 +74,7 @@ pub enum SignerToGateway {
         decline: Option<CurrentDecline>,
     },
     /// The hook took `SLOW_HOOK_DURATION` or more to deny the request, whose dispatch may have ended
-    /// meanwhile. Needs link version 3.
+    /// meanwhile.
     SlowDenial(RequestId),
 }
 

@@ -26,7 +26,7 @@ pub enum CoordinatorToSigner {
     },
     /// Equivalent to one `Sign` for each package.
     SignBatch(Box<SignBatch>),
-    /// The gateway leader's query. Since link version 3.
+    /// The gateway leader's query.
     QueryDecline {
         query: Box<DeclineQuery>,
         nonce: Hash,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use frostproof_protocol::wire::{CoordinatorToSigner, SignBatch, SignRequest, WireMessage};
+use frostproof_protocol::wire::{CoordinatorToSigner, SignBatch, SignRequest};
 use frostproof_signer::fixture::create_statement;
 
 use super::*;
@@ -15,7 +15,10 @@ fn merge_requests(requests: &[SignRequest]) -> Option<(CoordinatorToSigner, usiz
         .map(CoordinatorToSigner::Sign);
     let messages = Vec::from_iter(messages);
     let (batch, message_count) = SignBatch::merge_messages(messages.iter())?;
-    assert_eq!(batch.downgrade_message(), messages[..message_count]);
+    let CoordinatorToSigner::SignBatch(packages) = batch.clone() else {
+        panic!("expected SignBatch, got {batch:?}");
+    };
+    assert_eq!(packages.into_requests(), requests[..message_count]);
     Some((batch, message_count))
 }
 
