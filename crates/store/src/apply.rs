@@ -114,6 +114,16 @@ impl Applier<'_> {
                 elapsed_ms,
                 unix_ms,
             } => self.apply_tick(expected_running_ms, elapsed_ms, unix_ms)?,
+            Command::StageEdition { id, changes } => return self.stage_edition(id, changes),
+            Command::CommitEdition {
+                id,
+                change_count,
+                serial,
+                digest,
+            } => return self.commit_edition(id, change_count, serial, digest),
+            Command::InEdition { digest, command } => {
+                return self.apply_in_edition(digest, *command);
+            }
             Command::SetRetention(policy) => return self.set_retention(policy),
             Command::PruneExpired {
                 end_sequence,

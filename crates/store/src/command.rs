@@ -10,7 +10,8 @@ use frostproof_protocol::{
 
 use crate::{
     CaseAnswers, CaseKey, CaseRecord, LocalRunningTime, MemberKey, Outcome, PublicSharesRecord,
-    Request, RequestOrigin, RetentionPolicy, TokenRecord, keys::encode_value,
+    PublicationId, RecordChange, Request, RequestOrigin, RetentionPolicy, TokenRecord,
+    keys::encode_value,
 };
 
 /// The newest command version. Version 1 ends with [`Command::Prune`], and version 2 with
@@ -122,6 +123,25 @@ pub enum Command {
     PruneExpired {
         end_sequence: u64,
         policy_revision: u64,
+    },
+    /// Stores records for `CommitEdition`. Conflicts unless `id` is for the next revision.
+    StageEdition {
+        id: PublicationId,
+        changes: Vec<RecordChange>,
+    },
+    /// Conflicts unless `id` is for the next revision and all its changes are staged, and so also if
+    /// it is repeated. Discards the changes of other publications.
+    CommitEdition {
+        id: PublicationId,
+        change_count: u64,
+        serial: u64,
+        digest: Hash,
+    },
+    /// Applies `command`, which follows from the edition with `digest`, only if that is the committed
+    /// one at this index of the log. Conflicts otherwise.
+    InEdition {
+        digest: Hash,
+        command: Box<Command>,
     },
 }
 

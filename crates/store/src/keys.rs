@@ -78,6 +78,14 @@ pub(crate) enum Table {
     Tombstone = 30,
     /// One value: the number of entries in `Tombstone`.
     TombstoneCount = 31,
+    /// One `EditionHead`.
+    EditionHead = 32,
+    /// `RecordKey` of the committed edition to the `PublicationId` that wrote its value.
+    EditionIndex = 33,
+    /// `RecordKey` and `PublicationId` to the record's value, committed or staged.
+    EditionValue = 34,
+    /// `PublicationId` and `RecordKey` to `StagedChange`, until the next commit of an edition.
+    StagedChange = 35,
 }
 
 /// Whether `key` is written at most once before it is deleted, and never afterwards.

@@ -98,6 +98,7 @@ impl<B: Backend> Store<B> {
             .into_iter()
             .map(|command| applier.apply(command))
             .collect::<io::Result<_>>()?;
+        let new_edition_head = applier.read_new_edition_head()?;
         let Applier {
             mut transaction,
             totals,
@@ -128,6 +129,9 @@ impl<B: Backend> Store<B> {
         working_set.totals = totals;
         working_set.running_time = running_time;
         working_set.command_version = command_version;
+        if new_edition_head.is_some() {
+            working_set.edition_head.send_replace(new_edition_head);
+        }
         events
             .into_iter()
             .for_each(|event| working_set.handle_event(event));

@@ -8,8 +8,8 @@ use frostproof_protocol::{Hash, Name, RequestId};
 use tokio::sync::{mpsc, watch};
 
 use crate::{
-    BanRecord, CaseAnswers, CaseKey, CaseRecord, ExclusionRecord, GroupBinding, LoadTable, Outcome,
-    Request, RequestOrigin, RetentionPolicy, TokenRecord, Totals,
+    BanRecord, CaseAnswers, CaseKey, CaseRecord, EditionHead, ExclusionRecord, GroupBinding,
+    LoadTable, Outcome, Request, RequestOrigin, RetentionPolicy, TokenRecord, Totals,
     activity::Activity,
     backend::{Backend, Order},
     cancellations::CancellationHistory,
@@ -89,6 +89,7 @@ pub(crate) struct WorkingSet {
     pub(crate) token_expiries: HashMap<Hash, u64>,
     pub(crate) running_time: Arc<RunningTime>,
     pub(crate) retention_policy: Arc<RetentionPolicy>,
+    pub(crate) edition_head: watch::Sender<Option<EditionHead>>,
     pub(crate) activity: Activity,
     pub(crate) cancellations: CancellationHistory,
     pub(crate) prune_cutoff_unix_ms: Option<u64>,
@@ -108,6 +109,7 @@ impl WorkingSet {
         let mut working_set = Self {
             totals,
             group_bindings: load_group_bindings(backend, &totals)?,
+            edition_head: watch::Sender::new(reader.read(&Table::EditionHead.get_prefix())?),
             running_time: Arc::new(RunningTime::load(&reader)?),
             retention_policy: (reader.read(&Table::RetentionPolicy.get_prefix())?)
                 .unwrap_or_default(),
