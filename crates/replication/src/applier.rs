@@ -98,7 +98,6 @@ trait DynStateMachine: Send {
         commands: &[Bytes],
         position: AppliedPosition,
     ) -> io::Result<Vec<Bytes>>;
-    fn get_required_version(&self) -> u32;
     fn create_view(&mut self) -> io::Result<Box<dyn SnapshotSource>>;
     fn create_sink(&mut self) -> io::Result<Box<dyn SnapshotSink>>;
     fn replace_state(&mut self, sink: Box<dyn Any>) -> io::Result<()>;
@@ -117,10 +116,6 @@ impl<S: StateMachine> DynStateMachine for S {
         position: AppliedPosition,
     ) -> io::Result<Vec<Bytes>> {
         self.apply(commands, position)
-    }
-
-    fn get_required_version(&self) -> u32 {
-        self.get_min_feature_version()
     }
 
     fn create_view(&mut self) -> io::Result<Box<dyn SnapshotSource>> {
@@ -210,16 +205,6 @@ impl Applier {
         view.persist()?;
         self.record_persisted_state(&state);
         Ok(Some(state))
-    }
-
-    /// Returns whether programs below `feature_version` refuse the state, and if so, fsyncs it.
-    pub async fn persist_if_version_required(&self, feature_version: u32) -> io::Result<bool> {
-        let applier = self.clone();
-        run_blocking(move || {
-            let is_required = applier.0.machine.lock().get_required_version() >= feature_version;
-            Ok(is_required && applier.persist_state()?.is_some())
-        })
-        .await
     }
 
     fn record_persisted_state(&self, state: &AppliedState) {

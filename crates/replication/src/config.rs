@@ -73,7 +73,7 @@ pub struct ReplicaSettings {
     /// On a link whose round trip does not fit into this range, the limit is two round trips.
     pub max_failure_timeout: Duration,
     /// Raft's own timer starts a pre-vote after 1.42 to 2 times this long without contact from the
-    /// leader. It covers peers that send no heartbeats, and a leader whose Raft task is blocked.
+    /// leader. It covers a leader whose Raft task is blocked.
     /// A leader accepts no command if the round trip to its majority is longer than this.
     pub leader_lease: Duration,
     /// How long a proposal or read barrier is retried.

@@ -72,12 +72,8 @@ pub(crate) fn get_removed_learner_ids(node: &Node) -> BTreeSet<u64> {
     (node.storage.gate).get_removed_learner_ids(node.peers.dialer.get_incarnation())
 }
 
-/// Returns `None` if the peer does not answer. Release 0.2.0 records none.
+/// Returns `None` if the peer does not answer.
 pub(crate) async fn fetch_removed_learner_ids(client: &PeerClient) -> Option<BTreeSet<u64>> {
-    if client.get_feature_version() < 3 {
-        // The version is also 1 after the link has closed.
-        return client.data.is_connected().then(BTreeSet::new);
-    }
     match client.call(Request::GetRemovedLearners).await {
         Ok(Response::RemovedLearners(node_ids)) => Some(node_ids),
         _ => None,

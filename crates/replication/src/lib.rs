@@ -50,8 +50,6 @@ mod storage_contract_tests;
 mod tasks;
 mod types;
 mod unadded_peers;
-#[cfg(test)]
-mod upgrade_tests;
 
 pub use config::{Peer, ReplicaConfig, ReplicaSettings, WallClock};
 pub use error::{Error, ProposeError, ReadBarrierError};

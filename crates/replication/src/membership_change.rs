@@ -40,7 +40,6 @@ pub(crate) async fn change_membership(node: &Node, raft: &Raft) -> Result<(), Er
     let (peers, failover, status) = (&node.peers, &node.failover, &node.status);
     let mut committed_end_indexes = VecDeque::new();
     let mut address_checks = AddressChecks::new();
-    let mut is_raise_durable = false;
     loop {
         let checked_keys = match node.is_sole_voter() {
             true => check_unadded_peers(node).await?,
@@ -48,15 +47,6 @@ pub(crate) async fn change_membership(node: &Node, raft: &Raft) -> Result<(), Er
         };
         let metrics = raft.metrics().borrow_watched().clone();
         let current = Membership::from(metrics.membership_config.membership());
-        // Release 0.1.0 discards a log with keys as damaged. It serves only if all replicas start,
-        // so one durable state that it refuses keeps it from serving without that log.
-        if !current.has_keys()
-            && !is_raise_durable
-            && node.storage.applier.persist_if_version_required(2).await?
-        {
-            is_raise_durable = true;
-            continue;
-        }
         let target = build_target(peers, &current, &mut address_checks);
         let committed_end_index = *committed_end_indexes.front().unwrap_or(&u64::MAX);
         // A replica whose disk is full, or that has just stopped, lacks the last membership entry.
@@ -77,15 +67,13 @@ pub(crate) async fn change_membership(node: &Node, raft: &Raft) -> Result<(), Er
             };
             voters.iter().filter(is_writable).count() * 2 > voters.len()
         });
-        // A leader of release 0.2.0 adds keys only together with a serial.
-        let has_earlier_release = (peers.list_members().iter())
-            .any(|(_, client)| client.data.is_connected() && client.get_feature_version() < 3);
         // Each sweep needs a learner, so a mistaken key would block a restart even under a corrected list.
-        let can_add = |key: &PublicKey| has_earlier_release || checked_keys.contains(key);
+        let can_add = |key: &PublicKey| checked_keys.contains(key);
         let mut step = match (is_leading, current.has_keys()) {
             (false, _) => None,
-            (true, false) => is_raise_durable
-                .then(|| Step::SetMembers(Membership::clone(&peers.initial_membership))),
+            (true, false) => Some(Step::SetMembers(Membership::clone(
+                &peers.initial_membership,
+            ))),
             (true, true) => plan_step(
                 current.clone(),
                 &target,

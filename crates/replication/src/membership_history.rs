@@ -9,7 +9,7 @@ use sha2::{Digest, Sha256};
 
 use crate::error::CallError;
 use crate::membership::Membership;
-use crate::rpc::{CONNECT_TIMEOUT, PeerConnection, Request, Response};
+use crate::rpc::{PeerConnection, Request, Response};
 use crate::types::LogId;
 
 /// Each edition adds a span. The first and the last ones are kept.
@@ -69,19 +69,10 @@ impl MembershipHistory {
     }
 }
 
-/// Returns an empty history for a peer of an earlier release.
 pub(crate) async fn fetch_membership_history(
     peer: &PeerConnection,
 ) -> Result<MembershipHistory, CallError> {
-    peer.wait_for_link(CONNECT_TIMEOUT).await;
-    // The version is also 1 without a link, and the call then fails.
-    if peer.get_feature_version() < 3 && peer.is_connected() {
-        return Ok(MembershipHistory::default());
-    }
-    match peer
-        .call_on_current_link(Request::GetMembershipHistory)
-        .await?
-    {
+    match peer.call(Request::GetMembershipHistory).await? {
         Response::MembershipHistory(history) => Ok(history),
         _ => Err(CallError::from_unexpected_response()),
     }

@@ -181,7 +181,7 @@ pub(crate) async fn query_notices(peers: &PeerTable) -> Vec<(PublicKey, Membersh
 }
 
 async fn request_notice(peers: &PeerTable, client: &PeerClient) -> Option<MembershipNotice> {
-    if client.get_feature_version() < 3 || peers.dialer.is_revoked(&client.public_key) {
+    if !client.data.is_connected() || peers.dialer.is_revoked(&client.public_key) {
         return None;
     }
     match client.call(Request::GetNotice).await {

@@ -47,12 +47,6 @@ impl OperatorClient {
                 "no gateway with this key answers on {listen}"
             )));
         }
-        connection.call(Request::Probe).await?;
-        if connection.get_feature_version() < 2 {
-            return Err(OperatorError(format!(
-                "the gateway on {listen} must be upgraded first"
-            )));
-        }
         Ok(Self(connection))
     }
 

@@ -16,7 +16,7 @@ use crate::rpc::{PeerClient, ProbeResponse, Request, Response};
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The members that the sender's list with `serial` revokes.
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct RevocationReport {
     serial: u64,
     keys: Vec<PublicKey>,
@@ -51,10 +51,6 @@ pub(crate) async fn fetch_report(node: &Node, client: &PeerClient, peer: &ProbeR
     let own = answer_probe(node);
     if !own.can_join(peer) && !peer.can_join(&own) {
         return true;
-    }
-    if client.get_feature_version() < 3 {
-        // The version is also 1 after the link has closed.
-        return client.data.is_connected();
     }
     let Ok(Response::Revocations(report)) = client.call(Request::GetRevocations).await else {
         return false;
@@ -99,9 +95,7 @@ pub(crate) async fn exchange_reports(node: &Node) {
         }
         let request = Request::ReportRevocations(report);
         for (_, client) in node.peers.list_members() {
-            if client.control.get_feature_version() >= 3 {
-                client.control.try_send_notification(&request);
-            }
+            client.control.try_send_notification(&request);
         }
     }
 }

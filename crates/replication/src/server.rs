@@ -96,11 +96,7 @@ impl Session {
             }) => (node.storage.gate).has_other_fence(&key, Some(*incarnation), own_fences),
             None if key == node.peers.own_key => false,
             None => {
-                // The sender is empty or of an earlier release. Only the link to it tells which.
-                let is_known = node.peers.find_client(&key).is_some_and(|client| {
-                    let peer = client.data.get_peer_identity();
-                    !peer.supports_identify && peer.incarnation == own_incarnation
-                });
+                // The sender is empty.
                 let is_for_gate = matches!(
                     request,
                     Request::AcceptDeclaration(_)
@@ -110,7 +106,7 @@ impl Session {
                         | Request::OpenSnapshot
                         | Request::ReadSnapshot
                 );
-                if !is_known && !is_for_gate {
+                if !is_for_gate {
                     return reject("the sender is not known to have this replica's incarnation");
                 }
                 node.is_fenced(&key)

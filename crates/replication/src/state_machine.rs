@@ -32,12 +32,6 @@ pub trait StateMachine: Send + 'static {
     /// than once, so commands must be idempotent.
     fn apply(&mut self, commands: &[Bytes], position: AppliedPosition) -> io::Result<Vec<Bytes>>;
 
-    /// Returns the lowest feature version of a program that opens the current state. The default
-    /// is for a state that no earlier release has written.
-    fn get_min_feature_version(&self) -> u32 {
-        crate::FEATURE_VERSION
-    }
-
     /// Returns a view of the current state in constant time.
     fn create_snapshot(&mut self) -> io::Result<Self::Snapshot>;
 

@@ -95,10 +95,8 @@ pub struct Status {
     pub is_slow: bool,
     /// The leader changes that this replica has seen since its start, handovers included.
     pub election_count: u64,
-    /// The lowest [`FEATURE_VERSION`] of all replicas. One that is not connected counts as 1.
+    /// The lowest [`FEATURE_VERSION`] of all replicas. One that is not connected counts as 0.
     pub common_feature_version: u32,
-    /// The node ids of the connected replicas of feature version 1, which send no heartbeats.
-    pub unmonitored_ids: Vec<usize>,
 }
 
 impl Status {

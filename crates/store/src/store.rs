@@ -194,10 +194,6 @@ impl StateMachine for Store<DiskBackend> {
             .collect())
     }
 
-    fn get_min_feature_version(&self) -> u32 {
-        self.reader.get_command_version()
-    }
-
     fn create_snapshot(&mut self) -> io::Result<Snapshot> {
         Ok(Snapshot {
             view: self.backend.create_view(),

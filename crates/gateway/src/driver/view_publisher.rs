@@ -116,10 +116,9 @@ impl ViewPublisher {
     }
 }
 
-/// A follower of release 0.1.0 sends no report, so its link is the only sign that it runs.
 fn list_missing_voters(status: &Status, reports: &[(usize, Bytes)]) -> Vec<usize> {
     (status.voter_names.keys().copied())
-        .filter(|id| Some(*id) != status.leader_index && !status.unmonitored_ids.contains(id))
+        .filter(|id| Some(*id) != status.leader_index)
         .filter(|id| reports.iter().all(|(sender_id, _)| sender_id != id))
         .collect()
 }
@@ -135,14 +134,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_the_voter_without_a_link_is_missing_during_an_upgrade() {
+    fn only_a_follower_without_a_report_is_missing() {
         let status = Status {
             leader_index: Some(0),
             voter_names: Arc::new((0..4).map(|id| (id, format!("gateway-{id}"))).collect()),
-            common_feature_version: 1,
-            unmonitored_ids: vec![2],
             ..Status::default()
         };
-        assert_eq!(list_missing_voters(&status, &[(1, Bytes::new())]), [3]);
+        assert_eq!(list_missing_voters(&status, &[(1, Bytes::new())]), [2, 3]);
     }
 }

@@ -10,7 +10,6 @@ use tokio::time::{Instant, sleep_until};
 
 use super::handle::FailoverHandle;
 use super::monitor::{Action, ClusterMonitor, LocalState};
-use super::peer_monitor::LinkState;
 use super::storage_monitor::StorageSample;
 use crate::applier::Raft;
 use crate::config::{DISK_TIMEOUT, LEADER_TIMEOUT};
@@ -155,12 +154,12 @@ impl FailoverDriver<'_> {
         let now = self.handle.get_now();
         let peers = &self.peers.list_members();
         let links: Vec<_> = (peers.iter())
-            .map(|(index, peer)| (*index, get_link_state(peer)))
+            .map(|(index, peer)| (*index, is_connected(peer)))
             .collect();
         monitor.handle_tick(now, local, &links);
         let action = monitor.poll_action(now, local);
         for (index, peer) in peers {
-            if get_link_state(peer) == LinkState::Monitored
+            if is_connected(peer)
                 && let Some(heartbeat) = monitor.build_heartbeat(now, *index)
             {
                 peer.control
@@ -231,10 +230,6 @@ impl FailoverDriver<'_> {
         status.common_feature_version = (self.peers.list_members().iter())
             .map(|(_, peer)| peer.get_feature_version())
             .fold(FEATURE_VERSION, u32::min);
-        status.unmonitored_ids = (self.peers.list_members().iter())
-            .filter(|(_, peer)| get_link_state(peer) == LinkState::Unmonitored)
-            .map(|(id, _)| *id)
-            .collect();
     }
 }
 
@@ -250,14 +245,8 @@ fn compute_term(metrics: &RaftMetrics<TypeConfig>) -> u64 {
     ballot.term * node_id_limit + ballot.node_id
 }
 
-fn get_link_state(peer: &PeerClient) -> LinkState {
-    if !peer.data.is_connected() || !peer.control.is_connected() {
-        LinkState::Disconnected
-    } else if peer.control.get_feature_version() < 2 {
-        LinkState::Unmonitored
-    } else {
-        LinkState::Monitored
-    }
+fn is_connected(peer: &PeerClient) -> bool {
+    peer.data.is_connected() && peer.control.is_connected()
 }
 
 #[cfg(test)]

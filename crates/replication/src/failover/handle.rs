@@ -51,9 +51,7 @@ impl FailoverHandle {
 
     /// False for a peer that is silent, whose disk is full or blocked, or that reaches no majority.
     pub fn can_peer_lead(&self, node_id: usize) -> bool {
-        let monitor = self.monitor.lock();
-        monitor.is_reachable(node_id)
-            && (monitor.get_peer_state(node_id)).is_none_or(|state| state.can_lead)
+        (self.monitor.lock().get_peer_state(node_id)).is_some_and(|state| state.can_lead)
     }
 
     pub fn handle_succession(&self) {

@@ -10,7 +10,7 @@ use frostproof_flow::compute_outlier_threshold;
 use super::delay_history::DelayHistory;
 use super::election::ElectionTimer;
 use super::handover::{Handover, HandoverCause};
-use super::peer_monitor::{LinkState, PeerMonitor, compute_timeout_limit};
+use super::peer_monitor::{PeerMonitor, compute_timeout_limit};
 use super::sample_window::WINDOW_DURATION;
 use super::storage_monitor::{StorageMonitor, StorageSample};
 use crate::config::DISK_TIMEOUT;
@@ -74,7 +74,7 @@ pub(super) struct ClusterMonitor {
     handover_request: Option<HandoverCause>,
     delay: Option<Duration>,
     lowest_delay: Option<Duration>,
-    /// Zero while no quorum is reachable. Peers that send no heartbeats count as near.
+    /// Zero while no quorum is reachable.
     pub quorum_round_trip: Duration,
     delay_history: DelayHistory,
     outlier_since: Option<Duration>,
@@ -150,12 +150,13 @@ impl ClusterMonitor {
         self.handover_request == Some(HandoverCause::Shutdown)
     }
 
-    pub fn handle_tick(&mut self, now: Duration, local: &LocalState, links: &[(usize, LinkState)]) {
+    /// `links` holds each peer's node id, and whether it is connected.
+    pub fn handle_tick(&mut self, now: Duration, local: &LocalState, links: &[(usize, bool)]) {
         (self.peers).retain(|index, _| links.iter().any(|(linked, _)| linked == index));
-        for &(peer_index, link_state) in links {
+        for &(peer_index, is_connected) in links {
             (self.peers.entry(peer_index))
                 .or_insert_with(|| PeerMonitor::new(now, self.timeout_range.clone()))
-                .handle_tick(now, link_state);
+                .handle_tick(now, is_connected);
         }
         let committed_end_index = (self.iter_peer_states())
             .map(|(_, state)| state.committed_end_index)
@@ -341,8 +342,7 @@ impl ClusterMonitor {
                 let may_have_quorum = leader.can_lead || has_quorum;
                 leader.vote < vote || (leader.vote == vote && leader.has_leader && may_have_quorum)
             };
-            self.is_reachable(leader_index)
-                && self.get_peer_state(leader_index).is_none_or(is_leading)
+            self.get_peer_state(leader_index).is_some_and(is_leading)
         };
         // A leaving voter must not campaign.
         let node_id = self.node_index as u64;
@@ -429,29 +429,13 @@ impl ClusterMonitor {
                 (state.is_slow, state.has_just_returned, state.delay_us)
             });
         }
-        if let Some((index, _)) = successors.into_iter().find(is_suitable) {
-            return Some(index);
-        }
-        self.iter_unmonitored_peers().find(|index| match cause {
-            HandoverCause::Requested(target, _) => *index == target,
-            HandoverCause::Slow => false,
-            HandoverCause::Shutdown | HandoverCause::DiskBlocked => true,
-        })
-    }
-
-    fn iter_unmonitored_peers(&self) -> impl Iterator<Item = usize> {
-        (self.peers.keys().copied())
-            .filter(|index| self.is_reachable(*index) && self.get_peer_state(*index).is_none())
+        (successors.into_iter().find(is_suitable)).map(|(index, _)| index)
     }
 
     pub fn list_follower_reports(&self) -> Vec<(usize, Bytes)> {
         (self.list_successors().into_iter())
             .map(|(index, heartbeat)| (index, heartbeat.follower_report.clone()))
             .filter(|(_, report)| !report.is_empty())
-            .chain(
-                self.iter_unmonitored_peers()
-                    .map(|index| (index, Bytes::new())),
-            )
             .collect()
     }
 

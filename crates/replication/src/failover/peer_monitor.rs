@@ -34,18 +34,10 @@ pub(super) fn compute_timeout_limit(
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum LinkState {
-    Disconnected,
-    /// The peer has feature version 1 and sends no heartbeats, so only Raft's timers judge it.
-    Unmonitored,
-    Monitored,
-}
-
 pub(super) struct PeerMonitor {
     timeout_range: RangeInclusive<Duration>,
     created_at: Duration,
-    link_state: LinkState,
+    is_connected: bool,
     /// With the time of its arrival.
     last_heartbeat: Option<(Duration, Heartbeat)>,
     last_gap: Duration,
@@ -65,7 +57,7 @@ impl PeerMonitor {
     pub fn new(now: Duration, timeout_range: RangeInclusive<Duration>) -> Self {
         Self {
             created_at: now,
-            link_state: LinkState::Disconnected,
+            is_connected: false,
             last_heartbeat: None,
             last_gap: Duration::ZERO,
             last_tick_at: now,
@@ -103,11 +95,11 @@ impl PeerMonitor {
         self.last_gap = gap;
     }
 
-    pub fn handle_tick(&mut self, now: Duration, link_state: LinkState) {
+    pub fn handle_tick(&mut self, now: Duration, is_connected: bool) {
         let elapsed = now - self.last_tick_at;
         self.silence = self.compute_silence(now);
         self.was_tick_late = self.is_tick_late(now);
-        (self.last_tick_at, self.link_state) = (now, link_state);
+        (self.last_tick_at, self.is_connected) = (now, is_connected);
 
         let (min_timeout, max_timeout) = self.timeout_range.clone().into_inner();
         let decay = (-elapsed.div_duration_f64(TIMEOUT_HALF_LIFE)).exp2();
@@ -144,11 +136,11 @@ impl PeerMonitor {
     pub fn get_heartbeat(&self) -> Option<&Heartbeat> {
         let (_, heartbeat) = self.last_heartbeat.as_ref()?;
         let is_mutual = self.is_heard() && heartbeat.echo_us.is_some();
-        (self.link_state == LinkState::Monitored && is_mutual).then_some(heartbeat)
+        (self.is_connected && is_mutual).then_some(heartbeat)
     }
 
     pub fn is_reachable(&self) -> bool {
-        self.link_state == LinkState::Unmonitored || self.get_heartbeat().is_some()
+        self.get_heartbeat().is_some()
     }
 
     pub fn get_echo_us(&self, now: Duration) -> Option<u64> {

@@ -8,7 +8,6 @@ use bytes::Bytes;
 use super::handover::HandoverCause;
 use super::handover::HandoverPriority::{Normal, Urgent};
 use super::monitor::{Action, ClusterMonitor, LocalState};
-use super::peer_monitor::LinkState;
 use super::storage_monitor::{StorageMonitor, StorageSample};
 use crate::heartbeat::{HEARTBEAT_INTERVAL, Heartbeat, ReplicaState};
 use crate::types::{Ballot, Vote};
@@ -34,7 +33,6 @@ struct Leader {
     storage: StorageSample,
     /// As the peers report it.
     committed_end_index: u64,
-    link_state: LinkState,
     round_trip: Duration,
     follower_delays_us: [u64; 2],
 }
@@ -47,7 +45,6 @@ impl Leader {
             is_elected: true,
             storage: StorageSample::default(),
             committed_end_index: 0,
-            link_state: LinkState::Monitored,
             round_trip: Duration::ZERO,
             follower_delays_us: [0; 2],
         };
@@ -75,7 +72,7 @@ impl Leader {
             voter_sets: &[BTreeSet::from([0, 1, 2])],
             storage: self.storage,
         };
-        let links = [1, 2].map(|index| (index, self.link_state));
+        let links = [1, 2].map(|index| (index, true));
         self.monitor.handle_tick(self.now, &local, &links);
         let action = self.monitor.poll_action(self.now, &local);
         for peer_index in [1, 2].repeat(heartbeat_count) {
@@ -380,38 +377,4 @@ fn requests_are_ignored_for_longer_after_each_handover_of_a_series() {
         }
         assert_eq!((leader.now - started_at).as_millis(), expected_ms);
     }
-}
-
-#[test]
-fn followers_of_version_1_form_a_majority_and_take_over_at_a_shutdown() {
-    let mut leader = Leader::start();
-    leader.link_state = LinkState::Unmonitored;
-    assert_eq!((0..200).find_map(|_| leader.run_tick(0)), None);
-    assert!(leader.monitor.has_leader());
-    let cause = HandoverCause::Shutdown;
-    leader.monitor.request_handover(cause);
-    assert_eq!(
-        leader.run_tick(0),
-        Some(Action::HandOver {
-            successor: 1,
-            cause
-        })
-    );
-}
-
-#[test]
-fn follower_of_version_1_takes_over_on_request() {
-    let mut leader = Leader::start();
-    leader.link_state = LinkState::Unmonitored;
-    assert_eq!((0..200).find_map(|_| leader.run_tick(0)), None);
-    assert_eq!(
-        leader.monitor.list_follower_reports(),
-        [1, 2].map(|index| (index, Bytes::new()))
-    );
-    let (successor, cause) = (2, HandoverCause::Requested(2, Urgent));
-    leader.monitor.request_handover(cause);
-    assert_eq!(
-        leader.run_tick(0),
-        Some(Action::HandOver { successor, cause })
-    );
 }

@@ -79,11 +79,6 @@ pub(crate) async fn declare_lost(
             ));
         }
     }
-    if let Some((client, _)) =
-        (sweep.peers.iter()).find(|(client, _)| client.get_feature_version() < 2)
-    {
-        return reject(format!("{} must be upgraded first", client.name));
-    }
     let is_voter = |key| {
         (membership.voter_sets.iter().flatten())
             .any(|node_id| membership.members[node_id].public_key == key)

@@ -150,9 +150,6 @@ async fn has_same_entries(
         };
         (index.get_first_index().max(min_index), last)
     };
-    if source.get_feature_version() < 3 {
-        return has_same_fetched_entries(log, source, first_index, last).await;
-    }
     let request = Request::HashEntries {
         first_index,
         target: last,
@@ -212,46 +209,6 @@ pub(crate) async fn hash_entries(
         first_index,
         hash: hasher.finalize().into(),
     })
-}
-
-/// For a `source` of an earlier release, which computes no hash. Fetches batches, from `last` backwards.
-async fn has_same_fetched_entries(
-    log: &LogStore,
-    source: &PeerClient,
-    min_index: u64,
-    last: LogId,
-) -> Result<bool, CallError> {
-    let mut next_log_id = Some(last);
-    let mut max_entry_count = 1;
-    while let Some(log_id) = next_log_id.filter(|_| max_entry_count > 0) {
-        let end_index = log_id.index + 1;
-        let (first_index, own_entries) = {
-            let index = log.lock_index();
-            let first_index = (end_index.saturating_sub(max_entry_count))
-                .max(index.get_first_index().max(min_index));
-            if first_index >= end_index || index.get_log_id(log_id.index) != Some(log_id) {
-                break;
-            }
-            let entries = LogStore::read_entries(&index, first_index..end_index, ENTRY_BATCH_BYTES);
-            (first_index, entries)
-        };
-        let own_entries = own_entries.await?;
-        let entry_count = end_index - first_index;
-        // A batch that exceeds `ENTRY_BATCH_BYTES`, or that `source` has partly purged, is halved.
-        max_entry_count = entry_count / 2;
-        if (own_entries.len() as u64) < entry_count {
-            continue;
-        }
-        match fetch_entries(source, first_index, log_id).await? {
-            FetchResponse::Entries { entries, .. } if entries == own_entries => {}
-            FetchResponse::Purged => continue,
-            _ => return Ok(false),
-        }
-        max_entry_count = entry_count * 2;
-        next_log_id =
-            (first_index.checked_sub(1)).and_then(|index| log.lock_index().get_log_id(index));
-    }
-    Ok(true)
 }
 
 /// Fetches no entry, so the response only tells whether the log of `peer` contains `log_id`.

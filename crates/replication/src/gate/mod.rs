@@ -20,7 +20,7 @@ mod new_entry;
 mod probe;
 mod sweep;
 #[cfg(test)]
-pub(crate) mod tests;
+mod tests;
 
 use std::io;
 use std::sync::Arc;

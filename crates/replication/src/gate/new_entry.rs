@@ -42,7 +42,7 @@ pub(super) async fn plan_recovery(node: &Node) -> Result<RecoveryPlan, Error> {
             }
             _ = retries.tick() => {
                 for client in node.peers.list_clients() {
-                    if client.get_feature_version() >= 2 && called_keys.insert(client.public_key) {
+                    if client.data.is_connected() && called_keys.insert(client.public_key) {
                         calls.push(async move { (client.public_key, request_entry(node, client).await) });
                     }
                 }

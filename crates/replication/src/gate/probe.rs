@@ -110,26 +110,8 @@ pub(crate) async fn probe_peer(
 }
 
 async fn send_probe(node: &Node, client: &PeerClient) -> Option<DetailedProbe> {
-    if client.get_feature_version() < 2 {
-        let Ok(Response::Probe(summary)) = client.call(Request::Probe).await else {
-            return None;
-        };
-        // On a new link, the announcement of the version precedes this response.
-        if client.get_feature_version() < 2 && client.data.is_connected() {
-            return Some(DetailedProbe {
-                summary,
-                membership: None,
-                record: Default::default(),
-            });
-        }
-    }
-    match client
-        .data
-        .send_request(Request::DetailedProbe(
-            node.storage.gate.get_record().fences,
-        ))
-        .await
-    {
+    let fences = node.storage.gate.get_record().fences;
+    match client.call(Request::DetailedProbe(fences)).await {
         Ok(Response::DetailedProbe(probe)) => Some(*probe),
         _ => None,
     }
@@ -149,7 +131,7 @@ fn is_replaced(node: &Node) -> bool {
                 .filter_map(|node_id| node.peers.get_member(*node_id))
                 .filter(|client| {
                     client.data.is_connected()
-                        && client.data.get_peer_identity().incarnation == Some(fence.incarnation)
+                        && client.data.get_peer_incarnation() == Some(fence.incarnation)
                 })
                 .count();
             replaced_count > 0 && 2 * replaced_count >= voter_names.len()
@@ -177,7 +159,7 @@ pub(crate) async fn probe_periodically(node: &Node) -> Error {
         let clients = node.peers.list_clients();
         let probes = (clients.iter())
             .filter(|client| lacks_leader || node.is_fenced(&client.public_key))
-            .filter(|client| client.get_feature_version() >= 2)
+            .filter(|client| client.data.is_connected())
             .map(|client| async move {
                 match probe_peer(node, client).await? {
                     Some(probe) if lacks_leader && !node.is_fenced(&client.public_key) => {

@@ -22,10 +22,10 @@ use crate::membership::Membership;
 use crate::node::Node;
 use crate::raft_network::RaftNetwork;
 use crate::relay::build_relayed_append;
-use crate::rpc::messages::{LINK_PROBE_ID, NOTIFICATION_ID, decode_frame, encode_frame};
+use crate::rpc::messages::{NOTIFICATION_ID, decode_frame, encode_frame};
 use crate::rpc::{
-    Append, LinkIdentity, OperatorRequest, PeerConnection, PeerDialer, ProbeResponse, Request,
-    Response,
+    Append, DetailedProbe, LinkIdentity, OperatorRequest, PeerConnection, PeerDialer,
+    ProbeResponse, Request, Response,
 };
 use crate::server::MAX_REQUESTS_IN_FLIGHT;
 use crate::storage::Storage;
@@ -33,11 +33,11 @@ use crate::storage_contract_tests::PositionMachine;
 use crate::types::{Ballot, ClusterIdentity, CommandBatch, Entry, LogId, Payload, Vote};
 use crate::{GateState, Peer, Replica, ReplicaConfig, ReplicaSettings, Status, initialize};
 
-pub(crate) fn build_key(node_index: u32) -> SigningKey {
+fn build_key(node_index: u32) -> SigningKey {
     SigningKey::from_bytes(&[node_index as u8; 32])
 }
 
-pub(crate) fn build_peer(node_index: u32, address: String) -> Peer {
+fn build_peer(node_index: u32, address: String) -> Peer {
     Peer {
         name: node_index.to_string(),
         address,
@@ -45,7 +45,7 @@ pub(crate) fn build_peer(node_index: u32, address: String) -> Peer {
     }
 }
 
-/// Answers probes with the `(boot_id, term)` pairs of `script`, repeating the last one. Each vote
+/// Answers each sweep with the next `(boot_id, term)` pair of `script`, repeating the last one. Each vote
 /// is a committed one for replica 0. It refuses an append that leaves a gap.
 async fn spawn_scripted_peer(node_index: u32, script: &'static [(u128, u64)]) -> Peer {
     let (event_sender, mut events) = mpsc::channel(16);
@@ -65,34 +65,15 @@ async fn spawn_scripted_peer(node_index: u32, script: &'static [(u128, u64)]) ->
     let peer = build_peer(node_index, listener.get_local_address().to_string());
     tokio::spawn(async move {
         let _listener = listener;
-        let mut steps = script.iter().chain(script.last().into_iter().cycle());
+        let mut sweep_count = 0;
         let (mut links, mut last_log_id) = (HashMap::new(), None);
         while let Some(event) = events.recv().await {
             match event {
                 LinkEvent::Connected(link) => drop(links.insert(link.get_id(), link)),
                 LinkEvent::Frame(link_id, frame) => {
-                    let request_id = match decode_frame(&frame) {
-                        Ok((request_id, Request::Probe)) => request_id,
-                        Ok((request_id, Request::Append(append))) => {
-                            let response = match append.previous {
-                                Some(log_id) if Some(log_id) > last_log_id => {
-                                    Response::Conflict { log_id, hint: None }
-                                }
-                                _ => {
-                                    last_log_id = append.entries.last().map(|entry| entry.log_id);
-                                    Response::Appended(last_log_id)
-                                }
-                            };
-                            let _ = links[&link_id].send(encode_frame(request_id, &response));
-                            continue;
-                        }
-                        _ => continue,
-                    };
-                    let (boot_id, term) = match request_id {
-                        LINK_PROBE_ID => script[0],
-                        _ => *steps.next().unwrap(),
-                    };
-                    let response = Response::Probe(ProbeResponse {
+                    let (request_id, request) = decode_frame(&frame).unwrap();
+                    let (boot_id, term) = script[sweep_count.min(script.len() - 1)];
+                    let summary = ProbeResponse {
                         cluster_id: [0; 32],
                         replica_count: 3,
                         node_index,
@@ -103,7 +84,32 @@ async fn spawn_scripted_peer(node_index: u32, script: &'static [(u128, u64)]) ->
                             is_committed: true,
                         }),
                         last_log_id: None,
-                    });
+                    };
+                    let response = match request {
+                        Request::Probe => Response::Probe(summary),
+                        Request::DetailedProbe(_) => {
+                            Response::DetailedProbe(Box::new(DetailedProbe {
+                                summary,
+                                membership: None,
+                                record: Default::default(),
+                            }))
+                        }
+                        // Only a sweep sends it, after its probe.
+                        Request::GetRevocations => {
+                            sweep_count += 1;
+                            Response::Revocations(Default::default())
+                        }
+                        Request::Append(append) => match append.previous {
+                            Some(log_id) if Some(log_id) > last_log_id => {
+                                Response::Conflict { log_id, hint: None }
+                            }
+                            _ => {
+                                last_log_id = append.entries.last().map(|entry| entry.log_id);
+                                Response::Appended(last_log_id)
+                            }
+                        },
+                        _ => continue,
+                    };
                     let _ = links[&link_id].send(encode_frame(request_id, &response));
                 }
                 LinkEvent::Disconnected(_) => {}
@@ -114,7 +120,7 @@ async fn spawn_scripted_peer(node_index: u32, script: &'static [(u128, u64)]) ->
 }
 
 /// Configures replica 0, which lists `other_peers` after itself.
-pub(crate) fn build_config(directory: &TempDir, other_peers: &[Peer]) -> ReplicaConfig {
+fn build_config(directory: &TempDir, other_peers: &[Peer]) -> ReplicaConfig {
     ReplicaConfig {
         data_dir: directory.path().to_owned(),
         node_index: 0,
@@ -140,7 +146,7 @@ async fn start_replica(directory: &TempDir, other_peers: &[Peer]) -> Replica {
 }
 
 /// Creates the directory of a replica of three whose membership has no keys, as in feature version 1.
-pub(crate) fn create_directory_without_member_keys() -> TempDir {
+fn create_directory_without_member_keys() -> TempDir {
     let directory = TempDir::new().unwrap();
     let log = LogStore::open(&directory.path().join("log"), 16 << 10).unwrap();
     let ballot = Ballot {

@@ -55,7 +55,7 @@ impl PeerClient {
         }
     }
 
-    /// Returns the version that the peer announced on the data connection, or 1.
+    /// Returns the version that the peer announced on the data connection, or 0 without a link.
     pub fn get_feature_version(&self) -> u32 {
         self.data.get_feature_version()
     }

@@ -78,22 +78,14 @@ fn needs_same_incarnation(request: &Request) -> bool {
 
 type PendingCalls = Mutex<HashMap<u64, oneshot::Sender<Response>>>;
 
-#[derive(Clone, Copy, Default)]
-pub(crate) struct PeerIdentity {
-    /// `None` while the peer is empty.
-    pub incarnation: Option<u128>,
-    /// Releases up to 0.2.0 neither send nor accept `Request::Identify`.
-    pub supports_identify: bool,
-}
-
 #[derive(Default)]
 pub(super) struct ConnectionState {
     pub link: watch::Sender<Option<Link>>,
     pub pending_calls: PendingCalls,
     /// 0 until the peer announces one.
     pub feature_version: AtomicU32,
-    /// As of the current link, or else the last one.
-    pub peer_identity: Mutex<PeerIdentity>,
+    /// As of the current link, or else the last one. `None` while the peer is empty.
+    pub peer_incarnation: Mutex<Option<u128>>,
 }
 
 impl ConnectionState {
@@ -143,13 +135,13 @@ impl PeerConnection {
         }
     }
 
-    pub fn get_peer_identity(&self) -> PeerIdentity {
-        *self.state.peer_identity.lock()
+    pub fn get_peer_incarnation(&self) -> Option<u128> {
+        *self.state.peer_incarnation.lock()
     }
 
-    /// Returns the version that the peer announced on the current link, or 1.
+    /// Returns the version that the peer announced on the current link, or 0 without a link.
     pub fn get_feature_version(&self) -> u32 {
-        self.state.feature_version.load(Ordering::Relaxed).max(1)
+        self.state.feature_version.load(Ordering::Relaxed)
     }
 
     pub fn is_connected(&self) -> bool {
@@ -239,7 +231,7 @@ impl PeerConnection {
         let own_incarnation = self.dialer.get_incarnation();
         if request.needs_same_incarnation
             && own_incarnation.is_some()
-            && own_incarnation != self.get_peer_identity().incarnation
+            && own_incarnation != self.get_peer_incarnation()
         {
             return Err(CallError::Rejected(format!(
                 "peer {name} is empty, or was restored or initialized separately"

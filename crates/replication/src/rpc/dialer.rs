@@ -13,7 +13,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until};
 
 use super::LINK_EVENT_CAPACITY;
-use super::connection::{ConnectionState, PeerConnection, PeerIdentity};
+use super::connection::{ConnectionState, PeerConnection};
 use super::messages::{
     LINK_PROBE_ID, LinkIdentity, NOTIFICATION_ID, Request, Response, decode_frame, encode_frame,
 };
@@ -142,14 +142,13 @@ impl PeerDialer {
     ) -> Option<()> {
         let mut link_identity = self.link_identity.subscribe();
         let send_probe = || link.send(encode_frame(LINK_PROBE_ID, &Request::Probe)).ok();
-        let mut supports_identify = false;
         let mut next_probe_at = None;
         link_identity.mark_changed();
         send_probe()?;
         loop {
             let event = tokio::select! {
                 biased;
-                Ok(()) = link_identity.changed(), if supports_identify => {
+                Ok(()) = link_identity.changed() => {
                     if let Some(identity) = link_identity.borrow_and_update().clone() {
                         link.send(encode_frame(NOTIFICATION_ID, &Request::Identify(identity))).ok()?;
                     }
@@ -169,7 +168,6 @@ impl PeerDialer {
                 Ok((NOTIFICATION_ID, Response::ReadIndex(version))) => {
                     (state.feature_version).store(version as u32, Ordering::Relaxed);
                 }
-                Ok((NOTIFICATION_ID, Response::TransferAccepted)) => supports_identify = true,
                 Ok((NOTIFICATION_ID, Response::SnapshotChunk { offset, .. })) => {
                     if let Some(clock) = &self.wall_clock {
                         clock.handle_announced_time(link.get_peer_key(), offset);
@@ -178,10 +176,7 @@ impl PeerDialer {
                 Ok((LINK_PROBE_ID, Response::Probe(probe))) => {
                     next_probe_at = (probe.incarnation.is_none())
                         .then(|| Instant::now() + EMPTY_PEER_PROBE_INTERVAL);
-                    *state.peer_identity.lock() = PeerIdentity {
-                        incarnation: probe.incarnation,
-                        supports_identify,
-                    };
+                    *state.peer_incarnation.lock() = probe.incarnation;
                     state.link.send_replace(Some(link.clone()));
                 }
                 Ok((request_id, response)) => {

@@ -18,8 +18,8 @@ use crate::types::{ClusterIdentity, CommandBatch, Entry, LogId, Vote};
 
 const PROTOCOL_VERSION: u8 = 1;
 
-/// The requests, log entries and commands that this program knows. Those of version 1 are known to
-/// every replica. A later one is sent only to a replica that has announced its version.
+/// The requests, log entries and commands that this program knows. Those of version 3 are known to
+/// every peer. A later one is sent only to a replica that has announced its version.
 pub const FEATURE_VERSION: u32 = 4;
 
 /// A request with this id gets no response.
@@ -66,36 +66,35 @@ pub(crate) enum Request {
     ReadIndex,
     /// A notification.
     LeaderReport(Bytes),
-    /// A notification, from feature version 2.
+    /// A notification.
     Heartbeat(Heartbeat),
-    /// Feature version 2. Answered by `DetailedProbe` once the fences are durable, also while the boot
+    /// Answered by `DetailedProbe` once the fences are durable, also while the boot
     /// gate is closed.
     DetailedProbe(Fences),
-    /// Feature version 2. Answered by `Committed`.
+    /// Answered by `Committed`.
     CommitEmptyEntry,
-    /// Feature version 2. Answered by `Done`, also while the boot gate is closed.
+    /// Answered by `Done`, also while the boot gate is closed.
     AcceptDeclaration(Fences),
-    /// Feature version 2. Accepted only from the replica's own key. Answered by `Done`.
+    /// Accepted only from the replica's own key. Answered by `Done`.
     Operator(OperatorRequest),
-    /// Feature version 2. Stores a batch under an id, in memory. Answered by `Done`.
+    /// Stores a batch under an id, in memory. Answered by `Done`.
     Stage(u128, CommandBatch),
-    /// Feature version 2. Like `Append`, with blanks for the payloads that were staged.
+    /// Like `Append`, with blanks for the payloads that were staged.
     AppendStaged(Append, Vec<StagedEntry>),
-    /// A notification, only to a listener that has announced its support. It precedes all other
-    /// requests of a replica with an incarnation, except probes.
+    /// A notification. It precedes all other requests of a replica with an incarnation, except probes.
     Identify(LinkIdentity),
-    /// A notification, from feature version 3.
+    /// A notification.
     ReportRevocations(RevocationReport),
-    /// Feature version 3. Answered by `Revocations`, also while the boot gate is closed.
+    /// Answered by `Revocations`, also while the boot gate is closed.
     GetRevocations,
-    /// Feature version 3. Answered by `RemovedLearners`, also while the boot gate is closed.
+    /// Answered by `RemovedLearners`, also while the boot gate is closed.
     GetRemovedLearners,
-    /// Feature version 3. Asks for a hash of the retained entries from `first_index` to `target`.
+    /// Asks for a hash of the retained entries from `first_index` to `target`.
     /// Answered by `EntryHash`, also while the boot gate is closed.
     HashEntries { first_index: u64, target: LogId },
-    /// Feature version 3. Answered by `Notice`.
+    /// Answered by `Notice`.
     GetNotice,
-    /// Feature version 3. Answered by `MembershipHistory`, also while the boot gate is closed.
+    /// Answered by `MembershipHistory`, also while the boot gate is closed.
     GetMembershipHistory,
 }
 
@@ -240,8 +239,8 @@ pub(crate) struct AppliedBatch {
     pub responses: Vec<Bytes>,
 }
 
-/// The first frames that a listener sends: its feature version, its support of `Request::Identify`,
-/// and its wall time. An earlier release decodes them as responses to no call, and drops them.
+/// The first frames that a listener sends: its feature version, the frame for which release
+/// 0.3.0 waits before it sends `Request::Identify`, and its wall time.
 pub(crate) fn encode_announcements(unix_ms: Option<u64>) -> impl Iterator<Item = Bytes> {
     let wall_time = unix_ms.map(|offset| Response::SnapshotChunk {
         offset,

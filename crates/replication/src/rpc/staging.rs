@@ -68,7 +68,7 @@ impl OutgoingBatches {
             return Some(batches[index].transfer.clone());
         }
         let staged_bytes: usize = batches.iter().map(|outgoing| outgoing.size_bytes).sum();
-        if connection.get_feature_version() < 2 || staged_bytes > MAX_OUTGOING_BYTES {
+        if !connection.is_connected() || staged_bytes > MAX_OUTGOING_BYTES {
             return None;
         }
         let (connection, request) = (connection.clone(), request.clone());

@@ -3,7 +3,6 @@
 mod cluster;
 mod dead_peer;
 mod disks;
-mod earlier_releases;
 mod foreign_peers;
 mod handover;
 mod initialization;
