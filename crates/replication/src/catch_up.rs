@@ -5,25 +5,14 @@
 
 use std::io;
 
-use crate::error::CallError;
+use crate::error::{CallError, CopyError};
 use crate::log::{ENTRY_BATCH_BYTES, LogStore, Record};
-use crate::node::Node;
-use crate::rpc::{FetchResponse, PeerClient, Request, Response};
+use crate::rpc::{FetchResponse, PeerClient, PeerDialer, Request, Response};
 use crate::snapshot_transfer::download_snapshot;
 use crate::storage::Storage;
 use crate::types::{ClusterIdentity, Entry, LogId, get_next_index};
 
 const FETCH_BYTES: u64 = 4 * ENTRY_BATCH_BYTES;
-
-#[derive(Debug, thiserror::Error)]
-pub(crate) enum CopyError {
-    /// The gate starts again.
-    #[error(transparent)]
-    Peer(#[from] CallError),
-    /// The replica stops.
-    #[error(transparent)]
-    Storage(#[from] io::Error),
-}
 
 fn build_peer_error(cause: String) -> CopyError {
     CopyError::Peer(CallError::Failed(cause))
@@ -58,12 +47,13 @@ pub(crate) async fn answer_fetch(
 
 /// Returns once the last log id is at least `target`, and durable.
 pub(crate) async fn copy_log(
-    node: &Node,
+    storage: &Storage,
+    dialer: &PeerDialer,
     identity: ClusterIdentity,
     source: &PeerClient,
     target: LogId,
 ) -> Result<(), CopyError> {
-    let Storage { log, applier, .. } = &*node.storage;
+    let Storage { log, applier, .. } = storage;
     // Applied entries are committed, so the peer's log agrees with them.
     let mut first_index = get_next_index(applier.get_applied_log_id());
     while log.lock_index().get_last_log_id() < Some(target) {
@@ -94,7 +84,7 @@ pub(crate) async fn copy_log(
                 let follows_applied_state =
                     first_index == get_next_index(applier.get_applied_log_id());
                 first_index += entries.len() as u64;
-                merge_entries(&node.storage, &entries).await?;
+                merge_entries(storage, &entries).await?;
                 // Raft would otherwise load the whole copied range into memory to apply it.
                 if follows_applied_state {
                     entries.retain(|entry| entry.log_id.index < committed_end_index);
@@ -102,14 +92,14 @@ pub(crate) async fn copy_log(
                 }
             }
             FetchResponse::Purged => {
-                let (state, sink) = download_snapshot(node, source).await?;
+                let (state, sink) = download_snapshot(storage, dialer, source).await?;
                 if state.log_id.index < first_index {
                     return Err(build_peer_error(format!(
                         "the snapshot ends before index {first_index}"
                     )));
                 }
                 applier.install_snapshot(sink, Some(state.log_id)).await?;
-                node.storage.align_log().await?;
+                storage.align_log().await?;
                 first_index = state.log_id.index + 1;
             }
             FetchResponse::TargetMissing => {

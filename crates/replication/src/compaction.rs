@@ -1,5 +1,6 @@
 //! Bounds the size of the log.
 
+use std::sync::OnceLock;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -8,8 +9,9 @@ use openraft::async_runtime::WatchReceiver;
 
 use crate::Error;
 use crate::applier::Raft;
+use crate::config::{ReplicaConfig, ReplicaSettings};
 use crate::error::CallError;
-use crate::node::Node;
+use crate::storage::Storage;
 use crate::types::{LogId, get_next_index};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
@@ -17,24 +19,27 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_APPLY_BACKLOG_BYTES: u64 = 128 << 20;
 
 /// Returns only on failure.
-pub(crate) async fn compact_log(node: &Node) -> Error {
+pub(crate) async fn compact_log(
+    config: &ReplicaConfig,
+    storage: &Storage,
+    raft: &OnceLock<Raft>,
+) -> Error {
     loop {
         tokio::time::sleep(CHECK_INTERVAL).await;
-        if let Err(error) = node.storage.log.maintain_segments().await {
+        if let Err(error) = storage.log.maintain_segments().await {
             return Error::Io(format!(
                 "cannot prepare a log segment in {}: {error}",
-                node.config.data_dir.display()
+                config.data_dir.display()
             ));
         }
-        if let Some(raft) = node.raft.get() {
-            request_purge(node, raft).await;
+        if let Some(raft) = raft.get() {
+            request_purge(&config.settings, storage, raft).await;
         }
     }
 }
 
 /// Takes the next step towards a purge: first an fsync of the applied state, then the purge.
-async fn request_purge(node: &Node, raft: &Raft) {
-    let settings = &node.config.settings;
+async fn request_purge(settings: &ReplicaSettings, storage: &Storage, raft: &Raft) {
     let (applied_end, persisted_end, replicated_end) = {
         let metrics = raft.metrics();
         let metrics = metrics.borrow_watched();
@@ -53,7 +58,7 @@ async fn request_purge(node: &Node, raft: &Raft) {
         )
     };
     let purge_end = {
-        let index = node.storage.log.lock_index();
+        let index = storage.log.lock_index();
         let peer_end = replicated_end.max(index.find_suffix_start(settings.max_log_bytes));
         let purge_end = index
             .find_suffix_start(settings.retained_log_bytes)
@@ -70,19 +75,23 @@ async fn request_purge(node: &Node, raft: &Raft) {
     }
     if let Some(last_index) = purge_end.min(persisted_end).checked_sub(1) {
         let _ = raft.trigger().purge_log(last_index).await;
-        (node.storage.purge_end_index).fetch_max(last_index + 1, Ordering::Relaxed);
+        (storage.purge_end_index).fetch_max(last_index + 1, Ordering::Relaxed);
     }
 }
 
 /// Only applied entries can be purged, so a follower takes no more while it has too many to apply.
 /// Entries after `committed` do not count, since their commit may need further entries.
-pub(crate) fn check_apply_backlog(node: &Node, committed: Option<LogId>) -> Result<(), CallError> {
-    let applied = node.storage.applier.get_applied_log_id();
-    let index = node.storage.log.lock_index();
+pub(crate) fn check_apply_backlog(
+    storage: &Storage,
+    max_log_bytes: u64,
+    committed: Option<LogId>,
+) -> Result<(), CallError> {
+    let applied = storage.applier.get_applied_log_id();
+    let index = storage.log.lock_index();
     let [applied_bytes, committed_bytes] =
         [applied, committed].map(|log_id| index.get_prefix_bytes(get_next_index(log_id)));
     let size_bytes = committed_bytes.saturating_sub(applied_bytes);
-    if size_bytes > MAX_APPLY_BACKLOG_BYTES.min(node.config.settings.max_log_bytes) {
+    if size_bytes > MAX_APPLY_BACKLOG_BYTES.min(max_log_bytes) {
         let cause = format!("{size_bytes} bytes of committed entries are not applied yet");
         return Err(CallError::Rejected(cause));
     }

@@ -80,6 +80,10 @@ pub(crate) enum CallError {
 }
 
 impl CallError {
+    pub fn from_failure(cause: impl ToString) -> Self {
+        Self::Failed(cause.to_string())
+    }
+
     pub fn from_unexpected_response() -> Self {
         Self::Failed("the response type does not match the request".to_owned())
     }
@@ -90,6 +94,19 @@ impl From<io::Error> for CallError {
         Self::Failed(error.to_string())
     }
 }
+
+/// Why a log or a snapshot was not copied from a peer.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum CopyError {
+    /// A later attempt may succeed.
+    #[error(transparent)]
+    Peer(#[from] CallError),
+    /// The replica stops.
+    #[error(transparent)]
+    Storage(#[from] io::Error),
+}
+
+pub(crate) const DIFFERENT_HISTORIES_CAUSE: &str = "it and this replica have committed different histories; move aside the data directory of the one whose history is to be discarded";
 
 pub(crate) const STOPPED_CAUSE: &str = "the replica has stopped";
 

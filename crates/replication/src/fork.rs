@@ -10,20 +10,20 @@ use std::io;
 use futures::future::try_join_all;
 
 use crate::blocking::run_blocking;
-use crate::gate::{DIFFERENT_HISTORIES_CAUSE, probe_peer};
+use crate::error::DIFFERENT_HISTORIES_CAUSE;
 use crate::gate_record::ForkRecord;
 use crate::membership::{Membership, PublicKey};
-use crate::node::Node;
+use crate::probe::Prober;
 use crate::rpc::{PeerClient, Request, Response};
 use crate::{Error, GateState};
 
 const FORK_CAUSE: &str = "its cluster has added replicas that this replica's data directory lacks. This replica has led alone, or with other rolled-back replicas, since a rollback, and the cluster lacks what it has acknowledged since then; move this replica's data directory aside, and start it with the latest manifest. If no such cluster exists, restore from that directory instead";
 
 /// Makes each later start stay in the boot gate, and returns the error that stops this one.
-pub(crate) async fn record_fork(node: &Node, peer_name: String) -> Error {
+pub(crate) async fn record_fork(prober: &Prober, peer_name: String) -> Error {
     let error = Error::from_fatal(format!("refusing peer {peer_name}: {FORK_CAUSE}"));
-    if let Some(incarnation) = node.peers.dialer.get_incarnation() {
-        let gate = node.storage.gate.clone();
+    if let Some(incarnation) = prober.peers.dialer.get_incarnation() {
+        let gate = prober.storage.gate.clone();
         let record = ForkRecord {
             incarnation,
             peer_name,
@@ -36,9 +36,9 @@ pub(crate) async fn record_fork(node: &Node, peer_name: String) -> Error {
 }
 
 /// Returns the state in which the gate stays if an earlier run of this incarnation was a fork.
-pub(crate) fn find_recorded_fork(node: &Node) -> Option<GateState> {
-    let record = node.storage.gate.get_fork_record()?;
-    (Some(record.incarnation) == node.peers.dialer.get_incarnation()).then(|| {
+pub(crate) fn find_recorded_fork(prober: &Prober) -> Option<GateState> {
+    let record = prober.storage.gate.get_fork_record()?;
+    (Some(record.incarnation) == prober.peers.dialer.get_incarnation()).then(|| {
         GateState::PeerMismatch {
             peer: record.peer_name.clone(),
             cause: FORK_CAUSE.to_owned(),
@@ -49,27 +49,27 @@ pub(crate) fn find_recorded_fork(node: &Node) -> Option<GateState> {
 /// Call it before `next` is appended. Only a sole voter records anything, since no other leader can
 /// promote its learners: if `next` is lost, the next change that keeps them deletes their record.
 pub(crate) async fn record_removed_learners(
-    node: &Node,
+    prober: &Prober,
     previous: &Membership,
     next: &Membership,
 ) -> io::Result<()> {
-    let recorded_ids = get_removed_learner_ids(node);
+    let recorded_ids = get_removed_learner_ids(prober);
     let mut node_ids = recorded_ids.clone();
     if previous.has_one_voter() {
         node_ids.extend((previous.members.keys()).filter(|id| previous.is_learner(**id)));
     }
     node_ids.retain(|id| !next.members.contains_key(id));
-    match node.peers.dialer.get_incarnation() {
+    match prober.peers.dialer.get_incarnation() {
         Some(incarnation) if node_ids != recorded_ids => {
-            let gate = node.storage.gate.clone();
+            let gate = prober.storage.gate.clone();
             run_blocking(move || gate.set_removed_learners(incarnation, node_ids)).await
         }
         _ => Ok(()),
     }
 }
 
-pub(crate) fn get_removed_learner_ids(node: &Node) -> BTreeSet<u64> {
-    (node.storage.gate).get_removed_learner_ids(node.peers.dialer.get_incarnation())
+pub(crate) fn get_removed_learner_ids(prober: &Prober) -> BTreeSet<u64> {
+    (prober.storage.gate).get_removed_learner_ids(prober.peers.dialer.get_incarnation())
 }
 
 /// Returns `None` if the peer does not answer.
@@ -81,29 +81,29 @@ pub(crate) async fn fetch_removed_learner_ids(client: &PeerClient) -> Option<BTr
 }
 
 /// Returns the keys that a sole voter may add. Fails if one of its peers shows that it is a fork.
-pub(crate) async fn check_unadded_peers(node: &Node) -> Result<Vec<PublicKey>, Error> {
-    let mut clients = node.peers.list_clients();
+pub(crate) async fn check_unadded_peers(prober: &Prober) -> Result<Vec<PublicKey>, Error> {
+    let mut clients = prober.peers.list_clients();
     clients.retain(|client| {
-        client.data.is_connected() && node.peers.find_node_id(&client.public_key).is_none()
+        client.data.is_connected() && prober.peers.find_node_id(&client.public_key).is_none()
     });
-    let probes = try_join_all(clients.iter().map(|client| probe_peer(node, client))).await?;
+    let probes = try_join_all(clients.iter().map(|client| prober.probe_peer(client))).await?;
     // Read after the probes, so that it includes every entry that this replica had sent by then.
-    let own = node.storage.get_membership().unwrap_or_default();
+    let own = prober.storage.get_membership().unwrap_or_default();
     let mut keys = Vec::new();
     for (client, probe) in clients.iter().zip(probes) {
         let Some(probe) = probe else { continue };
         if let Some(other) = &probe.membership
-            && probe.summary.incarnation == node.peers.dialer.get_incarnation()
+            && probe.summary.incarnation == prober.peers.dialer.get_incarnation()
         {
-            if own.is_sole_voter_without_promotion(&get_removed_learner_ids(node), other) {
-                return Err(record_fork(node, client.name.clone()).await);
+            if own.is_sole_voter_without_promotion(&get_removed_learner_ids(prober), other) {
+                return Err(record_fork(prober, client.name.clone()).await);
             }
             if own.is_sole_voter_behind(other) {
                 // Only a voter proves that its addition was committed. Otherwise the boot gate refuses
                 // the peer for as long as it holds that log.
                 let mut voter_ids = other.voter_sets.iter().flatten();
                 return Err(match voter_ids.any(|id| *id >= own.next_node_id) {
-                    true => record_fork(node, client.name.clone()).await,
+                    true => record_fork(prober, client.name.clone()).await,
                     false => Error::from_fatal(GateState::PeerMismatch {
                         peer: client.name.clone(),
                         cause: DIFFERENT_HISTORIES_CAUSE.to_owned(),

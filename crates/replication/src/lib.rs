@@ -3,6 +3,8 @@
 //!
 //! Commands and responses are opaque bytes. The crate knows nothing about signing, and depends on
 //! no frostproof crate but `transport` and `flow`. `docs/internals/replication.md` describes the design.
+//!
+//! `node` creates the parts and `tasks` runs them. Each part owns its state, and imports neither.
 
 mod applier;
 mod blocking;
@@ -21,6 +23,7 @@ mod heartbeat;
 #[cfg(feature = "bulk-load")]
 mod import;
 mod leader_report;
+mod leader_router;
 mod log;
 mod membership;
 mod membership_change;
@@ -29,6 +32,8 @@ mod node;
 mod notice;
 mod operator;
 mod peer_table;
+mod periodic_probes;
+mod probe;
 mod proposal_queue;
 mod proposals;
 mod raft_network;

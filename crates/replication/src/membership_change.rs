@@ -13,12 +13,13 @@ use tokio::sync::watch;
 
 use crate::Error;
 use crate::applier::Raft;
-use crate::failover::{HandoverCause, HandoverPriority};
+use crate::failover::{FailoverHandle, HandoverCause, HandoverPriority};
 use crate::fork::{check_unadded_peers, record_removed_learners};
 use crate::membership::{Membership, NODE_ID_LIMIT, PublicKey, RaftMembership};
-use crate::node::Node;
 use crate::peer_table::{PeerList, PeerTable};
+use crate::probe::Prober;
 use crate::rpc::PeerConnection;
+use crate::status::StatusPublisher;
 use crate::unadded_peers::list_addable_keys;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -36,14 +37,20 @@ enum Step {
 }
 
 /// Returns only on failure.
-pub(crate) async fn change_membership(node: &Node, raft: &Raft) -> Result<(), Error> {
-    let (peers, failover, status) = (&node.peers, &node.failover, &node.status);
+pub(crate) async fn change_membership(
+    prober: &Prober,
+    failover: &FailoverHandle,
+    status: &StatusPublisher,
+    raft: &Raft,
+) -> Result<(), Error> {
+    let peers = &prober.peers;
     let mut committed_end_indexes = VecDeque::new();
     let mut address_checks = AddressChecks::new();
     loop {
-        let checked_keys = match node.is_sole_voter() {
-            true => check_unadded_peers(node).await?,
-            false => list_addable_keys(node).await?,
+        let is_leading = status.borrow().leading_term.is_some();
+        let checked_keys = match prober.is_sole_voter() {
+            true => check_unadded_peers(prober).await?,
+            false => list_addable_keys(prober, is_leading).await?,
         };
         let metrics = raft.metrics().borrow_watched().clone();
         let current = Membership::from(metrics.membership_config.membership());
@@ -58,7 +65,6 @@ pub(crate) async fn change_membership(node: &Node, raft: &Raft) -> Result<(), Er
             is_reachable(node_id)
                 && matched.is_some_and(|log_id| log_id.next_index() >= min_end_index)
         };
-        let is_leading = status.borrow().leading_term.is_some();
         // An entry that a majority of full disks refuses would block the next term's read barriers.
         let has_writable_majority = current.voter_sets.iter().all(|voters| {
             let is_writable = |node_id: &&u64| match **node_id == metrics.id {
@@ -85,7 +91,7 @@ pub(crate) async fn change_membership(node: &Node, raft: &Raft) -> Result<(), Er
             .filter(|step| has_writable_majority || !matches!(step, Step::SetMembers(_))),
         };
         if let Some(Step::SetMembers(next) | Step::Append(next)) = &step
-            && let Err(error) = record_removed_learners(node, &current, next).await
+            && let Err(error) = record_removed_learners(prober, &current, next).await
         {
             tracing::warn!(%error, "cannot record the removed learners, so the membership stays unchanged");
             step = None;

@@ -5,11 +5,11 @@
 //! replicas know that key too, so a notice never makes its receiver trust anyone.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use ed25519_dalek::SigningKey;
 use frostproof_transport::LinkEvent;
 use futures::future::join_all;
 use tokio::sync::watch;
@@ -19,12 +19,12 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::Error;
 use crate::fork::{get_removed_learner_ids, record_fork};
 use crate::membership::{Membership, PublicKey};
-use crate::node::Node;
-use crate::peer_table::PeerTable;
+use crate::peer_table::{PeerTable, derive_notice_key};
+use crate::probe::Prober;
 use crate::rpc::messages::{NOTIFICATION_ID, decode_frame, encode_frame};
 use crate::rpc::{PeerClient, PeerDialer, Request, Response};
+use crate::status::Status;
 
-const KEY_TAG: &[u8; 16] = b"frostproof/notif";
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const REPEAT_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_NOTICE_BYTES: usize = 16 << 10;
@@ -104,70 +104,137 @@ impl ReceivedNotices {
     }
 }
 
-pub(crate) fn derive_notice_key(incarnation: u128) -> SigningKey {
-    let mut seed = [0; 32];
-    seed[..16].copy_from_slice(KEY_TAG);
-    seed[16..].copy_from_slice(&incarnation.to_le_bytes());
-    SigningKey::from_bytes(&seed)
+pub(crate) struct Notices {
+    prober: Arc<Prober>,
+    status: watch::Receiver<Status>,
+    /// Sent with this replica's notices.
+    pub payload: watch::Sender<Bytes>,
+    pub received: watch::Sender<ReceivedNotices>,
+    /// Of the notices that can show a rollback of this replica, that with the highest serial, or serial 0.
+    rollback_notice: watch::Sender<MembershipNotice>,
 }
 
-pub(crate) fn build_notice(node: &Node) -> MembershipNotice {
-    let membership = node.peers.get_membership();
-    MembershipNotice {
-        sender_name: node.config.peers[node.config.node_index].name.clone(),
-        serial: membership.serial,
-        voter_sets: membership.voter_sets.clone(),
-        configured_serial: node.peers.configured.borrow().serial,
-        payload: node.notice_payload.borrow().clone(),
+impl Notices {
+    pub fn new(prober: Arc<Prober>, status: watch::Receiver<Status>) -> Self {
+        Self {
+            prober,
+            status,
+            payload: watch::Sender::default(),
+            received: watch::Sender::default(),
+            rollback_notice: watch::Sender::default(),
+        }
     }
-}
 
-pub(crate) fn receive_notice(node: &Node, frame: &[u8]) {
-    if frame.len() <= MAX_NOTICE_BYTES
-        && let Ok((_, notice)) = decode_frame(frame)
-    {
-        store_notice(node, None, notice);
+    pub fn build_notice(&self) -> MembershipNotice {
+        let membership = self.prober.peers.get_membership();
+        MembershipNotice {
+            sender_name: self.prober.peers.own_name.clone(),
+            serial: membership.serial,
+            voter_sets: membership.voter_sets.clone(),
+            configured_serial: self.prober.peers.configured.borrow().serial,
+            payload: self.payload.borrow().clone(),
+        }
     }
-}
 
-/// `sender_key` is `None` for the notice key. A superseded notice hides no evidence of a rollback.
-fn store_notice(node: &Node, sender_key: Option<PublicKey>, notice: MembershipNotice) {
-    (node.received_notices).send_if_modified(|notices| notices.insert(sender_key, &notice));
-    let held_serial = find_later_notice(node).map_or(0, |held| held.serial);
-    if notice.serial >= held_serial
-        && !is_superseded(node, &notice)
-        && notice != *node.rollback_notice.borrow()
-    {
-        node.rollback_notice.send_replace(notice);
+    pub fn receive_notice(&self, frame: &[u8]) {
+        if frame.len() <= MAX_NOTICE_BYTES
+            && let Ok((_, notice)) = decode_frame(frame)
+        {
+            self.store_notice(None, notice);
+        }
     }
-}
 
-fn is_superseded(node: &Node, notice: &MembershipNotice) -> bool {
-    (node.storage.get_membership())
-        .is_some_and(|own| notice.is_superseded(&own, &get_removed_learner_ids(node)))
-}
+    /// `sender_key` is `None` for the notice key. A superseded notice hides no evidence of a rollback.
+    fn store_notice(&self, sender_key: Option<PublicKey>, notice: MembershipNotice) {
+        (self.received).send_if_modified(|notices| notices.insert(sender_key, &notice));
+        let held_serial = self.find_later_notice().map_or(0, |held| held.serial);
+        if notice.serial >= held_serial
+            && !self.is_superseded(&notice)
+            && notice != *self.rollback_notice.borrow()
+        {
+            self.rollback_notice.send_replace(notice);
+        }
+    }
 
-/// Asks for notices, since no peer sends one beside a working link: the leader while the log has a later
-/// serial than the configured list, and each member that this list removes, since a later one may
-/// have been published there. Never returns.
-pub(crate) async fn fetch_notices(node: &Node) {
-    loop {
-        tokio::time::sleep(REPEAT_INTERVAL).await;
-        let configured = node.peers.configured.borrow().clone();
-        let is_outdated = configured.serial < node.peers.get_membership().serial;
-        let leader_index = node.status.borrow().leader_index;
-        let mut members = node.peers.list_members();
-        members.retain(|(index, client)| {
-            let key = client.public_key;
-            let is_removed = configured.peers.iter().all(|peer| peer.public_key != key);
-            is_removed || (is_outdated && leader_index == Some(*index))
-        });
-        join_all(members.iter().map(|(_, client)| async {
-            if let Some(notice) = request_notice(&node.peers, client).await {
-                store_notice(node, Some(client.public_key), notice);
+    fn is_superseded(&self, notice: &MembershipNotice) -> bool {
+        (self.prober.storage.get_membership())
+            .is_some_and(|own| notice.is_superseded(&own, &get_removed_learner_ids(&self.prober)))
+    }
+
+    /// Asks for notices, since no peer sends one beside a working link: the leader while the log has a later
+    /// serial than the configured list, and each member that this list removes, since a later one may
+    /// have been published there. Never returns.
+    pub async fn fetch_notices(&self) {
+        loop {
+            tokio::time::sleep(REPEAT_INTERVAL).await;
+            let configured = self.prober.peers.configured.borrow().clone();
+            let is_outdated = configured.serial < self.prober.peers.get_membership().serial;
+            let leader_index = self.status.borrow().leader_index;
+            let mut members = self.prober.peers.list_members();
+            members.retain(|(index, client)| {
+                let key = client.public_key;
+                let is_removed = configured.peers.iter().all(|peer| peer.public_key != key);
+                is_removed || (is_outdated && leader_index == Some(*index))
+            });
+            join_all(members.iter().map(|(_, client)| async {
+                if let Some(notice) = request_notice(&self.prober.peers, client).await {
+                    self.store_notice(Some(client.public_key), notice);
+                }
+            }))
+            .await;
+        }
+    }
+
+    /// Returns a notice of a serial above those of this replica's log and configuration, unless it is superseded.
+    pub fn find_later_notice(&self) -> Option<MembershipNotice> {
+        let stored_serial =
+            (self.prober.storage.get_membership()).map_or(0, |membership| membership.serial);
+        let known_serial = stored_serial.max(self.prober.peers.configured.borrow().serial);
+        let notice = self.rollback_notice.borrow().clone();
+        (notice.serial > known_serial && !self.is_superseded(&notice)).then_some(notice)
+    }
+
+    /// Only a sole voter can have created a later membership, so a notice of one shows its rollback.
+    pub async fn wait_for_rollback_notice(&self) -> Error {
+        let mut notices = self.rollback_notice.subscribe();
+        loop {
+            if let Some(notice) = self
+                .find_later_notice()
+                .filter(|_| self.prober.is_sole_voter())
+            {
+                return record_fork(&self.prober, notice.sender_name).await;
             }
-        }))
-        .await;
+            let _ = notices.changed().await;
+        }
+    }
+
+    /// Sends notices to each member to which this replica has no link. Never returns.
+    pub async fn send_notices(&self) {
+        let notice = watch::Sender::new(MembershipNotice::default());
+        let mut tasks = BTreeMap::new();
+        loop {
+            tokio::time::sleep(CHECK_INTERVAL).await;
+            let Some(incarnation) = self.prober.peers.dialer.get_incarnation() else {
+                continue;
+            };
+            notice.send_replace(self.build_notice());
+            let mut previous_tasks = std::mem::take(&mut tasks);
+            for (_, client) in self.prober.peers.list_members() {
+                let key = client.public_key;
+                if client.data.is_connected() || self.prober.peers.dialer.is_revoked(&key) {
+                    continue;
+                }
+                let task = previous_tasks.remove(&key).unwrap_or_else(|| {
+                    AbortOnDropHandle::new(tokio::spawn(repeat_notice(
+                        (self.prober.peers.dialer).with_key(&derive_notice_key(incarnation)),
+                        key,
+                        client.watch_addresses(),
+                        notice.subscribe(),
+                    )))
+                });
+                tasks.insert(key, task);
+            }
+        }
     }
 }
 
@@ -187,54 +254,6 @@ async fn request_notice(peers: &PeerTable, client: &PeerClient) -> Option<Member
     match client.call(Request::GetNotice).await {
         Ok(Response::Notice(notice)) => Some(notice),
         _ => None,
-    }
-}
-
-/// Returns a notice of a serial above those of this replica's log and configuration, unless it is superseded.
-pub(crate) fn find_later_notice(node: &Node) -> Option<MembershipNotice> {
-    let stored_serial = (node.storage.get_membership()).map_or(0, |membership| membership.serial);
-    let known_serial = stored_serial.max(node.peers.configured.borrow().serial);
-    let notice = node.rollback_notice.borrow().clone();
-    (notice.serial > known_serial && !is_superseded(node, &notice)).then_some(notice)
-}
-
-/// Only a sole voter can have created a later membership, so a notice of one shows its rollback.
-pub(crate) async fn wait_for_rollback_notice(node: &Node) -> Error {
-    let mut notices = node.rollback_notice.subscribe();
-    loop {
-        if let Some(notice) = find_later_notice(node).filter(|_| node.is_sole_voter()) {
-            return record_fork(node, notice.sender_name).await;
-        }
-        let _ = notices.changed().await;
-    }
-}
-
-/// Sends notices to each member to which this replica has no link. Never returns.
-pub(crate) async fn send_notices(node: &Node) {
-    let notice = watch::Sender::new(MembershipNotice::default());
-    let mut tasks = BTreeMap::new();
-    loop {
-        tokio::time::sleep(CHECK_INTERVAL).await;
-        let Some(incarnation) = node.peers.dialer.get_incarnation() else {
-            continue;
-        };
-        notice.send_replace(build_notice(node));
-        let mut previous_tasks = std::mem::take(&mut tasks);
-        for (_, client) in node.peers.list_members() {
-            let key = client.public_key;
-            if client.data.is_connected() || node.peers.dialer.is_revoked(&key) {
-                continue;
-            }
-            let task = previous_tasks.remove(&key).unwrap_or_else(|| {
-                AbortOnDropHandle::new(tokio::spawn(repeat_notice(
-                    (node.peers.dialer).with_key(&derive_notice_key(incarnation)),
-                    key,
-                    client.watch_addresses(),
-                    notice.subscribe(),
-                )))
-            });
-            tasks.insert(key, task);
-        }
     }
 }
 

@@ -3,12 +3,20 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock, Weak};
 
+use ed25519_dalek::SigningKey;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::config::{Peer, ReplicaConfig};
 use crate::membership::{Membership, PublicKey};
 use crate::rpc::{PeerClient, PeerDialer};
+
+pub(crate) fn derive_notice_key(incarnation: u128) -> SigningKey {
+    let mut seed = [0; 32];
+    seed[..16].copy_from_slice(b"frostproof/notif");
+    seed[16..].copy_from_slice(&incarnation.to_le_bytes());
+    SigningKey::from_bytes(&seed)
+}
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct PeerList {
@@ -36,6 +44,7 @@ struct State {
 pub(crate) struct PeerTable {
     pub dialer: PeerDialer,
     pub own_key: PublicKey,
+    pub own_name: String,
     pub configured: watch::Sender<PeerList>,
     /// Supplies the keys until the log has them.
     pub initial_membership: Arc<Membership>,
@@ -50,6 +59,7 @@ impl PeerTable {
         Self {
             dialer,
             own_key: config.peers[config.node_index].public_key,
+            own_name: config.peers[config.node_index].name.clone(),
             configured: watch::Sender::new(PeerList {
                 serial: config.peers_serial,
                 peers: config.peers.clone(),

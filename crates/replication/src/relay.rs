@@ -6,16 +6,18 @@
 use crate::Error;
 use crate::log::{ENTRY_BATCH_BYTES, LogStore};
 use crate::membership::PublicKey;
-use crate::node::Node;
+use crate::peer_table::PeerTable;
 use crate::rpc::{Append, PeerClient, ProbeResponse, Request};
+use crate::storage::Storage;
 use crate::types::get_next_index;
 
 pub(crate) async fn relay_entries(
-    node: &Node,
+    storage: &Storage,
+    peers: &PeerTable,
     peer: &PeerClient,
     probe: &ProbeResponse,
 ) -> Result<(), Error> {
-    if let Some(append) = build_relayed_append(node, &peer.public_key, probe).await? {
+    if let Some(append) = build_relayed_append(storage, peers, &peer.public_key, probe).await? {
         // The next probe shows whether it has arrived.
         peer.data.try_send_notification(&Request::Append(append));
     }
@@ -24,18 +26,19 @@ pub(crate) async fn relay_entries(
 
 /// Returns `None` unless this replica is leaving, and the peer would accept entries that it lacks.
 pub(crate) async fn build_relayed_append(
-    node: &Node,
+    storage: &Storage,
+    peers: &PeerTable,
     peer_key: &PublicKey,
     probe: &ProbeResponse,
 ) -> Result<Option<Append>, Error> {
-    let membership = node.peers.get_membership();
-    if (membership.find_node_id(&node.peers.own_key))
+    let membership = peers.get_membership();
+    if (membership.find_node_id(&peers.own_key))
         .is_some_and(|node_id| membership.can_campaign(node_id))
     {
         return Ok(None);
     }
     let (vote, entries) = {
-        let index = node.storage.log.lock_index();
+        let index = storage.log.lock_index();
         let (Some(vote), Some(last), Some(previous)) = (
             index.metadata.vote,
             index.get_last_log_id(),

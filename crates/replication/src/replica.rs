@@ -148,15 +148,15 @@ impl Replica {
             barriers: barrier_sender,
             stop: stop_sender,
             status: node.status.create_reader(),
-            leader_report: node.leader_report.clone(),
+            leader_report: node.leader_reports.latest.clone(),
             failure,
             running,
             request_timeout: node.config.settings.request_timeout,
             failover: node.failover.clone(),
             revoked_keys: node.peers.dialer.revoked_keys.clone(),
             configured_peers: node.peers.configured.clone(),
-            notice_payload: node.notice_payload.clone(),
-            received_notices: node.received_notices.subscribe(),
+            notice_payload: node.notices.payload.clone(),
+            received_notices: node.notices.received.subscribe(),
             peers: Arc::downgrade(&node.peers),
         };
         tokio::spawn(async move {

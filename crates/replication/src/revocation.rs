@@ -8,9 +8,8 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::gate::answer_probe;
 use crate::membership::PublicKey;
-use crate::node::Node;
+use crate::peer_table::PeerTable;
 use crate::rpc::{PeerClient, ProbeResponse, Request, Response};
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
@@ -39,36 +38,40 @@ impl RevokedKeys {
     }
 }
 
-pub(crate) fn build_report(node: &Node) -> RevocationReport {
-    let serial = node.peers.configured.borrow().serial;
-    let mut keys = node.peers.dialer.revoked_keys.borrow().configured.clone();
-    keys.retain(|key| node.peers.find_node_id(key).is_some());
+pub(crate) fn build_report(peers: &PeerTable) -> RevocationReport {
+    let serial = peers.configured.borrow().serial;
+    let mut keys = peers.dialer.revoked_keys.borrow().configured.clone();
+    keys.retain(|key| peers.find_node_id(key).is_some());
     RevocationReport { serial, keys }
 }
 
 /// A restart loses the reports, so a sweep asks for them. Returns false if the peer does not answer.
-pub(crate) async fn fetch_report(node: &Node, client: &PeerClient, peer: &ProbeResponse) -> bool {
-    let own = answer_probe(node);
-    if !own.can_join(peer) && !peer.can_join(&own) {
+pub(crate) async fn fetch_report(
+    peers: &PeerTable,
+    client: &PeerClient,
+    own: &ProbeResponse,
+    peer: &ProbeResponse,
+) -> bool {
+    if !own.can_join(peer) && !peer.can_join(own) {
         return true;
     }
     let Ok(Response::Revocations(report)) = client.call(Request::GetRevocations).await else {
         return false;
     };
     if !report.keys.is_empty() {
-        receive_report(node, client.public_key, report);
+        receive_report(peers, client.public_key, report);
     }
     true
 }
 
-pub(crate) fn receive_report(node: &Node, sender: PublicKey, report: RevocationReport) {
-    if report.serial <= node.peers.configured.borrow().serial {
+pub(crate) fn receive_report(peers: &PeerTable, sender: PublicKey, report: RevocationReport) {
+    if report.serial <= peers.configured.borrow().serial {
         return;
     }
     let serial = report.serial;
-    let is_new = (node.peers.dialer.revoked_keys)
+    let is_new = (peers.dialer.revoked_keys)
         .send_if_modified(|keys| keys.reports.insert(sender, report.clone()) != Some(report));
-    if let Some(client) = node.peers.find_client(&sender).filter(|_| is_new) {
+    if let Some(client) = peers.find_client(&sender).filter(|_| is_new) {
         let peer = &client.name;
         tracing::warn!(
             peer,
@@ -79,22 +82,22 @@ pub(crate) fn receive_report(node: &Node, sender: PublicKey, report: RevocationR
 }
 
 /// Reports the revoked members to the others, and drops outdated reports. Never returns.
-pub(crate) async fn exchange_reports(node: &Node) {
-    let revoked_keys = &node.peers.dialer.revoked_keys;
+pub(crate) async fn exchange_reports(peers: &PeerTable) {
+    let revoked_keys = &peers.dialer.revoked_keys;
     loop {
         tokio::time::sleep(REPORT_INTERVAL).await;
-        let serial = node.peers.configured.borrow().serial;
+        let serial = peers.configured.borrow().serial;
         revoked_keys.send_if_modified(|keys| {
             let previous_count = keys.reports.len();
             keys.reports.retain(|_, report| report.serial > serial);
             keys.reports.len() != previous_count
         });
-        let report = build_report(node);
+        let report = build_report(peers);
         if report.keys.is_empty() {
             continue;
         }
         let request = Request::ReportRevocations(report);
-        for (_, client) in node.peers.list_members() {
+        for (_, client) in peers.list_members() {
             client.control.try_send_notification(&request);
         }
     }

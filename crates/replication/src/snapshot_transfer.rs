@@ -4,6 +4,7 @@
 //! a sink before it tells openraft, because openraft treats a failed installation as fatal.
 
 use std::io::{self, BufWriter, Read, Write};
+use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use futures::StreamExt;
@@ -12,13 +13,12 @@ use tokio::sync::{Mutex, mpsc, oneshot};
 
 use crate::applier::{AppliedState, Applier, Raft};
 use crate::blocking::run_blocking;
-use crate::catch_up::CopyError;
-use crate::error::CallError;
-use crate::gate::DIFFERENT_HISTORIES_CAUSE;
+use crate::error::{CallError, CopyError, DIFFERENT_HISTORIES_CAUSE};
 use crate::membership_history::fetch_membership_history;
-use crate::node::Node;
-use crate::rpc::{PeerClient, PeerConnection, Request, Response};
+use crate::peer_table::PeerTable;
+use crate::rpc::{PeerClient, PeerConnection, PeerDialer, Request, Response};
 use crate::state_machine::{SnapshotSink, SnapshotSource};
+use crate::storage::Storage;
 use crate::types::{LogId, Vote};
 
 const CHUNK_BYTES: usize = 1 << 20;
@@ -96,24 +96,23 @@ impl Write for ChunkWriter<'_> {
 
 /// Downloads the current state of a peer.
 pub(crate) async fn download_snapshot(
-    node: &Node,
+    storage: &Storage,
+    dialer: &PeerDialer,
     source: &PeerClient,
 ) -> Result<(AppliedState, Box<dyn SnapshotSink>), CopyError> {
-    node.storage.check_snapshot_space()?;
-    let client = source.connect_again(&node.peers.dialer);
-    client
-        .wait_for_link(node.config.settings.build_link_options().handshake_timeout)
-        .await;
+    storage.check_snapshot_space()?;
+    let client = source.connect_again(dialer);
+    client.wait_for_link(dialer.options.handshake_timeout).await;
     let Response::SnapshotOpened(state) = client.call(Request::OpenSnapshot).await? else {
         return Err(CallError::from_unexpected_response().into());
     };
-    if Some(state.identity) != node.storage.log.lock_index().metadata.identity {
+    if Some(state.identity) != storage.log.lock_index().metadata.identity {
         return Err(CallError::Failed("the snapshot belongs to another cluster".to_owned()).into());
     }
     let peer = &source.name;
     // Fetched after the snapshot was opened, so that it covers all of it.
     let source_history = fetch_membership_history(&client).await?;
-    let mut history = node.storage.get_membership_history();
+    let mut history = storage.get_membership_history();
     if history.conflicts_with(&source_history) {
         let cause = format!("refusing peer {peer}: {DIFFERENT_HISTORIES_CAUSE}");
         return Err(CallError::Rejected(cause).into());
@@ -121,7 +120,7 @@ pub(crate) async fn download_snapshot(
     history.append_history(&source_history);
     tracing::info!(peer, index = state.log_id.index, "downloading a snapshot");
 
-    let applier = node.storage.applier.clone();
+    let applier = storage.applier.clone();
     let mut sink = run_blocking(move || applier.create_sink()).await?;
     let (chunk_sender, chunks) = mpsc::channel(CHUNKS_IN_FLIGHT);
     let (result_sender, result) = oneshot::channel();
@@ -137,19 +136,18 @@ pub(crate) async fn download_snapshot(
             let _ = result_sender.send(result.map(|()| sink));
         })?;
     let mut is_disk_full = false;
-    let check_free_space =
-        || (node.storage.check_free_space()).inspect_err(|_| is_disk_full = true);
+    let check_free_space = || (storage.check_free_space()).inspect_err(|_| is_disk_full = true);
     let transfer_result = forward_chunks(&client, chunk_sender, check_free_space).await;
     let sink_result = match result.await.map_err(io::Error::other)? {
         Err(error) if !is_stream_error(&error) => return Err(CopyError::Storage(error)),
         result => result.map_err(CallError::from),
     };
     if is_disk_full {
-        node.storage.record_snapshot_shortage()?;
+        storage.record_snapshot_shortage()?;
     }
     let (length, sink) = (transfer_result?, sink_result?);
     tracing::info!(peer, length, "downloaded a snapshot");
-    let gate = node.storage.gate.clone();
+    let gate = storage.gate.clone();
     run_blocking(move || {
         gate.update_membership_history(|stored| *stored = history);
         Ok(())
@@ -205,57 +203,76 @@ impl Read for ChunkReader {
     }
 }
 
-/// Brings this follower to at least `last_log_id`, at the request of the leader that holds `vote`.
-pub(crate) async fn install_leader_snapshot(
-    node: &Node,
-    raft: &Raft,
-    leader_key: &[u8; 32],
-    vote: Vote,
-    last_log_id: Option<LogId>,
-) -> Result<Response, CopyError> {
-    let _permit = node
-        .snapshot_installation
-        .try_lock()
-        .map_err(|_| CallError::Rejected("a snapshot is being installed".to_owned()))?;
-    if let Some(own_vote) = node
-        .storage
-        .log
-        .lock_index()
-        .metadata
-        .vote
-        .filter(|own_vote| *own_vote > vote)
-    {
-        return Ok(Response::CurrentVote(own_vote));
+/// Installs the leader's snapshots on a follower, one at a time.
+pub(crate) struct SnapshotInstaller {
+    storage: Arc<Storage>,
+    peers: Arc<PeerTable>,
+    /// Held while a snapshot is downloaded and installed.
+    installation: Mutex<()>,
+}
+
+impl SnapshotInstaller {
+    pub fn new(storage: Arc<Storage>, peers: Arc<PeerTable>) -> Self {
+        Self {
+            storage,
+            peers,
+            installation: Mutex::default(),
+        }
     }
-    let snapshot = if node.storage.applier.get_applied_log_id() >= last_log_id {
-        // openraft acknowledges a snapshot that is not ahead of the commit index without reading it.
-        Snapshot {
-            meta: SnapshotMeta {
-                last_log_id: last_log_id.map(Into::into),
-                ..Default::default()
-            },
-            snapshot: None,
-        }
-    } else {
-        let leader = (node.peers.find_client(leader_key))
-            .ok_or_else(|| CallError::Rejected("the sender is not a peer".to_owned()))?;
-        let (state, sink) = download_snapshot(node, &leader).await?;
-        if Some(state.log_id) < last_log_id || state.log_id.ballot > vote.ballot {
-            return Err(CallError::Rejected(
-                "the sender of the request no longer leads".to_owned(),
-            )
-            .into());
-        }
-        Snapshot {
-            meta: state.to_snapshot_meta(),
-            snapshot: Some(sink),
-        }
-    };
-    let result = raft.install_full_snapshot(vote.into(), snapshot).await;
-    Ok(Response::CurrentVote(
-        result
-            .map_err(|error| CallError::Failed(error.to_string()))?
+
+    /// Brings this follower to at least `last_log_id`, at the request of the leader that holds `vote`.
+    pub async fn install_snapshot(
+        &self,
+        raft: &Raft,
+        leader_key: &[u8; 32],
+        vote: Vote,
+        last_log_id: Option<LogId>,
+    ) -> Result<Response, CopyError> {
+        let _permit = self
+            .installation
+            .try_lock()
+            .map_err(|_| CallError::Rejected("a snapshot is being installed".to_owned()))?;
+        if let Some(own_vote) = self
+            .storage
+            .log
+            .lock_index()
+            .metadata
             .vote
-            .into(),
-    ))
+            .filter(|own_vote| *own_vote > vote)
+        {
+            return Ok(Response::CurrentVote(own_vote));
+        }
+        let snapshot = if self.storage.applier.get_applied_log_id() >= last_log_id {
+            // openraft acknowledges a snapshot that is not ahead of the commit index without reading it.
+            Snapshot {
+                meta: SnapshotMeta {
+                    last_log_id: last_log_id.map(Into::into),
+                    ..Default::default()
+                },
+                snapshot: None,
+            }
+        } else {
+            let leader = (self.peers.find_client(leader_key))
+                .ok_or_else(|| CallError::Rejected("the sender is not a peer".to_owned()))?;
+            let (state, sink) =
+                download_snapshot(&self.storage, &self.peers.dialer, &leader).await?;
+            if Some(state.log_id) < last_log_id || state.log_id.ballot > vote.ballot {
+                return Err(CallError::Rejected(
+                    "the sender of the request no longer leads".to_owned(),
+                )
+                .into());
+            }
+            Snapshot {
+                meta: state.to_snapshot_meta(),
+                snapshot: Some(sink),
+            }
+        };
+        let result = raft.install_full_snapshot(vote.into(), snapshot).await;
+        Ok(Response::CurrentVote(
+            result
+                .map_err(|error| CallError::Failed(error.to_string()))?
+                .vote
+                .into(),
+        ))
+    }
 }

@@ -153,11 +153,19 @@ impl StatusPublisher {
         self.sender.borrow()
     }
 
+    pub fn set_gate_state(&self, gate: GateState) {
+        self.update(|status| status.gate = gate);
+    }
+
     /// Notifies the subscribers only of a change.
     pub fn update(&self, update: impl FnOnce(&mut Status)) {
         self.sender.send_if_modified(|status| {
             let previous = status.clone();
             update(status);
+            assert!(
+                (status.leading_term).is_none_or(|term| term == status.term && status.leader_index.is_some()),
+                "leading_term does not match term and leader_index: {status:?}"
+            );
             let Status { gate, term, is_disk_blocked, is_slow, .. } = &status;
             if (gate, status.leader_index, term, is_disk_blocked, is_slow)
                 != (&previous.gate, previous.leader_index, &previous.term, &previous.is_disk_blocked, &previous.is_slow)

@@ -14,7 +14,7 @@ use crate::blocking::run_blocking;
 use crate::error::CallError;
 use crate::gate_record::{GATE_FILE_NAME, GateRecord, KEY_FILE_NAME};
 use crate::log::{LogStore, Record};
-use crate::membership::Membership;
+use crate::membership::{Membership, PublicKey};
 use crate::membership_history::{MembershipHistory, MembershipSpan};
 use crate::snapshot_space::SnapshotSpace;
 use crate::types::{
@@ -206,7 +206,8 @@ impl Storage {
             if is_single_replica {
                 return Err(Error::NotInitialized(config.data_dir.clone()));
             }
-            self.record_disk_key(config).await?;
+            self.record_disk_key(config.peers[config.node_index].public_key)
+                .await?;
             if self.log.lock_index().get_last_log_id().is_some() {
                 self.log
                     .write_records(vec![Record::Reset { purged: None }])
@@ -240,11 +241,8 @@ impl Storage {
             .await
     }
 
-    pub async fn record_disk_key(&self, config: &ReplicaConfig) -> io::Result<()> {
-        let (gate, key) = (
-            self.gate.clone(),
-            config.peers[config.node_index].public_key,
-        );
+    pub async fn record_disk_key(&self, key: PublicKey) -> io::Result<()> {
+        let gate = self.gate.clone();
         run_blocking(move || gate.set_disk_key(key)).await
     }
 

@@ -11,17 +11,14 @@ use crate::applier::{Raft, RaftApplier};
 use crate::compaction::compact_log;
 use crate::config::LEADER_TIMEOUT;
 use crate::failover::{FailoverDriver, HandoverCause};
-use crate::gate::{pass_gate, probe_periodically};
-use crate::leader_report::broadcast_reports;
+use crate::leader_router::LEADER_RETRY_DELAY;
 use crate::membership_change::change_membership;
-use crate::node::{LEADER_RETRY_DELAY, Node};
-use crate::notice::{fetch_notices, send_notices, wait_for_rollback_notice};
+use crate::node::Node;
+use crate::periodic_probes::probe_periodically;
 use crate::proposal_queue::Proposal;
-use crate::proposals::commit_proposals;
 use crate::raft_network::RaftNetwork;
-use crate::read_barrier::{BarrierSender, serve_barriers, wait_for_barrier};
+use crate::read_barrier::BarrierSender;
 use crate::revocation::exchange_reports;
-use crate::server::serve_requests;
 use crate::unadded_peers::verify_unadded_peers;
 use crate::{Error, GateState};
 
@@ -52,10 +49,10 @@ pub(crate) async fn run_tasks(
     } = inputs;
     let mut tasks = JoinSet::new();
     spawn_task(&node, &mut tasks, |node| async move {
-        Some(serve_requests(&node, link_events).await)
+        Some(node.server.serve_requests(link_events).await)
     });
     spawn_task(&node, &mut tasks, |node| async move {
-        Some(compact_log(&node).await)
+        Some(compact_log(&node.config, &node.storage, &node.raft).await)
     });
     spawn_task(&node, &mut tasks, |node| async move {
         Some(node.storage.gate.wait_for_failure().await.into())
@@ -64,26 +61,26 @@ pub(crate) async fn run_tasks(
         run_raft(&node).await.err()
     });
     spawn_task(&node, &mut tasks, |node| async move {
-        commit_proposals(&node, proposals).await;
+        node.proposals.commit_proposals(proposals).await;
         None
     });
     spawn_task(&node, &mut tasks, |node| async move {
-        serve_barriers(&node, barriers).await;
+        node.barriers.serve_barriers(barriers).await;
         None
     });
     spawn_task(&node, &mut tasks, |node| async move {
-        Some(probe_periodically(&node).await)
+        Some(probe_periodically(&node.prober, &node.status, &node.raft).await)
     });
     spawn_task(&node, &mut tasks, |node| async move {
-        broadcast_reports(&node).await;
+        node.leader_reports.broadcast_reports().await;
         None
     });
     spawn_task(&node, &mut tasks, |node| async move {
-        tokio::join!(send_notices(&node), fetch_notices(&node));
+        tokio::join!(node.notices.send_notices(), node.notices.fetch_notices());
         None
     });
     spawn_task(&node, &mut tasks, |node| async move {
-        exchange_reports(&node).await;
+        exchange_reports(&node.peers).await;
         None
     });
 
@@ -118,7 +115,7 @@ fn spawn_task<F>(
 
 /// Passes the boot gate, then takes part in Raft until it fails.
 async fn run_raft(node: &Node) -> Result<(), Error> {
-    let (identity, node_id) = pass_gate(node).await?;
+    let (identity, node_id) = node.gate.pass_gate().await?;
     node.failover.set_node_id(node_id);
     let raft = Raft::new(
         node_id as u64,
@@ -135,13 +132,13 @@ async fn run_raft(node: &Node) -> Result<(), Error> {
     );
     let raft = raft.await.map_err(Error::from_fatal)?;
     let raft = node.raft.get_or_init(|| raft);
-    node.set_gate_state(GateState::WaitingForLeader);
+    node.status.set_gate_state(GateState::WaitingForLeader);
     let open_gate = async {
-        while wait_for_barrier(node).await.is_err() {
+        while node.barriers.wait_for_barrier().await.is_err() {
             tokio::time::sleep(LEADER_RETRY_DELAY).await;
         }
-        node.set_gate_state(GateState::Open);
-        change_membership(node, raft).await
+        node.status.set_gate_state(GateState::Open);
+        change_membership(&node.prober, &node.failover, &node.status, raft).await
     };
     let failover = FailoverDriver {
         handle: &node.failover,
@@ -152,8 +149,8 @@ async fn run_raft(node: &Node) -> Result<(), Error> {
     };
     tokio::select! {
         error = failover.run() => Err(error),
-        error = wait_for_rollback_notice(node) => Err(error),
-        never = verify_unadded_peers(node) => match never {},
+        error = node.notices.wait_for_rollback_notice() => Err(error),
+        never = verify_unadded_peers(&node.prober, &node.verified_keys) => match never {},
         result = open_gate => result,
     }
 }

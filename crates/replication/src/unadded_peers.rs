@@ -15,11 +15,12 @@ use futures::stream::FuturesUnordered;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
 use crate::Error;
+use crate::error::DIFFERENT_HISTORIES_CAUSE;
 use crate::fork::record_fork;
-use crate::gate::{DIFFERENT_HISTORIES_CAUSE, LogComparison, compare_logs, probe_peer};
+use crate::gate::{LogComparison, compare_logs};
 use crate::membership::PublicKey;
 use crate::membership_history::fetch_membership_history;
-use crate::node::Node;
+use crate::probe::Prober;
 use crate::rpc::PeerClient;
 use crate::types::get_next_index;
 
@@ -29,54 +30,62 @@ const MISMATCH_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// A peer that hangs delays a membership change by no more.
 const HISTORY_TIMEOUT: Duration = Duration::from_secs(2);
 
-fn is_unadded(node: &Node, client: &PeerClient) -> bool {
-    client.data.is_connected() && node.peers.find_node_id(&client.public_key).is_none()
+/// The keys outside the membership whose logs were found to hold this replica's applied entries.
+pub(crate) type VerifiedKeys = parking_lot::Mutex<BTreeSet<PublicKey>>;
+
+fn is_unadded(prober: &Prober, client: &PeerClient) -> bool {
+    client.data.is_connected() && prober.peers.find_node_id(&client.public_key).is_none()
 }
 
 /// Returns the keys that this replica may add if it leads several voters. Fails if it is in a fork.
-pub(crate) async fn list_addable_keys(node: &Node) -> Result<Vec<PublicKey>, Error> {
-    let is_leading = node.status.borrow().leading_term.is_some();
-    let mut clients = node.peers.list_clients();
-    clients.retain(|client| is_leading && is_unadded(node, client));
-    let results = try_join_all(clients.iter().map(|client| can_add_peer(node, client))).await?;
+pub(crate) async fn list_addable_keys(
+    prober: &Prober,
+    is_leading: bool,
+) -> Result<Vec<PublicKey>, Error> {
+    let mut clients = prober.peers.list_clients();
+    clients.retain(|client| is_leading && is_unadded(prober, client));
+    let results = try_join_all(clients.iter().map(|client| can_add_peer(prober, client))).await?;
     Ok((clients.iter().zip(results))
         .filter_map(|(client, can_add)| can_add.then_some(client.public_key))
         .collect())
 }
 
-async fn can_add_peer(node: &Node, client: &PeerClient) -> Result<bool, Error> {
-    let Some(probe) = probe_peer(node, client).await? else {
+async fn can_add_peer(prober: &Prober, client: &PeerClient) -> Result<bool, Error> {
+    let Some(probe) = prober.probe_peer(client).await? else {
         return Ok(false);
     };
     // An empty peer has nothing to overwrite, and one of another incarnation accepts no entry.
-    if probe.summary.incarnation != node.peers.dialer.get_incarnation() {
+    if probe.summary.incarnation != prober.peers.dialer.get_incarnation() {
         return Ok(true);
     }
     let response = timeout(HISTORY_TIMEOUT, fetch_membership_history(&client.data)).await;
     let Ok(Ok(peer_history)) = response else {
         return Ok(false);
     };
-    let own_history = node.storage.get_membership_history();
+    let own_history = prober.storage.get_membership_history();
     if !own_history.conflicts_with(&peer_history) {
         // A current leader applies every committed membership. A deposed one need not add the peer.
         return Ok(peer_history.get_last_entry_index() <= own_history.get_last_entry_index());
     }
     // The other history has grown from these members, and still lists this replica.
-    let own = node.storage.get_membership().unwrap_or_default();
+    let own = prober.storage.get_membership().unwrap_or_default();
     if let Some(other) = &probe.membership
-        && other.find_node_id(&node.peers.own_key).is_some()
+        && other.find_node_id(&prober.peers.own_key).is_some()
         && other.can_follow(&own)
         && (other.voter_sets.iter().flatten()).any(|node_id| *node_id >= own.next_node_id)
     {
-        return Err(record_fork(node, client.name.clone()).await);
+        return Err(record_fork(prober, client.name.clone()).await);
     }
     tracing::error!("refusing peer {}: {DIFFERENT_HISTORIES_CAUSE}", client.name);
     Ok(false)
 }
 
-/// Maintains `Node::verified_keys`. A peer that lacks an applied entry can neither lead nor be
+/// Maintains `verified_keys`. A peer that lacks an applied entry can neither lead nor be
 /// elected, so refusing its requests delays no valid one.
-pub(crate) async fn verify_unadded_peers(node: &Node) -> Infallible {
+pub(crate) async fn verify_unadded_peers(
+    prober: &Prober,
+    verified_keys: &VerifiedKeys,
+) -> Infallible {
     let mut tasks = FuturesUnordered::new();
     let mut task_keys = BTreeSet::new();
     let mut ticks = interval(CHECK_INTERVAL);
@@ -88,9 +97,9 @@ pub(crate) async fn verify_unadded_peers(node: &Node) -> Infallible {
                 task_keys.remove::<PublicKey>(&key);
             }
             _ = ticks.tick() => {
-                for client in node.peers.list_clients() {
-                    if is_unadded(node, &client) && task_keys.insert(client.public_key) {
-                        tasks.push(verify_peer(node, client));
+                for client in prober.peers.list_clients() {
+                    if is_unadded(prober, &client) && task_keys.insert(client.public_key) {
+                        tasks.push(verify_peer(prober, verified_keys, client));
                     }
                 }
             }
@@ -99,17 +108,21 @@ pub(crate) async fn verify_unadded_peers(node: &Node) -> Infallible {
 }
 
 /// Returns the key of `client` once that is added, disconnected or no longer a peer.
-async fn verify_peer(node: &Node, client: Arc<PeerClient>) -> PublicKey {
+async fn verify_peer(
+    prober: &Prober,
+    verified_keys: &VerifiedKeys,
+    client: Arc<PeerClient>,
+) -> PublicKey {
     let key = client.public_key;
     let mut first_index = 0;
-    while is_unadded(node, &client) && node.peers.find_client(&key).is_some() {
-        let applied_end_index = get_next_index(node.storage.applier.get_applied_log_id());
-        let comparison = compare_logs(node, &client, first_index).await.ok();
+    while is_unadded(prober, &client) && prober.peers.find_client(&key).is_some() {
+        let applied_end_index = get_next_index(prober.storage.applier.get_applied_log_id());
+        let comparison = compare_logs(prober, &client, first_index).await.ok();
         if comparison == Some(LogComparison::Consistent) {
             first_index = applied_end_index;
-            node.verified_keys.lock().insert(key);
+            verified_keys.lock().insert(key);
         } else {
-            node.verified_keys.lock().remove(&key);
+            verified_keys.lock().remove(&key);
         }
         if comparison == Some(LogComparison::DifferentPayloads) {
             tracing::error!("refusing peer {}: {DIFFERENT_HISTORIES_CAUSE}", client.name);
@@ -117,6 +130,6 @@ async fn verify_peer(node: &Node, client: Arc<PeerClient>) -> PublicKey {
         }
         sleep(CHECK_INTERVAL).await;
     }
-    node.verified_keys.lock().remove(&key);
+    verified_keys.lock().remove(&key);
     key
 }

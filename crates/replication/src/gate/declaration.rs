@@ -3,12 +3,16 @@
 //! The quorum stays the same. A sweep carries the fences, so every replica that it counts has
 //! persisted them before it answers.
 
-use super::probe::{probe_peer, store_fences};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
 use super::sweep::{Sweep, SweepError};
 use crate::Error;
 use crate::error::CallError;
 use crate::gate_record::{Fence, Fences};
-use crate::node::Node;
+use crate::membership::PublicKey;
+use crate::probe::Prober;
 use crate::rpc::Request;
 
 impl From<SweepError> for CallError {
@@ -22,100 +26,127 @@ impl From<SweepError> for CallError {
     }
 }
 
-pub(crate) async fn accept_declaration(node: &Node, fences: &Fences) -> Result<(), Error> {
-    // The declaration's sweep counted this disk as remaining, even if it names the disk's former key.
-    node.storage.record_disk_key(&node.config).await?;
-    store_fences(node, fences).await?;
-    node.lost_keys
-        .lock()
-        .extend(fences.iter().map(|fence| fence.key));
-    Ok(())
+pub(crate) struct Declarations {
+    prober: Arc<Prober>,
+    /// The replicas that were declared lost since this start.
+    lost_keys: Mutex<Vec<PublicKey>>,
 }
 
-/// Checks the declaration, and passes it to all remaining replicas.
-pub(crate) async fn declare_lost(
-    node: &Node,
-    names: &[String],
-    accepts_data_loss: bool,
-) -> Result<(), CallError> {
-    let reject = |cause: String| Err(CallError::Rejected(cause));
-    let own_name = &node.config.peers[node.config.node_index].name;
-    let mut lost_keys = Vec::new();
-    for name in names {
-        let mut clients = node.peers.list_clients();
-        clients.retain(|client| client.name == *name);
-        if clients.is_empty() {
-            return reject(format!("{name} is not a peer of {own_name}"));
+impl Declarations {
+    pub fn new(prober: Arc<Prober>) -> Self {
+        Self {
+            prober,
+            lost_keys: Mutex::default(),
         }
-        // A name has two keys while its key is being replaced.
-        let previous_count = lost_keys.len();
-        for client in clients {
-            if probe_peer(node, &client)
-                .await
-                .map_err(SweepError::Fatal)?
-                .is_none()
-            {
-                lost_keys.push(client.public_key);
+    }
+
+    /// Returns the keys that G1 may omit: those that were declared lost, and have not returned.
+    pub(super) fn list_lost_keys(&self) -> Vec<PublicKey> {
+        let mut lost_keys = self.lost_keys.lock().clone();
+        lost_keys.retain(|key| self.prober.is_fenced(key));
+        lost_keys
+    }
+
+    pub async fn accept_declaration(&self, fences: &Fences) -> Result<(), Error> {
+        // The declaration's sweep counted this disk as remaining, even if it names the disk's former key.
+        self.prober
+            .storage
+            .record_disk_key(self.prober.peers.own_key)
+            .await?;
+        self.prober.store_fences(fences).await?;
+        self.lost_keys
+            .lock()
+            .extend(fences.iter().map(|fence| fence.key));
+        Ok(())
+    }
+
+    /// Checks the declaration, and passes it to all remaining replicas.
+    pub async fn declare_lost(
+        &self,
+        names: &[String],
+        accepts_data_loss: bool,
+    ) -> Result<(), CallError> {
+        let reject = |cause: String| Err(CallError::Rejected(cause));
+        let own_name = &self.prober.peers.own_name;
+        let mut lost_keys = Vec::new();
+        for name in names {
+            let mut clients = self.prober.peers.list_clients();
+            clients.retain(|client| client.name == *name);
+            if clients.is_empty() {
+                return reject(format!("{name} is not a peer of {own_name}"));
+            }
+            // A name has two keys while its key is being replaced.
+            let previous_count = lost_keys.len();
+            for client in clients {
+                if self
+                    .prober
+                    .probe_peer(&client)
+                    .await
+                    .map_err(SweepError::Fatal)?
+                    .is_none()
+                {
+                    lost_keys.push(client.public_key);
+                }
+            }
+            if lost_keys.len() == previous_count {
+                return reject(format!("{name} is running"));
             }
         }
-        if lost_keys.len() == previous_count {
-            return reject(format!("{name} is running"));
-        }
-    }
 
-    let sweep = Sweep::run(node, &lost_keys).await?;
-    let incarnation = sweep.find_identity(node)?.incarnation;
-    let membership = sweep
-        .find_membership()
-        .unwrap_or_else(|| node.peers.initial_membership.clone());
-    for voters in &membership.voter_sets {
-        let is_remaining =
-            |node_id: &&u64| !lost_keys.contains(&membership.members[*node_id].public_key);
-        let remaining_count = voters.iter().filter(is_remaining).count();
-        if remaining_count * 2 <= voters.len() {
+        let sweep = Sweep::run(&self.prober, &lost_keys).await?;
+        let incarnation = sweep.find_identity(&self.prober)?.incarnation;
+        let membership = sweep
+            .find_membership()
+            .unwrap_or_else(|| self.prober.peers.initial_membership.clone());
+        for voters in &membership.voter_sets {
+            let is_remaining =
+                |node_id: &&u64| !lost_keys.contains(&membership.members[*node_id].public_key);
+            let remaining_count = voters.iter().filter(is_remaining).count();
+            if remaining_count * 2 <= voters.len() {
+                return reject(format!(
+                    "{remaining_count} of {} voters would remain, which is no majority; start a replacement with the lost key, or else restore the cluster from a remaining data directory",
+                    voters.len()
+                ));
+            }
+        }
+        let is_voter = |key| {
+            (membership.voter_sets.iter().flatten())
+                .any(|node_id| membership.members[node_id].public_key == key)
+        };
+        let incomplete = (sweep.peers.iter())
+            .map(|(client, probe)| (&client.name, client.public_key, probe))
+            .chain([(own_name, self.prober.peers.own_key, &sweep.own)])
+            .find(|(_, key, probe)| probe.record.is_incomplete && is_voter(*key));
+        if let Some((name, ..)) = incomplete.filter(|_| !accepts_data_loss) {
             return reject(format!(
-                "{remaining_count} of {} voters would remain, which is no majority; start a replacement with the lost key, or else restore the cluster from a remaining data directory",
-                voters.len()
+                "the disk of {name} was found empty or damaged, so acknowledged requests may exist only on the lost machine; repeat with --accept-data-loss to continue without them"
             ));
         }
-    }
-    let is_voter = |key| {
-        (membership.voter_sets.iter().flatten())
-            .any(|node_id| membership.members[node_id].public_key == key)
-    };
-    let incomplete = (sweep.peers.iter())
-        .map(|(client, probe)| (&client.name, client.public_key, probe))
-        .chain([(own_name, node.peers.own_key, &sweep.own)])
-        .find(|(_, key, probe)| probe.record.is_incomplete && is_voter(*key));
-    if let Some((name, ..)) = incomplete.filter(|_| !accepts_data_loss) {
-        return reject(format!(
-            "the disk of {name} was found empty or damaged, so acknowledged requests may exist only on the lost machine; repeat with --accept-data-loss to continue without them"
-        ));
-    }
 
-    tracing::warn!(
-        ?names,
-        accepts_data_loss,
-        "an operator declared gateways lost"
-    );
-    let declaration_id = rand::random();
-    let fences: Fences = (lost_keys.into_iter())
-        .map(|key| Fence {
-            incarnation,
-            key,
-            declaration_id,
-        })
-        .collect();
-    // Probes spread a stored fence, so a round without fences first records every remaining disk's key.
-    for fences in [Fences::new(), fences] {
-        accept_declaration(node, &fences)
-            .await
-            .map_err(SweepError::Fatal)?;
-        for (client, _) in &sweep.peers {
-            client
-                .call(Request::AcceptDeclaration(fences.clone()))
-                .await?;
+        tracing::warn!(
+            ?names,
+            accepts_data_loss,
+            "an operator declared gateways lost"
+        );
+        let declaration_id = rand::random();
+        let fences: Fences = (lost_keys.into_iter())
+            .map(|key| Fence {
+                incarnation,
+                key,
+                declaration_id,
+            })
+            .collect();
+        // Probes spread a stored fence, so a round without fences first records every remaining disk's key.
+        for fences in [Fences::new(), fences] {
+            self.accept_declaration(&fences)
+                .await
+                .map_err(SweepError::Fatal)?;
+            for (client, _) in &sweep.peers {
+                client
+                    .call(Request::AcceptDeclaration(fences.clone()))
+                    .await?;
+            }
         }
+        Ok(())
     }
-    Ok(())
 }

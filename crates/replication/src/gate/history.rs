@@ -11,34 +11,34 @@ use crate::error::CallError;
 use crate::log::{ENTRY_BATCH_BYTES, LogStore};
 use crate::membership::Membership;
 use crate::membership_history::fetch_membership_history;
-use crate::node::Node;
+use crate::probe::Prober;
 use crate::rpc::messages::EntryHash;
 use crate::rpc::{FetchResponse, PeerClient, Request, Response};
 use crate::types::{LogId, get_next_index};
 
 /// `target` is the highest log id of any peer, and `source` holds it.
 pub(super) async fn has_same_history(
-    node: &Node,
+    prober: &Prober,
     source: &PeerClient,
     target: LogId,
     source_membership: Option<&Membership>,
 ) -> Result<bool, CallError> {
     let source_history = fetch_membership_history(&source.data).await?;
-    if (node.storage.get_membership_history()).conflicts_with(&source_history) {
+    if (prober.storage.get_membership_history()).conflicts_with(&source_history) {
         return Ok(false);
     }
-    if node.is_sole_voter() && !has_same_entries(node, source, 0, target).await? {
+    if prober.is_sole_voter() && !has_same_entries(prober, source, 0, target).await? {
         return Ok(false);
     }
-    let log = &node.storage.log;
+    let log = &prober.storage.log;
     if log.lock_index().get_last_log_id() <= Some(target) {
-        if !has_same_membership(node, source, source_membership).await? {
+        if !has_same_membership(prober, source, source_membership).await? {
             return Ok(false);
         }
-        if !node.is_sole_voter() && node.peers.find_node_id(&source.public_key).is_none() {
-            return Ok(compare_logs(node, source, 0).await? == LogComparison::Consistent);
+        if !prober.is_sole_voter() && prober.peers.find_node_id(&source.public_key).is_none() {
+            return Ok(compare_logs(prober, source, 0).await? == LogComparison::Consistent);
         }
-        let Some(applied) = node.storage.applier.get_applied_log_id() else {
+        let Some(applied) = prober.storage.applier.get_applied_log_id() else {
             return Ok(true);
         };
         let response = find_entry(source, applied).await?;
@@ -69,22 +69,22 @@ pub(crate) enum LogComparison {
 /// Checks that the log of `peer` holds this replica's applied entries, with the same payloads from
 /// `first_index` on. Entries that either log has purged are not compared.
 pub(crate) async fn compare_logs(
-    node: &Node,
+    prober: &Prober,
     peer: &PeerClient,
     first_index: u64,
 ) -> Result<LogComparison, CallError> {
-    let mut target = node.storage.applier.get_applied_log_id();
+    let mut target = prober.storage.applier.get_applied_log_id();
     if let Some(applied) = target
         && let FetchResponse::TargetMissing = find_entry(peer, applied).await?
     {
         return Ok(LogComparison::AppliedEntryMissing);
     }
     // Raft would also keep unapplied entries whose log ids the peer holds, so search for the last one.
-    let end_index = get_next_index(node.storage.log.lock_index().get_last_log_id());
+    let end_index = get_next_index(prober.storage.log.lock_index().get_last_log_id());
     let mut range = get_next_index(target)..end_index;
     while !range.is_empty() {
         let index = range.start.midpoint(range.end);
-        let Some(log_id) = node.storage.log.lock_index().get_log_id(index) else {
+        let Some(log_id) = prober.storage.log.lock_index().get_log_id(index) else {
             let cause = format!("entry {index} was removed during the comparison");
             return Err(CallError::Failed(cause));
         };
@@ -94,7 +94,7 @@ pub(crate) async fn compare_logs(
         }
     }
     Ok(match target.filter(|target| target.index >= first_index) {
-        Some(target) if !has_same_entries(node, peer, first_index, target).await? => {
+        Some(target) if !has_same_entries(prober, peer, first_index, target).await? => {
             match find_entry(peer, target).await? {
                 FetchResponse::Entries { .. } => LogComparison::DifferentPayloads,
                 _ => {
@@ -111,11 +111,11 @@ pub(crate) async fn compare_logs(
 /// have reused its log id, but holds no promotion that its cluster made after the rollback point.
 /// If `source` has purged that entry, only its last membership can show a conflict.
 async fn has_same_membership(
-    node: &Node,
+    prober: &Prober,
     source: &PeerClient,
     source_membership: Option<&Membership>,
 ) -> Result<bool, CallError> {
-    let Some((log_id, membership)) = node.storage.get_committed_membership() else {
+    let Some((log_id, membership)) = prober.storage.get_committed_membership() else {
         return Ok(true);
     };
     Ok(match fetch_entries(source, log_id.index, log_id).await? {
@@ -133,12 +133,12 @@ async fn has_same_membership(
 /// Both histories can hold the same entry at one log id, so this compares all entries that both logs
 /// retain, from `min_index` on.
 async fn has_same_entries(
-    node: &Node,
+    prober: &Prober,
     source: &PeerClient,
     min_index: u64,
     target: LogId,
 ) -> Result<bool, CallError> {
-    let log = &node.storage.log;
+    let log = &prober.storage.log;
     let (first_index, last) = {
         let index = log.lock_index();
         let last = index.get_last_log_id().map(|last| last.min(target));

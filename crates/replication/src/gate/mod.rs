@@ -17,7 +17,7 @@
 mod declaration;
 mod history;
 mod new_entry;
-mod probe;
+mod plan;
 mod sweep;
 #[cfg(test)]
 mod tests;
@@ -26,116 +26,167 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub(crate) use self::declaration::{accept_declaration, declare_lost};
+use tokio::time::Instant;
+
+pub(crate) use self::declaration::Declarations;
 pub(crate) use self::history::{LogComparison, compare_logs, hash_entries};
 pub(crate) use self::new_entry::commit_empty_entry;
-pub(crate) use self::probe::{answer_detailed_probe, answer_probe, probe_peer, probe_periodically};
-use crate::catch_up::{CopyError, copy_log};
+use self::plan::{RETRY_DELAY, RecoveryPlan};
+use self::sweep::{SweepError, sweep_twice};
+use crate::catch_up::copy_log;
+use crate::error::{CopyError, DIFFERENT_HISTORIES_CAUSE, Error};
 use crate::fork::find_recorded_fork;
 use crate::log::{LogStore, Record};
-use crate::membership::Membership;
-use crate::node::Node;
-use crate::rpc::PeerClient;
-use crate::types::{Ballot, ClusterIdentity, LogId, Vote};
-use crate::{Error, GateState};
+use crate::notice::Notices;
+use crate::peer_table::PeerTable;
+use crate::probe::Prober;
+use crate::status::{GateState, StatusPublisher};
+use crate::storage::Storage;
+use crate::types::{Ballot, ClusterIdentity, Vote};
 
-const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// Only an operator ends a mismatch or a full disk, and each attempt may add an entry to the leader's log.
 const BLOCKED_RETRY_DELAY: Duration = Duration::from_secs(1);
 
-pub(crate) const DIFFERENT_HISTORIES_CAUSE: &str = "it and this replica have committed different histories; move aside the data directory of the one whose history is to be discarded";
-
-/// The input of G3 and G4.
-struct RecoveryPlan {
-    identity: ClusterIdentity,
-    ballot: Option<Ballot>,
-    /// The log id to reach, and the peer that holds it.
-    target: Option<(LogId, Arc<PeerClient>)>,
-    /// The last membership that the peer of `target` has reported.
-    source_membership: Option<Arc<Membership>>,
-    /// The target was committed after this start (G5), so no entry on this disk may follow it.
-    is_target_new: bool,
+pub(crate) struct BootGate {
+    pub prober: Arc<Prober>,
+    pub storage: Arc<Storage>,
+    pub peers: Arc<PeerTable>,
+    pub status: Arc<StatusPublisher>,
+    pub declarations: Arc<Declarations>,
+    pub notices: Arc<Notices>,
+    pub notice_timeout: Duration,
 }
 
-/// Returns the identity and this replica's node id, once it may take part in Raft.
-pub(crate) async fn pass_gate(node: &Node) -> Result<(ClusterIdentity, usize), Error> {
-    if let Some(state) = find_recorded_fork(node) {
-        node.set_gate_state(state);
-        return std::future::pending().await;
-    }
-    loop {
-        let plan = tokio::select! {
-            biased;
-            plan = sweep::plan_recovery(node) => plan?,
-            plan = new_entry::plan_recovery(node) => plan?,
-        };
-        if recover(node, &plan).await? {
-            check_replica_count(node)?;
-            node.update_peers();
-            if let Some(node_id) = node.peers.find_node_id(&node.peers.own_key) {
-                let log = &node.storage.log;
-                if !log.lock_index().is_complete() {
-                    // Marks the log as complete, with a record that every release can replay.
-                    log.write_records(vec![Record::Identity(plan.identity)])
-                        .await?;
+impl BootGate {
+    /// Returns the identity and this replica's node id, once it may take part in Raft.
+    pub async fn pass_gate(&self) -> Result<(ClusterIdentity, usize), Error> {
+        if let Some(state) = find_recorded_fork(&self.prober) {
+            self.status.set_gate_state(state);
+            return std::future::pending().await;
+        }
+        loop {
+            let plan = tokio::select! {
+                biased;
+                plan = self.plan_by_sweeps() => plan?,
+                plan = new_entry::plan_recovery(&self.prober) => plan?,
+            };
+            if self.recover_log(&plan).await? {
+                plan.assert_recovered(&self.storage.log);
+                self.check_replica_count()?;
+                self.prober.update_peers();
+                if let Some(node_id) = self.peers.find_node_id(&self.peers.own_key) {
+                    let log = &self.storage.log;
+                    if !log.lock_index().is_complete() {
+                        // Marks the log as complete, with a record that every release can replay.
+                        log.write_records(vec![Record::Identity(plan.identity)])
+                            .await?;
+                    }
+                    self.storage.set_incomplete(false).await?;
+                    self.storage.record_disk_key(self.peers.own_key).await?;
+                    return Ok((plan.identity, node_id));
                 }
-                node.storage.set_incomplete(false).await?;
-                node.storage.record_disk_key(&node.config).await?;
-                return Ok((plan.identity, node_id));
+                self.status.set_gate_state(GateState::WaitingForMembership);
             }
-            node.set_gate_state(GateState::WaitingForMembership);
+            tokio::time::sleep(RETRY_DELAY).await;
         }
-        tokio::time::sleep(RETRY_DELAY).await;
     }
-}
 
-/// Returns whether the log has reached the target.
-async fn recover(node: &Node, plan: &RecoveryPlan) -> Result<bool, Error> {
-    let log = &node.storage.log;
-    if log.lock_index().metadata.identity.is_none() {
-        log.write_records(vec![Record::Identity(plan.identity)])
-            .await?;
-        node.publish_link_identity();
+    /// Rules G1, G2 and G7. Waits for as long as a peer does not answer.
+    async fn plan_by_sweeps(&self) -> Result<RecoveryPlan, Error> {
+        let notice_deadline = Instant::now() + self.notice_timeout;
+        loop {
+            let state = match sweep_twice(&self.prober, &self.declarations.list_lost_keys()).await {
+                Ok(plan) if plan.has_peers => return Ok(plan),
+                Ok(plan) => match self.notices.find_later_notice() {
+                    Some(notice) => GateState::PeerMismatch {
+                        cause: notice.describe_rollback(),
+                        peer: notice.sender_name,
+                    },
+                    None if Instant::now() < notice_deadline => GateState::Probing,
+                    None => return Ok(plan),
+                },
+                Err(SweepError::Blocked(state)) => state,
+                Err(SweepError::Fatal(error)) => return Err(error),
+            };
+            self.status.set_gate_state(state);
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
     }
-    let last_log_id = log.lock_index().get_last_log_id();
-    if let Some((target, source)) = &plan.target {
-        let membership = plan.source_membership.as_deref();
-        let Ok(is_same) = history::has_same_history(node, source, *target, membership).await else {
-            return Ok(false);
+
+    /// Returns whether the log has reached the target.
+    async fn recover_log(&self, plan: &RecoveryPlan) -> Result<bool, Error> {
+        let log = &self.storage.log;
+        if log.lock_index().metadata.identity.is_none() {
+            log.write_records(vec![Record::Identity(plan.identity)])
+                .await?;
+            self.prober.publish_link_identity();
+        }
+        let last_log_id = log.lock_index().get_last_log_id();
+        if let Some((target, source)) = &plan.target {
+            let membership = plan.source_membership.as_deref();
+            let Ok(is_same) =
+                history::has_same_history(&self.prober, source, *target, membership).await
+            else {
+                return Ok(false);
+            };
+            if !is_same || (plan.is_target_new && last_log_id >= Some(*target)) {
+                self.status.set_gate_state(GateState::PeerMismatch {
+                    peer: source.name.clone(),
+                    cause: DIFFERENT_HISTORIES_CAUSE.to_owned(),
+                });
+                tokio::time::sleep(BLOCKED_RETRY_DELAY).await;
+                return Ok(false);
+            }
+        }
+        persist_ballot(log, plan.ballot).await?;
+        let Some((target, source)) =
+            (plan.target.as_ref()).filter(|(target, _)| Some(*target) > last_log_id)
+        else {
+            return Ok(true);
         };
-        if !is_same || (plan.is_target_new && last_log_id >= Some(*target)) {
-            node.set_gate_state(GateState::PeerMismatch {
+        // A full disk tries too, since it may lack only empty entries.
+        let has_space = self.storage.check_snapshot_space().is_ok();
+        if has_space {
+            self.status.set_gate_state(GateState::Copying {
                 peer: source.name.clone(),
-                cause: DIFFERENT_HISTORIES_CAUSE.to_owned(),
             });
-            tokio::time::sleep(BLOCKED_RETRY_DELAY).await;
-            return Ok(false);
+        }
+        match copy_log(
+            &self.storage,
+            &self.peers.dialer,
+            plan.identity,
+            source,
+            *target,
+        )
+        .await
+        {
+            Ok(()) => Ok(persist_ballot(log, None).await.map(|()| true)?),
+            Err(CopyError::Storage(error)) => Err(error.into()),
+            Err(CopyError::Peer(_)) if !has_space => {
+                self.status.set_gate_state(GateState::WaitingForDiskSpace);
+                tokio::time::sleep(BLOCKED_RETRY_DELAY).await;
+                Ok(false)
+            }
+            Err(CopyError::Peer(error)) => {
+                tracing::warn!(peer = source.name, %error, "cannot copy the log; probing again");
+                Ok(false)
+            }
         }
     }
-    persist_ballot(log, plan.ballot).await?;
-    let Some((target, source)) =
-        (plan.target.as_ref()).filter(|(target, _)| Some(*target) > last_log_id)
-    else {
-        return Ok(true);
-    };
-    // A full disk tries too, since it may lack only empty entries.
-    let has_space = node.storage.check_snapshot_space().is_ok();
-    if has_space {
-        node.set_gate_state(GateState::Copying {
-            peer: source.name.clone(),
-        });
-    }
-    match copy_log(node, plan.identity, source, *target).await {
-        Ok(()) => Ok(persist_ballot(log, None).await.map(|()| true)?),
-        Err(CopyError::Storage(error)) => Err(error.into()),
-        Err(CopyError::Peer(_)) if !has_space => {
-            node.set_gate_state(GateState::WaitingForDiskSpace);
-            tokio::time::sleep(BLOCKED_RETRY_DELAY).await;
-            Ok(false)
-        }
-        Err(CopyError::Peer(error)) => {
-            tracing::warn!(peer = source.name, %error, "cannot copy the log; probing again");
-            Ok(false)
+
+    /// A membership without keys takes them from the configuration.
+    fn check_replica_count(&self) -> Result<(), Error> {
+        let configured_count = self.peers.initial_membership.members.len();
+        match self.storage.get_membership() {
+            Some(stored)
+                if !stored.has_keys() && stored.voter_sets[0].len() != configured_count =>
+            {
+                Err(Error::InvalidConfig(format!(
+                    "it lists {configured_count} replicas, but the cluster has {}, and that cannot change until all of them are upgraded",
+                    stored.voter_sets[0].len()
+                )))
+            }
+            _ => Ok(()),
         }
     }
 }
@@ -158,19 +209,5 @@ async fn persist_ballot(log: &LogStore, ballot: Option<Ballot>) -> io::Result<()
             .await
         }
         None => Ok(()),
-    }
-}
-
-/// A membership without keys takes them from the configuration.
-fn check_replica_count(node: &Node) -> Result<(), Error> {
-    let configured_count = node.config.peers.len();
-    match node.storage.get_membership() {
-        Some(stored) if !stored.has_keys() && stored.voter_sets[0].len() != configured_count => {
-            Err(Error::InvalidConfig(format!(
-                "it lists {configured_count} replicas, but the cluster has {}, and that cannot change until all of them are upgraded",
-                stored.voter_sets[0].len()
-            )))
-        }
-        _ => Ok(()),
     }
 }

@@ -10,12 +10,11 @@ use std::sync::Arc;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
-use super::probe::{answer_probe, probe_peer};
-use super::{RETRY_DELAY, RecoveryPlan};
+use super::plan::{RETRY_DELAY, RecoveryPlan};
 use crate::Error;
 use crate::applier::Raft;
 use crate::error::CallError;
-use crate::node::Node;
+use crate::probe::Prober;
 use crate::rpc::{PeerClient, Request, Response};
 use crate::types::CommandBatch;
 
@@ -27,7 +26,7 @@ pub(crate) async fn commit_empty_entry(raft: &Raft) -> Result<Response, CallErro
 }
 
 /// Asks each peer at its own pace, so that a silent one delays no other.
-pub(super) async fn plan_recovery(node: &Node) -> Result<RecoveryPlan, Error> {
+pub(super) async fn plan_recovery(prober: &Prober) -> Result<RecoveryPlan, Error> {
     let mut calls = FuturesUnordered::new();
     let mut called_keys = BTreeSet::new();
     let mut retries = tokio::time::interval(RETRY_DELAY);
@@ -41,9 +40,9 @@ pub(super) async fn plan_recovery(node: &Node) -> Result<RecoveryPlan, Error> {
                 called_keys.remove::<[u8; 32]>(&key);
             }
             _ = retries.tick() => {
-                for client in node.peers.list_clients() {
+                for client in prober.peers.list_clients() {
                     if client.data.is_connected() && called_keys.insert(client.public_key) {
-                        calls.push(async move { (client.public_key, request_entry(node, client).await) });
+                        calls.push(async move { (client.public_key, request_entry(prober, client).await) });
                     }
                 }
             }
@@ -52,10 +51,10 @@ pub(super) async fn plan_recovery(node: &Node) -> Result<RecoveryPlan, Error> {
 }
 
 async fn request_entry(
-    node: &Node,
+    prober: &Prober,
     client: Arc<PeerClient>,
 ) -> Result<Option<RecoveryPlan>, Error> {
-    let Some(probe) = probe_peer(node, &client).await? else {
+    let Some(probe) = prober.probe_peer(&client).await? else {
         return Ok(None);
     };
     let (Some(identity), Some(vote), Some(membership)) = (
@@ -67,8 +66,8 @@ async fn request_entry(
     };
     let may_lead = vote.is_committed
         && membership.find_node_id(&client.public_key) == Some(vote.ballot.node_id);
-    let is_member = answer_probe(node).can_join(&probe.summary)
-        && membership.find_node_id(&node.peers.own_key).is_some();
+    let is_member = prober.answer_probe().can_join(&probe.summary)
+        && membership.find_node_id(&prober.peers.own_key).is_some();
     if may_lead
         && is_member
         && let Ok(Response::Committed(log_id)) = client.call(Request::CommitEmptyEntry).await
@@ -78,6 +77,7 @@ async fn request_entry(
             ballot: Some(log_id.ballot),
             source_membership: Some(membership.clone()),
             is_target_new: true,
+            has_peers: true,
             target: Some((log_id, client)),
         }));
     }

@@ -1,15 +1,11 @@
-//! Rules G1, G2 and G7, which need no leader but every replica.
+//! Rules G1 and G2, which need no leader but every replica.
 
 use std::sync::Arc;
 
-use tokio::time::Instant;
-
-use super::probe::{probe_peer, probe_self};
-use super::{RETRY_DELAY, RecoveryPlan};
+use super::plan::RecoveryPlan;
 use crate::fork::{fetch_removed_learner_ids, get_removed_learner_ids};
 use crate::membership::{Membership, PublicKey};
-use crate::node::Node;
-use crate::notice::find_later_notice;
+use crate::probe::Prober;
 use crate::revocation::fetch_report;
 use crate::rpc::{DetailedProbe, PeerClient};
 use crate::types::ClusterIdentity;
@@ -26,38 +22,15 @@ pub(super) enum SweepError {
     Fatal(Error),
 }
 
-/// Waits for as long as a peer does not answer.
-pub(super) async fn plan_recovery(node: &Node) -> Result<RecoveryPlan, Error> {
-    let notice_deadline = Instant::now() + node.config.settings.notice_timeout;
-    loop {
-        match sweep_twice(node, notice_deadline).await {
-            Ok(plan) => return Ok(plan),
-            Err(SweepError::Blocked(state)) => node.set_gate_state(state),
-            Err(SweepError::Fatal(error)) => return Err(error),
-        }
-        tokio::time::sleep(RETRY_DELAY).await;
-    }
-}
-
-async fn sweep_twice(node: &Node, notice_deadline: Instant) -> Result<RecoveryPlan, SweepError> {
-    let mut lost_keys = node.lost_keys.lock().clone();
-    lost_keys.retain(|key| node.is_fenced(key));
-    let first_sweep = Sweep::run(node, &lost_keys).await?;
-    let sweep = Sweep::run(node, &lost_keys).await?;
+pub(super) async fn sweep_twice(
+    prober: &Prober,
+    lost_keys: &[PublicKey],
+) -> Result<RecoveryPlan, SweepError> {
+    let first_sweep = Sweep::run(prober, lost_keys).await?;
+    let sweep = Sweep::run(prober, lost_keys).await?;
     let get_boot_id = |probe: &DetailedProbe| probe.summary.boot_id;
     if (first_sweep.iter_probes().map(get_boot_id)).ne(sweep.iter_probes().map(get_boot_id)) {
         return Err(SweepError::Blocked(GateState::Probing));
-    }
-    if sweep.peers.is_empty() {
-        if let Some(notice) = find_later_notice(node) {
-            return Err(SweepError::Blocked(GateState::PeerMismatch {
-                cause: notice.describe_rollback(),
-                peer: notice.sender_name,
-            }));
-        }
-        if Instant::now() < notice_deadline {
-            return Err(SweepError::Blocked(GateState::Probing));
-        }
     }
     let ballots = sweep
         .iter_probes()
@@ -67,13 +40,14 @@ async fn sweep_twice(node: &Node, notice_deadline: Instant) -> Result<RecoveryPl
                 summary.last_log_id.map(|log_id| log_id.ballot),
             ]
         });
-    let identity = sweep.find_identity(node)?;
-    sweep.check_highest_logs(node).await?;
+    let identity = sweep.find_identity(prober)?;
+    sweep.check_highest_logs(prober).await?;
     let source = (sweep.peers.iter()).max_by_key(|(_, probe)| probe.summary.last_log_id);
     Ok(RecoveryPlan {
         identity,
         ballot: ballots.flatten().max(),
         is_target_new: false,
+        has_peers: !sweep.peers.is_empty(),
         target: source
             .and_then(|(client, probe)| Some((probe.summary.last_log_id?, client.clone()))),
         source_membership: source.and_then(|(_, probe)| probe.membership.clone()),
@@ -82,13 +56,13 @@ async fn sweep_twice(node: &Node, notice_deadline: Instant) -> Result<RecoveryPl
 
 impl Sweep {
     /// Probes the configured peers, and then the members of the highest log, except `lost_keys`.
-    pub async fn run(node: &Node, lost_keys: &[PublicKey]) -> Result<Self, SweepError> {
+    pub async fn run(prober: &Prober, lost_keys: &[PublicKey]) -> Result<Self, SweepError> {
         let mut sweep = Self {
-            own: probe_self(node),
+            own: prober.probe_self(),
             peers: Vec::new(),
         };
-        let mut visited_keys = [lost_keys, &[node.peers.own_key]].concat();
-        let configured = node.peers.configured.borrow().peers.clone();
+        let mut visited_keys = [lost_keys, &[prober.peers.own_key]].concat();
+        let configured = prober.peers.configured.borrow().peers.clone();
         loop {
             let membership = sweep.find_membership().unwrap_or_default();
             let mut peers = configured.iter().chain(membership.members.values());
@@ -96,20 +70,30 @@ impl Sweep {
                 return Ok(sweep);
             };
             // It may hold the only copy of a commit, so G1 cannot omit it without a declaration.
-            if node.peers.dialer.is_revoked(&peer.public_key) {
+            if prober.peers.dialer.is_revoked(&peer.public_key) {
                 return Err(SweepError::Blocked(GateState::PeerMismatch {
                     peer: peer.name.clone(),
                     cause: "its key is listed as stolen; unless a leader lets this replica in, declare it lost".to_owned(),
                 }));
             }
-            let client = node.peers.connect(peer);
-            match probe_peer(node, &client).await.map_err(SweepError::Fatal)? {
+            let client = prober.peers.connect(peer);
+            match prober
+                .probe_peer(&client)
+                .await
+                .map_err(SweepError::Fatal)?
+            {
                 Some(probe)
-                    if !node
+                    if !prober
                         .storage
                         .gate
                         .is_fenced(&peer.public_key, probe.summary.incarnation)
-                        && fetch_report(node, &client, &probe.summary).await =>
+                        && fetch_report(
+                            &prober.peers,
+                            &client,
+                            &prober.answer_probe(),
+                            &probe.summary,
+                        )
+                        .await =>
                 {
                     sweep.peers.push((client, probe))
                 }
@@ -128,8 +112,8 @@ impl Sweep {
     }
 
     /// Fails if a highest log is that of a [fork](crate::fork), which G4 would copy or keep.
-    async fn check_highest_logs(&self, node: &Node) -> Result<(), SweepError> {
-        let own_name = &node.config.peers[node.config.node_index].name;
+    async fn check_highest_logs(&self, prober: &Prober) -> Result<(), SweepError> {
+        let own_name = &prober.peers.own_name;
         let probes = (self.peers.iter())
             .map(|(client, probe)| (&client.name, Some(client), probe))
             .chain([(own_name, None, &self.own)]);
@@ -148,7 +132,7 @@ impl Sweep {
                 Some(client) => fetch_removed_learner_ids(client).await.ok_or_else(|| {
                     SweepError::Blocked(GateState::WaitingForPeer { peer: name.clone() })
                 })?,
-                None => get_removed_learner_ids(node),
+                None => get_removed_learner_ids(prober),
             };
             if let Some(&(other_name, ..)) = logs.iter().find(|(.., other)| {
                 membership.is_sole_voter_behind(other)
@@ -177,9 +161,9 @@ impl Sweep {
     }
 
     /// Returns the identity on which all replicas that have one agree.
-    pub fn find_identity(&self, node: &Node) -> Result<ClusterIdentity, SweepError> {
-        let config = &node.config;
-        let own_name = &config.peers[config.node_index].name;
+    pub fn find_identity(&self, prober: &Prober) -> Result<ClusterIdentity, SweepError> {
+        let (own_name, cluster_id) = (&prober.peers.own_name, self.own.summary.cluster_id);
+        let configured = &prober.peers.initial_membership.members;
         let mut found = self
             .own
             .summary
@@ -196,12 +180,12 @@ impl Sweep {
                     cause,
                 }))
             };
-            if summary.cluster_id != config.cluster_id {
-                let [actual, expected] = [summary.cluster_id, config.cluster_id].map(hex::encode);
+            if summary.cluster_id != cluster_id {
+                let [actual, expected] = [summary.cluster_id, cluster_id].map(hex::encode);
                 return refuse(format!("its cluster_id is {actual}, expected {expected}"));
             }
-            let indexed_peer = config.peers.get(summary.node_index as usize);
-            let has_same_order = summary.replica_count as usize == config.peers.len()
+            let indexed_peer = configured.get(&summary.node_index.into());
+            let has_same_order = summary.replica_count as usize == configured.len()
                 && indexed_peer.is_some_and(|peer| peer.public_key == client.public_key);
             if needs_same_order && !has_same_order {
                 return refuse(format!(

@@ -15,7 +15,6 @@ use tempfile::TempDir;
 use tokio::net::TcpSocket;
 use tokio::sync::{mpsc, watch};
 
-use super::answer_probe;
 use crate::error::CallError;
 use crate::log::{LogStore, Record};
 use crate::membership::Membership;
@@ -323,7 +322,7 @@ async fn leaving_voter_relays_to_every_lagging_peer_but_the_restarted_leader() {
     let config = build_config(&directory, &other_peers);
     initialize(&config, Vec::new()).unwrap();
     let node = open_node(config).await;
-    let lagging_probe = answer_probe(&node);
+    let lagging_probe = node.prober.answer_probe();
 
     let ballot = Ballot {
         term: 1,
@@ -342,9 +341,10 @@ async fn leaving_voter_relays_to_every_lagging_peer_but_the_restarted_leader() {
         }),
     ];
     node.storage.log.write_records(records).await.unwrap();
-    node.update_peers();
+    node.prober.update_peers();
     for (peer, is_expected) in other_peers.iter().zip([false, true]) {
-        let append = build_relayed_append(&node, &peer.public_key, &lagging_probe);
+        let append =
+            build_relayed_append(&node.storage, &node.peers, &peer.public_key, &lagging_probe);
         assert_eq!(
             append.await.unwrap().is_some(),
             is_expected,

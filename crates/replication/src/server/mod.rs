@@ -1,0 +1,238 @@
+//! Checks the sender of each request, and passes the request to the part that answers it.
+
+mod raft_server;
+mod session;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use frostproof_transport::{LinkEvent, SendError};
+use futures::StreamExt;
+use futures::future::Either;
+use futures::stream::FuturesUnordered;
+use tokio::sync::mpsc;
+
+pub(crate) use self::raft_server::RaftServer;
+use self::session::Session;
+use crate::error::{CallError, CopyError, Error};
+use crate::failover::FailoverHandle;
+use crate::gate::{self, Declarations};
+use crate::leader_report::LeaderReports;
+use crate::notice::Notices;
+use crate::peer_table::PeerTable;
+use crate::probe::Prober;
+use crate::proposals::ProposalBatcher;
+use crate::read_barrier::ReadBarriers;
+use crate::rpc::large_frames::{decode_large_request, encode_any_frame, is_large_request};
+use crate::rpc::messages::{NOTIFICATION_ID, decode_frame, encode_announcements, encode_frame};
+use crate::rpc::{OperatorRequest, Request, Response};
+use crate::storage::Storage;
+use crate::{catch_up, fork, revocation};
+
+pub(crate) const MAX_REQUESTS_IN_FLIGHT: usize = 4096;
+
+pub(crate) struct RequestServer {
+    pub storage: Arc<Storage>,
+    pub peers: Arc<PeerTable>,
+    pub prober: Arc<Prober>,
+    pub declarations: Arc<Declarations>,
+    pub notices: Arc<Notices>,
+    pub failover: Arc<FailoverHandle>,
+    pub leader_reports: Arc<LeaderReports>,
+    pub proposals: Arc<ProposalBatcher>,
+    pub barriers: Arc<ReadBarriers>,
+    pub raft_server: RaftServer,
+}
+
+impl RequestServer {
+    /// Returns only when a request hits a local storage error.
+    pub async fn serve_requests(&self, mut events: mpsc::Receiver<LinkEvent>) -> Error {
+        let mut sessions = HashMap::new();
+        // New futures are first polled in insertion order, so Raft receives appends in link order.
+        let mut requests = FuturesUnordered::new();
+        loop {
+            let event = tokio::select! {
+                biased;
+                Some(result) = requests.next() => match result {
+                    Ok(()) => continue,
+                    Err(error) => return error,
+                },
+                event = events.recv() => event,
+            };
+            match event {
+                Some(LinkEvent::Connected(link)) => {
+                    if !self.peers.is_notice_key(&link.get_peer_key()) {
+                        let clock = self.peers.dialer.wall_clock.as_ref();
+                        for frame in encode_announcements(clock.map(|clock| clock.get_unix_ms())) {
+                            let _ = link.send(frame);
+                        }
+                    }
+                    sessions.insert(link.get_id(), Arc::new(Session::new(link)));
+                }
+                Some(LinkEvent::Frame(link_id, frame)) => {
+                    let Some(session) = sessions.get(&link_id) else {
+                        continue;
+                    };
+                    let peer_key = session.link.get_peer_key();
+                    if !self.peers.is_authorized(&peer_key) {
+                        if self.peers.is_notice_key(&peer_key) {
+                            self.notices.receive_notice(&frame);
+                        }
+                        session.link.close();
+                        continue;
+                    }
+                    if requests.len() < MAX_REQUESTS_IN_FLIGHT && is_large_request(&frame) {
+                        let answer = self.answer_large_request(session.clone(), frame);
+                        requests.push(Either::Left(Box::pin(answer)));
+                        continue;
+                    }
+                    match decode_frame(&frame) {
+                        // `Identify` completes at its first poll, and its sender does not repeat it.
+                        Ok((request_id, request))
+                            if requests.len() < MAX_REQUESTS_IN_FLIGHT
+                                || matches!(request, Request::Identify(_)) =>
+                        {
+                            let answer = self.answer_request(session.clone(), request_id, request);
+                            requests.push(Either::Right(answer));
+                        }
+                        Ok((request_id, _)) => {
+                            let response = Response::Rejected(format!(
+                                "{MAX_REQUESTS_IN_FLIGHT} requests are in flight"
+                            ));
+                            let _ = session.link.send(encode_frame(request_id, &response));
+                        }
+                        Err(error) => session.reject_invalid_request(&error),
+                    }
+                }
+                Some(LinkEvent::Disconnected(link_id)) => drop(sessions.remove(&link_id)),
+                None => return Error::from_fatal("the replication listener ended"),
+            }
+        }
+    }
+
+    async fn answer_large_request(&self, session: Arc<Session>, frame: Bytes) -> Result<(), Error> {
+        match decode_large_request(frame).await {
+            // The key may have been revoked meanwhile.
+            Ok(_) if !self.peers.is_authorized(&session.link.get_peer_key()) => {
+                session.link.close()
+            }
+            Ok((request_id, request)) => self.answer_request(session, request_id, request).await?,
+            Err(error) => session.reject_invalid_request(&error),
+        }
+        Ok(())
+    }
+
+    async fn answer_request(
+        &self,
+        session: Arc<Session>,
+        request_id: u64,
+        request: Request,
+    ) -> Result<(), Error> {
+        let peer_key = session.link.get_peer_key();
+        let sender_check = session.check_sender(&self.prober, &request);
+        let result = match request {
+            Request::Identify(identity) => {
+                session.set_sender_identity(identity);
+                return Ok(());
+            }
+            Request::Probe => Ok(Response::Probe(self.prober.answer_probe())),
+            Request::DetailedProbe(fences) => Ok(Response::DetailedProbe(Box::new(
+                self.prober.answer_detailed_probe(&fences).await?,
+            ))),
+            Request::GetRevocations => {
+                Ok(Response::Revocations(revocation::build_report(&self.peers)))
+            }
+            Request::GetRemovedLearners => Ok(Response::RemovedLearners(
+                fork::get_removed_learner_ids(&self.prober),
+            )),
+            Request::GetMembershipHistory => Ok(Response::MembershipHistory(
+                self.storage.get_membership_history(),
+            )),
+            Request::Operator(request) if peer_key == self.peers.own_key => {
+                Box::pin(self.answer_operator(request))
+                    .await
+                    .map(|()| Response::Done)
+            }
+            _ if sender_check.is_err() => sender_check.map(|()| Response::Done),
+            Request::AcceptDeclaration(fences) => {
+                self.declarations.accept_declaration(&fences).await?;
+                Ok(Response::Done)
+            }
+            Request::Fetch {
+                first_index,
+                target,
+            } => Ok(Response::Fetch(
+                catch_up::answer_fetch(&self.storage, first_index, target).await?,
+            )),
+            Request::HashEntries {
+                first_index,
+                target,
+            } => Ok(Response::EntryHash(
+                Box::pin(gate::hash_entries(&self.storage.log, first_index, target)).await?,
+            )),
+            Request::GetNotice => Ok(Response::Notice(self.notices.build_notice())),
+            Request::OpenSnapshot => session.snapshot.open(&self.storage.applier).await,
+            Request::ReadSnapshot => session.snapshot.read_chunk().await,
+            Request::LeaderReport(report) => {
+                self.leader_reports.receive_report(&peer_key, report);
+                return Ok(());
+            }
+            Request::ReportRevocations(report) => {
+                revocation::receive_report(&self.peers, peer_key, report);
+                return Ok(());
+            }
+            Request::Heartbeat(heartbeat) => {
+                if let Some(node_id) = self.peers.find_node_id(&peer_key) {
+                    self.failover.handle_heartbeat(node_id, heartbeat);
+                }
+                return Ok(());
+            }
+            request => match self.raft_server.answer_request(&peer_key, request).await {
+                Ok(response) => Ok(response),
+                Err(CopyError::Peer(error)) => Err(error),
+                Err(CopyError::Storage(error)) => return Err(error.into()),
+            },
+        };
+        if request_id == NOTIFICATION_ID {
+            return Ok(());
+        }
+        let response = result.unwrap_or_else(|error| match error {
+            CallError::Rejected(cause) => Response::Rejected(cause),
+            CallError::Failed(cause) => Response::Failed(cause),
+        });
+        // The caller learns of a closed link from its own end.
+        if let Err(error @ SendError::FrameTooLarge { .. }) = session
+            .link
+            .send_with_backpressure(encode_any_frame(request_id, response).await)
+            .await
+        {
+            let _ = session.link.send(encode_frame(
+                request_id,
+                &Response::Failed(error.to_string()),
+            ));
+        }
+        Ok(())
+    }
+
+    async fn answer_operator(&self, request: OperatorRequest) -> Result<(), CallError> {
+        match request {
+            OperatorRequest::Propose(command) => self
+                .proposals
+                .propose_commands(vec![command])
+                .await
+                .map(drop),
+            OperatorRequest::WaitForBarrier => {
+                (self.barriers.wait_for_barrier().await).map_err(CallError::from_failure)
+            }
+            OperatorRequest::DeclareLost {
+                names,
+                accepts_data_loss,
+            } => {
+                self.declarations
+                    .declare_lost(&names, accepts_data_loss)
+                    .await
+            }
+        }
+    }
+}
