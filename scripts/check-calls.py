@@ -124,6 +124,7 @@ class Checker:
                 "group_below_threshold": exclusion_count >= 6,
                 "group_retired": first["group"] == self.options.retired_group,
                 "policy_declined": first["group"] == self.options.declining_group,
+                "restored": math.isfinite(self.options.backup_unix_s),
             }
             self.check_rule("refusal has its cause", causes.get(reply["code"], False), reply)
 

@@ -152,7 +152,7 @@ struct RefusalFields {
     problem_type: Option<&'static str>,
     #[serde(skip_serializing_if = "Option::is_none")]
     title: Option<&'static str>,
-    /// `group_below_threshold`, `policy_declined`, `deadline_exceeded`, `cancelled`, `group_retired` or `authorization_revoked`.
+    /// `group_below_threshold`, `policy_declined`, `deadline_exceeded`, `cancelled`, `group_retired`, `authorization_revoked` or `restored`.
     #[serde(skip_serializing_if = "Option::is_none")]
     code: Option<&'static str>,
     #[serde(skip_serializing_if = "Option::is_none")]

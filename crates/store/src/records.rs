@@ -115,6 +115,8 @@ pub enum RefusalCode {
     GroupRetired,
     /// Its gateway's key was stolen.
     AuthorizationRevoked,
+    /// It was pending in the source of a restore. Needs command version 4.
+    Restored,
 }
 
 impl RefusalCode {
@@ -126,6 +128,7 @@ impl RefusalCode {
             Self::Cancelled => "cancelled",
             Self::GroupRetired => "group_retired",
             Self::AuthorizationRevoked => "authorization_revoked",
+            Self::Restored => "restored",
         }
     }
 }

@@ -18,6 +18,7 @@ without a leader needs a new declaration.";
 
 const RESTORE_NOTICE: &str = "\
 Lost: every later request and outcome. A pipeline that repeats one gets a second, different signature.
+Requests that were pending are refused with the code `restored`. Any of them may have been cancelled later.
 Later exclusions and bans are lost until a signer that holds their bundles connects.
 All tokens are revoked. Store this admin token: it is shown only once.
 Now start all gateways, the others with empty data directories. A disk of the old cluster is refused.";

@@ -11,11 +11,13 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use frostproof_api::{create_admin_token_command, generate_token};
 use frostproof_distribution::find_later_edition;
-use frostproof_node::lock_data_directory;
+use frostproof_node::{get_unix_ms, lock_data_directory};
 use frostproof_protocol::{Manifest, SigningKey};
 use frostproof_provision::{load_signing_key, read_loaded_serial};
 use frostproof_replication::{SnapshotSink, SnapshotSource, StateMachine};
-use frostproof_store::{COMMAND_VERSION, Command, Store, StoreReader};
+use frostproof_store::{
+    COMMAND_VERSION, Command, Outcome, RefusalCode, RequestResult, Store, StoreEvent, StoreReader,
+};
 use tempfile::NamedTempFile;
 
 use super::{
@@ -107,7 +109,7 @@ fn install_backup(file: &mut dyn Read, store_directory: &Path) -> io::Result<Sto
 }
 
 /// Creates a cluster from `source`, which is a backup or a stopped gateway's data directory.
-/// Returns its only token, an admin token. Run it on one stopped gateway without data.
+/// Refuses its pending requests, and returns its only token, an admin token. Run it on one stopped gateway without data.
 pub async fn restore_backup(
     config: &Config,
     source: &Path,
@@ -180,6 +182,7 @@ pub async fn restore_source(
         ]
         .into_iter()
         .chain(revocations)
+        .chain(create_refusal_commands(&reader))
         .map(|command| command.encode())
         .collect()
     };
@@ -190,6 +193,24 @@ pub async fn restore_source(
     drop(reader);
     install_restored_directories(staging, data_dir)?;
     Ok((admin_token, summary))
+}
+
+/// Refuses each pending request, since the source cannot know of a later cancellation.
+fn create_refusal_commands(reader: &StoreReader) -> impl Iterator<Item = Command> {
+    let outcome = Outcome {
+        finished_at_unix_ms: get_unix_ms(),
+        result: RequestResult::Refused {
+            code: RefusalCode::Restored,
+            detail: "the request was pending in the restored data, and may have been cancelled or signed later".to_owned(),
+        },
+    };
+    (reader.subscribe().initial_events.into_iter()).filter_map(move |event| match event {
+        StoreEvent::Accepted { request, .. } => Some(Command::Finish {
+            request_id: request.header.id,
+            outcome: outcome.clone(),
+        }),
+        _ => None,
+    })
 }
 
 fn install_restored_directories(staging: StagingDirectory, data_dir: &Path) -> anyhow::Result<()> {

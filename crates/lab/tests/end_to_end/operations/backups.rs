@@ -119,6 +119,43 @@ async fn restore_revokes_all_tokens_and_refuses_a_surviving_disk() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn restore_refuses_a_request_that_was_cancelled_after_the_backup() {
+    let cluster = TestCluster::start(json!([])).await;
+    let (client, config) = (&cluster.client, load_config(&cluster, GATEWAYS[0]));
+    let coordinators =
+        (cluster.cluster.nodes.iter()).filter(|node| node.role == NodeRole::Coordinator);
+    for node in coordinators.clone() {
+        cluster.kill_node(&node.name).unwrap();
+    }
+    let request = create_request("group-0", "withdrawn");
+    let id = client.submit(&request, WAIT_TIMEOUT).await.unwrap();
+    let path = cluster.cluster.directory.join("backup");
+    write_backup(&config, &path).await.unwrap();
+    client.cancel_request(&id).await.unwrap();
+
+    for name in GATEWAYS {
+        cluster.kill_node(name).unwrap();
+        cluster.wipe_node(name).unwrap();
+    }
+    let (admin_token, _) = restore_backup(&config, &path).await.unwrap();
+    for name in GATEWAYS
+        .into_iter()
+        .chain(coordinators.map(|node| node.name.as_str()))
+    {
+        cluster.restart_node(name).unwrap();
+    }
+    cluster.wait_until_ready().await.unwrap();
+    let client = connect(&cluster, &admin_token);
+    let result = client.sign(&request, WAIT_TIMEOUT).await;
+    assert!(
+        matches!(&result, Err(Error::Refused { code, .. }) if code == "restored"),
+        "{result:?}"
+    );
+    let replacement = create_request("group-0", "replacement");
+    client.sign(&replacement, WAIT_TIMEOUT).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn last_surviving_disk_is_restored_and_its_admin_token_recovered() {
     let cluster = TestCluster::start(json!([])).await;
     let options = ClientOptions::new(
