@@ -12,7 +12,6 @@ mod authentication;
 mod barrier;
 mod body;
 mod call_memory;
-mod cancellation_age;
 mod command_log;
 mod config;
 mod connection_monitor;

@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::{
-    CancellationAge, ClientOptions, Error, Problem, SignRequest,
+    ClientOptions, Error, Problem, SignRequest,
     connections::Connections,
     failover::{AttemptOutcome, CallProfile, Failover, MAX_TIMEOUT},
 };
@@ -81,7 +81,6 @@ pub(crate) struct Response {
     pub gateway_index: usize,
     pub status: u16,
     pub retry_after: Option<Duration>,
-    pub cancellation_age: Option<CancellationAge>,
     pub body: Bytes,
 }
 
@@ -396,7 +395,6 @@ impl Gateways {
             gateway_index,
             status: response.status().as_u16(),
             retry_after: parse_retry_after(response.headers()),
-            cancellation_age: CancellationAge::parse_headers(response.headers()),
             body: read_body(response, response_timeout).await?,
         };
         Ok(match call.is_single_item_batch {

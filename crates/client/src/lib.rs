@@ -41,7 +41,7 @@ pub use frostproof_protocol::{
     Hash, Name, Priority, PublicKey, RequestId, Signature, SigningKey, Statement,
 };
 pub use http::parse_retry_after;
-pub use lookups::{CancellationAge, ClockReading, RequestFilter, TokenLimits, TokenScope};
+pub use lookups::{RequestFilter, TokenLimits, TokenScope};
 pub use manifest::{ManifestStatus, NodeSerial, Uploads};
 pub use options::ClientOptions;
 pub use request::SignRequest;

@@ -5,7 +5,7 @@ use std::{collections::HashMap, sync::MutexGuard, time::Duration};
 use bytes::Bytes;
 use frostproof_formats::parse_public_key;
 use frostproof_protocol::{Hash, Name, PublicKey, RequestId};
-use reqwest::{Method, header::HeaderMap};
+use reqwest::Method;
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
@@ -47,72 +47,21 @@ pub struct TokenLimits {
     pub expires_in_seconds: Option<u32>,
 }
 
-#[derive(Clone, Copy, Debug, Default)]
-pub struct ClockReading {
-    /// The time on the clock of the gateway that responded.
-    pub unix_ms: u64,
-    /// A lower bound of the `finished_at_unix_ms` of any request that finishes after the reading.
-    pub earliest_unix_ms: u64,
-}
-
-/// Durations on the monotonic clock of the gateway that responded.
-#[derive(Clone, Copy, Debug)]
-pub struct CancellationAge {
-    /// The cancellation is at least this old.
-    pub min_age: Duration,
-    /// For this long, the gateway has seen each cancellation when it happened.
-    pub observed_duration: Duration,
-}
-
-impl CancellationAge {
-    pub(crate) fn parse_headers(headers: &HeaderMap) -> Option<Self> {
-        let text = headers.get("frostproof-cancellation-age")?.to_str().ok()?;
-        let (min_age_ms, observed_ms) = text.split_once(' ')?;
-        Some(Self {
-            min_age: Duration::from_millis(min_age_ms.parse().ok()?),
-            observed_duration: Duration::from_millis(observed_ms.parse().ok()?),
-        })
-    }
-}
-
 impl Client {
-    /// Returns `None` if the request is not cancelled, or the gateway runs release 0.2.0.
-    pub async fn read_cancellation_age(
-        &self,
-        id: &RequestId,
-        timeout: Duration,
-    ) -> Result<Option<CancellationAge>, Error> {
-        let call = Call::new(Method::GET, &["requests", &id.to_string()]);
-        let response = self.gateways.execute(&call, compute_deadline(timeout));
-        Ok(response.await?.cancellation_age)
-    }
-
     pub async fn get_status(&self) -> Result<ClusterStatus, Error> {
         self.fetch(&["status"]).await?.parse_body()
     }
 
-    pub async fn read_clock(&self, timeout: Duration) -> Result<ClockReading, Error> {
+    /// Returns the Unix time on the clock of the gateway that responds.
+    pub async fn read_clock(&self, timeout: Duration) -> Result<Duration, Error> {
         #[derive(Deserialize)]
-        struct Times {
+        struct Clock {
             now_unix_ms: u64,
-            /// Releases up to 0.2.0 report only their own clock.
-            earliest_now_unix_ms: Option<u64>,
         }
         let call = Call::new(Method::GET, &["status"]);
         let response = self.gateways.execute(&call, compute_deadline(timeout));
-        let times: Times = response.await?.parse_body()?;
-        Ok(ClockReading {
-            unix_ms: times.now_unix_ms,
-            earliest_unix_ms: times.earliest_now_unix_ms.unwrap_or(times.now_unix_ms),
-        })
-    }
-
-    /// Returns whether retention has deleted any request. Releases up to 0.2.0 report `false`.
-    pub async fn has_deleted_requests(&self, timeout: Duration) -> Result<bool, Error> {
-        let call = Call::new(Method::GET, &["status"]);
-        let response = self.gateways.execute(&call, compute_deadline(timeout));
-        let status: ClusterStatus = response.await?.parse_body()?;
-        Ok(status.other_fields.get("has_deleted_requests") == Some(&true.into()))
+        let clock: Clock = response.await?.parse_body()?;
+        Ok(Duration::from_millis(clock.now_unix_ms))
     }
 
     pub async fn get_group(&self, group: &Name) -> Result<GroupInfo, Error> {

@@ -15,11 +15,9 @@ pub struct ManifestStatus {
     pub serial: u64,
     pub published_serial: Option<u64>,
     pub nodes: Vec<NodeSerial>,
-    /// The gateways that have loaded another edition under `serial`. Release 0.2.0 omits the field.
-    #[serde(default)]
+    /// The gateways that have loaded another edition under `serial`.
     pub conflicting_gateways: Vec<Name>,
     /// The same for coordinators.
-    #[serde(default)]
     pub conflicting_coordinators: Vec<Name>,
 }
 

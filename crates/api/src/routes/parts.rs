@@ -12,11 +12,10 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use super::submit::SubmissionParts;
 use crate::{
     acceptance_driver::AcceptanceDriver, authentication::Authenticator, barrier::ReadBarrier,
-    body::BodyReader, call_memory::CallMemory, cancellation_age::ReadinessMonitor,
-    command_log::CommandLog, config::HttpOptions, context::ApiContext, isolation::IsolationMonitor,
-    jobs::Jobs, local_state::LocalState, metrics::ApiMetrics, outcomes::OutcomeWaiter,
-    proposer::Proposer, response_meter::ResponseMeter, token_clocks::TokenClock,
-    uploader::Uploader,
+    body::BodyReader, call_memory::CallMemory, command_log::CommandLog, config::HttpOptions,
+    context::ApiContext, isolation::IsolationMonitor, jobs::Jobs, local_state::LocalState,
+    metrics::ApiMetrics, outcomes::OutcomeWaiter, proposer::Proposer,
+    response_meter::ResponseMeter, token_clocks::TokenClock, uploader::Uploader,
 };
 
 /// One reference, because the router clones its state for each call.
@@ -50,7 +49,6 @@ declare_parts! {
     outcomes: Arc<OutcomeWaiter>,
     proposer: Arc<Proposer>,
     publisher: Arc<Publisher>,
-    readiness: Arc<ReadinessMonitor>,
     registry: Arc<Registry>,
     state: Arc<LocalState>,
     submission: Arc<SubmissionParts>,
@@ -104,7 +102,6 @@ impl Parts {
                 state: state.clone(),
             }),
             uploader: Uploader::new(state.clone(), proposer.clone(), jobs.clone()),
-            readiness: ReadinessMonitor::start(log.clone()),
             clock: context.clock.clone(),
             metrics: context.metrics.clone(),
             publisher: context.publisher.clone(),

@@ -18,7 +18,6 @@ use super::page::Page;
 use crate::{
     acceptance::Acknowledged,
     authentication::Caller,
-    cancellation_age::{CANCELLATION_AGE_HEADER, ReadinessMonitor},
     extract::{Path, Query, WaitQuery, validate_page_size},
     group_binding::resolve_request_group,
     jobs::Jobs,
@@ -63,7 +62,6 @@ pub(super) async fn get_request(
     State(state): State<Arc<LocalState>>,
     State(jobs): State<Arc<Jobs>>,
     State(outcomes): State<Arc<OutcomeWaiter>>,
-    State(readiness): State<Arc<ReadinessMonitor>>,
     caller: Caller,
     Path(id): Path<String>,
     Query(query): Query<WaitQuery>,
@@ -76,22 +74,15 @@ pub(super) async fn get_request(
         .wait_for_outcomes(&caller, &mut answers, deadline)
         .await;
     let [answer] = answers;
-    let request = *answer?;
-    let is_cancelled = (request.outcome.as_ref()).is_some_and(Outcome::is_cancellation);
-    let mut response = build_response(
+    build_response(
         &state,
         &jobs,
         &caller,
-        request,
+        *answer?,
         sequence,
         query.has_envelope(),
     )
-    .await?;
-    if is_cancelled {
-        let age = state.reader.get_cancellation_age(sequence);
-        (response.headers_mut()).insert(CANCELLATION_AGE_HEADER, readiness.format_age(age));
-    }
-    Ok(response)
+    .await
 }
 
 /// Reads the statement at `sequence`. That comes last, so that waiting calls hold no payloads.

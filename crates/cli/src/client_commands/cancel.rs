@@ -1,6 +1,6 @@
 //! `frostproof cancel`.
 
-use std::{cell::Cell, time::Duration};
+use std::cell::Cell;
 
 use anyhow::{Result, ensure};
 use clap::builder::NonEmptyStringValueParser;
@@ -17,9 +17,6 @@ use super::{
 
 /// Concurrent calls share commits. Each may need a connection of its own.
 const MAX_CONCURRENT_CALLS: usize = 64;
-/// `sign --retry-refused` replaces only a cancellation that is certain to precede its start. This exceeds
-/// the usual uncertainty: one response's latency and the difference between the gateways' clocks.
-const EXIT_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -84,9 +81,6 @@ impl Arguments {
             }
         }
         (self.output).print_result(&json!({"items": requests}), || format_requests(&requests))?;
-        if !requests.is_empty() {
-            tokio::time::sleep(EXIT_DELAY).await;
-        }
         let failure_count = request_count - requests.len();
         ensure!(
             failure_count == 0,

@@ -1,7 +1,6 @@
 //! The commands that call the HTTP API or verify its results, one file each.
 
 mod cancel;
-mod cancellation_order;
 pub(crate) mod connection;
 mod evidence;
 mod exclusions;
@@ -9,13 +8,14 @@ mod file_selection;
 mod group_key;
 mod groups;
 mod input_file;
+mod key_chain;
 pub(crate) mod output;
 mod public_key;
 mod reattachment;
-mod replacement_index;
 mod requests;
 pub(crate) mod runtime;
 mod sign;
+mod sign_jobs;
 mod sign_report;
 mod signature_path;
 mod status;

@@ -1,28 +1,25 @@
 //! `frostproof sign`.
 
 use std::{
-    cell::{Cell, RefCell},
+    cell::RefCell,
     path::{Path, PathBuf},
     process::ExitCode,
     time::Instant,
 };
 
 use anyhow::Result;
-use frostproof_client::{Client, Error, SignRequest, SignedRequest};
+use frostproof_client::{Client, SignRequest};
 use frostproof_formats::{
     ExistingSignature, FILE_NAMESPACE, HashAlgorithm, OPENPGP_KEY_UNIX_SECONDS,
-    create_next_statement, create_openpgp_statement, create_statement, encode_signature_file,
-    validate_statement,
+    create_openpgp_statement, create_statement, validate_statement,
 };
 use frostproof_protocol::{Format, Hash, Name, Priority, PublicKey, SigningKey, Statement};
 use frostproof_provision::{load_signing_key, map_in_parallel};
-use futures::{StreamExt, channel::mpsc, future, stream};
 use indicatif::{ProgressBar, ProgressStyle};
 use tokio::{
     sync::{OnceCell, Semaphore},
     task::{JoinSet, spawn_blocking},
 };
-use typed_arena::Arena;
 
 use super::{
     connection::Connection,
@@ -30,13 +27,13 @@ use super::{
     group_key::KeyPin,
     input_file::{GivenDigest, InputFile},
     output::OutputOptions,
-    reattachment::{Run, StartTime, Step, is_in_future},
+    reattachment::{Job, Run, VerifiedFile, is_in_future},
+    sign_jobs::execute_jobs,
     sign_report::{FileReport, FileState, print_reports},
     signature_path::*,
 };
 
 const MAX_CONCURRENT_LOOKUPS: usize = 128;
-const MAX_CONCURRENT_POLLS: usize = 32;
 /// The threads that write signature files contend for one directory lock.
 static WRITE_PERMITS: Semaphore = Semaphore::const_new(2);
 
@@ -67,9 +64,12 @@ pub struct Arguments {
     /// Let the gateway refuse a request that is unsigned after this long [default: one day]
     #[arg(long, value_name = "SECONDS")]
     deadline_seconds: Option<u64>,
-    /// Submit new requests for files that an earlier run had refused
+    /// Submit new requests for files whose requests were refused, but not cancelled
     #[arg(long)]
     retry_refused: bool,
+    /// Use other idempotency keys, to sign files whose requests were cancelled
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    generation: u32,
     /// Authorize the requests with this key, which the manifest lists as a requester
     // Clap waives a required argument that conflicts with a given one.
     #[arg(
@@ -104,17 +104,8 @@ struct PreparedRequest {
     existing_unix_seconds: Option<u32>,
 }
 
-/// A request that a file needs.
-struct Job {
-    file_index: usize,
-    request: SignRequest,
-    /// `None` until the request has its idempotency key.
-    step: Option<Step>,
-}
-
 impl Arguments {
     pub async fn run(self) -> Result<ExitCode> {
-        let mut started_at = StartTime::now();
         if let Some(message) = self.find_usage_error() {
             clap::Error::raw(clap::error::ErrorKind::ArgumentConflict, message + "\n").exit();
         }
@@ -136,9 +127,6 @@ impl Arguments {
             .collect();
         match client.get_group_key(&self.group).await {
             Ok(key) => {
-                if self.retry_refused {
-                    started_at.read_initial_clock(&client).await;
-                }
                 let requester = pinned
                     .group
                     .map(|group| group.descriptor_hash)
@@ -148,13 +136,12 @@ impl Arguments {
                     &GroupContext { key, requester },
                     &files,
                     &mut reports,
-                    started_at,
                 )
                 .await;
             }
             Err(error) => reports
                 .iter_mut()
-                .for_each(|report| report.record_error(&error)),
+                .for_each(|report| report.record_error(error.clone().into())),
         }
         for (report, file) in reports.iter_mut().zip(files) {
             if report.is_signed() {
@@ -165,7 +152,7 @@ impl Arguments {
                 );
             }
         }
-        print_reports(&self.output, &reports)
+        print_reports(&self.output, &reports, self.generation)
     }
 
     fn find_usage_error(&self) -> Option<String> {
@@ -210,7 +197,6 @@ impl Arguments {
         group: &GroupContext,
         files: &[SelectedFile<'_>],
         reports: &mut [FileReport],
-        started_at: StartTime,
     ) {
         let progress = create_progress_bar("reading", files.len());
         let prepared = map_in_parallel(files, 1, |file| {
@@ -224,13 +210,12 @@ impl Arguments {
         let run = Run {
             client,
             retry_refused: self.retry_refused,
-            started_at,
+            generation: self.generation,
             max_concurrent_lookups: self.connection.limit_concurrency(MAX_CONCURRENT_LOOKUPS),
             signing_started_at: Instant::now(),
             signing_timeout: self.connection.get_signing_timeout(),
-            file_count: files.len(),
             assigned_keys: RefCell::default(),
-            replacement_index: OnceCell::new(),
+            gateway_clock: OnceCell::new(),
         };
         let mut jobs = Vec::new();
         for (file_index, prepared) in prepared.into_iter().enumerate() {
@@ -245,72 +230,42 @@ impl Arguments {
                     }
                     Ok(_) => jobs.push(Job {
                         file_index,
+                        file_statement: request.statement.clone(),
                         request,
-                        step: None,
                     }),
-                    Err(error) => report.record_error(&error),
+                    Err(error) => report.record_error(error.into()),
                 },
                 Ok(None) => report.state = FileState::AlreadySigned,
-                Err(error) => report.record_failure(&error),
+                Err(error) => report.record_error(error),
             }
         }
 
         let progress = create_progress_bar("signing", jobs.len());
         let mut writes = JoinSet::new();
-        let handle_result =
-            |file_index: usize, request: &SignRequest, result: Result<SignedRequest, Error>| {
-                let (report, file_name) = (&mut reports[file_index], files[file_index].get_name());
-                if let Ok(signed) = &result
-                    && let Some(statement) =
-                        create_next_statement(&request.statement, &signed.signature, &file_name)
-                {
-                    let request = self.create_request(statement, group);
-                    return Some(Job {
-                        file_index,
-                        request,
-                        step: None,
-                    });
-                }
-                match result {
-                    Ok(signed) => {
-                        report.request_id = Some(signed.id);
-                        let path = build_signature_path(files[file_index].path, self.format);
-                        let bytes = encode_signature_file(
-                            &request.statement,
-                            &signed.group_key,
-                            &signed.signature,
-                        );
-                        // Creating a file costs as much as verifying its signature, so the two overlap.
-                        writes.spawn(async move {
-                            let _permit = WRITE_PERMITS.acquire().await;
-                            let write = spawn_blocking(move || write_signature_file(&path, &bytes));
-                            (
-                                file_index,
-                                write.await.expect("writing a file does not panic"),
-                            )
-                        });
-                    }
-                    // A concurrent submission of this file had another creation time.
-                    Err(Error::Rejected(problem))
-                        if self.format == Format::Openpgp
-                            && problem.code == "idempotency_key_reused" =>
-                    {
-                        return Some(Job {
-                            file_index,
-                            request: request.clone(),
-                            step: Some(Step::Reattach),
-                        });
-                    }
-                    Err(error) => report.record_error(&error),
-                }
-                progress.inc(1);
-                None
+        let handle_result = |file_index: usize, result: Result<VerifiedFile>| {
+            progress.inc(1);
+            let VerifiedFile { request_id, bytes } = match result {
+                Ok(file) => file,
+                Err(error) => return reports[file_index].record_error(error),
             };
-        execute_jobs(&run, files, jobs, handle_result).await;
+            reports[file_index].request_id = Some(request_id);
+            let path = build_signature_path(files[file_index].path, self.format);
+            // Creating a file costs as much as verifying its signature, so the two overlap.
+            writes.spawn(async move {
+                let _permit = WRITE_PERMITS.acquire().await;
+                let write = spawn_blocking(move || write_signature_file(&path, &bytes));
+                (
+                    file_index,
+                    write.await.expect("writing a file does not panic"),
+                )
+            });
+        };
+        let create_request = |statement| self.create_request(statement, group);
+        execute_jobs(&run, files, jobs, create_request, handle_result).await;
         for (file_index, result) in writes.join_all().await {
             match result {
                 Ok(()) => reports[file_index].state = FileState::Signed,
-                Err(error) => reports[file_index].record_failure(&error),
+                Err(error) => reports[file_index].record_error(error.into()),
             }
         }
         progress.finish_and_clear();
@@ -384,72 +339,6 @@ impl Arguments {
         }
         request
     }
-}
-
-/// Calls `on_result` with the file index and the final request of each of `jobs`, and of each job
-/// that `on_result` returns.
-async fn execute_jobs(
-    run: &Run<'_>,
-    files: &[SelectedFile<'_>],
-    jobs: Vec<Job>,
-    on_result: impl FnMut(usize, &SignRequest, Result<SignedRequest, Error>) -> Option<Job>,
-) {
-    if jobs.is_empty() {
-        return;
-    }
-    let unfinished_count = Cell::new(jobs.len());
-    let on_result = RefCell::new(on_result);
-    let (next_sender, next_jobs) = mpsc::unbounded();
-    let handle_result = |file_index, request: &SignRequest, result| {
-        match on_result.borrow_mut()(file_index, request, result) {
-            Some(job) => {
-                (next_sender.unbounded_send(job)).expect("an unfinished job keeps it open")
-            }
-            None => unfinished_count.update(|count| count - 1),
-        }
-        if unfinished_count.get() == 0 {
-            next_sender.close_channel();
-        }
-    };
-    let submitted_requests = Arena::new();
-    let submitted_requests = &submitted_requests;
-    let (stored_sender, stored_jobs) = mpsc::unbounded();
-    let submissions = stream::iter(jobs)
-        .chain(next_jobs)
-        .map(|mut job| async move {
-            let file_name = files[job.file_index].get_name();
-            let step = match job.step {
-                Some(step) => Ok(step),
-                None => run.assign_key(&mut job.request, &file_name).await,
-            };
-            (job, step)
-        })
-        .buffer_unordered(run.max_concurrent_lookups)
-        .filter_map(move |(job, step)| {
-            match step {
-                Ok(Step::Submit) => {
-                    let request = &*submitted_requests.alloc(job.request);
-                    return future::ready(Some((job.file_index, request)));
-                }
-                Ok(Step::Reattach) => {
-                    (stored_sender.unbounded_send(job)).expect("the receiver outlives the sender")
-                }
-                Ok(Step::Signed(signed)) => handle_result(job.file_index, &job.request, Ok(signed)),
-                Err(error) => handle_result(job.file_index, &job.request, Err(error)),
-            }
-            future::ready(None)
-        });
-    let batch = (run.client).sign_stream(submissions, run.get_remaining_timeout(), handle_result);
-    let poll_permits = Semaphore::new(MAX_CONCURRENT_POLLS.min(run.max_concurrent_lookups));
-    let reattachments = stored_jobs.for_each_concurrent(None, async |mut job: Job| {
-        let result = run.reattach_request(&mut job.request, &poll_permits).await;
-        match result.transpose() {
-            Some(result) => handle_result(job.file_index, &job.request, result),
-            None => (next_sender.unbounded_send(Job { step: None, ..job }))
-                .expect("an unfinished job keeps it open"),
-        }
-    });
-    tokio::join!(batch, reattachments);
 }
 
 /// The bar is drawn on standard error, and only if that is a terminal.

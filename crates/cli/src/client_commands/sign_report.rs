@@ -1,14 +1,22 @@
 //! What `frostproof sign` reports for each file, and its exit status.
 
-use std::{collections::BTreeMap, path::Path, process::ExitCode};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::Path,
+    process::ExitCode,
+};
 
 use anyhow::Result;
 use frostproof_check::escape_control_characters;
 use frostproof_client::Error;
 use frostproof_protocol::RequestId;
+use frostproof_store::RefusalCode;
 use serde::Serialize;
 
-use super::output::{OutputOptions, print_diagnostic};
+use super::{
+    output::{OutputOptions, print_diagnostic},
+    signature_path::WriteError,
+};
 
 /// In increasing order of precedence for the exit status.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -33,6 +41,48 @@ impl FileState {
     }
 }
 
+/// Why a file has no signature file.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum ErrorKind {
+    TimedOut,
+    Refused,
+    Cancelled,
+    InvalidResponse,
+    WriteFailed,
+    Other,
+}
+
+impl ErrorKind {
+    fn get_label(self) -> &'static str {
+        match self {
+            Self::TimedOut => "no result",
+            Self::Refused | Self::Cancelled | Self::Other => "not signed",
+            Self::InvalidResponse => "not verified",
+            Self::WriteFailed => "signed, but not saved",
+        }
+    }
+
+    fn describe_next_step(self, generation: u32) -> Option<String> {
+        Some(match self {
+            Self::TimedOut => {
+                "Acknowledged requests stay pending. Run the same command again to resume.".into()
+            }
+            Self::Refused => {
+                "Once the cause of the refusal is removed, run again with --retry-refused.".into()
+            }
+            Self::Cancelled => format!(
+                "A cancellation is final. To sign those files in new requests, run with --generation {}.",
+                u64::from(generation) + 1
+            ),
+            Self::WriteFailed => {
+                "Once the files can be written, run the same command again to save the signatures."
+                    .into()
+            }
+            Self::InvalidResponse | Self::Other => return None,
+        })
+    }
+}
+
 #[derive(Serialize)]
 pub struct FileReport {
     file: String,
@@ -40,6 +90,8 @@ pub struct FileReport {
     pub signature_file: Option<String>,
     pub request_id: Option<RequestId>,
     detail: Option<String>,
+    #[serde(skip)]
+    error_kind: Option<ErrorKind>,
 }
 
 impl FileReport {
@@ -50,6 +102,7 @@ impl FileReport {
             signature_file: None,
             request_id: None,
             detail: None,
+            error_kind: None,
         }
     }
 
@@ -57,24 +110,34 @@ impl FileReport {
         self.state <= FileState::AlreadySigned
     }
 
-    pub fn record_failure(&mut self, error: &anyhow::Error) {
-        self.state = FileState::Failed;
-        self.detail = Some(format!("{error:#}"));
-    }
-
-    pub fn record_error(&mut self, error: &Error) {
-        (self.state, self.request_id) = match error {
-            Error::Refused { id, .. } => (FileState::Refused, Some(*id)),
-            Error::Timeout { id, .. } => (FileState::TimedOut, *id),
-            Error::InvalidSignature { id, .. } => (FileState::Failed, Some(*id)),
-            _ => (FileState::Failed, None),
+    pub fn record_error(&mut self, error: anyhow::Error) {
+        let (kind, request_id) = match error.downcast_ref() {
+            Some(Error::Refused { id, code, .. }) if code == RefusalCode::Cancelled.as_str() => {
+                (ErrorKind::Cancelled, Some(*id))
+            }
+            Some(Error::Refused { id, .. }) => (ErrorKind::Refused, Some(*id)),
+            Some(Error::Timeout { id, .. }) => (ErrorKind::TimedOut, *id),
+            Some(Error::InvalidSignature { id, .. }) => (ErrorKind::InvalidResponse, Some(*id)),
+            Some(Error::InvalidResponse(_)) => (ErrorKind::InvalidResponse, None),
+            _ if error.is::<WriteError>() => (ErrorKind::WriteFailed, self.request_id),
+            _ => (ErrorKind::Other, None),
         };
-        self.detail = Some(error.to_string());
+        self.state = match kind {
+            ErrorKind::TimedOut => FileState::TimedOut,
+            ErrorKind::Refused | ErrorKind::Cancelled => FileState::Refused,
+            _ => FileState::Failed,
+        };
+        (self.error_kind, self.request_id) = (Some(kind), request_id);
+        self.detail = Some(format!("{error:#}"));
     }
 }
 
 /// Prints the signature files to standard output, and what is missing to standard error.
-pub fn print_reports(output: &OutputOptions, reports: &[FileReport]) -> Result<ExitCode> {
+pub fn print_reports(
+    output: &OutputOptions,
+    reports: &[FileReport],
+    generation: u32,
+) -> Result<ExitCode> {
     output.print_result(&serde_json::json!({"files": reports}), || {
         (reports
             .iter()
@@ -84,26 +147,21 @@ pub fn print_reports(output: &OutputOptions, reports: &[FileReport]) -> Result<E
     })?;
 
     let mut counts = BTreeMap::<FileState, usize>::new();
+    let mut error_kinds = BTreeSet::new();
     for report in reports {
         *counts.entry(report.state).or_default() += 1;
-        if let Some(detail) = &report.detail {
-            print_diagnostic(&format!("not signed: {}: {detail}", report.file));
+        if let Some((kind, detail)) = report.error_kind.zip(report.detail.as_ref()) {
+            print_diagnostic(&format!("{}: {}: {detail}", kind.get_label(), report.file));
+            error_kinds.insert(kind);
         }
     }
     let summary: Vec<_> = (counts.iter())
         .map(|(state, count)| format!("{count} {}", state.get_label()))
         .collect();
     print_diagnostic(&summary.join(", "));
-    if counts.contains_key(&FileState::TimedOut) {
-        print_diagnostic(
-            "Acknowledged requests stay pending. Run the same command again to resume.",
-        );
-    }
-    if counts.contains_key(&FileState::Refused) {
-        print_diagnostic(
-            "Once the cause of the refusal is removed, run again with --retry-refused.",
-        );
-    }
+    (error_kinds.into_iter())
+        .filter_map(|kind| kind.describe_next_step(generation))
+        .for_each(|line| print_diagnostic(&line));
     Ok(ExitCode::from(match counts.keys().last() {
         None | Some(FileState::Signed | FileState::AlreadySigned) => 0,
         Some(FileState::Failed) => 1,

@@ -2,12 +2,12 @@
 
 use std::{
     fs::Permissions,
-    io::Write,
+    io::{self, Write},
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use frostproof_formats::{MAX_SIGNATURE_FILE_BYTES, SignatureFile, get_signature_extension};
 use frostproof_protocol::Format;
 use frostproof_provision::files::{Access, read_file};
@@ -20,6 +20,14 @@ pub const DETECTED_FORMATS: [Format; 4] = [
     Format::Openpgp,
     Format::Minisign,
 ];
+
+/// The group has signed the file, but its signature file was not written.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot write {}", path.display())]
+pub struct WriteError {
+    path: PathBuf,
+    source: io::Error,
+}
 
 pub fn build_signature_path(path: &Path, format: Format) -> PathBuf {
     path.with_added_extension(get_signature_extension(format))
@@ -42,7 +50,7 @@ pub fn read_signature_file(signature_path: &Path, formats: &[Format]) -> Result<
 }
 
 /// Replaces the file atomically. There is no fsync: a rerun restores a file that a power loss damaged.
-pub fn write_signature_file(signature_path: &Path, bytes: &[u8]) -> Result<()> {
+pub fn write_signature_file(signature_path: &Path, bytes: &[u8]) -> Result<(), WriteError> {
     let write = || {
         let mut file = tempfile::Builder::new()
             .permissions(Permissions::from_mode(0o666))
@@ -50,7 +58,8 @@ pub fn write_signature_file(signature_path: &Path, bytes: &[u8]) -> Result<()> {
         file.write_all(bytes)?;
         file.persist(signature_path).map_err(|error| error.error)
     };
-    write()
-        .map(drop)
-        .with_context(|| format!("cannot write {}", signature_path.display()))
+    write().map(drop).map_err(|source| WriteError {
+        path: signature_path.to_owned(),
+        source,
+    })
 }

@@ -1,27 +1,26 @@
 //! Which stored request a rerun of `sign` attaches to, and when it replaces a refused one.
 
 use std::{
-    collections::HashSet,
     fs::{self, File},
-    io::{self, Write},
+    io,
     net::{TcpListener, TcpStream},
     process::{Child, Command, Stdio},
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
+        atomic::{AtomicBool, Ordering::SeqCst},
         mpsc::{self, Receiver},
     },
     thread,
-    time::{Duration, Instant, SystemTime},
+    time::{Duration, SystemTime},
 };
 
-use frostproof::cluster::NodeRole;
 use frostproof_client::{Client, SignRequest, Statement};
 use frostproof_formats::{
     ExistingSignature, FILE_NAMESPACE, create_next_statement, create_openpgp_statement,
     create_statement, encode_signature_file,
 };
 use frostproof_protocol::{Canonical, Format, Hash};
+use frostproof_store::derive_request_id;
 
 use crate::{harness::*, signing::relay_bytes};
 
@@ -46,15 +45,6 @@ fn start_filtering_proxy(
     listener: TcpListener,
     is_forwarded: impl Fn(&[u8]) -> bool + Clone + Send + 'static,
 ) {
-    start_editing_proxy(harness, listener, is_forwarded, |_| {});
-}
-
-fn start_editing_proxy(
-    harness: &Harness,
-    listener: TcpListener,
-    is_forwarded: impl Fn(&[u8]) -> bool + Clone + Send + 'static,
-    edit_response: fn(&mut [u8]),
-) {
     let address = harness.cluster.gateway_urls[0].replace("http://", "");
     thread::spawn(move || -> io::Result<()> {
         loop {
@@ -63,10 +53,7 @@ fn start_editing_proxy(
             relay_bytes(client.try_clone()?, gateway.try_clone()?, move |bytes| {
                 is_forwarded(bytes)
             });
-            relay_bytes(gateway, client, move |bytes| {
-                edit_response(bytes);
-                true
-            });
+            relay_bytes(gateway, client, |_| true);
         }
     });
 }
@@ -110,34 +97,74 @@ fn cancellation_ends_a_waiting_retry() {
 }
 
 #[test]
-fn after_an_outage_only_a_retry_that_began_after_the_cancellation_replaces_the_request() {
-    let mut harness = start_with_pending_request();
-    let (mut earlier_retry, earlier_listener) = start_retry(&harness);
-    earlier_listener.accept().unwrap();
-    harness.run_command("cancel --release v1", 0);
-    let (mut later_retry, later_listener) = start_retry(&harness);
-    later_listener.accept().unwrap();
-    harness.restart_signers();
-    // The outage outlasts the timeout of a look-up command.
-    thread::sleep(Duration::from_secs(16));
+fn only_another_generation_signs_a_cancelled_file() {
+    for format in [Format::Dsse, Format::Openpgp, Format::Minisign] {
+        let mut harness = Harness::start_with_formats(&[format]);
+        harness.write_files("package", 1);
+        let command = format!("{SIGN} --format {format}");
+        for options in ["", " --generation 1"] {
+            submit_pending_request(&mut harness, &format!("{command}{options}"));
+            harness.run_command("cancel --release v1", 0);
+        }
+        harness.restart_signers();
+        for (options, next_generation) in [("", 1), (" --retry-refused --generation 0", 1), (" --retry-refused --generation 1", 2)] {
+            let stderr = harness.run_command(&format!("{command}{options}"), 3).stderr;
+            assert_contains(&stderr, "refused (cancelled)");
+            assert_contains(&stderr, &format!("--generation {next_generation}"));
+            assert!(!stderr.contains("--retry-refused"), "{stderr}");
+        }
+        assert_eq!(harness.list_request_ids("").len(), 2);
+        harness.run_command(&format!("{command} --generation 2"), 0);
+    }
+}
 
-    start_proxy(&harness, earlier_listener);
-    assert_eq!(earlier_retry.wait().unwrap().code(), Some(3));
-    assert_eq!(harness.list_request_ids("").len(), 1);
-    start_proxy(&harness, later_listener);
-    assert_eq!(later_retry.wait().unwrap().code(), Some(0));
+/// Leaves the signers stopped.
+fn submit_expiring_request(harness: &mut Harness, arguments: &str) {
+    harness.kill_signers();
+    let output = harness.run_command(&format!("{arguments} --deadline-seconds 1"), 3);
+    assert_contains(&output.stderr, "deadline_exceeded");
 }
 
 #[test]
-fn retry_attaches_to_the_replacement_of_a_cancellation_that_it_would_keep() {
-    let mut harness = start_with_pending_request();
+fn retry_replaces_a_refusal_once_and_keeps_the_cancellation_of_its_replacement() {
+    let mut harness = Harness::start_default();
+    harness.write_files("package", 1);
+    let retry_command = format!("{SIGN} --retry-refused");
+    for expected_count in 1..=2 {
+        submit_expiring_request(&mut harness, &retry_command);
+        assert_eq!(harness.list_request_ids("").len(), expected_count);
+    }
+    submit_pending_request(&mut harness, &retry_command);
+    harness.run_command("cancel --release v1", 0);
+    harness.restart_signers();
+    assert_contains(&harness.run_command(&retry_command, 3).stderr, "cancelled");
+    assert_eq!(harness.list_request_ids("").len(), 3);
+}
+
+#[test]
+fn retry_replaces_a_refusal_after_an_outage() {
+    let mut harness = Harness::start_default();
+    harness.write_files("package", 1);
+    submit_expiring_request(&mut harness, SIGN);
     let (mut retry, listener) = start_retry(&harness);
     listener.accept().unwrap();
-    harness.run_command("cancel --release v1", 0);
-    submit_pending_request(&mut harness, &format!("{SIGN} --retry-refused"));
     harness.restart_signers();
+    // The outage outlasts the timeout of a look-up command.
+    thread::sleep(Duration::from_secs(18));
     start_proxy(&harness, listener);
     assert_eq!(retry.wait().unwrap().code(), Some(0));
+    assert_eq!(harness.list_request_ids("").len(), 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn retry_attaches_to_the_replacement_of_a_cancellation_by_release_0_3_0() {
+    let mut harness = start_with_pending_request();
+    harness.run_command("cancel --release v1", 0);
+    harness.restart_signers();
+    let client = Client::new(harness.create_client_options()).unwrap();
+    let request = create_keyed_request(create_package_statement(Format::Dsse), 1);
+    client.submit(&request, TIMEOUT).await.unwrap();
+    harness.run_command(&format!("{SIGN} --retry-refused"), 0);
     assert_eq!(harness.list_request_ids("").len(), 2);
 }
 
@@ -154,13 +181,15 @@ fn openpgp_rerun_reattaches_whatever_the_modification_time() {
     let command = format!("{SIGN} --format openpgp");
     let retry_command = format!("{command} --retry-refused");
     set_modified_time(&harness, MODIFIED_UNIX_SECONDS);
-    submit_pending_request(&mut harness, &command);
-    harness.run_command("cancel --release v1", 0);
+    submit_expiring_request(&mut harness, &command);
     submit_pending_request(&mut harness, &retry_command);
     harness.restart_signers();
     for unix_seconds in [MODIFIED_UNIX_SECONDS + 1, u32::MAX] {
         set_modified_time(&harness, unix_seconds);
-        assert_contains(&harness.run_command(&command, 3).stderr, "cancelled");
+        assert_contains(
+            &harness.run_command(&command, 3).stderr,
+            "deadline_exceeded",
+        );
         harness.run_command(&retry_command, 0);
         harness.run_command("verify --group group-0 package-0", 0);
         fs::remove_file(harness.get_path("package-0.asc")).unwrap();
@@ -180,15 +209,19 @@ fn openpgp_rerun_reattaches_whatever_the_modification_time() {
 
 /// Returns the request of `SIGN` on a machine whose clock is a day ahead.
 fn create_postdated_request() -> SignRequest {
+    let unix_seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() as u32 + 86_400;
+    create_openpgp_request(unix_seconds, 0)
+}
+
+fn create_openpgp_request(unix_seconds: u32, retry_count: u32) -> SignRequest {
     let create_statement = |unix_seconds| {
         let statement = create_openpgp_statement(false, unix_seconds, &b"package-0"[..]);
         Statement::Openpgp(statement.unwrap())
     };
-    let unix_seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() as u32 + 86_400;
     let mut request = SignRequest::new("group-0".parse().unwrap(), create_statement(unix_seconds));
     let undated_hash = create_statement(0).compute_hash();
     let key_hash = Hash::digest(&[&undated_hash.0[..], b"package-0/v1"].concat());
-    request.idempotency_key = format!("sign-{key_hash}-0");
+    request.idempotency_key = format!("sign-{key_hash}-{retry_count}");
     request
 }
 
@@ -319,231 +352,23 @@ fn unfinished_file_does_not_delay_the_minisign_comments_of_others() {
 }
 
 #[test]
-fn retry_with_slow_lookups_keeps_a_cancellation_that_follows_its_start() {
-    let mut harness = start_with_pending_request();
-    let started_at = Instant::now();
-    let (mut retry, listener) = start_retry(&harness);
-    listener.accept().unwrap();
-    harness.run_command("cancel --release v1", 0);
-    let lookup_delay = started_at.elapsed();
-    harness.restart_signers();
-    start_filtering_proxy(&harness, listener, move |bytes| {
-        if bytes.starts_with(b"GET") {
-            thread::sleep(lookup_delay);
-        }
-        true
-    });
-    assert_eq!(retry.wait().unwrap().code(), Some(3));
-    assert_eq!(harness.list_request_ids("").len(), 1);
-}
-
-#[test]
-fn retry_directly_after_a_cancellation_replaces_the_request() {
-    let mut harness = start_with_pending_request();
-    harness.run_command("cancel --release v1", 0);
-    let (mut retry, listener) = start_retry(&harness);
-    start_proxy(&harness, listener)
-        .recv_timeout(TIMEOUT)
-        .unwrap();
-    harness.restart_signers();
-    assert_eq!(retry.wait().unwrap().code(), Some(0));
-}
-
-/// Replaces the first two digits of each finish time, as if a wrong clock had dated the outcome.
-fn edit_finish_times(bytes: &mut [u8], digits: &[u8; 2]) {
-    edit_times(bytes, b"\"finished_at_unix_ms\":", digits);
-}
-
-fn edit_times(bytes: &mut [u8], field: &[u8], digits: &[u8; 2]) {
-    for index in field.len()..bytes.len().saturating_sub(1) {
-        if bytes[..index].ends_with(field) && bytes[index].is_ascii_digit() {
-            bytes[index..index + 2].copy_from_slice(digits);
-        }
-    }
-}
-
-/// Returns the exit status of a retry during which a clock that is behind dates a cancellation.
-fn retry_across_a_backdated_cancellation(restarts_gateway: bool) -> Option<i32> {
-    let mut harness = Harness::start_with(|options| options.dealer.gateway_count = 1);
-    harness.write_files("package", 1);
-    // After this first cancellation, the gateway has been ready for over a second.
-    submit_pending_request(&mut harness, SIGN);
-    harness.run_command("cancel --release v1", 0);
-    submit_pending_request(&mut harness, &format!("{SIGN} --retry-refused"));
-    let (mut retry, listener) = start_retry(&harness);
-    listener.accept().unwrap();
-    harness.run_command("cancel --release v1", 0);
-    if restarts_gateway {
-        harness.supervisor.kill_node("gateway-0").unwrap();
-        (harness.supervisor)
-            .start_nodes(|node| (node.role == NodeRole::Gateway).then(|| node.command.clone()))
-            .unwrap();
-    }
-    harness.restart_signers();
-    start_editing_proxy(
-        &harness,
-        listener,
-        |_| true,
-        |bytes| edit_finish_times(bytes, b"10"),
-    );
-    retry.wait().unwrap().code()
-}
-
-#[test]
-fn retry_keeps_a_later_cancellation_whose_finish_time_is_early() {
-    assert_eq!(retry_across_a_backdated_cancellation(false), Some(3));
-}
-
-#[test]
-#[should_panic(expected = "known issue: a later cancellation was replaced")]
-fn known_issue_retry_trusts_the_finish_time_after_a_restart_of_its_gateway() {
-    let exit_status = retry_across_a_backdated_cancellation(true);
-    assert_ne!(
-        exit_status,
-        Some(0),
-        "known issue: a later cancellation was replaced"
-    );
-}
-
-#[test]
-fn retry_replaces_an_earlier_cancellation_whose_finish_time_is_late() {
-    let mut harness = start_with_pending_request();
-    harness.run_command("cancel --release v1", 0);
-    harness.restart_signers();
-    let (mut retry, listener) = start_retry(&harness);
-    start_editing_proxy(
-        &harness,
-        listener,
-        |_| true,
-        |bytes| edit_finish_times(bytes, b"99"),
-    );
-    assert_eq!(retry.wait().unwrap().code(), Some(0));
-}
-
-#[test]
-fn retry_waits_until_a_restarted_gateway_has_read_the_clocks_of_its_peers() {
-    const FIELD: &str = "\"earliest_now_unix_ms\":";
-    /// Exceeds the readings that a run takes without waiting.
-    const UNCERTAIN_READING_COUNT: usize = 7;
-    static READING_COUNT: AtomicUsize = AtomicUsize::new(0);
-    let mut harness = start_with_pending_request();
-    harness.run_command("cancel --release v1", 0);
-    harness.restart_signers();
-    let (mut retry, listener) = start_retry(&harness);
-    let imitate_restart = |bytes: &mut [u8]| {
-        if String::from_utf8_lossy(bytes).contains(FIELD)
-            && READING_COUNT.fetch_add(1, SeqCst) < UNCERTAIN_READING_COUNT
-        {
-            edit_times(bytes, FIELD.as_bytes(), b"10");
-        }
-        let header = b"frostproof-cancellation-age";
-        if let Some(index) = (bytes.windows(header.len())).position(|window| window == header) {
-            bytes[index] = b'x';
-        }
-    };
-    start_editing_proxy(&harness, listener, |_| true, imitate_restart);
-    assert_eq!(retry.wait().unwrap().code(), Some(0));
-}
-
-#[test]
-fn retry_replaces_an_earlier_cancellation_although_its_first_gateway_has_a_slow_clock() {
-    const FIELD: &str = "\"now_unix_ms\":";
-    static READING_COUNT: AtomicUsize = AtomicUsize::new(0);
-    let mut harness = start_with_pending_request();
-    harness.run_command("cancel --release v1", 0);
-    harness.restart_signers();
-    let (mut retry, listener) = start_retry(&harness);
-    let edit_initial_readings = |bytes: &mut [u8]| {
-        if String::from_utf8_lossy(bytes).contains(FIELD) && READING_COUNT.fetch_add(1, SeqCst) < 3
-        {
-            edit_times(bytes, FIELD.as_bytes(), b"10");
-        }
-    };
-    start_editing_proxy(&harness, listener, |_| true, edit_initial_readings);
-    assert_eq!(retry.wait().unwrap().code(), Some(0));
-}
-
-/// Returns the exit status of a retry whose clocks run at `clock_rate`, and whose release is
-/// cancelled while it reads its file.
-fn retry_with_a_slow_clock(clock_rate: f64, is_reachable_at_start: bool) -> Option<i32> {
-    let mut harness = start_with_pending_request();
-    let path = harness.get_path("package-0");
-    fs::remove_file(&path).unwrap();
-    assert!(
-        Command::new("mkfifo")
-            .arg(&path)
-            .status()
-            .unwrap()
-            .success()
-    );
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let address = listener.local_addr().unwrap();
-    if is_reachable_at_start {
-        start_proxy(&harness, listener.try_clone().unwrap());
-    }
-    let started_at = Instant::now();
-    let command = format!("{SIGN} --retry-refused --url http://{address}");
-    let mut retry = (harness.create_command(&command))
-        .env("LD_PRELOAD", find_faketime_library())
-        .envs([
-            ("FAKETIME", format!("+0 x{clock_rate}").as_str()),
-            ("FAKETIME_DONT_FAKE_MONOTONIC", "0"),
-        ])
-        .spawn()
-        .unwrap();
-    let mut pipe = File::create(&path).unwrap();
-    harness.run_command("cancel --release v1", 0);
-    // Meanwhile the client's clocks lose more than the time from its start to the cancellation.
-    thread::sleep(3 * started_at.elapsed());
-    harness.restart_signers();
-    start_proxy(&harness, listener);
-    pipe.write_all(b"package-0").unwrap();
-    drop(pipe);
-    retry.wait().unwrap().code()
-}
-
-#[test]
-#[ignore = "needs faketime"]
-fn stock_tool_retry_with_a_slow_clock_keeps_a_cancellation_that_follows_its_start() {
-    // The second rate resembles a pause: even the cancellation's age exceeds the run's by a quarter.
-    for clock_rate in [0.7, 0.3] {
-        assert_eq!(retry_with_a_slow_clock(clock_rate, true), Some(3));
-    }
-}
-
-#[test]
-#[ignore = "needs faketime"]
-#[should_panic(expected = "known issue: a later cancellation was replaced")]
-fn known_issue_stock_tool_retry_trusts_a_slow_clock_without_a_gateway_at_its_start() {
-    assert_ne!(
-        retry_with_a_slow_clock(0.7, false),
-        Some(0),
-        "known issue: a later cancellation was replaced"
-    );
-}
-
-#[test]
 fn retry_keeps_its_own_refusal_for_a_file_with_equal_content() {
     let mut harness = Harness::start_with_formats(&[Format::Sshsig]);
     for name in ["package-0", "copy"] {
-        fs::write(harness.get_path(name), "content").unwrap();
+        fs::write(harness.get_path(name), "package-0").unwrap();
     }
     harness.kill_signers();
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap();
     let [has_looked_up, is_refused] = <[Arc<AtomicBool>; 2]>::default();
     let is_unblocked = is_refused.clone();
-    // The second look-up follows the refusal, whose finish time precedes the run.
-    start_editing_proxy(
-        &harness,
-        listener,
-        move |bytes| {
-            !bytes.starts_with(b"GET /v1/requests/")
-                || !has_looked_up.swap(true, SeqCst)
-                || is_unblocked.load(SeqCst)
-        },
-        |bytes| edit_finish_times(bytes, b"10"),
-    );
+    let request = create_keyed_request(create_package_statement(Format::Sshsig), 0);
+    let first_id = derive_request_id(&request.group, &request.idempotency_key).to_string();
+    // One file's first look-up follows the refusal of the other's request.
+    start_filtering_proxy(&harness, listener, move |bytes| {
+        let is_first_key = String::from_utf8_lossy(bytes).contains(&first_id);
+        !is_first_key || !has_looked_up.swap(true, SeqCst) || is_unblocked.load(SeqCst)
+    });
     let options = "--format sshsig --retry-refused --deadline-seconds 1";
     let command = format!("{SIGN} copy {options} --url http://{address}");
     let mut retry = harness.create_command(&command).spawn().unwrap();
@@ -567,126 +392,132 @@ fn create_package_statement(format: Format) -> Statement {
     create_statement(format, "package-0", FILE_NAMESPACE, &b"package-0"[..]).unwrap()
 }
 
-/// Replaces the `value` of the JSON field `name` with `replacement`, which has the same length.
-fn edit_field(bytes: &mut [u8], name: &str, value: &str, replacement: &str) {
-    let field = format!("\"{name}\":{value}");
-    for end in field.len()..=bytes.len() {
-        if bytes[..end].ends_with(field.as_bytes()) {
-            bytes[end - value.len()..end].copy_from_slice(replacement.as_bytes());
-        }
-    }
-}
-
-fn report_deleted_requests(bytes: &mut [u8]) {
-    edit_field(bytes, "has_deleted_requests", "false", "true ");
-}
-
-fn truncate_listing(bytes: &mut [u8]) {
-    report_deleted_requests(bytes);
-    edit_field(bytes, "next_cursor", "null", "\"99\"");
-    if String::from_utf8_lossy(bytes).contains("next_cursor") {
-        edit_field(bytes, "idempotency_key", "\"sign", "\"none");
-    }
-}
-
-/// Retries a new file without a release, and returns the request lines that precede its submission.
-fn record_request_lines(edit_response: fn(&mut [u8])) -> Vec<String> {
-    let harness = Harness::start_default();
-    harness.write_files("package", 1);
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let address = listener.local_addr().unwrap();
-    let (sender, request_lines) = mpsc::channel();
-    let record_request = move |bytes: &[u8]| {
-        let text = String::from_utf8_lossy(bytes);
-        let _ = sender.send(text.lines().next().unwrap_or_default().to_owned());
-        true
-    };
-    start_editing_proxy(&harness, listener, record_request, edit_response);
-    let command = format!("{SIGN} --retry-refused --url http://{address}");
-    harness.run_command(&command.replace("--release v1 ", ""), 0);
-    (request_lines.try_iter())
-        .take_while(|line| !line.starts_with("POST"))
-        .collect()
-}
-
-#[test]
-fn retry_of_a_new_file_without_a_release_lists_nothing_and_makes_few_lookups() {
-    let request_lines: HashSet<_> = (record_request_lines(truncate_listing).into_iter())
-        .filter(|line| line.starts_with("GET /v1/requests"))
-        .collect();
-    assert_eq!(request_lines.len(), 5, "{request_lines:?}");
-    assert!((request_lines.iter()).all(|line| line.starts_with("GET /v1/requests/")));
-}
-
-#[test]
-fn retry_takes_one_initial_reading_of_a_gateway_that_lacks_a_clock() {
-    let request_lines =
-        record_request_lines(|bytes| edit_times(bytes, b"\"earliest_now_unix_ms\":", b"10"));
-    let reading_count = (request_lines.iter())
-        .take_while(|line| !line.starts_with("GET /v1/requests/"))
-        .filter(|line| line.starts_with("GET /v1/status"))
-        .count();
-    assert!(reading_count <= 1, "{request_lines:?}");
+/// Stores `request` as cancelled.
+async fn submit_and_cancel(harness: &mut Harness, request: &SignRequest) {
+    harness.kill_signers();
+    let client = Client::new(harness.create_client_options()).unwrap();
+    let id = client.submit(request, TIMEOUT).await.unwrap();
+    client.cancel_request(&id).await.unwrap();
+    harness.restart_signers();
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the statement was submitted again")]
-async fn known_issue_retry_without_a_listing_misses_a_replacement_after_five_deleted_requests() {
-    let harness = Harness::start_default();
+async fn retry_finds_a_replacement_whose_predecessor_release_0_3_0_has_deleted() {
+    let mut harness = Harness::start_default();
+    harness.write_files("package", 1);
+    let request = create_keyed_request(create_package_statement(Format::Dsse), 1);
+    submit_and_cancel(&mut harness, &request).await;
+    let output = harness.run_command(&format!("{SIGN} --retry-refused"), 3);
+    assert_contains(&output.stderr, "cancelled");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn openpgp_rerun_keeps_the_cancellation_of_a_postdated_signatures_replacement() {
+    let mut harness = Harness::start_with_formats(&[Format::Openpgp]);
+    harness.write_files("package", 1);
+    let command = format!("{SIGN} --format openpgp");
+    let replacement = create_openpgp_request(MODIFIED_UNIX_SECONDS + 1, 1);
+    submit_and_cancel(&mut harness, &replacement).await;
+    // First the predecessor is absent, as after retention. Then its creation time has passed.
+    assert_contains(&harness.run_command(&command, 3).stderr, "cancelled");
+    let client = Client::new(harness.create_client_options()).unwrap();
+    let predecessor = create_openpgp_request(MODIFIED_UNIX_SECONDS, 0);
+    client.sign(&predecessor, TIMEOUT).await.unwrap();
+    assert_contains(&harness.run_command(&command, 3).stderr, "cancelled");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn openpgp_rerun_needs_another_generation_after_two_postdated_signatures() {
+    let harness = Harness::start_with_formats(&[Format::Openpgp]);
     harness.write_files("package", 1);
     let client = Client::new(harness.create_client_options()).unwrap();
-    let request = create_keyed_request(create_package_statement(Format::Dsse), 5);
-    client.sign(&request, TIMEOUT).await.unwrap();
-    let (mut retry, listener) = start_retry(&harness);
-    start_editing_proxy(&harness, listener, |_| true, truncate_listing);
-    assert_eq!(retry.wait().unwrap().code(), Some(0));
-    assert_eq!(
-        harness.list_request_ids("").len(),
-        1,
-        "known issue: the statement was submitted again"
-    );
+    for request in [
+        create_postdated_request(),
+        create_openpgp_request(u32::MAX, 1),
+    ] {
+        client.sign(&request, TIMEOUT).await.unwrap();
+    }
+    let command = format!("{SIGN} --format openpgp");
+    assert_contains(&harness.run_command(&command, 1).stderr, "--generation 1");
+    harness.run_command(&format!("{command} --generation 1"), 0);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn retry_attaches_to_a_replacement_whose_predecessors_are_deleted() {
-    let harness = Harness::start_default();
-    harness.write_files("package", 1);
+/// Returns the comment statement of `SIGN`. Its file's request has the key `file_key`.
+async fn sign_minisign_digest(harness: &Harness, file_key: &str) -> Statement {
     let client = Client::new(harness.create_client_options()).unwrap();
-    let request = create_keyed_request(create_package_statement(Format::Dsse), 2);
-    client.sign(&request, TIMEOUT).await.unwrap();
-    for edit_response in [report_deleted_requests, truncate_listing] {
-        let (mut retry, listener) = start_retry(&harness);
-        start_editing_proxy(&harness, listener, |_| true, edit_response);
-        assert_eq!(retry.wait().unwrap().code(), Some(0));
-        assert_eq!(harness.list_request_ids("").len(), 1);
-        fs::remove_file(harness.get_path("package-0.dsse.json")).unwrap();
+    let mut request = create_keyed_request(create_package_statement(Format::Minisign), 0);
+    request.idempotency_key = file_key.to_owned();
+    let signature = client.sign(&request, TIMEOUT).await.unwrap().signature;
+    create_next_statement(&request.statement, &signature, "package-0").unwrap()
+}
+
+/// Under another key, the file's request is as absent for a rerun as a deleted one.
+async fn create_comment_request_without_its_file(harness: &Harness) -> SignRequest {
+    let file_hash = create_package_statement(Format::Minisign).compute_hash();
+    let key_hash = Hash::digest(&[&file_hash.0[..], b"package-0/v1"].concat());
+    SignRequest {
+        idempotency_key: format!("comment-{key_hash}-0"),
+        ..create_keyed_request(sign_minisign_digest(harness, "deleted").await, 0)
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a cancelled comment request was bypassed")]
-async fn known_issue_minisign_rerun_misses_the_comment_request_of_a_deleted_request() {
+async fn minisign_rerun_keeps_the_cancelled_comment_of_a_deleted_request() {
     let mut harness = Harness::start_with_formats(&[Format::Minisign]);
     harness.write_files("package", 1);
+    let comment = create_comment_request_without_its_file(&harness).await;
+    submit_and_cancel(&mut harness, &comment).await;
+    for options in ["", " --retry-refused"] {
+        let output = harness.run_command(&format!("{SIGN} --format minisign{options}"), 3);
+        assert_contains(&output.stderr, "cancelled");
+    }
+    assert_eq!(harness.list_request_ids("").len(), 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn minisign_rerun_attaches_to_the_comment_of_a_deleted_request() {
+    let harness = Harness::start_with_formats(&[Format::Minisign]);
+    harness.write_files("package", 1);
+    let comment = create_comment_request_without_its_file(&harness).await;
     let client = Client::new(harness.create_client_options()).unwrap();
-    // Under a random key, the first request is as absent for the rerun as a deleted one.
-    let statement = create_package_statement(Format::Minisign);
-    let first = SignRequest::new("group-0".parse().unwrap(), statement);
-    let signature = client.sign(&first, TIMEOUT).await.unwrap().signature;
-    harness.kill_signers();
-    let comment = create_next_statement(&first.statement, &signature, "package-0").unwrap();
-    (client
-        .submit(&create_keyed_request(comment, 0), TIMEOUT)
-        .await)
-        .unwrap();
-    harness.run_command("cancel --release v1", 0);
-    harness.restart_signers();
-    let mut rerun = harness.create_command(&format!("{SIGN} --format minisign"));
-    assert_ne!(
-        rerun.status().unwrap().code(),
-        Some(0),
-        "known issue: a cancelled comment request was bypassed"
+    client.submit(&comment, TIMEOUT).await.unwrap();
+    harness.run_command(&format!("{SIGN} --format minisign"), 0);
+    harness.run_command("verify --group group-0 package-0", 0);
+    assert_eq!(harness.list_request_ids("").len(), 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn minisign_rerun_keeps_a_cancelled_comment_of_release_0_3_0() {
+    let mut harness = Harness::start_with_formats(&[Format::Minisign]);
+    harness.write_files("package", 1);
+    let file_request = create_keyed_request(create_package_statement(Format::Minisign), 0);
+    let comment = sign_minisign_digest(&harness, &file_request.idempotency_key).await;
+    submit_and_cancel(&mut harness, &create_keyed_request(comment, 0)).await;
+    for options in ["", " --retry-refused"] {
+        let output = harness.run_command(&format!("{SIGN} --format minisign{options}"), 3);
+        assert_contains(&output.stderr, "cancelled");
+    }
+    assert_eq!(harness.list_request_ids("").len(), 2);
+}
+
+#[test]
+fn unwritable_signature_is_reported_as_signed_and_saved_by_a_rerun() {
+    let harness = Harness::start_default();
+    let command = format!(
+        "sign --group group-0 --digest sha256:{:064} output/package",
+        0
     );
+    let output = harness.run_command(&format!("{command} --json"), 1);
+    assert_contains(
+        &output.stderr,
+        "signed, but not saved: output/package: cannot write",
+    );
+    assert!(!output.stderr.contains("not signed"), "{}", output.stderr);
+    let ids = harness.list_request_ids("--state signed");
+    assert_contains(&output.stdout, &ids[0]);
+    fs::create_dir(harness.get_path("output")).unwrap();
+    harness.run_command(&command, 0);
+    assert_eq!(harness.list_request_ids(""), ids);
 }
 
 #[test]

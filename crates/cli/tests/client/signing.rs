@@ -170,7 +170,7 @@ fn throttled_release_lists_what_is_missing_and_resumes() {
         stderr.contains("HTTP 429")
     });
     for index in 0..30 {
-        assert_contains(&stderr, &format!("not signed: second-{index}: timed out"));
+        assert_contains(&stderr, &format!("no result: second-{index}: timed out"));
     }
     assert_contains(&stderr, "5 already signed, 30 timed out");
     assert!(harness.list_request_ids("").len() < 35);
