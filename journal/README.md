@@ -32,6 +32,7 @@ One entry for each key decision, with its options, figures and failures.
 | [failed-fsync](failed-fsync.md) | Recovery after a failed fsync |
 | [failure-detection](failure-detection.md) | Noticing a failed or slow leader |
 | [fault-testing](fault-testing.md) | Testing faults on real processes |
+| [final-cancellation](final-cancellation.md) | A cancellation is final |
 | [formats](formats.md) | Signature formats |
 | [fuzzing](fuzzing.md) | Fuzzing |
 | [gateway-cpu](gateway-cpu.md) | The gateways' CPU time, and the leader's task |

@@ -9,7 +9,6 @@ mod apply;
 mod backend;
 #[cfg(feature = "bulk-load")]
 mod bulk_load;
-mod cancellations;
 mod checkpoint;
 mod cluster_view;
 mod command;
@@ -32,7 +31,6 @@ mod working_set;
 
 pub use activity::{ActivitySummary, MAXIMUM_WINDOW_MS, RATE_WINDOW_MS};
 pub use backend::{DiskBackend, MemoryBackend};
-pub use cancellations::CancellationAge;
 pub use cluster_view::{
     ClusterView, CoordinatorView, GroupAvailability, Outage, OutageKind, SlowSignerView,
 };

@@ -77,18 +77,6 @@ pub struct Outcome {
     pub result: RequestResult,
 }
 
-impl Outcome {
-    pub fn is_cancellation(&self) -> bool {
-        matches!(
-            self.result,
-            RequestResult::Refused {
-                code: RefusalCode::Cancelled,
-                ..
-            }
-        )
-    }
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum RequestResult {
     Signed {

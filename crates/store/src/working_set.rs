@@ -1,7 +1,7 @@
 //! The part of the stored state that is kept in memory. Its size does not depend on the number of
 //! finished requests (D3).
 
-use std::{collections::BTreeMap, io, sync::Arc, time::Instant};
+use std::{collections::BTreeMap, io, sync::Arc};
 
 use foldhash::HashMap;
 use frostproof_protocol::{Hash, Name, RequestId};
@@ -12,7 +12,6 @@ use crate::{
     LoadTable, Outcome, Request, RequestOrigin, RetentionPolicy, TokenRecord, Totals,
     activity::Activity,
     backend::{Backend, Order},
-    cancellations::CancellationHistory,
     group_binding::load_group_bindings,
     keys::{Table, parse_sequence},
     records::StoredHeader,
@@ -91,7 +90,6 @@ pub(crate) struct WorkingSet {
     pub(crate) retention_policy: Arc<RetentionPolicy>,
     pub(crate) edition_head: watch::Sender<Option<EditionHead>>,
     pub(crate) activity: Activity,
-    pub(crate) cancellations: CancellationHistory,
     pub(crate) prune_cutoff_unix_ms: Option<u64>,
     /// The writer takes these, and wakes their waiters and frees their payloads outside the lock.
     pub(crate) finished: Vec<(PendingRequest, Arc<Outcome>)>,
@@ -235,9 +233,6 @@ impl WorkingSet {
                 );
                 self.activity
                     .record_outcome(&pending.request.header, &outcome);
-                if outcome.is_cancellation() {
-                    (self.cancellations).record_cancellation(pending.sequence, Instant::now());
-                }
                 self.finished.push((pending, outcome));
             }
             StoreEvent::CaseOpened(record) => {

@@ -107,8 +107,14 @@ fn only_another_generation_signs_a_cancelled_file() {
             harness.run_command("cancel --release v1", 0);
         }
         harness.restart_signers();
-        for (options, next_generation) in [("", 1), (" --retry-refused --generation 0", 1), (" --retry-refused --generation 1", 2)] {
-            let stderr = harness.run_command(&format!("{command}{options}"), 3).stderr;
+        for (options, next_generation) in [
+            ("", 1),
+            (" --retry-refused --generation 0", 1),
+            (" --retry-refused --generation 1", 2),
+        ] {
+            let stderr = harness
+                .run_command(&format!("{command}{options}"), 3)
+                .stderr;
             assert_contains(&stderr, "refused (cancelled)");
             assert_contains(&stderr, &format!("--generation {next_generation}"));
             assert!(!stderr.contains("--retry-refused"), "{stderr}");
