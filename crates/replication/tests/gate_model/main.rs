@@ -4,6 +4,7 @@ mod dead_peer;
 mod membership;
 mod model;
 mod state;
+mod witness;
 
 use model::{GateModel, NOTHING_LOST};
 use stateright::{Checker, HasDiscoveries, Model};
