@@ -2,8 +2,10 @@
 
 mod cluster;
 mod dead_peer;
+mod deployment;
 mod disks;
 mod foreign_peers;
+mod forks;
 mod handover;
 mod initialization;
 mod membership;
