@@ -164,6 +164,10 @@ impl Applier {
         self.0.applied.borrow().clone()
     }
 
+    pub fn watch_applied_state(&self) -> watch::Receiver<Option<AppliedState>> {
+        self.0.applied.subscribe()
+    }
+
     /// Returns the age of the running call of [`StateMachine::apply`], or zero.
     pub fn get_stall_time(&self) -> Duration {
         self.0.apply_timer.get_elapsed()

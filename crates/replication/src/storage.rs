@@ -184,9 +184,11 @@ impl Storage {
             result => result?,
         };
         log.retain_directory_lock(lock);
+        let applier = Applier::open(machine, Some(gate.clone()))?;
+        log.set_applied_state(applier.watch_applied_state());
         Ok(Self {
             log,
-            applier: Applier::open(machine, Some(gate.clone()))?,
+            applier,
             gate,
             purge_end_index: AtomicU64::default(),
             directory: config.data_dir.clone(),

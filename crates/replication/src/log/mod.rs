@@ -15,17 +15,18 @@ mod writer;
 use std::io;
 use std::ops::Range;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 
 pub(crate) use self::index::LogIndex;
 use self::index::Slot;
 use self::pool::SegmentPool;
 pub(crate) use self::segment::Record;
 use self::writer::Writer;
+use crate::applier::AppliedState;
 use crate::blocking::run_blocking;
 use crate::stall_timer::StallTimer;
 use crate::storage::DirectoryLock;
@@ -56,6 +57,8 @@ struct SharedLog {
     pool: SegmentPool,
     flush_timer: StallTimer,
     directory_lock: Mutex<Option<DirectoryLock>>,
+    /// Holds the membership once its entry is purged.
+    applied: OnceLock<watch::Receiver<Option<AppliedState>>>,
 }
 
 #[derive(Clone)]
@@ -76,6 +79,7 @@ impl LogStore {
             queue: Mutex::default(),
             flush_timer: StallTimer::default(),
             directory_lock: Mutex::default(),
+            applied: OnceLock::new(),
             pool: SegmentPool::new(
                 directory.to_owned(),
                 segment_bytes,
@@ -88,6 +92,11 @@ impl LogStore {
     /// Keeps `lock` until the last background write has finished.
     pub fn retain_directory_lock(&self, lock: DirectoryLock) {
         *self.0.directory_lock.lock() = Some(lock);
+    }
+
+    /// Call it once, before the first write of a running replica.
+    pub fn set_applied_state(&self, applied: watch::Receiver<Option<AppliedState>>) {
+        assert!(self.0.applied.set(applied).is_ok());
     }
 
     /// Every write must have completed. A drop is not enough: the thread that completed the last
@@ -210,13 +219,23 @@ impl SharedLog {
         }
     }
 
+    fn has_one_voter(&self) -> bool {
+        let retained = self.index.lock().get_last_membership();
+        let get_applied = || Some(self.applied.get()?.borrow().as_ref()?.get_membership()?.1);
+        (retained.or_else(get_applied)).is_some_and(|membership| membership.has_one_voter())
+    }
+
     fn persist_records(&self, records: &[Record]) -> Result<(), String> {
         let mut writer = self.writer.lock();
-        match writer
-            .as_mut()
-            .map_err(|message| message.clone())?
-            .write_records(records, &self.pool)
-        {
+        let open_writer = writer.as_mut().map_err(|message| message.clone())?;
+        let result = (open_writer.write_records(records, &self.pool)).and_then(|locations| {
+            // With several voters, the boot gate copies a dropped write from a peer.
+            if self.has_one_voter() {
+                open_writer.record_durable_end()?;
+            }
+            Ok(locations)
+        });
+        match result {
             Ok(locations) => {
                 let mut index = self.index.lock();
                 for (log_id, location) in locations {

@@ -167,9 +167,19 @@ fn replay_segment(log: &mut RecoveredLog, segment: Segment, contents: &[u8]) -> 
 /// Examines the bytes after the last valid frame, which ends at `end_offset`, and fsyncs the file.
 ///
 /// A write starts only after the previous one is durable. A valid frame of a later write therefore
-/// proves that durable data was damaged. Valid frames of the same write were never acknowledged;
-/// they are erased so that later writes cannot make them reachable.
+/// proves that durable data was damaged, as does a later durable end. Valid frames of the same write
+/// are erased, so that later writes cannot make them reachable.
 fn erase_torn_write(segment: &Segment, contents: &[u8], end_offset: u64) -> io::Result<()> {
+    if let Some(durable_end) = segment.parse_durable_end(contents)
+        && durable_end > end_offset
+    {
+        return Err(build_corruption_error(
+            &segment.path,
+            format_args!(
+                "invalid frame at offset {end_offset}, but the frames up to offset {durable_end} were fsynced"
+            ),
+        ));
+    }
     let tail = &contents[end_offset as usize..];
     let salt = segment.salt.to_le_bytes();
     let erasure_mark = (!segment.salt).to_le_bytes();

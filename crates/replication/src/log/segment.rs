@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! header: magic (8) | version u32 | sequence u64 | salt u64 | capacity u64 | CRC-32 u32 | end mark u64
+//! durable end, at offset 512: CRC-32 of the salt and the offset u32 | offset u64
 //! frame:  salt u64 | CRC-32 u32 | write offset u64 | record length u32 | record
 //! ```
 //!
@@ -9,6 +10,7 @@
 //! contents of a recycled file nor a command can pass as a frame. The write offset is the offset of
 //! the first frame that was written and fsynced together with this one. The end mark is the complement
 //! of the salt once a later segment has records. Releases up to 0.2.0 neither write nor read it.
+//! The frames before the durable end were fsynced. Only a sole voter records it, from release 0.4.0.
 
 use std::fs::{File, OpenOptions};
 use std::io;
@@ -23,6 +25,8 @@ const MAGIC: [u8; 8] = *b"FROSTLOG";
 const FORMAT_VERSION: u32 = 1;
 const HEADER_BYTES: usize = 40;
 const FRAME_HEADER_BYTES: usize = 24;
+/// In another sector than the header and the frames.
+const DURABLE_END_OFFSET: usize = 512;
 const SEGMENT_EXTENSION: &str = "segment";
 
 /// The header has a page to itself, so a torn write of a frame cannot damage it.
@@ -137,6 +141,24 @@ impl Segment {
 
     pub fn has_end_mark(&self, contents: &[u8]) -> bool {
         contents[HEADER_BYTES..].starts_with(&self.get_end_mark())
+    }
+
+    fn compute_durable_end_checksum(&self, end_offset: u64) -> u32 {
+        crc32fast::hash([self.salt, end_offset].map(u64::to_le_bytes).as_flattened())
+    }
+
+    /// Records, durably, that the frames before `end_offset` were fsynced.
+    pub fn write_durable_end(&self, end_offset: u64) -> io::Result<()> {
+        let bytes = borsh::to_vec(&(self.compute_durable_end_checksum(end_offset), end_offset))?;
+        self.file.write_all_at(&bytes, DURABLE_END_OFFSET as u64)?;
+        self.file.sync_data()
+    }
+
+    /// Returns `None` if this use of the file has recorded none.
+    pub fn parse_durable_end(&self, contents: &[u8]) -> Option<u64> {
+        let (checksum, end_offset): (u32, u64) =
+            BorshDeserialize::deserialize(&mut &contents[DURABLE_END_OFFSET..]).ok()?;
+        (checksum == self.compute_durable_end_checksum(end_offset)).then_some(end_offset)
     }
 
     /// Turns the preallocated file at `source_path` into an empty segment.

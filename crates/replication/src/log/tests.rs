@@ -13,6 +13,7 @@ use tempfile::TempDir;
 
 use super::segment::{FIRST_FRAME_OFFSET, is_segment_path};
 use super::{LogStore, MAX_QUEUED_BYTES, Record};
+use crate::membership::Membership;
 use crate::types::{
     Ballot, ClusterIdentity, CommandBatch, Entry, LogId, Payload, Vote, get_next_index,
 };
@@ -427,4 +428,33 @@ fn known_issue_snapshot_after_an_uncommitted_vote_makes_an_intact_log_incomplete
         open_log(&directory).lock_index().is_complete(),
         "known issue: an intact log counts as incomplete"
     );
+}
+
+/// Writes a membership of `voter_ids` and then one command, and zeroes the command's whole frame.
+fn erase_last_write(voter_ids: &[u64]) -> TempDir {
+    let directory = TempDir::new().unwrap();
+    let log = open_log(&directory);
+    let membership = Entry {
+        payload: Payload::Membership(Arc::new(Membership::from_voter_ids(voter_ids))),
+        ..build_entry(1, 0, 0)
+    };
+    write_entries(&log, &[membership]);
+    let path = &list_segments(&directory)[0];
+    let frames = fs::read(path)
+        .unwrap()
+        .split_off(FIRST_FRAME_OFFSET as usize);
+    write_entries(&log, &[build_entry(1, 1, 100)]);
+    overwrite_bytes(path, FIRST_FRAME_OFFSET, &frames);
+    directory
+}
+
+#[test]
+fn sole_voter_reports_the_loss_of_its_last_write() {
+    assert_damaged(&erase_last_write(&[0]));
+}
+
+#[test]
+fn one_of_several_voters_drops_its_last_write() {
+    let directory = erase_last_write(&[0, 1, 2]);
+    assert_eq!(read_all_entries(&open_log(&directory)).len(), 1);
 }

@@ -117,4 +117,12 @@ impl Writer {
         }
         Ok(locations)
     }
+
+    /// Lets recovery distinguish damage to the last write from an incomplete write, with one more
+    /// fdatasync.
+    pub fn record_durable_end(&self) -> io::Result<()> {
+        (self.current.as_ref()).map_or(Ok(()), |current| {
+            current.segment.write_durable_end(current.end_offset)
+        })
+    }
 }
