@@ -39,6 +39,7 @@ mod proposals;
 mod raft_network;
 mod read_barrier;
 mod relay;
+mod repair;
 mod replica;
 mod restore;
 mod revocation;

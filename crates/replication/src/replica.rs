@@ -217,6 +217,12 @@ impl Replica {
             .unwrap_or_else(|_| Err(ReadBarrierError(STOPPED_CAUSE.to_owned())))
     }
 
+    /// Returns the first result of [`SnapshotSource::read_value`](crate::SnapshotSource::read_value)
+    /// that a connected member supplies.
+    pub async fn fetch_value(&self, key: Bytes) -> Option<Bytes> {
+        crate::repair::fetch_value(&*self.peers.upgrade()?, key, self.request_timeout).await
+    }
+
     /// Replaces `config.revoked_keys`. A leader with a stolen key thus cannot prevent its removal.
     pub fn set_revoked_keys(&self, keys: Vec<[u8; 32]>) {
         (self.revoked_keys).send_modify(|revoked_keys| revoked_keys.configured = keys);

@@ -64,6 +64,12 @@ pub trait SnapshotSource: Send + Sync + 'static {
     /// Fsyncs the applied state up to this view. Called before the log is purged.
     fn persist(&self) -> io::Result<()>;
 
+    /// Returns a value that never changes, for a peer whose copy is damaged. The default is for a
+    /// state that repairs nothing.
+    fn read_value(&self, _key: &[u8]) -> io::Result<Option<Bytes>> {
+        Ok(None)
+    }
+
     /// Streams the view, including its [`AppliedPosition`]. Called only when a peer needs it.
     fn write_to(&self, writer: &mut dyn Write) -> io::Result<()>;
 }

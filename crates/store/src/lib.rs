@@ -30,7 +30,7 @@ mod uploads;
 mod working_set;
 
 pub use activity::{ActivitySummary, MAXIMUM_WINDOW_MS, RATE_WINDOW_MS};
-pub use backend::{DiskBackend, MemoryBackend};
+pub use backend::{DiskBackend, MemoryBackend, ScrubStep, Scrubber};
 pub use cluster_view::{
     ClusterView, CoordinatorView, GroupAvailability, Outage, OutageKind, SlowSignerView,
 };

@@ -43,6 +43,10 @@ impl SnapshotSource for Snapshot {
         self.view.persist()
     }
 
+    fn read_value(&self, key: &[u8]) -> io::Result<Option<bytes::Bytes>> {
+        self.view.read_value(key)
+    }
+
     fn write_to(&self, writer: &mut dyn Write) -> io::Result<()> {
         let mut writer = BufWriter::with_capacity(BUFFER_BYTES, writer);
         let (mut hasher, mut counter) = (Sha256::new(), EntryCounter::new());

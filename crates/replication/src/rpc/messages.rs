@@ -96,6 +96,8 @@ pub(crate) enum Request {
     GetNotice,
     /// Answered by `MembershipHistory`, also while the boot gate is closed.
     GetMembershipHistory,
+    /// Answered by `Value`. From feature version 4.
+    ReadValue(Bytes),
 }
 
 /// What a listener compares with its own state before each request of the link.
@@ -168,6 +170,7 @@ pub(crate) enum Response {
     EntryHash(EntryHash),
     Notice(MembershipNotice),
     MembershipHistory(MembershipHistory),
+    Value(Option<Bytes>),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

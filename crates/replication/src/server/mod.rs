@@ -28,7 +28,7 @@ use crate::rpc::large_frames::{decode_large_request, encode_any_frame, is_large_
 use crate::rpc::messages::{NOTIFICATION_ID, decode_frame, encode_announcements, encode_frame};
 use crate::rpc::{OperatorRequest, Request, Response};
 use crate::storage::Storage;
-use crate::{catch_up, fork, revocation};
+use crate::{catch_up, fork, repair, revocation};
 
 pub(crate) const MAX_REQUESTS_IN_FLIGHT: usize = 4096;
 
@@ -172,6 +172,7 @@ impl RequestServer {
                 Box::pin(gate::hash_entries(&self.storage.log, first_index, target)).await?,
             )),
             Request::GetNotice => Ok(Response::Notice(self.notices.build_notice())),
+            Request::ReadValue(key) => repair::answer_read(&self.storage.applier, key).await,
             Request::OpenSnapshot => session.snapshot.open(&self.storage.applier).await,
             Request::ReadSnapshot => session.snapshot.read_chunk().await,
             Request::LeaderReport(report) => {

@@ -9,7 +9,7 @@ use crate::keys::{Table, get_state_range};
 
 type State = BTreeMap<Key, Bytes>;
 
-fn copy_directory(source: &Path, target: &Path) {
+pub(super) fn copy_directory(source: &Path, target: &Path) {
     fs::create_dir_all(target).unwrap();
     for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
         let target = target.join(entry.file_name());

@@ -17,6 +17,7 @@ use super::{
     Backend, Entries, Order, WriteBatch,
     engine::EngineView,
     generation::Generation,
+    locator_page::is_paged,
     write_buffer::{SortedChanges, overlay_changes},
 };
 use crate::keys::{Key, get_state_range};
@@ -111,7 +112,7 @@ impl DiskBackend {
         }
     }
 
-    fn get_generation(&self) -> Arc<Generation> {
+    pub(super) fn get_generation(&self) -> Arc<Generation> {
         self.current.read().expect("lock is not poisoned").clone()
     }
 }
@@ -144,6 +145,14 @@ impl DiskView {
     /// Reports the damage if `result` shows any.
     pub(crate) fn check_read<T>(&self, result: io::Result<T>) -> io::Result<T> {
         self.damage.check_read(result)
+    }
+
+    /// Reads a record of the value log. Damage is left to this gateway's own scrub.
+    pub(crate) fn read_value(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
+        match is_paged(key) {
+            true => self.generation.engine.get(key),
+            false => Ok(None),
+        }
     }
 
     pub(crate) fn persist(&self) -> io::Result<()> {

@@ -22,10 +22,10 @@ use fjall::{
 use itertools::{Either, Itertools};
 
 use super::{
-    Entries, Order, WriteBatch, create_corruption_error,
+    Entries, Order, ScrubStep, WriteBatch, create_corruption_error,
     id_filter::{IdFilter, is_id_key},
     index_files::{self, KEYSPACES_DIRECTORY_NAME},
-    locator_page::{LocatorPage, get_page_key, is_paged},
+    locator_page::{LocatorPage, PAGED_TABLES, get_page_key, is_paged},
     value_log::{Locator, ValueDirectory, ValueWriter},
 };
 use crate::keys::{Key, Table, encode_value, get_prefix_range, parse_sequence};
@@ -54,8 +54,6 @@ pub(super) struct Engine {
     /// Replaced whenever segments die.
     epoch: Mutex<Epoch>,
     writer: Mutex<Writer>,
-    /// Held during [`Self::persist`].
-    persist_lock: Mutex<()>,
 }
 
 /// A reader takes a clone before it reads a locator. That keeps each segment that is live at
@@ -104,6 +102,9 @@ impl Engine {
             .collect::<io::Result<_>>()?;
         let values = ValueDirectory(directory.join(VALUE_DIRECTORY_NAME));
         let value_writer = ValueWriter::open(values.clone(), segments)?;
+        let dead_segments = Some(value_writer.find_dead_segments()?)
+            .filter(|segments| !segments.is_empty())
+            .map(|segments| (Epoch::default(), segments));
         File::open(index_directory.join(KEYSPACES_DIRECTORY_NAME))?.sync_all()?;
         File::open(directory)?.sync_all()?;
         Ok(Self {
@@ -112,9 +113,8 @@ impl Engine {
             database,
             values,
             epoch: Mutex::default(),
-            persist_lock: Mutex::default(),
             writer: Mutex::new(Writer {
-                dead_segments: [(Epoch::default(), value_writer.find_dead_segments()?)].into(),
+                dead_segments: dead_segments.into_iter().collect(),
                 values: value_writer,
             }),
         })
@@ -242,13 +242,49 @@ impl Engine {
         self.replace_id_filter()
     }
 
+    /// Writes all earlier commits to tables of the index, on the calling thread.
+    ///
+    /// An fsync of the journal proves nothing: fjall's workers share its descriptor, and Linux
+    /// reports a lost write to only one caller. A table is written and synced by one thread.
     pub(super) fn persist(&self) -> io::Result<()> {
-        // Only one fsync reports a lost write, and fjall looks for another thread's failure only
-        // before it waits for the journal. The second call looks again.
-        let _guard = self.persist_lock.lock().expect("lock is not poisoned");
-        (self.database.persist(PersistMode::SyncAll))
-            .and_then(|()| self.database.persist(PersistMode::Buffer))
-            .map_err(io::Error::other)
+        // Unlike `flush(true)`, this rotation also schedules the compaction of the new table.
+        self.keyspace.rotate_memtable().map_err(io::Error::other)?;
+        self.keyspace.flush(false).map_err(io::Error::other)
+    }
+
+    /// Reads every value of the first locator page that ends at or after `sequence`.
+    pub(super) fn verify_values(&self, sequence: u64) -> io::Result<Option<ScrubStep>> {
+        let _epoch = self.lock_epoch().clone();
+        let [start, end] = [sequence, u64::MAX].map(|end| Table::Header.build_sequence_key(end));
+        let Some(guard) = self.keyspace.range(start..end).next() else {
+            return Ok(None);
+        };
+        let last_sequence = parse_sequence(&guard.key().map_err(convert_read_error)?);
+        let mut step = ScrubStep {
+            end_sequence: last_sequence + 1,
+            size_bytes: 0,
+            damaged_keys: Vec::new(),
+        };
+        for page_key in PAGED_TABLES.map(|table| table.build_sequence_key(last_sequence)) {
+            for (key, locator) in self.read_page(&page_key)?.list_records(&page_key) {
+                step.size_bytes += u64::from(locator.length);
+                match self.values.read_values(&[(key.clone(), locator)]) {
+                    Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                        step.damaged_keys.push(Bytes::copy_from_slice(&key));
+                    }
+                    result => drop(result?),
+                }
+            }
+        }
+        Ok(Some(step))
+    }
+
+    /// Does nothing if retention has deleted the value.
+    pub(super) fn rewrite_value(&self, key: &[u8], value: &[u8]) -> io::Result<()> {
+        let _epoch = self.lock_epoch().clone();
+        (self.read_page(&get_page_key(key))?.get_locator(key)).map_or(Ok(()), |locator| {
+            self.values.rewrite_value(key, locator, value)
+        })
     }
 
     /// The write buffer answers for `changes` until the commit returns.

@@ -131,7 +131,9 @@ impl Generation {
     }
 
     pub(super) fn make_current(&self, directory: &Path) -> io::Result<()> {
-        self.engine.persist()?;
+        if !self.directory.is_current.load(Ordering::Acquire) {
+            self.engine.persist()?;
+        }
         let marker_path = self.directory.path.join(INCOMPLETE_FILE_NAME);
         if fs::exists(&marker_path)? {
             fs::remove_file(marker_path)?;

@@ -7,6 +7,7 @@ use borsh::BorshSerialize;
 use super::{create_corruption_error, value_log::Locator};
 use crate::keys::{Key, Table, append_sequence, parse_sequence};
 
+pub(super) const PAGED_TABLES: [Table; 3] = [Table::Header, Table::Statement, Table::Outcome];
 const SLOT_COUNT: usize = 64;
 const SLOT_BYTES: usize = 12;
 
@@ -15,8 +16,7 @@ pub(super) struct LocatorPage([[u8; SLOT_BYTES]; SLOT_COUNT]);
 
 /// Whether the value of `key` is in the value log. Such a key is a table and a sequence.
 pub(super) fn is_paged(key: &[u8]) -> bool {
-    let tables = [Table::Header, Table::Statement, Table::Outcome];
-    key.len() == 1 + size_of::<u64>() && tables.iter().any(|table| key[0] == *table as u8)
+    key.len() == 1 + size_of::<u64>() && PAGED_TABLES.iter().any(|table| key[0] == *table as u8)
 }
 
 /// A page is stored under the last key that it covers, which keeps the order of the keys.

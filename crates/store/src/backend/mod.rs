@@ -12,6 +12,7 @@ mod locator_page;
 mod memory;
 #[cfg(test)]
 mod persist_tests;
+mod scrub;
 #[cfg(test)]
 mod tests;
 mod value_log;
@@ -30,6 +31,7 @@ pub use disk::DiskBackend;
 pub(crate) use disk::DiskView;
 pub(crate) use generation::Generation;
 pub use memory::MemoryBackend;
+pub use scrub::{ScrubStep, Scrubber};
 
 use crate::keys::Key;
 

@@ -87,6 +87,25 @@ impl ValueDirectory {
         Ok(values)
     }
 
+    pub(super) fn rewrite_value(
+        &self,
+        key: &[u8],
+        locator: Locator,
+        value: &[u8],
+    ) -> io::Result<()> {
+        let record = [&compute_checksum(key, value), value].concat();
+        if record.len() != locator.length as usize {
+            return Err(io::Error::other(format!(
+                "the replacement record has {} bytes, expected {}",
+                record.len(),
+                locator.length
+            )));
+        }
+        let file = (File::options().write(true)).open(self.get_segment_path(locator.segment))?;
+        file.write_all_at(&record, locator.offset.into())?;
+        file.sync_data()
+    }
+
     pub(super) fn remove_segment(&self, segment: u32) -> io::Result<()> {
         match fs::remove_file(self.get_segment_path(segment)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),

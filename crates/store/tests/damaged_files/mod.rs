@@ -39,7 +39,6 @@ fn write_files(files: &Files) -> tempfile::TempDir {
 
 fn export_state(store: &mut Store) -> io::Result<Vec<u8>> {
     let (snapshot, mut bytes) = (store.create_snapshot()?, Vec::new());
-    snapshot.persist()?;
     snapshot.write_to(&mut bytes)?;
     Ok(bytes)
 }
@@ -85,9 +84,10 @@ fn create_store_files() -> (Files, Vec<Vec<u8>>) {
             sink.read_from(&mut &states[0][..]).unwrap();
             store.install_snapshot(sink).unwrap();
         }
+        // Ends the batch, and removes the journal's preallocated space and the obsolete table lists.
+        store = reopen_store(store, directory.path());
     }
-    // Removes the journal's preallocated space and the obsolete table lists.
-    drop(reopen_store(store, directory.path()));
+    drop(store);
     (read_files(directory.path()), states)
 }
 
