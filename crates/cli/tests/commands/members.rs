@@ -543,3 +543,36 @@ done"#,
     );
     assert!(!output.contains("All 7 nodes have loaded"), "{output}");
 }
+
+#[test]
+fn edition_withdraws_no_service_of_a_group_whose_successor_is_left_out() {
+    let mut shell = start_deployment();
+    let build = "frostproof manifest build plan.toml --online --previous registry/edition-2/manifest.json --output-directory edition";
+    for (edit, expected) in [
+        (r#"s/^id = "left-pad"$/&\nretired = true/"#, "retires it"),
+        (
+            r#"s/name = "\(alpha\|beta\)",/& retired = true,/"#,
+            "retires too many of its members",
+        ),
+        (
+            r#"s/^id = "left-pad"$/&\nformats = ["raw"]/"#,
+            "removes its format dsse",
+        ),
+        (
+            r#"s/^id = "left-pad"$/&\nrequesters = ["gateway-0"]/"#,
+            "removes its requester gateway-1",
+        ),
+    ] {
+        shell.run(&format!(
+            r#"sed -e 's/^serial = .*/serial = 3/' -e '{edit}' registry/registry.toml > plan.toml
+printf '[[groups]]\nid = "successor"\nmembers = ["alpha", "beta", "gamma"]\n' >> plan.toml"#
+        ));
+        shell.assert_failure(
+            build,
+            &format!("group left-pad: the plan {expected}, but the edition would lack a possible successor (successor)"),
+        );
+        shell.run("test ! -e edition");
+    }
+    let output = shell.run(&format!("{build} --no-successors"));
+    assert!(output.contains("Left out group successor"), "{output}");
+}

@@ -393,3 +393,20 @@ fn invalid_decisions_file_blocks_additions_and_no_withdrawal() {
             .contains(r#""formats": []"#)
     );
 }
+
+#[test]
+fn plan_needs_addresses_that_other_nodes_can_dial() {
+    let mut shell = import_group();
+    shell.run("cp plan.toml valid.toml");
+    for (port, field, host) in [
+        (1, "address", "0.0.0.0"),
+        (2, "replication_address", "[::]"),
+        (1, "address", "224.0.0.1"),
+    ] {
+        shell.run(&format!(
+            "sed 's/gw.invalid:{port}/{host}:{port}/' valid.toml > plan.toml"
+        ));
+        let expected = format!("gateway gw: {field} is \"{host}:{port}\", expected an address");
+        shell.assert_failure(&format!("{BUILD} --draft"), &expected);
+    }
+}

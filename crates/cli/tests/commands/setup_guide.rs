@@ -73,6 +73,8 @@ name = "pipeline"
 key = "$(frostproof keys generate --key-file pipeline.key)"
 EOF
 (cd gamma && frostproof keys import late --online)
+# A retirement needs every new group of the plan.
+sed -i.old -z 's/\[\[groups\]\]\nid = "wrong"\n[^\n]*\n//' registry/registry.toml
 publish 6
 until frostproof manifest status | grep "All 6 nodes have loaded serial 6"; do sleep 0.1; done
 grep '"id": "late"' registry/edition-6/manifest.json

@@ -16,7 +16,7 @@ use frostproof_protocol::{
 use serde::de::DeserializeOwned;
 
 pub use plan::{GroupDefaults, GroupPlan, Plan, SignerPlan};
-pub use readiness::remove_unready_groups;
+pub use readiness::{UnreadyGroup, check_successors, remove_unready_groups};
 use share_table::ShareTable;
 
 use crate::{
@@ -52,6 +52,7 @@ pub fn build_manifest(
     enrollments: &[Signed<Enrollment>],
     previous: Option<&Manifest>,
 ) -> Result<Manifest> {
+    plan.check_addresses()?;
     let groups = ShareTable::new(plan, public_shares, previous)?.build_groups()?;
     let document = create_document(plan, groups);
     let draft = Manifest::new(document).with_subject("invalid plan")?;

@@ -1,9 +1,13 @@
 //! The registry's own description of an edition: everything but public shares and enrollments.
 
+use std::net::SocketAddr;
+
 use frostproof_protocol::{
     CoordinatorEntry, Format, GatewayEntry, Name, PayloadLimit, PublicKey, RequesterEntry,
 };
 use serde::Deserialize;
+
+use crate::{Result, error::ensure};
 
 /// The content of `registry.toml`.
 #[derive(Clone, Debug, Deserialize)]
@@ -22,6 +26,37 @@ pub struct Plan {
     pub group_defaults: GroupDefaults,
     #[serde(default)]
     pub groups: Vec<GroupPlan>,
+}
+
+impl Plan {
+    /// Rejects an address that only a listener can have. An edition that was published with one
+    /// must still load, so this is no part of a manifest's validation.
+    pub(super) fn check_addresses(&self) -> Result<()> {
+        let gateway_addresses = self.gateways.iter().flat_map(|entry| {
+            [
+                ("gateway", &entry.name, "address", &entry.address),
+                (
+                    "gateway",
+                    &entry.name,
+                    "replication_address",
+                    &entry.replication_address,
+                ),
+            ]
+        });
+        let coordinator_addresses = (self.coordinators.iter().filter(|entry| !entry.retired))
+            .map(|entry| ("coordinator", &entry.name, "address", &entry.address));
+        for (role, name, field, address) in gateway_addresses.chain(coordinator_addresses) {
+            let ip = address
+                .parse()
+                .map(|address: SocketAddr| address.ip().to_canonical());
+            ensure!(
+                !ip.is_ok_and(|ip| ip.is_unspecified() || ip.is_multicast()),
+                format_args!("{role} {name}"),
+                "{field} is {address:?}, expected an address at which the other nodes reach this one"
+            );
+        }
+        Ok(())
+    }
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -67,4 +102,14 @@ pub struct GroupPlan {
     pub requesters: Option<Vec<Name>>,
     #[serde(default)]
     pub retired: bool,
+}
+
+impl GroupPlan {
+    pub(super) fn get_formats<'a>(&'a self, defaults: &'a GroupDefaults) -> &'a [Format] {
+        self.formats.as_ref().unwrap_or(&defaults.formats)
+    }
+
+    pub(super) fn get_requesters<'a>(&'a self, defaults: &'a GroupDefaults) -> &'a [Name] {
+        self.requesters.as_ref().unwrap_or(&defaults.requesters)
+    }
 }

@@ -5,20 +5,27 @@ use std::collections::{HashMap, HashSet};
 use frostproof_protocol::{GroupEntry, Manifest, ManifestDocument};
 
 use super::{
-    Plan, create_document,
+    GroupPlan, Plan, create_document,
     share_table::{ShareTable, is_same_share, list_previous_shares},
 };
-use crate::{Error, PublicShares, Result, error::ResultExt, map_in_parallel, validate_group};
+use crate::{
+    Error, PublicShares, Result, error::ResultExt, map_in_parallel, summarize_names, validate_group,
+};
 
 const MIN_GROUPS_PER_THREAD: usize = 64;
 
-/// Removes from `plan` each group that `previous` lacks and that cannot be built, and returns the
-/// causes. Of several shares for one member and group, `previous` or else the last one is kept.
+pub struct UnreadyGroup {
+    pub plan: GroupPlan,
+    pub cause: Error,
+}
+
+/// Removes from `plan` each group that `previous` lacks and that cannot be built, and returns
+/// those. Of several shares for one member and group, `previous` or else the last one is kept.
 pub fn remove_unready_groups(
     plan: &mut Plan,
     public_shares: &mut [PublicShares],
     previous: Option<&Manifest>,
-) -> Result<Vec<Error>> {
+) -> Result<Vec<UnreadyGroup>> {
     let is_new = |id: &str| previous.is_none_or(|manifest| manifest.get_group(id).is_none());
     let previous_shares: HashMap<_, _> = list_previous_shares(previous).collect();
     let mut known_shares = HashSet::new();
@@ -69,16 +76,86 @@ pub fn remove_unready_groups(
         .into_iter()
         .flat_map(|manifest| &manifest.get_document().groups);
     let mut group_keys: HashSet<_> = previous_groups.map(|entry| entry.group_key).collect();
-    let mut causes = Vec::new();
+    let mut unready_groups = Vec::new();
     for (group, result) in std::mem::take(&mut plan.groups).into_iter().zip(results) {
-        match result {
-            Some(Err(cause)) => causes.push(cause),
+        let cause = match result {
+            Some(Err(cause)) => cause,
             Some(Ok(group_key)) if !group_keys.insert(group_key) => {
                 let subject = format_args!("group {}", group.id);
-                causes.push(Error::new(subject, "another group has the same group_key"));
+                Error::new(subject, "another group has the same group_key")
             }
-            _ => plan.groups.push(group),
-        }
+            _ => {
+                plan.groups.push(group);
+                continue;
+            }
+        };
+        unready_groups.push(UnreadyGroup { plan: group, cause });
     }
-    Ok(causes)
+    Ok(unready_groups)
+}
+
+/// Fails if `plan` withdraws a service of a group of `previous` that one of `unready_groups` may
+/// be meant to take over. The plan does not say which group succeeds which.
+pub fn check_successors(
+    plan: &Plan,
+    unready_groups: &[UnreadyGroup],
+    previous: &Manifest,
+) -> Result<()> {
+    let successors =
+        (unready_groups.iter().map(|group| &group.plan)).filter(|group| !group.retired);
+    let Some(successor_ids) = summarize_names(successors.clone().map(|group| &group.id)) else {
+        return Ok(());
+    };
+    let defaults = &plan.group_defaults;
+    let successor_formats: HashSet<_> = (successors
+        .clone()
+        .flat_map(|group| group.get_formats(defaults)))
+    .collect();
+    let successor_requesters: HashSet<_> =
+        (successors.flat_map(|group| group.get_requesters(defaults))).collect();
+    let retired_signers: HashSet<_> = (plan.signers.iter())
+        .filter_map(|signer| signer.retired.then_some(&signer.name))
+        .collect();
+    let previous = previous.get_document();
+    let previously_retired_signers: HashSet<_> = (previous.signers.iter())
+        .filter_map(|signer| signer.retired.then_some(&signer.name))
+        .collect();
+    let previous_groups: HashMap<_, _> =
+        (previous.groups.iter().map(|entry| (&entry.id, entry))).collect();
+    for group in &plan.groups {
+        let Some(entry) = previous_groups
+            .get(&group.id)
+            .filter(|entry| !entry.retired)
+        else {
+            continue;
+        };
+        let is_below_threshold = |retired_signers: &HashSet<_>| {
+            let members = (group.members.iter()).filter(|name| !retired_signers.contains(name));
+            members.count() < entry.threshold.into()
+        };
+        let change = if group.retired {
+            "retires it".to_owned()
+        } else if is_below_threshold(&retired_signers)
+            && !is_below_threshold(&previously_retired_signers)
+        {
+            "retires too many of its members".to_owned()
+        } else if let Some(format) = (entry.formats.iter()).find(|format| {
+            successor_formats.contains(format) && !group.get_formats(defaults).contains(format)
+        }) {
+            format!("removes its format {format}")
+        } else if let Some(name) = (entry.requesters.iter()).find(|name| {
+            successor_requesters.contains(name) && !group.get_requesters(defaults).contains(name)
+        }) {
+            format!("removes its requester {name}")
+        } else {
+            continue;
+        };
+        return Err(Error::new(
+            format_args!("group {}", group.id),
+            format_args!(
+                "the plan {change}, but the edition would lack a possible successor ({successor_ids})"
+            ),
+        ));
+    }
+    Ok(())
 }

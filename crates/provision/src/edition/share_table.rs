@@ -128,7 +128,7 @@ impl<'a> ShareTable<'a> {
         let subject = format_args!("group {}", group.id);
         let defaults = &self.plan.group_defaults;
         let threshold = group.threshold.unwrap_or(defaults.threshold);
-        let requesters = group.requesters.as_ref().unwrap_or(&defaults.requesters);
+        let requesters = group.get_requesters(defaults);
         ensure!(
             group.retired || !requesters.is_empty(),
             subject,
@@ -165,10 +165,10 @@ impl<'a> ShareTable<'a> {
             id: group.id.clone(),
             threshold,
             group_key,
-            formats: group.formats.as_ref().unwrap_or(&defaults.formats).clone(),
+            formats: group.get_formats(defaults).to_vec(),
             max_payload_bytes: (group.max_payload_bytes.or(defaults.max_payload_bytes))
                 .unwrap_or(PayloadLimit::MAX),
-            requesters: requesters.clone(),
+            requesters: requesters.to_vec(),
             members,
             retired: group.retired,
         })

@@ -2,13 +2,14 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use frostproof_node::load_config;
 use frostproof_protocol::Manifest;
 use frostproof_provision::{
     EnrollmentFile, PublicShares, check_enrollments, check_new_enrollments,
     edition::{
-        Plan, build_manifest, read_submissions, remove_unready_groups, save_signer_extracts,
+        Plan, build_manifest, check_successors, read_submissions, remove_unready_groups,
+        save_signer_extracts,
     },
     read_manifest, save_manifest,
 };
@@ -40,6 +41,9 @@ pub struct Arguments {
     /// Also take the signers' uploads from the gateways, and leave out new groups that lack a valid share
     #[arg(long, requires = "previous")]
     online: bool,
+    /// Leave out such groups although the plan retires or restricts another, which they do not succeed
+    #[arg(long, requires = "online")]
+    no_successors: bool,
     #[command(flatten)]
     connection: Connection,
 }
@@ -89,8 +93,14 @@ impl Arguments {
                 public_shares.extend(uploads.public_shares);
                 enrollments.extend(uploads.enrollment);
             }
-            for cause in remove_unready_groups(&mut plan, &mut public_shares, previous)? {
-                println!("Left out {cause}.");
+            let unready_groups = remove_unready_groups(&mut plan, &mut public_shares, previous)?;
+            for group in &unready_groups {
+                println!("Left out {}.", group.cause);
+            }
+            if let Some(previous) = previous.filter(|_| !self.no_successors) {
+                check_successors(&plan, &unready_groups, previous).map_err(|error| {
+                    anyhow!("{error}: wait for the missing shares, or pass --no-successors")
+                })?;
             }
         }
         Ok(build_manifest(
