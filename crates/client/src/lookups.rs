@@ -89,7 +89,7 @@ impl Client {
         let call = Call::new(Method::GET, &["groups", group, "public-key"])
             .add_query("format", Some("pem"));
         let response = self.gateways.execute(&call, deadline).await?;
-        let key = parse_public_key(&String::from_utf8_lossy(&response.body))
+        let key = parse_public_key(&response.body)
             .map_err(|error| Error::InvalidResponse(error.to_string()))?;
         Ok(*self.lock_group_keys().entry(group.clone()).or_insert(key))
     }

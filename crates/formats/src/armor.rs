@@ -8,7 +8,21 @@ use crate::StatementError;
 
 pub(crate) const SIGNATURE_LABEL: &str = "PGP SIGNATURE";
 pub(crate) const KEY_LABEL: &str = "PGP PUBLIC KEY BLOCK";
-pub(crate) const CLEARTEXT_HEADER: &str = "-----BEGIN PGP SIGNED MESSAGE-----\nHash: SHA512\n\n";
+pub(crate) const CLEARTEXT_PREFIX: &str = "-----BEGIN PGP SIGNED MESSAGE-----";
+/// Of the groups' signatures.
+pub(crate) const HASH_NAME: &str = "SHA512";
+/// Section 9.5.
+const HASH_NAMES: [&str; 9] = [
+    "MD5",
+    "SHA1",
+    "RIPEMD160",
+    "SHA224",
+    "SHA256",
+    "SHA384",
+    "SHA512",
+    "SHA3-256",
+    "SHA3-512",
+];
 
 /// 64 characters of base64.
 const LINE_BYTES: usize = 48;
@@ -24,8 +38,16 @@ pub(crate) fn encode_armor(label: &str, packets: &[u8]) -> String {
     format!("-----BEGIN {label}-----\n\n{body}={checksum}\n-----END {label}-----\n")
 }
 
-/// Returns `None` unless `text` is exactly one armored block.
-pub(crate) fn decode_armor(label: &str, text: &str) -> Option<Vec<u8>> {
+/// Returns `None` unless `text` consists of armored blocks. Each may come from a file of its own.
+pub(crate) fn decode_armor_blocks(label: &str, text: &str) -> Option<Vec<Vec<u8>>> {
+    (text
+        .trim_end()
+        .split_inclusive(&format!("-----END {label}-----")))
+    .map(|block| decode_armor(label, block.trim_start().trim_start_matches('\u{feff}')))
+    .collect()
+}
+
+fn decode_armor(label: &str, text: &str) -> Option<Vec<u8>> {
     let block = (text
         .trim()
         .strip_prefix(&format!("-----BEGIN {label}-----"))?)
@@ -41,7 +63,7 @@ pub(crate) fn decode_armor(label: &str, text: &str) -> Option<Vec<u8>> {
 
 /// As [`decode_armor`], for the signature that ends a cleartext file. Its reader could take the
 /// unsigned armor headers, or lines that the decoder skips, for a part of the text.
-pub(crate) fn decode_cleartext_signature(armor: &str) -> Option<Vec<u8>> {
+fn decode_cleartext_signature(armor: &str) -> Option<Vec<u8>> {
     let lines = Vec::from_iter(armor.trim().lines().map(trim_line));
     let [first_line, "", body @ .., last_line] = &lines[..] else {
         return None;
@@ -75,7 +97,7 @@ pub(crate) fn validate_cleartext(payload: &[u8]) -> Result<(), StatementError> {
     Err(StatementError::NotText(cause))
 }
 
-pub(crate) fn trim_line(line: &str) -> &str {
+fn trim_line(line: &str) -> &str {
     line.trim_end_matches([' ', '\t', '\r'])
 }
 
@@ -86,11 +108,51 @@ pub(crate) fn canonicalize_cleartext(payload: &[u8]) -> String {
         .join("\r\n")
 }
 
-/// Returns what precedes the armored signature in a cleartext file.
-pub(crate) fn encode_cleartext(payload: &[u8]) -> String {
-    let mut text = CLEARTEXT_HEADER.to_owned();
-    for line in canonicalize_cleartext(payload).split("\r\n") {
-        text.extend([if line.starts_with('-') { "- " } else { "" }, line, "\n"]);
+/// What precedes the armored signature in a cleartext file.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Cleartext {
+    pub hash_names: Vec<String>,
+    /// As it is hashed.
+    pub text: String,
+}
+
+impl Cleartext {
+    pub fn new(payload: &[u8]) -> Self {
+        Self {
+            hash_names: vec![HASH_NAME.to_owned()],
+            text: canonicalize_cleartext(payload),
+        }
     }
-    text
+
+    pub fn encode(&self) -> String {
+        let mut text = format!(
+            "{CLEARTEXT_PREFIX}\nHash: {}\n\n",
+            self.hash_names.join(",")
+        );
+        for line in self.text.split("\r\n") {
+            text.extend([if line.starts_with('-') { "- " } else { "" }, line, "\n"]);
+        }
+        text
+    }
+}
+
+/// Also returns the signature packets. Fails for any unsigned line but a `Hash` header.
+pub(crate) fn parse_cleartext(file: &str) -> Option<(Cleartext, Vec<u8>)> {
+    let message = file.strip_prefix(CLEARTEXT_PREFIX)?;
+    let (message, armor) = message.split_at(message.find("\n-----")?);
+    let mut lines = message.split('\n');
+    lines.next().filter(|rest| trim_line(rest).is_empty())?;
+    let mut hash_names = Vec::new();
+    while let header = trim_line(lines.next()?)
+        && !header.is_empty()
+    {
+        for name in header.strip_prefix("Hash:")?.split(',').map(str::trim) {
+            hash_names.push(HASH_NAMES.contains(&name).then(|| name.to_owned())?);
+        }
+    }
+    let text = lines
+        .map(|line| trim_line(line.strip_prefix("- ").unwrap_or(line)))
+        .join("\r\n");
+    let packets = decode_cleartext_signature(armor)?;
+    Some((Cleartext { hash_names, text }, packets))
 }

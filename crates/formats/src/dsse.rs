@@ -26,7 +26,7 @@ pub struct DsseEnvelope {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DsseSignature {
     /// An unauthenticated hint. Never empty in our output, since securesystemslib rejects that.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "deserialize_key_id")]
     pub keyid: String,
     #[serde(
         serialize_with = "base64_bytes::serialize",
@@ -59,6 +59,11 @@ pub(crate) fn encode_message(payload_type: &str, payload: &[u8]) -> Vec<u8> {
         payload.len()
     );
     [prefix.as_bytes(), payload].concat()
+}
+
+/// The envelope is protobuf's JSON, in which null is a field's default.
+fn deserialize_key_id<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {
+    Option::deserialize(deserializer).map(Option::unwrap_or_default)
 }
 
 /// The specification requires readers to accept both the standard and the URL-safe alphabet.

@@ -9,6 +9,7 @@ mod hash_algorithm;
 mod in_toto;
 mod minisign;
 mod openpgp;
+mod openpgp_file;
 mod public_key;
 mod recognition;
 mod reuse;
@@ -26,7 +27,7 @@ pub use public_key::{
     KeyFormat, PublicKeyError, compute_key_id, encode_public_key, parse_public_key,
 };
 pub use recognition::{has_different_cleartext, is_signature_file};
-pub use reuse::ExistingSignature;
+pub use reuse::{DatedSignature, ExistingSignature, VerifiedSignature};
 pub use signature_file::{
     MAX_SIGNATURE_FILE_BYTES, SignatureFile, SignatureFileError, encode_signature_file,
     get_signature_extension,

@@ -36,16 +36,6 @@ const ISSUER_FINGERPRINT_SUBPACKET: [u8; 3] = [22, 33, VERSION];
 /// The key may certify and sign.
 const KEY_FLAGS_SUBPACKET: [u8; 3] = [2, 27, 0b11];
 
-/// A document signature that [`encode_file`] wrote.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct ParsedSignature {
-    /// What precedes the armor of a cleartext signature.
-    pub cleartext: Option<String>,
-    pub packet: Vec<u8>,
-    pub created_unix_seconds: u32,
-    pub signature: Signature,
-}
-
 /// Returns the digest that the group signs (section 5.2.4).
 pub(crate) fn compute_message(statement: &OpenpgpStatement) -> [u8; 64] {
     let mut hasher = Sha512::new();
@@ -81,7 +71,7 @@ pub(crate) fn encode_file(
     match statement {
         OpenpgpStatement::Detached(_) => encode_armor(SIGNATURE_LABEL, &packet),
         OpenpgpStatement::Cleartext(document) => {
-            encode_cleartext(&document.payload) + &encode_armor(SIGNATURE_LABEL, &packet)
+            Cleartext::new(&document.payload).encode() + &encode_armor(SIGNATURE_LABEL, &packet)
         }
         OpenpgpStatement::Certification { user_id, .. } => {
             let key_packet = encode_packet(PUBLIC_KEY_PACKET, &encode_key(key));
@@ -173,45 +163,28 @@ fn encode_mpi(bytes: &[u8]) -> Vec<u8> {
     [&bit_count.to_be_bytes(), digits].concat()
 }
 
-/// Reads the primary key of a key that [`encode_file`] wrote.
-pub(crate) fn parse_public_key(text: &str) -> Option<PublicKey> {
-    let packets = decode_armor(KEY_LABEL, text)?;
-    let ([_, length], rest) = packets.split_first_chunk()?;
-    let body = rest.get(..usize::from(*length))?;
+/// Reads the body of a key packet that [`encode_file`] wrote.
+pub(crate) fn parse_key_body(body: &[u8]) -> Option<PublicKey> {
     Some(PublicKey(*body.last_chunk()?)).filter(|key| encode_key(key) == body)
 }
 
-impl ParsedSignature {
-    /// Reads only the variable fields. Verification encodes the packet again and compares it.
-    pub fn parse(text: &str) -> Option<Self> {
-        let text = text.replace("\r\n", "\n");
-        let is_cleartext = text.starts_with(CLEARTEXT_HEADER);
-        let (cleartext, armor) = text.split_at(if is_cleartext {
-            text.find("\n-----")? + 1
-        } else {
-            0
-        });
-        let packet = match is_cleartext {
-            true => decode_cleartext_signature(armor)?,
-            false => decode_armor(SIGNATURE_LABEL, armor)?,
-        };
-        // After the packet header, the version, the type and the two algorithms.
-        let mut rest = packet.get(6..)?;
-        let created_unix_seconds = u32::from_be_bytes(*read_field(&mut rest, 1)?.last_chunk()?);
-        let _unhashed_subpackets = read_field(&mut rest, 1)?;
-        let _digest_prefix = rest.split_off(..2)?;
-        let mut signature = [0; 64];
-        for half in signature.chunks_mut(32) {
-            let digits = read_field(&mut rest, 8)?;
-            half[32usize.checked_sub(digits.len())?..].copy_from_slice(digits);
-        }
-        Some(Self {
-            cleartext: is_cleartext.then(|| cleartext.to_owned()),
-            packet,
-            created_unix_seconds,
-            signature: Signature(signature),
-        })
+/// Reads the creation time and the value of a document signature that [`encode_file`] wrote.
+/// Verification encodes the packet again and compares it.
+pub(crate) fn parse_signature_body(body: &[u8]) -> Option<(u32, Signature)> {
+    let mut rest = body;
+    let [VERSION, _, EDDSA_LEGACY, SHA512] = *rest.split_off(..4)? else {
+        return None;
+    };
+    let creation_time = read_field(&mut rest, 1)?.strip_prefix(&CREATION_TIME_SUBPACKET)?;
+    let _unhashed_subpackets = read_field(&mut rest, 1)?;
+    let _digest_prefix = rest.split_off(..2)?;
+    let mut signature = [0; 64];
+    for half in signature.chunks_mut(32) {
+        let digits = read_field(&mut rest, 8)?;
+        half[32usize.checked_sub(digits.len())?..].copy_from_slice(digits);
     }
+    let unix_seconds = u32::from_be_bytes(creation_time.try_into().ok()?);
+    Some((unix_seconds, Signature(signature)))
 }
 
 /// Reads a field whose 16-bit prefix counts bytes (`units_per_byte` is 1) or bits (8).

@@ -12,7 +12,7 @@ use ssh_key::{
     public::{Ed25519PublicKey, KeyData},
 };
 
-use crate::{minisign, openpgp};
+use crate::{minisign, openpgp_file};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -71,16 +71,15 @@ pub fn encode_public_key(key: &PublicKey, format: KeyFormat) -> String {
     }
 }
 
-/// Parses any [`KeyFormat`] or a group's OpenPGP key, ignoring a byte order mark and white space
-/// around each line.
-pub fn parse_public_key(text: &str) -> Result<PublicKey, PublicKeyError> {
+/// Parses any [`KeyFormat`], ignoring a byte order mark and white space around each line, or a
+/// group's OpenPGP key, which may be binary or in a keyring.
+pub fn parse_public_key(bytes: impl AsRef<[u8]>) -> Result<PublicKey, PublicKeyError> {
+    let bytes = bytes.as_ref();
+    let text = String::from_utf8_lossy(bytes);
     let text = text.trim_start_matches('\u{feff}').trim();
-    let (format, result) = if text.starts_with("-----BEGIN PGP") {
-        let cause = "expected the output of `frostproof public-key --format openpgp`";
-        (
-            "OpenPGP",
-            openpgp::parse_public_key(text).ok_or(cause.into()),
-        )
+    let (format, result) = if openpgp_file::is_armored(bytes) || openpgp_file::is_binary_key(bytes)
+    {
+        ("OpenPGP", openpgp_file::parse_public_key(bytes))
     } else if text.starts_with(minisign::UNTRUSTED_PREFIX) {
         let cause = "the second line is not a public key";
         (

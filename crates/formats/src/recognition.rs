@@ -2,11 +2,10 @@
 
 use base64::{Engine, engine::general_purpose::STANDARD};
 use frostproof_protocol::{Format, Signature, json::parse_json};
-use itertools::Itertools;
 
 use crate::{
     DsseEnvelope, FileContent,
-    armor::{canonicalize_cleartext, decode_cleartext_signature, trim_line},
+    armor::{CLEARTEXT_PREFIX, canonicalize_cleartext, parse_cleartext},
     minisign::UNTRUSTED_PREFIX,
     signature_file::trim_text,
     sshsig::ARMOR_HEADER,
@@ -14,19 +13,6 @@ use crate::{
 
 /// Of "SIGNATURE" and "SIGNED MESSAGE".
 const OPENPGP_PREFIX: &[u8] = b"-----BEGIN PGP SIGN";
-const CLEARTEXT_PREFIX: &str = "-----BEGIN PGP SIGNED MESSAGE-----";
-/// RFC 9580, section 9.5.
-const HASH_NAMES: [&str; 9] = [
-    "MD5",
-    "SHA1",
-    "RIPEMD160",
-    "SHA224",
-    "SHA256",
-    "SHA384",
-    "SHA512",
-    "SHA3-256",
-    "SHA3-512",
-];
 
 /// Returns whether `bytes` start like a signature file that has the extension of `format`. It may
 /// be invalid, or truncated or zeroed as after a power loss.
@@ -71,7 +57,7 @@ fn is_binary_signature(bytes: &[u8]) -> bool {
 }
 
 /// Matches each form of the header of a signature packet, and then its version (RFC 9580, 4.2).
-fn is_openpgp_signature(bytes: &[u8]) -> bool {
+pub(crate) fn is_openpgp_signature(bytes: &[u8]) -> bool {
     matches!(
         bytes,
         [0x88, _, 3..=6, ..]
@@ -83,26 +69,14 @@ fn is_openpgp_signature(bytes: &[u8]) -> bool {
     )
 }
 
-fn is_hash_header(line: &str) -> bool {
-    (line.strip_prefix("Hash:"))
-        .is_some_and(|names| (names.split(',')).all(|name| HASH_NAMES.contains(&name.trim())))
-}
-
 /// Returns whether `bytes` hold an OpenPGP cleartext signature, and any text but that of `content`.
 pub fn has_different_cleartext(bytes: &[u8], content: impl FileContent) -> bool {
     let file = String::from_utf8_lossy(trim_text(bytes));
     let compare_texts = || {
-        let message = file.strip_prefix(CLEARTEXT_PREFIX)?;
-        let (message, armor) = message.split_at(message.find("\n-----")?);
-        decode_cleartext_signature(armor).filter(|packet| is_openpgp_signature(packet))?;
-        let mut lines = message.lines().map(trim_line);
-        lines.next().filter(|rest| rest.is_empty())?;
-        (lines.find(|line| !is_hash_header(line))).filter(|line| line.is_empty())?;
-        let text = lines
-            .map(|line| line.strip_prefix("- ").unwrap_or(line))
-            .join("\n");
+        let (cleartext, _) =
+            parse_cleartext(&file).filter(|(_, packets)| is_openpgp_signature(packets))?;
         let expected = canonicalize_cleartext(&content.read_payload().ok()?);
-        Some(canonicalize_cleartext(text.as_bytes()).trim() == expected.trim())
+        Some(cleartext.text.trim() == expected.trim())
     };
     file.contains(CLEARTEXT_PREFIX) && compare_texts() != Some(true)
 }

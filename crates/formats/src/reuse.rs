@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 use crate::{
     FileContent, HashAlgorithm, SignatureFile, build_dsse_envelope, build_message,
     create_next_statement, encode_signature_file,
+    openpgp_file::OpenpgpFile,
     signature_file::{Content, trim_text},
 };
 
@@ -14,6 +15,28 @@ use crate::{
 pub struct ExistingSignature {
     bytes: Vec<u8>,
     content: Content,
+}
+
+/// A signature file that holds the group's signature of the expected statement.
+pub struct VerifiedSignature {
+    /// In the encoding that stock verifiers read, with other parties' signatures.
+    pub bytes: Vec<u8>,
+    pub dated: Option<DatedSignature>,
+}
+
+/// The group's signature in an OpenPGP file.
+pub struct DatedSignature {
+    pub created_unix_seconds: u32,
+    file: OpenpgpFile,
+    index: usize,
+}
+
+impl DatedSignature {
+    /// Returns its file with the signature of the file `replacement` in its place.
+    pub fn encode_replaced(&self, replacement: &[u8]) -> Option<Vec<u8>> {
+        let source = OpenpgpFile::parse(replacement)?;
+        Some(self.file.replace_signature(self.index, &source).encode())
+    }
 }
 
 impl ExistingSignature {
@@ -34,9 +57,10 @@ impl ExistingSignature {
         }
     }
 
+    /// Returns the unverified creation time of an OpenPGP file with one signature.
     pub fn get_created_unix_seconds(&self) -> Option<u32> {
         match &self.content {
-            Content::Openpgp(parsed) => Some(parsed.created_unix_seconds),
+            Content::Openpgp(file) => file.get_created_unix_seconds(),
             _ => None,
         }
     }
@@ -50,7 +74,7 @@ impl ExistingSignature {
         group_key: &PublicKey,
         file_name: &str,
         content: impl FileContent,
-    ) -> Option<Vec<u8>> {
+    ) -> Option<VerifiedSignature> {
         let is_valid = |statement: &Statement, signature: &Signature| {
             verify_signature(group_key, &build_message(statement), signature).is_ok()
         };
@@ -73,7 +97,8 @@ impl ExistingSignature {
                     group_key,
                     &signature,
                 );
-                return self.update_envelope(index, &json!(expected));
+                let bytes = self.update_envelope(index, &json!(expected))?;
+                return Some(VerifiedSignature { bytes, dated: None });
             }
             (
                 Content::Sshsig(parsed),
@@ -87,14 +112,22 @@ impl ExistingSignature {
                 *digest = content.compute_digest(parsed.hash_algorithm.into()).ok()?;
                 parsed.signature
             }
-            (
-                Content::Openpgp(parsed),
-                Statement::Openpgp(
-                    OpenpgpStatement::Detached(document) | OpenpgpStatement::Cleartext(document),
-                ),
-            ) => {
-                document.created_unix_seconds = parsed.created_unix_seconds;
-                parsed.signature
+            (Content::Openpgp(file), Statement::Openpgp(statement)) => {
+                let (index, signature) = file.find_signature(statement, group_key)?;
+                let file = file.repair_signature(index, statement, group_key, &signature);
+                let (OpenpgpStatement::Detached(document) | OpenpgpStatement::Cleartext(document)) =
+                    statement
+                else {
+                    return None;
+                };
+                return Some(VerifiedSignature {
+                    bytes: file.encode(),
+                    dated: Some(DatedSignature {
+                        created_unix_seconds: document.created_unix_seconds,
+                        file,
+                        index,
+                    }),
+                });
             }
             (Content::Minisign(parsed), Statement::Minisign(_)) => {
                 if !is_valid(&statement, &parsed.file_signature) {
@@ -106,8 +139,10 @@ impl ExistingSignature {
             (Content::Raw(signature), Statement::Raw { .. }) => *signature,
             _ => return None,
         };
-        is_valid(&statement, &signature)
-            .then(|| encode_signature_file(&statement, group_key, &signature))
+        is_valid(&statement, &signature).then(|| VerifiedSignature {
+            bytes: encode_signature_file(&statement, group_key, &signature),
+            dated: None,
+        })
     }
 
     /// Takes the payload and the signature at `index` from `expected`, and keeps other parties'

@@ -9,9 +9,11 @@ use frostproof_protocol::{
 };
 
 use crate::{
-    DsseEnvelope, FileContent, HashAlgorithm, NameCheck, StatementError, armor,
-    build_dsse_envelope, build_message, compute_key_id, create_openpgp_statement, create_statement,
-    dsse, in_toto, minisign, openpgp,
+    DsseEnvelope, FileContent, HashAlgorithm, NameCheck, OPENPGP_KEY_UNIX_SECONDS, StatementError,
+    armor, build_dsse_envelope, build_message, compute_key_id, create_openpgp_statement,
+    create_statement, dsse, in_toto, minisign, openpgp,
+    openpgp_file::{self, OpenpgpFile},
+    recognition::is_openpgp_signature,
     sshsig::{self, ARMOR_HEADER, ArmoredSignature},
     subject::match_subjects,
     validate_statement,
@@ -20,7 +22,8 @@ use crate::{
 /// Dash-escaping can double the largest payload.
 pub const MAX_SIGNATURE_FILE_BYTES: usize = 2 * MAX_PAYLOAD_BYTES + 1024;
 
-const MAX_DSSE_SIGNATURE_COUNT: usize = 64;
+/// Of a DSSE envelope or an OpenPGP file.
+pub(crate) const MAX_SIGNATURE_COUNT: usize = 64;
 
 #[derive(Debug, thiserror::Error)]
 pub enum SignatureFileError {
@@ -32,7 +35,7 @@ pub enum SignatureFileError {
     UnknownFormat,
     #[error("invalid DSSE envelope: {0}")]
     Dsse(JsonError),
-    #[error("the DSSE envelope has {0} signatures: expected 1 to {MAX_DSSE_SIGNATURE_COUNT}")]
+    #[error("the DSSE envelope has {0} signatures: expected 1 to {MAX_SIGNATURE_COUNT}")]
     SignatureCount(usize),
     #[error("invalid SSH signature: {0}")]
     Sshsig(String),
@@ -148,12 +151,12 @@ pub(crate) enum Content {
     Dsse(DsseEnvelope),
     Sshsig(ArmoredSignature),
     Raw(Signature),
-    Openpgp(openpgp::ParsedSignature),
+    Openpgp(OpenpgpFile),
     Minisign(minisign::ParsedSignature),
 }
 
 impl SignatureFile {
-    /// Takes the format from the content. A signed envelope or an armored file exceeds 64 bytes.
+    /// Takes the format from the content. A signature file of any other format exceeds 64 bytes.
     pub fn parse(bytes: &[u8]) -> Result<Self, SignatureFileError> {
         if bytes.len() > MAX_SIGNATURE_FILE_BYTES {
             return Err(SignatureFileError::TooLarge);
@@ -168,13 +171,12 @@ impl SignatureFile {
         } else if text.starts_with(b"{") {
             let envelope: DsseEnvelope = parse_json(text).map_err(SignatureFileError::Dsse)?;
             match envelope.signatures.len() {
-                1..=MAX_DSSE_SIGNATURE_COUNT => Ok(Self(Content::Dsse(envelope))),
+                1..=MAX_SIGNATURE_COUNT => Ok(Self(Content::Dsse(envelope))),
                 count => Err(SignatureFileError::SignatureCount(count)),
             }
-        } else if text.starts_with(b"-----BEGIN PGP") {
-            (str::from_utf8(text).ok())
-                .and_then(openpgp::ParsedSignature::parse)
-                .map(|signature| Self(Content::Openpgp(signature)))
+        } else if openpgp_file::is_armored(bytes) || is_openpgp_signature(bytes) {
+            OpenpgpFile::parse(bytes)
+                .map(|file| Self(Content::Openpgp(file)))
                 .ok_or(SignatureFileError::Malformed(Format::Openpgp))
         } else if text.starts_with(minisign::UNTRUSTED_PREFIX.as_bytes()) {
             (str::from_utf8(text).ok())
@@ -207,7 +209,7 @@ impl SignatureFile {
         match &self.0 {
             Content::Dsse(envelope) => return verify_dsse(envelope, group_key, file_name, content),
             Content::Sshsig(signature) => verify_sshsig(signature, group_key, namespace, content)?,
-            Content::Openpgp(signature) => verify_openpgp(signature, group_key, content)?,
+            Content::Openpgp(file) => verify_openpgp(file, group_key, content)?,
             Content::Minisign(signature) => verify_minisign(signature, group_key, content)?,
             Content::Raw(signature) => {
                 let statement = create_statement(Format::Raw, file_name, namespace, content)?;
@@ -263,26 +265,23 @@ fn verify_sshsig(
 }
 
 fn verify_openpgp(
-    parsed: &openpgp::ParsedSignature,
+    file: &OpenpgpFile,
     group_key: &PublicKey,
     content: impl FileContent,
 ) -> Result<(), SignatureFileError> {
     let payload = content.read_payload()?;
-    let statement = create_openpgp_statement(
-        parsed.cleartext.is_some(),
-        parsed.created_unix_seconds,
-        &payload[..],
-    )?;
+    let is_cleartext = file.cleartext.is_some();
+    let mut statement =
+        create_openpgp_statement(is_cleartext, OPENPGP_KEY_UNIX_SECONDS, &payload[..])?;
+    let found = file.find_signature(&mut statement, group_key);
     validate_statement(&Statement::Openpgp(statement.clone()))?;
-    if (parsed.cleartext.as_ref()).is_some_and(|text| *text != armor::encode_cleartext(&payload)) {
+    if (file.cleartext.as_ref())
+        .is_some_and(|cleartext| cleartext.text != armor::canonicalize_cleartext(&payload))
+    {
         return Err(SignatureFileError::Cleartext);
     }
-    verify_signature(
-        group_key,
-        &openpgp::compute_message(&statement),
-        &parsed.signature,
-    )?;
-    if parsed.packet != openpgp::encode_signature_packet(&statement, group_key, &parsed.signature) {
+    let (index, signature) = found.ok_or(SignatureError(*group_key))?;
+    if file.repair_signature(index, &statement, group_key, &signature) != *file {
         return Err(SignatureFileError::Malformed(Format::Openpgp));
     }
     Ok(())

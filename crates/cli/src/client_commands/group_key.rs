@@ -10,11 +10,12 @@ use frostproof_provision::{
     read_manifest, validate_group,
 };
 
-const MAX_KEY_FILE_BYTES: u64 = 16 << 10;
+/// An OpenPGP keyring can hold other keys.
+const MAX_KEY_FILE_BYTES: u64 = 1 << 20;
 
 #[derive(clap::Args)]
 pub struct KeyPin {
-    /// Verify under the key in this PEM, OpenSSH or hex file, not the one that a gateway reports
+    /// Verify under the key in this PEM, OpenSSH, hex, minisign or OpenPGP file, not the one that a gateway reports
     #[arg(long, value_name = "FILE", conflicts_with = "manifest")]
     public_key: Option<PathBuf>,
     /// Verify under the group's key in this manifest, not the one that a gateway reports
@@ -33,8 +34,7 @@ impl KeyPin {
     pub fn load_key(&self, group_id: Option<&Name>) -> Result<Pinned> {
         if let Some(path) = &self.public_key {
             let bytes = read_file(path, Access::Public, MAX_KEY_FILE_BYTES)?;
-            let key = parse_public_key(&String::from_utf8_lossy(&bytes))
-                .with_context(|| path.display().to_string())?;
+            let key = parse_public_key(bytes).with_context(|| path.display().to_string())?;
             return Ok(Pinned {
                 key: Some(key),
                 group: None,

@@ -199,14 +199,14 @@ impl Run<'_> {
                 let group_key = self.client.get_group_key(&job.request.group).await?;
                 let statement = job.file_statement.clone();
                 // Only `sshsig` reads the content again.
-                let bytes = parse_signature_file(&status)
+                let verified = parse_signature_file(&status)
                     .and_then(|file| {
                         file.encode_verified(statement, &group_key, file_name, &b""[..])
                     })
                     .ok_or(Error::InvalidSignature { id, group_key })?;
                 Ok(Step::Write(VerifiedFile {
                     request_id: id,
-                    bytes,
+                    bytes: verified.bytes,
                 }))
             }
         }

@@ -2,6 +2,7 @@
 
 use std::{
     cell::RefCell,
+    collections::HashMap,
     path::{Path, PathBuf},
     process::ExitCode,
     time::Instant,
@@ -10,7 +11,7 @@ use std::{
 use anyhow::Result;
 use frostproof_client::{Client, SignRequest};
 use frostproof_formats::{
-    ExistingSignature, FILE_NAMESPACE, HashAlgorithm, OPENPGP_KEY_UNIX_SECONDS,
+    DatedSignature, ExistingSignature, FILE_NAMESPACE, HashAlgorithm, OPENPGP_KEY_UNIX_SECONDS,
     create_openpgp_statement, create_statement, validate_statement,
 };
 use frostproof_protocol::{Format, Hash, Name, Priority, PublicKey, SigningKey, Statement};
@@ -100,8 +101,8 @@ struct GroupContext {
 /// The request for a file that is not known to be signed.
 struct PreparedRequest {
     request: SignRequest,
-    /// The creation time of a valid signature file that is ahead of this machine's clock.
-    existing_unix_seconds: Option<u32>,
+    /// A valid signature in the signature file, whose creation time is ahead of this machine's clock.
+    postdated: Option<DatedSignature>,
 }
 
 impl Arguments {
@@ -217,24 +218,25 @@ impl Arguments {
             assigned_keys: RefCell::default(),
             gateway_clock: OnceCell::new(),
         };
-        let mut jobs = Vec::new();
+        let (mut jobs, mut postdated_signatures) = (Vec::new(), HashMap::new());
         for (file_index, prepared) in prepared.into_iter().enumerate() {
             let report = &mut reports[file_index];
             match prepared {
-                Ok(Some(PreparedRequest {
-                    request,
-                    existing_unix_seconds,
-                })) => match run.is_future_time(existing_unix_seconds).await {
-                    Ok(false) if existing_unix_seconds.is_some() => {
-                        report.state = FileState::AlreadySigned
+                Ok(Some(PreparedRequest { request, postdated })) => {
+                    let unix_seconds = postdated.as_ref().map(|dated| dated.created_unix_seconds);
+                    match run.is_future_time(unix_seconds).await {
+                        Ok(false) if postdated.is_some() => report.state = FileState::AlreadySigned,
+                        Ok(_) => {
+                            postdated_signatures.extend(postdated.map(|dated| (file_index, dated)));
+                            jobs.push(Job {
+                                file_index,
+                                file_statement: request.statement.clone(),
+                                request,
+                            })
+                        }
+                        Err(error) => report.record_error(error.into()),
                     }
-                    Ok(_) => jobs.push(Job {
-                        file_index,
-                        file_statement: request.statement.clone(),
-                        request,
-                    }),
-                    Err(error) => report.record_error(error.into()),
-                },
+                }
                 Ok(None) => report.state = FileState::AlreadySigned,
                 Err(error) => report.record_error(error),
             }
@@ -249,6 +251,9 @@ impl Arguments {
                 Err(error) => return reports[file_index].record_error(error),
             };
             reports[file_index].request_id = Some(request_id);
+            let bytes = (postdated_signatures.get(&file_index))
+                .and_then(|postdated| postdated.encode_replaced(&bytes))
+                .unwrap_or(bytes);
             let path = build_signature_path(files[file_index].path, self.format);
             // Creating a file costs as much as verifying its signature, so the two overlap.
             writes.spawn(async move {
@@ -304,22 +309,22 @@ impl Arguments {
             create_statement(self.format, file_name, namespace, &mut file)?
         };
         validate_statement(&statement)?;
-        let mut existing_unix_seconds = None;
+        let mut postdated = None;
         if let Some(existing) = existing
-            && let Some(bytes) =
+            && let Some(verified) =
                 existing.encode_verified(statement.clone(), &group.key, file_name, &mut file)
         {
-            if bytes != existing.get_bytes() {
-                write_signature_file(&signature_path, &bytes)?;
+            if verified.bytes != existing.get_bytes() {
+                write_signature_file(&signature_path, &verified.bytes)?;
             }
-            existing_unix_seconds = existing.get_created_unix_seconds();
-            if !existing_unix_seconds.is_some_and(is_in_future) {
+            postdated = (verified.dated).filter(|dated| is_in_future(dated.created_unix_seconds));
+            if postdated.is_none() {
                 return Ok(None);
             }
         }
         Ok(Some(PreparedRequest {
             request: self.create_request(statement, group),
-            existing_unix_seconds,
+            postdated,
         }))
     }
 

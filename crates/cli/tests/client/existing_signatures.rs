@@ -65,13 +65,35 @@ async fn other_attestation_is_replaced_and_other_signatures_of_the_release_are_k
 
     let mut envelope: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
     let other_signature = json!({"keyid": "maintainer", "sig": "AAAA", "cert": "PEM"});
+    let anonymous_signature = json!({"keyid": null, "sig": "AAAA"});
     envelope["signatures"]
         .as_array_mut()
         .unwrap()
-        .push(other_signature);
+        .extend([other_signature, anonymous_signature]);
     fs::write(&path, format!("{envelope:#}")).unwrap();
     assert_contains(&harness.run_command(command, 0).stderr, "1 already signed");
     assert_eq!(fs::read_to_string(&path).unwrap(), format!("{envelope:#}"));
+    harness.run_command("verify --group group-0 package-0", 0);
+}
+
+#[test]
+fn openpgp_signatures_of_two_groups_in_one_file_are_verified_and_kept() {
+    let harness = Harness::start_with_formats(&[Format::Openpgp]);
+    harness.write_files("package", 1);
+    let path = harness.get_path("package-0.asc");
+    let options = [0, 1].map(|index| format!("--group group-{index} --format openpgp package-0"));
+    let mut expected = String::new();
+    for options in &options {
+        harness.run_command(&format!("sign {options}"), 0);
+        expected += &fs::read_to_string(&path).unwrap();
+    }
+    fs::write(&path, &expected).unwrap();
+    for options in &options {
+        harness.run_command(&format!("verify {options}"), 0);
+        let output = harness.run_command(&format!("sign {options}"), 0);
+        assert_contains(&output.stderr, "1 already signed");
+        assert_eq!(fs::read_to_string(&path).unwrap(), expected);
+    }
 }
 
 #[test]

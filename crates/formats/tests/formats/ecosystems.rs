@@ -2,6 +2,7 @@
 
 use std::{fs, process::Command};
 
+use base64::{Engine, engine::general_purpose::STANDARD};
 use frostproof_formats::*;
 use frostproof_protocol::{
     Format, MinisignStatement, OpenpgpStatement, PublicKey, SigningKey, Statement, get_public_key,
@@ -106,6 +107,144 @@ fn altered_text_in_a_signature_file_is_rejected() {
     }
 }
 
+/// Returns the packets of a file's last armored block.
+fn remove_armor(file: &str) -> Vec<u8> {
+    let (_, block) = file.rsplit_once("-----\n\n").unwrap();
+    let (digits, _) = block.split_once("\n=").unwrap();
+    STANDARD.decode(digits.replace('\n', "")).unwrap()
+}
+
+fn add_armor(packets: &[u8]) -> String {
+    let digits = STANDARD.encode(packets);
+    format!("-----BEGIN PGP SIGNATURE-----\n\n{digits}\n-----END PGP SIGNATURE-----\n")
+}
+
+/// Returns a signature packet in each header format, and the signature of another group.
+fn create_other_packets(statement: &Statement) -> Vec<Vec<u8>> {
+    let other_key = SigningKey::from_bytes(&[8; 32]);
+    let signature = sign_message(&other_key, &build_message(statement));
+    let file = encode_signature_file(statement, &get_public_key(&other_key), &signature);
+    let headers: [(&[u8], _); 6] = [
+        (&[0x88, 100], 100),
+        (&[0x89, 2, 0], 512),
+        (&[0x8a, 0, 0, 2, 0], 512),
+        (&[0xc2, 100], 100),
+        (&[0xc2, 193, 64], 512),
+        (&[0xc2, 255, 0, 0, 2, 0], 512),
+    ];
+    let packets = headers.map(|(header, body_bytes)| [header, &vec![4; body_bytes]].concat());
+    [
+        &packets[..],
+        &[remove_armor(str::from_utf8(&file).unwrap())],
+    ]
+    .concat()
+}
+
+fn reuse_file(file: &[u8], statement: &Statement) -> Option<VerifiedSignature> {
+    let existing = ExistingSignature::parse(file.to_vec())?;
+    existing.encode_verified(statement.clone(), &get_key(), "", &b""[..])
+}
+
+fn verify_bytes(file: &[u8], content: &str) -> Result<NameCheck, SignatureFileError> {
+    SignatureFile::parse(file)?.verify(&get_key(), "", "", content.as_bytes())
+}
+
+#[test]
+fn openpgp_signature_is_verified_and_kept_beside_others() {
+    let statement = create_document(false, "signed");
+    let own = remove_armor(&sign_statement(statement.clone()));
+    let own_with_legacy_header = [&[0x88], &own[1..]].concat();
+    for other in create_other_packets(&statement) {
+        verify_bytes(&other, "signed").unwrap_err();
+        assert!(reuse_file(&other, &statement).is_none());
+        for [first, second] in [[&own, &other], [&other, &own_with_legacy_header]] {
+            let binary = [&first[..], second].concat();
+            verify_bytes(&binary, "signed").unwrap();
+            assert_eq!(reuse_file(&binary, &statement).unwrap().bytes, binary);
+            let two_blocks = add_armor(first) + &add_armor(second);
+            let from_windows = two_blocks
+                .replace("-----BEGIN", "\u{feff}-----BEGIN")
+                .replace('\n', "\r\n");
+            for file in [add_armor(&binary), two_blocks, from_windows] {
+                verify_text(&file, "signed").unwrap();
+                verify_text(&file, "altered").unwrap_err();
+                let kept = reuse_file(file.as_bytes(), &statement).unwrap().bytes;
+                let blocks = str::from_utf8(&kept)
+                    .unwrap()
+                    .split_inclusive("-----END PGP SIGNATURE-----\n");
+                assert_eq!(Vec::from_iter(blocks.flat_map(remove_armor)), binary);
+            }
+        }
+    }
+    // A verifier would output the unsigned content of a literal data packet.
+    let literal_data = [0xcb, 7, b'b', 0, 0, 0, 0, 0, b'x'];
+    verify_bytes(&[&own[..], &literal_data].concat(), "signed").unwrap_err();
+    verify_bytes(&own.repeat(65), "signed").unwrap_err();
+}
+
+#[test]
+fn cleartext_signature_is_verified_and_kept_beside_another() {
+    let statement = create_document(true, "-signed");
+    let file = sign_statement(statement.clone());
+    let packets = [
+        create_other_packets(&statement).remove(1),
+        remove_armor(&file),
+    ]
+    .concat();
+    let create_file = |header: &str| {
+        format!(
+            "-----BEGIN PGP SIGNED MESSAGE-----\n{header}\n\n- -signed\n{}",
+            add_armor(&packets)
+        )
+    };
+    for header in ["Hash: SHA256, SHA512", "Hash: SHA256\nHash: SHA512"] {
+        verify_text(&create_file(header), "-signed").unwrap();
+        let kept = reuse_file(create_file(header).as_bytes(), &statement)
+            .unwrap()
+            .bytes;
+        let kept = String::from_utf8(kept).unwrap();
+        assert!(kept.contains("\nHash: SHA256,SHA512\n"), "{kept}");
+        assert_eq!(remove_armor(&kept), packets);
+    }
+    for header in [
+        "Hash: SHA256",
+        "Hash: SHA512\nComment: unsigned",
+        "Hash: SHA512, unsigned",
+    ] {
+        verify_text(&create_file(header), "-signed").unwrap_err();
+    }
+}
+
+#[test]
+fn replacement_of_an_openpgp_signature_keeps_the_others() {
+    let statement = create_document(false, "signed");
+    let other = create_other_packets(&statement).pop().unwrap();
+    let later = create_openpgp_statement(false, u32::MAX, &b"signed"[..]).unwrap();
+    let postdated = remove_armor(&sign_statement(Statement::Openpgp(later)));
+    let verified = reuse_file(&[&other[..], &postdated].concat(), &statement).unwrap();
+    let dated = verified.dated.unwrap();
+    assert_eq!(dated.created_unix_seconds, u32::MAX);
+    let replacement = sign_statement(statement);
+    assert_eq!(
+        dated.encode_replaced(replacement.as_bytes()).unwrap(),
+        [other, remove_armor(&replacement)].concat()
+    );
+}
+
+#[test]
+fn openpgp_key_is_found_in_a_binary_keyring_of_one_group() {
+    let key = remove_armor(&export_key());
+    let rsa_key = [&[0x99, 1, 0][..], &[4; 256]].concat();
+    for keyring in [key.clone(), [&rsa_key[..], &key, &key].concat()] {
+        assert_eq!(parse_public_key(keyring).unwrap(), get_key());
+    }
+    let mut other_key = key.clone();
+    other_key[30] ^= 1;
+    let error = parse_public_key([key, other_key].concat()).unwrap_err();
+    assert!(error.to_string().contains("keys of 2 groups"), "{error}");
+    parse_public_key(rsa_key).unwrap_err();
+}
+
 #[test]
 fn exported_keys_can_be_pinned() {
     for text in [
@@ -113,7 +252,7 @@ fn exported_keys_can_be_pinned() {
         encode_public_key(&get_key(), KeyFormat::Minisign),
     ] {
         assert_eq!(
-            parse_public_key(&text.replace('\n', "\r\n")).unwrap(),
+            parse_public_key(text.replace('\n', "\r\n")).unwrap(),
             get_key()
         );
     }

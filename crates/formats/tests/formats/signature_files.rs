@@ -100,7 +100,7 @@ fn files_saved_on_windows_read_the_same() {
         let text = encode_public_key(&key, format);
         assert_eq!(parse_public_key(&text).unwrap(), key);
         assert_eq!(
-            parse_public_key(&convert_to_windows_text(&text)).unwrap(),
+            parse_public_key(convert_to_windows_text(&text)).unwrap(),
             key
         );
     }
