@@ -5,11 +5,13 @@ import argparse
 import itertools
 import json
 import os
+import random
 import signal
 import subprocess
 import sys
 import threading
 import time
+import urllib.error
 import urllib.request
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -21,6 +23,9 @@ TIMEOUT_SECONDS = 120
 GROUP_COUNT = 8
 # Requests that must be signed between two steps, so that each combination of versions serves load.
 REQUESTS_PER_STEP = 50
+MAX_TRANSFER_COUNT = 20
+# The lab's rules for link faults (crates/lab/src/network/rules.rs).
+LINK_RULES_FILE_NAME = "link-rules.jsonl"
 
 PYTHON_CLIENT_PROGRAM = """
 import os
@@ -81,12 +86,13 @@ class Node:
     log: Path
     metrics_url: str
     programs: Path
+    # If there are any, the lab runs the node.
+    lab_options: list[str] = field(default_factory=list)
     process: subprocess.Popen[bytes] = field(init=False)
 
-    def start(self, *lab_options: str) -> None:
-        """With `lab_options`, the lab runs the node."""
-        program = ["frostproof-lab", "node"] if lab_options else ["frostproof"]
-        words = [*program[1:], self.role, "--config", self.config, *lab_options]
+    def start(self) -> None:
+        program = ["frostproof-lab", "node"] if self.lab_options else ["frostproof"]
+        words = [*program[1:], self.role, "--config", self.config, *self.lab_options]
         with self.log.open("ab") as log:
             self.process = subprocess.Popen(
                 [self.programs / program[0], *words], stdout=log, stderr=log
@@ -137,6 +143,7 @@ class Cluster:
         self.environment["FROSTPROOF_URL"] = ",".join(self.urls)
         self.environment["FROSTPROOF_TOKEN"] = self.token
         self.behaviors: list[dict[str, str]] = []
+        self.serial = 1
 
     def get_nodes(self, role: str) -> list[Node]:
         return [node for node in self.nodes if node.role == role]
@@ -156,8 +163,11 @@ class Cluster:
         program = self.old_programs / "frostproof-lab"
         return self.run_command(program, command, "--dir", self.directory, *options)
 
-    def get_document(self, url: str, path: str) -> Any:
-        headers = {"Authorization": f"Bearer {self.token}"}
+    def run_old_client(self, *words: str | Path) -> str:
+        return self.run_command(self.old_programs / "frostproof", *words)
+
+    def get_document(self, url: str, path: str, token: str | None = None) -> Any:
+        headers = {"Authorization": f"Bearer {token or self.token}"}
         request = urllib.request.Request(url + path, headers=headers)
         with urllib.request.urlopen(request, timeout=TIMEOUT_SECONDS) as response:
             return json.load(response)
@@ -189,19 +199,62 @@ class Cluster:
         wait_until("more signatures", lambda: count_signatures() >= expected_count)
 
     def upgrade_node(self, node: Node) -> None:
-        """Follows the upgrade steps of CHANGELOG.md."""
-        if node.role == "signer":
-            program = self.new_programs / "frostproof"
-            self.run_command(program, "manifest", "approve", "--config", node.config, "--yes")
         self.restart_node(node, self.new_programs)
 
-    def restart_node(self, node: Node, programs: Path) -> None:
+    def restart_node(self, node: Node, programs: Path, *lab_options: str) -> None:
         node.stop()
-        node.programs = programs
+        node.programs, node.lab_options = programs, list(lab_options)
         node.start()
         node.wait_until_ready()
         self.wait_for_signatures()
         report_step(f"started {self.describe_node(node)}")
+
+    def transfer_leadership(self, target: Node) -> None:
+        """A leader that gets SIGTERM prefers a follower that is not lagging, as a paused one is."""
+        for _ in range(MAX_TRANSFER_COUNT):
+            leader = self.wait_for_leader()
+            if leader is target:
+                return
+            gateways = self.get_nodes("gateway")
+            paused = random.choice([node for node in gateways if node not in (leader, target)])
+            paused.process.send_signal(signal.SIGSTOP)
+            self.wait_for_signatures()
+            leader.stop()
+            paused.process.send_signal(signal.SIGCONT)
+            self.wait_for_leader(lost_leader=leader)
+            leader.start()
+            leader.wait_until_ready()
+        raise RuntimeError(f"{target.name} does not lead after {MAX_TRANSFER_COUNT} transfers")
+
+    def enable_link_rules(self) -> None:
+        for node in self.get_nodes("gateway"):
+            if not node.lab_options:
+                options = [f"--link-rules={self.directory}", f"--name={node.name}"]
+                self.restart_node(node, node.programs, *options)
+
+    def partition_leader(self) -> None:
+        """Cuts the leader off from the other gateways. All others still reach it."""
+        leader = self.wait_for_leader()
+        rule = {
+            "unix_ms": {"start": 0, "end": 2**63},
+            "nodes": [leader.name],
+            "peers": [],
+            "direction": "both",
+            "conditions": {
+                "is_cut": True,
+                "delay": {"secs": 0, "nanos": 0},
+                "loss_fraction": 0,
+                "seconds_per_byte": 0,
+            },
+        }
+        rules_path = self.directory / LINK_RULES_FILE_NAME
+        rules_path.write_text(json.dumps(rule) + "\n")
+        successor = self.wait_for_leader(lost_leader=leader)
+        self.wait_for_signatures()
+        rules_path.write_text("")
+        self.wait_for_leader()
+        leader.wait_until_ready()
+        report_step(f"cut off {self.describe_node(leader)}: {self.describe_node(successor)} leads")
 
     def replace_leader(self, fault: signal.Signals) -> None:
         leader = self.wait_for_leader()
@@ -227,12 +280,13 @@ class Cluster:
         # For the history checker.
         (self.directory / "behaviors.json").write_text(json.dumps(self.behaviors))
         cheater.stop()
-        cheater.start(
+        cheater.lab_options = [
             f"--dir={self.directory}",
             f"--name={cheater.name}",
             f"--behaviors={json.dumps(self.behaviors[index:])}",
             "--record",
-        )
+        ]
+        cheater.start()
 
         def get_new_exclusions() -> list[tuple[str, str]]:
             items = self.get_document(self.urls[0], "/v1/exclusions")["items"]
@@ -243,10 +297,63 @@ class Cluster:
             raise RuntimeError(f"expected the exclusion of {cheater.name}, got {exclusions}")
         report_step(f"excluded {self.describe_node(cheater)} from {group}")
 
+    def check_token_lifecycle(self) -> None:
+        """Each gateway must accept a new token with an expiry, and reject it once revoked."""
+        options = ["--name=upgrade", "--all-groups", "--expires-in-seconds=3600", "--json"]
+        issued = json.loads(self.run_old_client("tokens", "issue", *options))
+
+        def is_accepted(url: str) -> bool:
+            """Repeats the call after a 503."""
+            statuses = []
+
+            def call_gateway() -> bool:
+                try:
+                    self.get_document(url, "/v1/requests?limit=1", issued["token"])
+                    statuses.append(200)
+                except urllib.error.HTTPError as error:
+                    if error.code != 401:
+                        raise
+                    statuses.append(401)
+                return True
+
+            wait_until(f"an answer from {url}", call_gateway)
+            return statuses == [200]
+
+        if rejecting_urls := [url for url in self.urls if not is_accepted(url)]:
+            raise RuntimeError(f"{rejecting_urls} rejected a valid token")
+        self.run_old_client("tokens", "revoke", issued["id"])
+        if accepting_urls := list(filter(is_accepted, self.urls)):
+            raise RuntimeError(f"{accepting_urls} accepted a revoked token")
+
+    def publish_edition(self) -> None:
+        """Publishes the manifest under the next serial, and waits until every node has it."""
+        self.serial += 1
+        edition_directory = self.directory / f"edition-{self.serial}"
+        edition_directory.mkdir()
+        manifest = json.loads((self.directory / "manifest.json").read_text())
+        manifest["serial"] = self.serial
+        (edition_directory / "manifest.json").write_text(json.dumps(manifest))
+        key_path = self.directory / "registry.key"
+        self.run_old_client("manifest", "sign", "--key-file", key_path, edition_directory)
+        self.run_old_client("manifest", "publish", edition_directory)
+        self.wait_for_edition()
+        report_step(f"published edition {self.serial}")
+
+    def wait_for_edition(self) -> None:
+        def is_loaded() -> bool:
+            status = json.loads(self.run_old_client("manifest", "status", "--json"))
+            return [node["serial"] for node in status["nodes"]] == [self.serial] * len(self.nodes)
+
+        wait_until(f"every node to load edition {self.serial}", is_loaded)
+
+    def has_raised_command_version(self) -> bool:
+        logs = [node.log.read_bytes() for node in self.get_nodes("gateway")]
+        return any(b"raised the command version" in log for log in logs)
+
     def read_stored_documents(self) -> dict[str, Any]:
         url = self.urls[0]
         requests = self.get_document(url, "/v1/requests?state=signed&limit=1000")["items"]
-        paths = ["/v1/tokens"]
+        paths = []
         for request in requests:
             paths += [f"/v1/requests/{request['id']}{suffix}" for suffix in ["", "/attempts"]]
         for exclusion in self.get_document(url, "/v1/exclusions")["items"]:
@@ -265,7 +372,7 @@ class Cluster:
         for exclusion in self.get_document(self.urls[0], "/v1/exclusions")["items"]:
             output_directory = self.directory / "evidence" / exclusion["evidence_id"]
             words = ["export", exclusion["evidence_id"], f"--output-directory={output_directory}"]
-            self.run_command(self.old_programs / "frostproof", "evidence", *words)
+            self.run_old_client("evidence", *words)
             for programs in [self.old_programs, self.new_programs]:
                 self.run_command(
                     programs / "frostproof-check",
@@ -279,31 +386,67 @@ def send_load(cluster: Cluster, duration_seconds: int) -> None:
 
 
 def use_command_line(cluster: Cluster) -> None:
-    program = cluster.old_programs / "frostproof"
     artifact = cluster.directory / "artifact"
     artifact.write_bytes(os.urandom(100))
     for format_name, command in itertools.product(["dsse", "sshsig"], ["sign", "verify"]):
-        cluster.run_command(program, command, "--group=group-0", "--format", format_name, artifact)
+        cluster.run_old_client(command, "--group=group-0", "--format", format_name, artifact)
     for command in ["status", "groups", "groups group-0", "requests", "exclusions", "tokens list"]:
-        cluster.run_command(program, *command.split())
+        cluster.run_old_client(*command.split())
+
+
+def lead_with_each_gateway(cluster: Cluster) -> None:
+    """Each gateway leads and is killed. One leader of each release is also paused and cut off."""
+    cluster.enable_link_rules()
+    tested_programs = set()
+    for gateway in cluster.get_nodes("gateway"):
+        faults: list[Callable[[], None]] = [lambda: cluster.replace_leader(signal.SIGKILL)]
+        if gateway.programs not in tested_programs:
+            tested_programs.add(gateway.programs)
+            faults += [lambda: cluster.replace_leader(signal.SIGSTOP), cluster.partition_leader]
+        for index, inject_fault in enumerate(faults):
+            cluster.transfer_leadership(gateway)
+            if index == 0:
+                cluster.check_token_lifecycle()
+            inject_fault()
+
+
+def upgrade_gateways(cluster: Cluster) -> None:
+    *others, last = cluster.get_nodes("gateway")
+    for gateway in others:
+        cluster.upgrade_node(gateway)
+        lead_with_each_gateway(cluster)
+        cluster.transfer_leadership(gateway if gateway is others[0] else last)
+        cluster.exclude_cheater()
+
+    # Until all are upgraded, each can go back, although they have led and have been a majority.
+    for programs in [cluster.old_programs, cluster.new_programs]:
+        for gateway in others:
+            cluster.restart_node(gateway, programs)
+            cluster.transfer_leadership(gateway)
+            cluster.wait_for_signatures()
+        cluster.wait_for_edition()
+    if cluster.has_raised_command_version():
+        raise RuntimeError(f"the command version was raised beside old {last.name}")
+
+    cluster.upgrade_node(last)
+    wait_until("the raise of the command version", cluster.has_raised_command_version)
+    cluster.wait_for_edition()
+    for fault in [signal.SIGKILL, signal.SIGSTOP]:
+        cluster.replace_leader(fault)
+    cluster.check_token_lifecycle()
+    cluster.publish_edition()
+    cluster.exclude_cheater()
 
 
 def upgrade_cluster(cluster: Cluster) -> None:
     cluster.wait_for_signatures()
     cluster.exclude_cheater()
+    cluster.publish_edition()
     documents = cluster.read_stored_documents()
+    tokens = cluster.get_document(cluster.urls[0], "/v1/tokens")["items"]
     signers = cluster.get_nodes("signer")
 
-    gateways = cluster.get_nodes("gateway")
-    # A gateway can go back until all of them are upgraded.
-    cluster.upgrade_node(gateways[0])
-    cluster.replace_leader(signal.SIGKILL)
-    cluster.restart_node(gateways[0], cluster.old_programs)
-    for gateway in gateways:
-        cluster.upgrade_node(gateway)
-        for fault in [signal.SIGKILL, signal.SIGKILL, signal.SIGSTOP, signal.SIGSTOP]:
-            cluster.replace_leader(fault)
-        cluster.exclude_cheater()
+    upgrade_gateways(cluster)
     for coordinator in cluster.get_nodes("coordinator"):
         cluster.upgrade_node(coordinator)
         cluster.replace_leader(signal.SIGKILL)
@@ -314,8 +457,15 @@ def upgrade_cluster(cluster: Cluster) -> None:
         if index in (len(signers) // 2, len(signers) - 1):
             cluster.replace_leader(signal.SIGKILL)
             cluster.exclude_cheater()
+            cluster.publish_edition()
 
+    for url, token in itertools.product(cluster.urls, tokens):
+        items = cluster.get_document(url, "/v1/tokens")["items"]
+        if not any(contains_document(item, token) for item in items):
+            raise RuntimeError(f"{url}/v1/tokens lacks {token}: {items}")
     for url, (path, expected) in itertools.product(cluster.urls, documents.items()):
+        if path.endswith("/manifest"):
+            expected["serial"] = cluster.serial
         if not contains_document(actual := cluster.get_document(url, path), expected):
             raise RuntimeError(f"{url}{path} changed from {expected} to {actual}")
     for signer, audit_hash in zip(signers, audit_hashes, strict=True):
