@@ -31,6 +31,7 @@ mod manifest;
 mod options;
 mod request;
 mod responses;
+mod retention;
 mod signing;
 mod tls;
 
@@ -46,6 +47,7 @@ pub use manifest::{ManifestStatus, NodeSerial, Uploads};
 pub use options::ClientOptions;
 pub use request::SignRequest;
 pub use responses::*;
+pub use retention::Retention;
 pub use signing::SignedRequest;
 
 /// Shares its connections between concurrent calls. Wrap it in an `Arc` to use it from several tasks.

@@ -28,8 +28,8 @@ pub struct Config {
     pub metrics_listen: Option<SocketAddr>,
     /// Defaults to the number of cores, up to 8.
     pub worker_threads: Option<NonZeroUsize>,
-    /// Deletes requests this long after they finish, which also frees their idempotency keys.
-    /// Unset keeps them forever. Evidence is never deleted.
+    /// Until an admin sets a retention period, requests are deleted after the longest of the gateways'
+    /// values, and never if one gateway has none.
     pub retention_days: Option<NonZeroU32>,
     #[serde(default)]
     pub log: LogConfig,

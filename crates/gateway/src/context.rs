@@ -18,7 +18,7 @@ use crate::{Document, Metrics};
 /// Exceeds the longest supported round trip, 3 s.
 const PING_TIMEOUT: Duration = Duration::from_secs(4);
 
-/// Timers use `monotonic`. Only request deadlines and stored timestamps use `unix_ms`.
+/// Timers use `monotonic`. Only stored timestamps and reports use `unix_ms`.
 #[derive(Clone, Copy, Debug)]
 pub struct Now {
     pub monotonic: Duration,
@@ -66,10 +66,7 @@ impl Context {
             finished_at_unix_ms: self.now.unix_ms,
             result,
         };
-        self.propose(Command::Finish {
-            request_id,
-            outcome,
-        });
+        self.propose(self.reader.create_finish_command(request_id, outcome));
     }
 
     pub(crate) fn send_to_coordinator(&mut self, key: PublicKey, message: GatewayToCoordinator) {

@@ -11,7 +11,7 @@ use frostproof_protocol::{
     Hash, Manifest, Name, PublicKey, Role, SignerEntry, SigningKey,
     wire::{CoordinatorToGateway, DeclineReason, SignerToGateway},
 };
-use frostproof_store::{ClusterView, StoreEvent, StoreReader};
+use frostproof_store::{ClusterView, LocalRunningTime, StoreEvent, StoreReader};
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use crate::{
@@ -22,6 +22,7 @@ use crate::{
     dispatch::{Answer, DeclineAnswer, Dispatcher},
     handover::{Handover, Stall},
     reports::Reports,
+    timekeeper::Timekeeper,
     verification::{Check, CheckResult},
 };
 
@@ -44,6 +45,7 @@ pub struct Gateway {
     blame: Blame,
     announcements: Announcements,
     reports: Reports,
+    timekeeper: Timekeeper,
 }
 
 impl Gateway {
@@ -80,12 +82,18 @@ impl Gateway {
             blame: Blame::new(),
             announcements: Announcements::default(),
             reports: Reports::default(),
+            timekeeper: Timekeeper::default(),
         };
         for event in subscription.initial_events {
             gateway.handle_store_event(now, event);
         }
         peers.for_each(|peer| gateway.handle_connect(now, peer));
         (gateway, subscription.events)
+    }
+
+    /// If the running time has not started, this gateway starts it from `local` when it leads.
+    pub fn set_local_running_time(&mut self, local: LocalRunningTime) {
+        self.timekeeper.set_local_running_time(local);
     }
 
     pub fn start_term(&mut self, now: Now, term: u64) {
@@ -100,6 +108,7 @@ impl Gateway {
         }
         self.announcements.start_term(&self.context);
         self.dispatcher.start_term(&self.context);
+        self.timekeeper.start_term(now.monotonic);
     }
 
     pub fn handle_manifest(&mut self, manifest: Arc<Manifest>) {
@@ -153,10 +162,17 @@ impl Gateway {
                 context.connected_coordinators.remove(&coordinator_key);
                 self.reports.remove_coordinator(&coordinator_key);
             }
+            StoreEvent::Ticked {
+                running_ms,
+                leader_unix_ms,
+            } => {
+                self.timekeeper
+                    .handle_tick(context, running_ms, leader_unix_ms);
+                self.dispatcher.handle_tick(context, running_ms);
+            }
             StoreEvent::TokenAdded(_)
             | StoreEvent::TokenRevoked(_)
             | StoreEvent::TokenStarted(..)
-            | StoreEvent::Ticked { .. }
             | StoreEvent::RetentionSet(_) => {}
         }
     }
@@ -310,9 +326,7 @@ impl Gateway {
                 self.blame.submit_equivocation(context, sender, proof)
             }
             SignerToGateway::Exclusion(bundle) => {
-                if context.reader.get_command_version() >= 2 {
-                    self.blame.submit_exclusion(context, sender, bundle)
-                }
+                self.blame.submit_exclusion(context, sender, bundle)
             }
             SignerToGateway::Transcript(transcript) => {
                 self.blame.submit_transcript(context, sender, *transcript)
@@ -345,6 +359,7 @@ impl Gateway {
         self.context.now = now;
         self.dispatcher.handle_timeout(&mut self.context);
         self.blame.handle_timeout(&mut self.context);
+        self.timekeeper.handle_timeout(&mut self.context);
         self.announcements.handle_timeout(&mut self.context, term);
     }
 
@@ -352,7 +367,8 @@ impl Gateway {
     pub fn get_next_timeout(&self) -> Option<Duration> {
         self.term?;
         [
-            self.dispatcher.get_next_timeout(&self.context),
+            self.dispatcher.get_next_timeout(),
+            self.timekeeper.get_next_timeout(),
             self.blame.get_next_timeout(),
             self.announcements.get_next_timeout(),
         ]

@@ -15,6 +15,7 @@ mod handover;
 mod hooks;
 mod metrics;
 mod reports;
+mod timekeeper;
 mod verification;
 
 pub use config::Config;

@@ -1,8 +1,11 @@
 //! The metrics of the leader's state machine.
 
+use std::sync::atomic::AtomicU64;
+
 use prometheus_client::{
     metrics::{
         counter::Counter,
+        gauge::Gauge,
         histogram::{Histogram, exponential_buckets},
     },
     registry::Registry,
@@ -20,6 +23,8 @@ pub struct Metrics {
     pub rejected_submissions: Counter,
     pub refused_requests: Counter,
     pub signing_duration: SigningDuration,
+    pub running_time_seconds: Gauge<f64, AtomicU64>,
+    pub clock_offset_seconds: Gauge<f64, AtomicU64>,
 }
 
 /// The time from a request's acceptance to its verified signature, in seconds.
@@ -88,6 +93,16 @@ impl Metrics {
             "frostproof_gateway_signing_duration_seconds",
             "Time from a request's acceptance to its verified signature",
             metrics.signing_duration.0.clone(),
+        );
+        registry.register(
+            "frostproof_gateway_running_time_seconds",
+            "The replicated time that measures retention, deadlines and token lifetimes",
+            metrics.running_time_seconds.clone(),
+        );
+        registry.register(
+            "frostproof_gateway_clock_offset_seconds",
+            "This gateway's wall clock minus the leader's, at the last tick",
+            metrics.clock_offset_seconds.clone(),
         );
         metrics
     }

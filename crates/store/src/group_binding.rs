@@ -4,11 +4,11 @@ use std::io;
 
 use foldhash::HashMap;
 use frostproof_protocol::{
-    Authorization, Canonical, Hash, Name, RequestId, RequesterSignature, verify_signature,
+    Authorization, Canonical, Hash, Name, RequesterSignature, verify_signature,
 };
 
 use crate::{
-    Command, Outcome, RequestHeader, RequestOrigin, StoreReader, Totals,
+    RequestHeader, RequestOrigin, StoreReader, Totals,
     backend::{Backend, Order},
     keys::{Table, append_sequence, get_prefix_range, parse_sequence},
     records::StoredHeader,
@@ -61,39 +61,6 @@ impl StoreReader {
     /// Returns the groups that have had a request, in no order.
     pub fn list_bound_groups(&self) -> Vec<Name> {
         self.lock().group_bindings.keys().cloned().collect()
-    }
-
-    /// Below command version 3, retention trusts no finish time anyway.
-    pub fn create_finish_command(
-        &self,
-        request_id: RequestId,
-        outcome: Outcome,
-        is_time_confirmed: bool,
-    ) -> Command {
-        match is_time_confirmed || self.get_command_version() < 3 {
-            true => Command::Finish {
-                request_id,
-                outcome,
-            },
-            false => Command::FinishWithUnconfirmedTime {
-                request_id,
-                outcome,
-            },
-        }
-    }
-
-    /// Returns `None` while the only command that all gateways know could delete a binding, and
-    /// trusts a finish time from one clock.
-    pub fn create_prune_command(&self, finished_before_unix_ms: u64) -> Option<Command> {
-        (self.get_command_version() >= 3).then_some(Command::PruneAndKeepBindings {
-            finished_before_unix_ms,
-        })
-    }
-
-    /// Returns `None` if no request below `end_sequence` remains, or a gateway may not know the command.
-    pub fn create_expiry_command(&self, end_sequence: u64) -> Option<Command> {
-        (self.get_command_version() >= 3 && self.get_totals().pruned_count < end_sequence)
-            .then_some(Command::PruneBySequence { end_sequence })
     }
 }
 

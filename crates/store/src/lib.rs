@@ -41,7 +41,7 @@ pub use listing::{Page, RequestFilter, RequestState};
 pub use load_table::{LoadTable, PendingLoad, PriorityLoads};
 pub use reader::StoreReader;
 pub use records::*;
-pub use retention::{RetentionDays, RetentionPolicy};
+pub use retention::{RetentionPeriod, RetentionPolicy};
 pub use running_time::{LocalRunningTime, MAX_TICK_MS};
 pub use snapshot::{IncomingSnapshot, Snapshot};
 pub use store::Store;

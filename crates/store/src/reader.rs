@@ -105,29 +105,6 @@ impl StoreReader {
         self.lock().loads.total.all
     }
 
-    /// Returns the value of the last [`crate::Command::SetClockConfirmation`], or true.
-    pub fn is_clock_confirmed(&self) -> io::Result<bool> {
-        let key = Table::UnconfirmedEndSequence.get_prefix();
-        Ok(self.backend.read(&key)? != Some(u64::MAX))
-    }
-
-    /// Returns the finish time of the oldest request, and whether the wall clocks can expire it.
-    pub fn read_oldest_finish_time(&self) -> io::Result<Option<(u64, bool)>> {
-        let (backend, sequence) = (&self.backend, self.get_totals().pruned_count);
-        let end_sequence = backend.read(&Table::UnconfirmedEndSequence.get_prefix())?;
-        let unconfirmed_key = Table::UnconfirmedFinishTime.build_sequence_key(sequence);
-        let is_confirmed =
-            sequence >= end_sequence.unwrap_or(0) && backend.get(&unconfirmed_key)?.is_none();
-        let outcome: Option<Outcome> =
-            backend.read(&Table::Outcome.build_sequence_key(sequence))?;
-        Ok(outcome.map(|outcome| (outcome.finished_at_unix_ms, is_confirmed)))
-    }
-
-    /// Returns the cutoff of the last [`crate::Command::PruneAndKeepBindings`] since the start.
-    pub fn get_prune_cutoff_unix_ms(&self) -> Option<u64> {
-        self.lock().prune_cutoff_unix_ms
-    }
-
     /// Every request with a lower sequence has finished.
     pub fn get_first_pending_sequence(&self) -> u64 {
         self.lock().get_first_pending_sequence()

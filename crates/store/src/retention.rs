@@ -1,9 +1,9 @@
 //! The replicated retention period, the deletion of requests, and the tombstones of refused ones.
 
-use std::{collections::BTreeMap, io, num::NonZeroU32, sync::Arc};
+use std::{collections::BTreeMap, io, num::NonZeroU64, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use frostproof_protocol::{Manifest, PublicKey};
+use frostproof_protocol::{Manifest, PublicKey, RequestId};
 
 use crate::{
     Command, Outcome, RefusalCode, RequestHeader, RequestOrigin, RequestResult, RequestStatus,
@@ -17,17 +17,17 @@ use crate::{
 /// Part of the meaning of each command that deletes requests.
 const MAX_PRUNE_COUNT: usize = 1000;
 
-/// `None` keeps requests forever.
-pub type RetentionDays = Option<NonZeroU32>;
+/// In seconds of running time. `None` keeps requests forever.
+pub type RetentionPeriod = Option<NonZeroU64>;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RetentionPolicy {
     /// One more than that of the policy which this one replaces.
     pub revision: u64,
-    /// Once an admin has set a period, `configured_days` has no effect.
-    pub admin_days: Option<RetentionDays>,
-    /// The `retention_days` of each gateway that has one.
-    pub configured_days: BTreeMap<PublicKey, NonZeroU32>,
+    /// Once an admin has set a period, `configured_periods` has no effect.
+    pub admin_period: Option<RetentionPeriod>,
+    /// The `retention_days` of each gateway that has one, in seconds.
+    pub configured_periods: BTreeMap<PublicKey, NonZeroU64>,
 }
 
 /// What remains of a refused request, so that its idempotency key never signs. It is in the index,
@@ -42,35 +42,40 @@ pub(crate) struct Tombstone {
 
 impl RetentionPolicy {
     /// Returns the admin's period, or else the longest of the listed gateways' settings.
-    pub fn get_days(&self, manifest: &Manifest) -> RetentionDays {
-        self.admin_days.unwrap_or_else(|| {
+    pub fn get_period(&self, manifest: &Manifest) -> RetentionPeriod {
+        self.admin_period.unwrap_or_else(|| {
             let gateways = manifest.get_document().gateways.iter();
-            let settings: Option<Vec<_>> = gateways
-                .map(|gateway| self.configured_days.get(&gateway.key).copied())
+            let periods: Option<Vec<_>> = gateways
+                .map(|gateway| self.configured_periods.get(&gateway.key).copied())
                 .collect();
-            settings?.into_iter().max()
+            periods?.into_iter().max()
         })
     }
 
-    pub fn create_admin_command(&self, days: RetentionDays) -> Command {
-        self.create_command(|policy| policy.admin_days = Some(days))
+    /// Returns the next revision.
+    pub fn with_admin_period(&self, period: RetentionPeriod) -> Self {
+        Self {
+            revision: self.revision + 1,
+            admin_period: Some(period),
+            ..self.clone()
+        }
     }
 
     /// Returns `None` if the policy already holds this setting of the gateway.
-    pub fn create_setting_command(&self, key: PublicKey, days: RetentionDays) -> Option<Command> {
-        (self.configured_days.get(&key).copied() != days).then(|| {
-            self.create_command(|policy| {
-                policy.configured_days.remove(&key);
-                policy.configured_days.extend(days.map(|days| (key, days)));
-            })
+    pub fn create_setting_command(
+        &self,
+        key: PublicKey,
+        period: RetentionPeriod,
+    ) -> Option<Command> {
+        (self.configured_periods.get(&key).copied() != period).then(|| {
+            let mut policy = self.clone();
+            policy.revision += 1;
+            match period {
+                Some(period) => policy.configured_periods.insert(key, period),
+                None => policy.configured_periods.remove(&key),
+            };
+            Command::SetRetention(policy)
         })
-    }
-
-    fn create_command(&self, update: impl FnOnce(&mut Self)) -> Command {
-        let mut policy = self.clone();
-        policy.revision += 1;
-        update(&mut policy);
-        Command::SetRetention(policy)
     }
 }
 
@@ -207,5 +212,20 @@ impl Applier<'_> {
 impl StoreReader {
     pub fn get_retention_policy(&self) -> Arc<RetentionPolicy> {
         self.lock().retention_policy.clone()
+    }
+
+    /// At command version 3, the leader may run release 0.3.0, whose retention trusts the time of a
+    /// plain `Finish`. That time is from one clock.
+    pub fn create_finish_command(&self, request_id: RequestId, outcome: Outcome) -> Command {
+        match self.get_command_version() {
+            3 => Command::FinishWithUnconfirmedTime {
+                request_id,
+                outcome,
+            },
+            _ => Command::Finish {
+                request_id,
+                outcome,
+            },
+        }
     }
 }

@@ -1,4 +1,5 @@
 mod damaged_files;
+mod running_time;
 
 use std::{fs, path::Path, sync::Arc};
 
@@ -443,29 +444,28 @@ fn finish_time_from_a_single_clock_expires_no_request() {
 fn unconfirmed_finish_time_keeps_only_its_request_from_expiring() {
     let (directory, mut store) = open_store();
     let requests = ["first", "second", "third"].map(|key| create_request("g", key, b""));
-    let reader = store.get_reader();
-    let Command::Finish { outcome, .. } = create_finish(&requests[0], 1) else {
-        unreachable!()
-    };
-    let create_command = |index: usize, is_time_confirmed| {
-        reader.create_finish_command(
-            requests[index].header.id,
-            outcome.clone(),
-            is_time_confirmed,
-        )
-    };
-    apply(&mut store, &[Command::RaiseCommandVersion(2)]);
-    assert_eq!(create_command(0, false), create_finish(&requests[0], 1));
+    let create_command =
+        |index: usize, is_time_confirmed: bool| match create_finish(&requests[index], 1) {
+            Command::Finish {
+                request_id,
+                outcome,
+            } if !is_time_confirmed => Command::FinishWithUnconfirmedTime {
+                request_id,
+                outcome,
+            },
+            command => command,
+        };
     apply(&mut store, &[Command::RaiseCommandVersion(3)]);
     apply(&mut store, &requests.clone().map(Command::Submit));
     // Only the first outcome of a request counts.
     let commands = [(0, true), (0, false), (1, false), (1, true), (2, true)]
         .map(|(index, is_time_confirmed)| create_command(index, is_time_confirmed));
     apply(&mut store, &commands);
-    drop(reader);
     let mut store = reopen_store(store, directory.path());
-    let prune = store.get_reader().create_prune_command(2).unwrap();
-    let expiry = store.get_reader().create_expiry_command(2).unwrap();
+    let prune = Command::PruneAndKeepBindings {
+        finished_before_unix_ms: 2,
+    };
+    let expiry = Command::PruneBySequence { end_sequence: 2 };
     for (command, expected_pruned_count) in [(prune.clone(), 1), (expiry, 2), (prune, 3)] {
         apply(&mut store, &[command]);
         assert_eq!(
@@ -488,7 +488,6 @@ fn finish_time_from_before_the_upgrade_expires_no_request() {
         create_finish(&first, 1),
     ];
     apply(&mut store, &commands);
-    assert_eq!(store.get_reader().create_prune_command(2), None);
     let commands = [
         Command::RaiseCommandVersion(3),
         Command::Submit(second.clone()),
@@ -497,8 +496,10 @@ fn finish_time_from_before_the_upgrade_expires_no_request() {
     ];
     apply(&mut store, &commands);
     let mut store = reopen_store(store, directory.path());
-    let prune = store.get_reader().create_prune_command(2).unwrap();
-    let expiry = store.get_reader().create_expiry_command(1).unwrap();
+    let prune = Command::PruneAndKeepBindings {
+        finished_before_unix_ms: 2,
+    };
+    let expiry = Command::PruneBySequence { end_sequence: 1 };
     assert_eq!(
         apply(&mut store, &[prune.clone(), expiry, prune]),
         [Response::Unchanged, Response::Applied, Response::Applied]
@@ -685,22 +686,26 @@ fn requests_of_command_version_1_bind_each_group_when_the_store_opens() {
 
 #[test]
 fn retention_keeps_the_binding_of_a_request_of_command_version_1() {
-    for (version, expected_pruned_count) in [(2, 0), (3, 1)] {
+    for prune in [
+        Command::PruneBySequence { end_sequence: 1 },
+        Command::PruneExpired {
+            end_sequence: 1,
+            policy_revision: 0,
+        },
+    ] {
         let (directory, mut store) = open_store();
         let request = create_request("g", "key", b"release");
         let commands = [
             Command::Submit(request.clone()),
             create_finish(&request, 1),
-            Command::RaiseCommandVersion(version),
+            Command::RaiseCommandVersion(4),
+            prune,
         ];
         apply(&mut store, &commands);
-        if let Some(prune) = store.get_reader().create_expiry_command(1) {
-            apply(&mut store, &[prune]);
-        }
         let reader = reopen_store(store, directory.path()).get_reader();
         let expected = GroupBinding::from_request(&request.header, None);
         assert_eq!(reader.get_group_binding("g"), Some(expected));
-        assert_eq!(reader.get_totals().pruned_count, expected_pruned_count);
+        assert_eq!(reader.get_totals().pruned_count, 1);
     }
 }
 
@@ -715,7 +720,9 @@ fn retention_by_finish_time_keeps_the_binding_of_a_request_without_origin() {
         create_finish(&request, 1),
     ];
     apply(&mut store, &commands);
-    let prune = store.get_reader().create_prune_command(9).unwrap();
+    let prune = Command::PruneAndKeepBindings {
+        finished_before_unix_ms: 9,
+    };
     assert_eq!(apply(&mut store, &[prune]), [Response::Applied]);
     let reader = reopen_store(store, directory.path()).get_reader();
     let expected = GroupBinding::from_request(&request.header, None);

@@ -7,6 +7,7 @@ mod manifest;
 mod page;
 mod parts;
 mod requests;
+mod retention;
 mod status;
 mod submit;
 mod tokens;
@@ -50,6 +51,7 @@ pub(crate) fn build_router(parts: Arc<Parts>, context: &ApiContext) -> Router {
         .routes(routes!(evidence::get_evidence_manifest))
         .routes(routes!(tokens::create_token, tokens::list_tokens))
         .routes(routes!(tokens::revoke_token))
+        .routes(routes!(retention::get_retention, retention::set_retention))
         .routes(routes!(manifest::publish_manifest))
         .routes(routes!(manifest::get_manifest_status))
         .routes(routes!(manifest::list_uploads))

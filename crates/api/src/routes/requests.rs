@@ -103,14 +103,13 @@ async fn build_response(
     }
     let state = state.clone();
     jobs.build_large_response(caller.token.token_hash, move || {
-        let statement = (state.reader.get_statement(sequence)?)
-            .ok_or_else(|| create_not_found(&request.header.id.to_string()))?;
-        Ok(RequestView::new(
-            &state,
-            request,
-            Some(statement),
-            has_envelope,
-        ))
+        let statement = state.reader.get_statement(sequence)?;
+        // Retention deletes the statement of a refused request, and keeps its tombstone.
+        let result = request.outcome.as_ref().map(|outcome| &outcome.result);
+        if statement.is_none() && !matches!(result, Some(RequestResult::Refused { .. })) {
+            return Err(create_not_found(&request.header.id.to_string()));
+        }
+        Ok(RequestView::new(&state, request, statement, has_envelope))
     })
     .await
 }
@@ -144,9 +143,7 @@ pub(super) async fn cancel_request(
             finished_at_unix_ms: clock.get_event_unix_ms(),
             result,
         };
-        let is_time_confirmed = (clock).is_event_time_confirmed(outcome.finished_at_unix_ms);
-        let command =
-            (state.reader).create_finish_command(stored.header.id, outcome, is_time_confirmed);
+        let command = (state.reader).create_finish_command(stored.header.id, outcome);
         proposer.propose_authorized(&caller.token, command).await?;
         // The first committed outcome wins, and this gateway may not have applied it.
         caller.received_at = Instant::now();

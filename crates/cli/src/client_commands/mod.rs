@@ -13,6 +13,7 @@ pub(crate) mod output;
 mod public_key;
 mod reattachment;
 mod requests;
+mod retention;
 pub(crate) mod runtime;
 mod sign;
 mod sign_jobs;
@@ -51,6 +52,8 @@ pub enum Command {
     /// Issue, list and revoke tokens, with the admin token
     #[command(subcommand)]
     Tokens(tokens::Command),
+    /// Show or set how long finished requests are kept, with the admin token
+    Retention(retention::Arguments),
 }
 
 impl Command {
@@ -66,6 +69,7 @@ impl Command {
                 Self::Cancel(arguments) => arguments.run().await,
                 Self::Exclusions(arguments) => arguments.run().await,
                 Self::Evidence(command) => command.run().await,
+                Self::Retention(arguments) => arguments.run().await,
                 Self::Tokens(command) => command.run().await,
             }
             .map(|()| ExitCode::SUCCESS)

@@ -90,7 +90,7 @@ impl Dispatcher {
             return;
         }
         match context.manifest.find_former_gateway(&key) {
-            Some(FormerGateway::Stolen) if context.reader.get_command_version() >= 2 => {
+            Some(FormerGateway::Stolen) => {
                 let result = RequestResult::Refused {
                     code: RefusalCode::AuthorizationRevoked,
                     detail: format!(
@@ -99,9 +99,8 @@ impl Dispatcher {
                 };
                 self.refuse_request(context, id, result);
             }
-            None if context.reader.get_command_version() >= 2
-                && (context.manifest.get_document().requesters.iter())
-                    .any(|entry| entry.retired && entry.key == key) =>
+            None if (context.manifest.get_document().requesters.iter())
+                .any(|entry| entry.retired && entry.key == key) =>
             {
                 let result = RequestResult::Refused {
                     code: RefusalCode::AuthorizationRevoked,
@@ -128,7 +127,7 @@ impl Dispatcher {
                     self.unauthorized_ids.insert(id);
                 }
             }
-            Some(FormerGateway::Stolen) | None => {}
+            None => {}
         }
     }
 }

@@ -5,6 +5,7 @@
 
 mod authorizations;
 mod coordinators;
+mod deadlines;
 mod declines;
 mod groups;
 mod hedges;
@@ -39,6 +40,7 @@ pub(crate) use self::{
 };
 use self::{
     coordinators::{CoordinatorIndex, Coordinators},
+    deadlines::Deadlines,
     groups::{GroupIndex, Groups},
     hedges::Hedges,
     refusals::Refusals,
@@ -89,6 +91,7 @@ pub(crate) struct Dispatcher {
     is_saturated: bool,
     hedges: Hedges,
     timers: Timers<Timer>,
+    deadlines: Deadlines,
     refusals: Refusals,
     /// Requests of a replaced key for which the group or its members do not accept this gateway's.
     unauthorized_ids: BTreeSet<RequestId>,
@@ -112,6 +115,7 @@ impl Dispatcher {
             is_saturated: false,
             hedges: Hedges::default(),
             timers: Timers::default(),
+            deadlines: Deadlines::default(),
             refusals: Refusals::default(),
             unauthorized_ids: BTreeSet::new(),
             withdrawn_requests: BTreeSet::new(),
@@ -130,7 +134,7 @@ impl Dispatcher {
             .groups
             .find_or_add_index(&context.manifest, &request.header.group);
         self.groups[group_index].request_count += 1;
-        self.refusals.add_deadline(&request.header);
+        self.deadlines.add_request(sequence, &request.header);
         let previous = (self.requests).insert(
             id,
             PendingRequest::new(
@@ -177,16 +181,11 @@ impl Dispatcher {
             .filter_map(|index| self.groups[index].describe_stall())
     }
 
-    pub(crate) fn get_next_timeout(&self, context: &Context) -> Option<Duration> {
-        let deadline = self.refusals.get_next_deadline(context.now);
-        deadline
-            .into_iter()
-            .chain(self.timers.get_next_deadline())
-            .min()
+    pub(crate) fn get_next_timeout(&self) -> Option<Duration> {
+        self.timers.get_next_deadline()
     }
 
     pub(crate) fn handle_timeout(&mut self, context: &mut Context) {
-        self.collect_expired_requests(context);
         while let Some(timer) = self.timers.pop_expired(context.now.monotonic) {
             match timer {
                 Timer::Request(id) => self.handle_request_timeout(context, id),
@@ -387,7 +386,8 @@ impl Dispatcher {
         self.timers.cancel(Timer::Request(request_id));
         self.unauthorized_ids.remove(&request_id);
         (self.withdrawn_requests).remove(&(pending.received_at, request_id));
-        self.refusals.remove_deadline(&pending.request.header);
+        self.deadlines
+            .remove_request(pending.key.sequence, request_id);
         while let Some(record) =
             (pending.dispatches.iter()).find(|record| record.get_state() != DispatchState::Closed)
         {

@@ -1,21 +1,16 @@
 //! Refuses requests, for the causes that the gateway verifies itself (S3).
 
-use std::{
-    collections::{BTreeSet, HashMap, HashSet},
-    time::Duration,
-};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use frostproof_flow::{FairQueue, ROUND_COST};
 use frostproof_protocol::{Group, MemberIndex, Name, PolicyReason, RequestId};
-use frostproof_store::{RefusalCode, RequestHeader, RequestResult};
+use frostproof_store::{RefusalCode, RequestResult};
 
-use super::{Dispatcher, FULL_TIMEOUT, GroupIndex, MAX_BATCH_SIZE, Timer, terms::get_terms};
-use crate::{Now, context::Context};
+use super::{Dispatcher, GroupIndex, MAX_BATCH_SIZE};
+use crate::context::Context;
 
 #[derive(Default)]
 pub(super) struct Refusals {
-    /// Of the requests that have not expired yet, in Unix milliseconds.
-    deadlines: BTreeSet<(u64, RequestId)>,
     /// Decided, and not proposed yet.
     results: HashMap<RequestId, RequestResult>,
     queue: FairQueue<GroupIndex, RequestId>,
@@ -24,27 +19,6 @@ pub(super) struct Refusals {
 }
 
 impl Refusals {
-    pub(super) fn add_deadline(&mut self, header: &RequestHeader) {
-        self.deadlines.insert((header.deadline_unix_ms, header.id));
-    }
-
-    pub(super) fn remove_deadline(&mut self, header: &RequestHeader) {
-        self.deadlines.remove(&(header.deadline_unix_ms, header.id));
-    }
-
-    /// The wall clock may jump, so a distant deadline is computed again after `FULL_TIMEOUT`.
-    pub(super) fn get_next_deadline(&self, now: Now) -> Option<Duration> {
-        let remaining_ms = self.deadlines.first()?.0.saturating_sub(now.unix_ms);
-        Some(now.monotonic + Duration::from_millis(remaining_ms).min(FULL_TIMEOUT))
-    }
-
-    fn pop_expired(&mut self, unix_ms: u64) -> Option<RequestId> {
-        self.deadlines
-            .first()
-            .filter(|(deadline, _)| *deadline <= unix_ms)?;
-        self.deadlines.pop_first().map(|(_, id)| id)
-    }
-
     pub(super) fn remove_refusal(&mut self, id: &RequestId) {
         self.results.remove(id);
         self.proposed_ids.remove(id);
@@ -107,68 +81,6 @@ impl Dispatcher {
         }
     }
 
-    pub(super) fn collect_expired_requests(&mut self, context: &Context) {
-        let now = context.now.monotonic;
-        while let Some(id) = self.refusals.pop_expired(context.now.unix_ms) {
-            let group_index = self.requests[&id].group_index;
-            self.groups[group_index]
-                .expired_requests
-                .push_back((now, id));
-            if !self.timers.contains(&Timer::Expiry(group_index)) {
-                self.timers
-                    .set(Timer::Expiry(group_index), now + FULL_TIMEOUT);
-            }
-        }
-    }
-
-    /// Refuses the requests that expired a full timeout ago, if every responsive coordinator has
-    /// since tried and failed a request of their group, and some coordinator one of their requester and format.
-    pub(super) fn refuse_expired_requests(
-        &mut self,
-        context: &mut Context,
-        group_index: GroupIndex,
-    ) {
-        let now = context.now.monotonic;
-        while let Some(&(expired_at, id)) = self.groups[group_index].expired_requests.front() {
-            let header = self
-                .requests
-                .get(&id)
-                .map(|pending| &pending.request.header);
-            if let Some(header) =
-                header.filter(|header| context.now.unix_ms < header.deadline_unix_ms)
-            {
-                // The wall clock has returned from a jump.
-                self.refusals.add_deadline(header);
-            } else if header.is_some() {
-                let group = &self.groups[group_index];
-                let terms_tried_at = group
-                    .terms_tried_at
-                    .get(&get_terms(&self.requests[&id]))
-                    .copied();
-                let has_untried = (self.coordinators.iter_responsive()).any(|(index, _)| {
-                    group.get_share(index).last_tried_at.min(terms_tried_at) < Some(expired_at)
-                });
-                if now < expired_at + FULL_TIMEOUT {
-                    return self
-                        .timers
-                        .set(Timer::Expiry(group_index), expired_at + FULL_TIMEOUT);
-                } else if has_untried {
-                    // Each failure leads here too. The timer covers the loss of that coordinator.
-                    return self.timers.set(
-                        Timer::Expiry(group_index),
-                        now + group.breaker.get_backoff(),
-                    );
-                }
-                let result = RequestResult::Refused {
-                    code: RefusalCode::DeadlineExceeded,
-                    detail: "the deadline passed, and every reachable coordinator has failed for this group since".to_owned(),
-                };
-                self.refuse_request(context, id, result);
-            }
-            self.groups[group_index].expired_requests.pop_front();
-        }
-    }
-
     pub(super) fn refuse_request(
         &mut self,
         context: &mut Context,
@@ -189,7 +101,7 @@ pub(super) fn find_refusal(
     group: &Group,
     declines: &[(MemberIndex, PolicyReason)],
 ) -> Option<RequestResult> {
-    if group.retired && context.reader.get_command_version() >= 2 {
+    if group.retired {
         return Some(RequestResult::Refused {
             code: RefusalCode::GroupRetired,
             detail: format!("group {} is retired", group.get_id()),

@@ -35,7 +35,6 @@ impl Dispatcher {
         let serial = document.serial;
         if reports.len() + 1 < document.gateways.len()
             || !(reports.iter()).all(|(_, report)| report.excludes_later_edition(serial))
-            || context.reader.get_command_version() < 2
         {
             return;
         }

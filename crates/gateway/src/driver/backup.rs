@@ -22,7 +22,7 @@ use tempfile::NamedTempFile;
 
 use super::{
     operator::connect_to_gateway,
-    running_time::RUNNING_TIME_FILE_NAME,
+    retention::RUNNING_TIME_FILE_NAME,
     setup::{LOG_DIRECTORY_NAME, STATE_DIRECTORY_NAME, load_replica_config},
     staging::{StagingDirectory, list_staging_directories},
 };

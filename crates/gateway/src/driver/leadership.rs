@@ -3,13 +3,15 @@
 use std::{pin::pin, sync::Arc, time::Duration};
 
 use frostproof_distribution::Publisher;
-use frostproof_node::{Actions, ClusterClock, EncodedMessage, LinkTable, PeerEvent, get_unix_ms};
+use frostproof_node::{Actions, EncodedMessage, LinkTable, PeerEvent, get_unix_ms};
 use frostproof_protocol::{
     Manifest, PublicKey, SigningKey,
     wire::{GatewayToSigner, decode_message, encode_message},
 };
 use frostproof_replication::{HandoverPriority, Replica, Status};
-use frostproof_store::{ClusterView, Command, RefusalCode, RequestResult, StoreEvent, StoreReader};
+use frostproof_store::{
+    ClusterView, LocalRunningTime, RefusalCode, RequestResult, StoreEvent, StoreReader,
+};
 use frostproof_transport::{Link, LinkEvent};
 use tokio::{
     sync::{
@@ -23,7 +25,7 @@ use super::{
     clock_exchange::ClockSender,
     documents::DocumentSender,
     link_events::LinkEvents,
-    term::{OutcomeDater, Term, receive_verdicts},
+    term::{Term, receive_verdicts},
     view_publisher::ViewPublisher,
 };
 use crate::{Gateway, Hooks, Metrics, Now, Output, REACHABILITY_INTERVAL, Reachability};
@@ -43,8 +45,7 @@ pub(super) struct DriverInputs<H> {
     pub(super) manifest: watch::Receiver<Arc<Manifest>>,
     pub(super) cluster_view: watch::Sender<Arc<ClusterView>>,
     pub(super) documents: Arc<DocumentSender>,
-    pub(super) clock: Arc<ClusterClock>,
-    pub(super) retention: Option<Duration>,
+    pub(super) local_running_time: LocalRunningTime,
     pub(super) metrics: Metrics,
     pub(super) hooks: H,
     pub(super) started_at: Instant,
@@ -62,7 +63,6 @@ pub(super) struct LeaderDriver<H> {
     leaderless_since: Option<Instant>,
     view_publisher: ViewPublisher,
     clock_sender: ClockSender,
-    is_retention_paused: bool,
 }
 
 impl<H> DriverInputs<H> {
@@ -76,14 +76,16 @@ impl<H> DriverInputs<H> {
     fn create_standby(&self, links: &LinkTable) -> (Gateway, UnboundedReceiver<StoreEvent>) {
         let manifest = self.manifest.borrow().clone();
         let (reader, metrics) = (self.reader.clone(), self.metrics.clone());
-        Gateway::new(
+        let (mut gateway, store_events) = Gateway::new(
             manifest,
             &self.node_key,
             reader,
             metrics,
             self.get_now(),
             links.iter_peers(),
-        )
+        );
+        gateway.set_local_running_time(self.local_running_time.clone());
+        (gateway, store_events)
     }
 }
 
@@ -108,7 +110,6 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
             has_announced_term: false,
             leaderless_since: None,
             clock_sender: ClockSender::default(),
-            is_retention_paused: false,
         }
     }
 
@@ -137,14 +138,11 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
                     self.handle_status(&status);
                 }
                 Ok(()) = self.inputs.manifest.changed() => self.load_manifest(),
-                _ = ticker.tick() => self.handle_tick(),
+                _ = ticker.tick() => self.withdraw_announced_term(),
                 _ = reachability_ticker.tick() => self.compare_reachability(),
                 () = link_events.receive_events(&mut events) => {
                     for event in &events {
                         self.clock_sender.handle_link_event(event, &self.inputs.manifest.borrow());
-                        if let (LinkEvent::Connected(_), Some(term)) = (event, &mut self.term) {
-                            term.require_barrier();
-                        }
                     }
                     (events.drain(..).filter_map(|event| publisher.filter_event(event)))
                         .for_each(|event| self.handle_link_event(event));
@@ -206,14 +204,7 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
             self.drain_store_events();
             let now = self.inputs.get_now();
             self.gateway.start_term(now, number);
-            let dater = OutcomeDater {
-                clock: self.inputs.clock.clone(),
-                reader: self.inputs.reader.clone(),
-            };
-            self.term = Some(Term::new(number, self.inputs.replica.clone(), dater, now));
-        }
-        if let (None, Some(term)) = (status.leading_term, &mut self.term) {
-            term.require_barrier();
+            self.term = Some(Term::new(number, self.inputs.replica.clone(), now));
         }
     }
 
@@ -313,34 +304,6 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
             };
             replica.request_leadership_transfer(index, priority);
         }
-    }
-
-    fn handle_tick(&mut self) {
-        self.withdraw_announced_term();
-        let (Some(retention), Some(term)) = (self.inputs.retention, &mut self.term) else {
-            return;
-        };
-        // No second clock confirms a single gateway's time, so only its running time counts.
-        if self.inputs.manifest.borrow().get_document().gateways.len() == 1 {
-            return;
-        }
-        let (unix_ms, totals) = (
-            self.inputs.clock.get_confirmed_unix_ms(),
-            self.inputs.reader.get_totals(),
-        );
-        match unix_ms {
-            Some(unix_ms) if totals.pruned_count < totals.accepted_count => {
-                let cutoff_unix_ms = unix_ms.saturating_sub(retention.as_millis() as u64);
-                if let Some(command) = self.inputs.reader.create_prune_command(cutoff_unix_ms) {
-                    term.queue_command(&command);
-                }
-            }
-            None if !self.is_retention_paused => {
-                tracing::warn!("retention is paused until the time is confirmed");
-            }
-            _ => {}
-        }
-        self.is_retention_paused = unix_ms.is_none();
     }
 
     fn drain_store_events(&mut self) {
@@ -458,13 +421,7 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
                         self.inputs.documents.queue_document(link, document);
                     }
                 }
-                Output::Propose(command) => match *command {
-                    Command::Finish {
-                        request_id,
-                        outcome,
-                    } => term.queue_outcome(request_id, outcome),
-                    command => term.queue_command(&command),
-                },
+                Output::Propose(command) => term.queue_command(&command),
                 Output::Disconnect(peer) => self.links.close_link(&peer),
             }
         }

@@ -9,7 +9,7 @@ mod kept_gateways;
 mod leadership;
 mod link_events;
 mod operator;
-mod running_time;
+mod retention;
 mod setup;
 mod staging;
 mod state_metrics;
@@ -17,7 +17,7 @@ mod subscription;
 mod term;
 mod view_publisher;
 
-use std::{num::NonZeroUsize, pin::pin, sync::Arc, time::Duration};
+use std::{num::NonZeroUsize, pin::pin, sync::Arc};
 
 use anyhow::Context;
 use frostproof_api::{ApiContext, ApiMetrics, HttpConfig};
@@ -145,14 +145,11 @@ async fn serve(
         reader.clone(),
     ));
 
-    let retention = (config.retention_days).map(|days| Duration::from_hours(24) * days.get());
-    tokio::spawn(running_time::expire_requests(
-        (config.data_dir.join(setup::LOG_DIRECTORY_NAME))
-            .join(running_time::RUNNING_TIME_FILE_NAME),
-        retention,
+    tokio::spawn(retention::publish_setting(
+        own_key,
+        config.retention_days,
         replica.clone(),
         reader.clone(),
-        clock.clone(),
     ));
 
     let mut registry = Registry::default();
@@ -224,8 +221,9 @@ async fn serve(
         reader,
         manifest: manifest.subscribe(),
         cluster_view,
-        clock,
-        retention,
+        local_running_time: retention::load_local_running_time(
+            &config.data_dir.join(setup::LOG_DIRECTORY_NAME),
+        ),
         metrics,
         hooks,
         started_at: tokio::time::Instant::now(),

@@ -1,14 +1,12 @@
 //! One term of leadership: the tasks that verify results and propose commands.
 
-use std::{future::pending, mem, sync::Arc, time::Duration};
+use std::{future::pending, mem, time::Duration};
 
 use bytes::Bytes;
 use frostproof_flow::{Cost, ROUND_COST};
-use frostproof_node::ClusterClock;
-use frostproof_protocol::RequestId;
 use frostproof_replication::{LARGE_COMMAND_BYTES, MAX_COMMAND_BYTES, Replica};
-use frostproof_store::{Command, Outcome, StoreReader};
-use tokio::{sync::OnceCell, task::JoinSet};
+use frostproof_store::Command;
+use tokio::task::JoinSet;
 
 use crate::{Gateway, Now, Verdict, Verification, handover::TransferGracePeriod};
 
@@ -17,50 +15,25 @@ const PROPOSAL_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// together when the driver is busy, and they go to other threads in jobs of this cost.
 const VERIFICATION_JOB_COST: Cost = 8 * ROUND_COST;
 
-/// Sets finish times, since the state machine knows only this gateway's clock.
-#[derive(Clone)]
-pub(super) struct OutcomeDater {
-    pub(super) clock: Arc<ClusterClock>,
-    pub(super) reader: StoreReader,
-}
-
-impl OutcomeDater {
-    fn encode_finish_command(&self, request_id: RequestId, mut outcome: Outcome) -> Bytes {
-        outcome.finished_at_unix_ms = self.clock.get_event_unix_ms();
-        let is_time_confirmed = (self.clock).is_event_time_confirmed(outcome.finished_at_unix_ms);
-        (self.reader)
-            .create_finish_command(request_id, outcome, is_time_confirmed)
-            .encode()
-    }
-}
-
 pub(super) struct Term {
     pub(super) number: u64,
     pub(super) requested_successor: Option<usize>,
     pub(super) transfer_grace_period: TransferGracePeriod,
     replica: Replica,
     queued_commands: Vec<Bytes>,
-    dater: OutcomeDater,
-    /// Set once a read barrier has passed since the last [`Term::require_barrier`].
-    barrier: Arc<OnceCell<()>>,
-    /// Outcomes that wait for `barrier`.
-    undated_outcomes: Vec<(RequestId, Outcome)>,
     /// Dropped with the term; the next leader proposes whatever is still needed.
     proposals: JoinSet<()>,
     verifications: JoinSet<Vec<Verdict>>,
 }
 
 impl Term {
-    pub(super) fn new(number: u64, replica: Replica, dater: OutcomeDater, now: Now) -> Self {
+    pub(super) fn new(number: u64, replica: Replica, now: Now) -> Self {
         Self {
             number,
             requested_successor: None,
             transfer_grace_period: TransferGracePeriod::new(now.monotonic),
             replica,
             queued_commands: Vec::new(),
-            dater,
-            barrier: Arc::new(OnceCell::new_with(Some(()))),
-            undated_outcomes: Vec::new(),
             proposals: JoinSet::new(),
             verifications: JoinSet::new(),
         }
@@ -102,21 +75,6 @@ impl Term {
         self.queued_commands.push(command.encode());
     }
 
-    /// A new link or a lost majority may follow a suspension that stopped the monotonic clock.
-    /// A read barrier then needs a new replication link, which invalidates stale clock readings.
-    pub(super) fn require_barrier(&mut self) {
-        self.barrier = Arc::default();
-    }
-
-    pub(super) fn queue_outcome(&mut self, request_id: RequestId, outcome: Outcome) {
-        match self.barrier.initialized() {
-            true => {
-                (self.queued_commands).push(self.dater.encode_finish_command(request_id, outcome))
-            }
-            false => self.undated_outcomes.push((request_id, outcome)),
-        }
-    }
-
     /// Retries each proposal until it is committed or the term ends.
     pub(super) fn propose_queued_commands(&mut self) {
         for commands in group_commands(mem::take(&mut self.queued_commands)) {
@@ -124,27 +82,6 @@ impl Term {
             let replica = self.replica.clone();
             (self.proposals).spawn(async move { commit_commands(&replica, commands).await });
         }
-        if self.undated_outcomes.is_empty() {
-            return;
-        }
-        while self.proposals.try_join_next().is_some() {}
-        let outcomes = mem::take(&mut self.undated_outcomes);
-        let (replica, dater) = (self.replica.clone(), self.dater.clone());
-        let barrier = self.barrier.clone();
-        self.proposals.spawn(async move {
-            barrier.get_or_init(|| pass_barrier(&replica)).await;
-            let commands = (outcomes.into_iter())
-                .map(|(request_id, outcome)| dater.encode_finish_command(request_id, outcome));
-            for commands in group_commands(commands.collect()) {
-                commit_commands(&replica, commands).await;
-            }
-        });
-    }
-}
-
-async fn pass_barrier(replica: &Replica) {
-    while replica.read_barrier().await.is_err() {
-        tokio::time::sleep(PROPOSAL_RETRY_DELAY).await;
     }
 }
 

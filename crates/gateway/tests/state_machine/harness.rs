@@ -340,7 +340,7 @@ impl Harness {
         }
     }
 
-    fn commit_command(&mut self, command: Command) {
+    pub fn commit_command(&mut self, command: Command) {
         self.log_index += 1;
         self.store
             .apply_commands(

@@ -18,4 +18,5 @@ mod large_requests;
 mod objections;
 mod repeated_denials;
 mod returned_exclusions;
+mod running_time;
 mod withdrawals;

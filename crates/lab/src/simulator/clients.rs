@@ -31,7 +31,7 @@ use crate::{
 /// Every signer's policy. A payload's subject name is its idempotency key.
 pub(super) const ALLOWED_NAME_PATTERN: &str = "allowed-*";
 const PAYLOAD_BYTES: usize = 200;
-/// No run reaches it, whatever the clocks do.
+/// No run reaches it.
 const LONG_DEADLINE_SECONDS: u64 = 86_400;
 const SHORT_DEADLINE_SECONDS: u64 = 1;
 
@@ -45,7 +45,7 @@ pub(super) struct Clients {
 
 pub(super) struct ClientRequest {
     pub id: RequestId,
-    request: NewRequest,
+    pub request: NewRequest,
     pub key: String,
     pub is_allowed: bool,
     is_cancelled: bool,
@@ -252,7 +252,7 @@ impl Simulation {
         (statement, signature)
     }
 
-    fn create_request(&mut self, request_index: usize) -> ClientRequest {
+    pub fn create_request(&mut self, request_index: usize) -> ClientRequest {
         let groups = self.manifest.get_groups().values();
         let group = groups.choose(&mut self.rng).expect("the plan has a group");
         let is_allowed = self.rng.random_bool(0.95);

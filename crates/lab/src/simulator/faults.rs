@@ -14,8 +14,8 @@ use super::{
     simulation::{Event, Simulation},
 };
 
-/// Less than the long deadline of a request, even between two clocks.
-const MAX_CLOCK_OFFSET_MS: u64 = 600_000;
+/// Exceeds the long deadline of a request.
+const MAX_CLOCK_OFFSET_MS: u64 = 400 * 86_400_000;
 
 impl Simulation {
     pub fn schedule_faults(&mut self) {
@@ -32,7 +32,7 @@ impl Simulation {
     /// Random times would rarely fall between the steps of a case, which take milliseconds.
     pub fn trigger_fault(&mut self, proposed_command: &Command) {
         let probability = match proposed_command {
-            Command::Authorized { .. } | Command::Finish { .. } => 0.15,
+            Command::Authorized { .. } | Command::Finish { .. } | Command::Tick { .. } => 0.15,
             _ => 0.8,
         };
         if self.plan.has_triggered_faults && self.rng.random_bool(probability) {
@@ -64,7 +64,9 @@ impl Simulation {
             3 | 4 => {
                 self.nodes[node].deferred_events = Some(Vec::new());
                 self.schedule_event(duration, Event::Resume(node));
-                "pause"
+                let is_suspension = self.nodes[node].role == Role::Gateway && self.rng.random();
+                self.nodes[node].suspended_at = is_suspension.then_some(self.now);
+                if is_suspension { "suspension" } else { "pause" }
             }
             5 => {
                 self.partition_node(node, duration);

@@ -53,6 +53,12 @@ pub(super) struct Replica {
     store_events: UnboundedReceiver<StoreEvent>,
 }
 
+impl Replica {
+    pub fn get_reader(&self) -> StoreReader {
+        self.store.get_reader()
+    }
+}
+
 impl Log {
     pub fn new() -> Self {
         let store = Store::create_in_memory();
@@ -96,6 +102,9 @@ fn get_command_name(command: &Command) -> &'static str {
         Command::Exclude { .. } => "exclude",
         Command::ImportExclusion { .. } => "import exclusion",
         Command::Ban { .. } => "ban",
+        Command::Tick { .. } => "tick",
+        Command::SetRetention(_) => "set retention",
+        Command::PruneExpired { .. } => "prune",
         _ => "other",
     }
 }
@@ -167,6 +176,7 @@ impl Simulation {
         let (name, command_name) = (&self.nodes[proposer].name, get_command_name(&command));
         self.print_trace(format_args!("{name} proposes {command_name}"));
         self.trigger_fault(&command);
+        self.race_with_deletion(&command);
         let delay = self.draw_commit_delay([command.clone()]);
         let proposal = Proposal {
             proposer,
@@ -312,6 +322,7 @@ impl Simulation {
         let responses = apply_suffix(&mut log.store, &log.commands, log.commands.len() - 1);
         self.record_occurrence(&format!("commit: {name}, {:?}", responses[0]), proposer);
         while let Ok(event) = self.log.store_events.try_recv() {
+            self.time.record_event(self.now, &event);
             let evidence_id = match event {
                 StoreEvent::Excluded(record) => record.evidence_id,
                 StoreEvent::Banned(record) => record.evidence_id,
@@ -334,6 +345,7 @@ impl Simulation {
             };
             self.log.evidence_commit_times.insert(evidence_id, self.now);
         }
+        self.time.check_state(self.now, &self.log.get_reader());
         // Followers apply when a client reads. A deposed leader may see some later commits.
         for index in 0..self.plan.dealer.gateway_count {
             let mut has_term = false;

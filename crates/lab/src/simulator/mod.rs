@@ -3,7 +3,7 @@
 //!
 //! A seed determines the topology, the behaviors, the requests, the faults and every delay. A
 //! fault phase is followed by a healed phase, in which the behaviors stay active and all work must
-//! finish. The history checker then decides the promises.
+//! finish. The history checker then decides the promises. Some seeds then run retention under faults.
 
 mod acceptance;
 mod behaviors;
@@ -17,6 +17,7 @@ mod objections;
 mod partitions;
 mod plan;
 mod resources;
+mod running_time;
 mod simulation;
 #[cfg(test)]
 mod tests;
@@ -25,12 +26,14 @@ mod verdict;
 use std::{collections::BTreeMap, fmt, ops::Range, sync::Mutex};
 
 use anyhow::Result;
+use rand::RngExt;
 use serde::Serialize;
 
 use self::simulation::Simulation;
 
 /// Further failures are only counted.
 const MAX_LISTED_FAILURE_COUNT: usize = 1000;
+const RETENTION_PHASE_PROBABILITY: f64 = 0.1;
 
 /// How often each fault, behavior and protocol branch occurred.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -70,7 +73,11 @@ pub fn run_seed(seed: u64, is_traced: bool) -> SeedReport {
     Simulation::new(seed, is_traced).run(|simulation| {
         simulation.schedule_requests();
         simulation.schedule_faults();
-        simulation.run_until_verdict()
+        simulation.run_until_verdict()?;
+        match simulation.rng.random_bool(RETENTION_PHASE_PROBABILITY) {
+            true => simulation.run_retention_phase(),
+            false => Ok(()),
+        }
     })
 }
 

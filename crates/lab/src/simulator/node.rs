@@ -80,6 +80,8 @@ pub(super) struct Node {
     pub links: BTreeMap<PublicKey, SocketIndex>,
     /// `Some` while the process is paused.
     pub deferred_events: Option<Vec<NodeEvent>>,
+    /// Set during a pause that also stops the monotonic clock.
+    pub suspended_at: Option<Duration>,
     pub clock_offset_ms: i64,
     pub usage: Usage,
     pub records: Arc<Mutex<Vec<Record>>>,
@@ -111,6 +113,7 @@ pub(super) fn create_nodes(deployment: &Deployment) -> Vec<Node> {
             boot_count: 0,
             links: BTreeMap::new(),
             deferred_events: None,
+            suspended_at: None,
             clock_offset_ms: 0,
             usage: Usage::default(),
             records: Arc::default(),
@@ -209,6 +212,7 @@ impl Simulation {
         let node = &mut self.nodes[index];
         node.process = Process::Stopped;
         node.deferred_events = None;
+        node.suspended_at = None;
         node.unsynced_audit_records.clear();
         node.unsynced_headers.clear();
         node.timer_time = None;
@@ -219,6 +223,13 @@ impl Simulation {
     }
 
     pub fn resume_node(&mut self, index: NodeIndex) {
+        let node = &mut self.nodes[index];
+        if let Some(duration) = node.suspended_at.take().map(|time| self.now - time) {
+            node.boot_time += duration;
+            if self.rng.random() {
+                node.clock_offset_ms -= duration.as_millis() as i64;
+            }
+        }
         let mut events = self.nodes[index].deferred_events.take().unwrap_or_default();
         // The expired timer races with the frames that have arrived meanwhile.
         let is_timer_first = self.rng.random::<bool>();

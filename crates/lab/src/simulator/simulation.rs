@@ -21,6 +21,7 @@ use super::{
     network::Network,
     node::{Node, NodeEvent, NodeIndex, create_nodes},
     plan::Plan,
+    running_time::TimeMonitor,
 };
 use crate::{adversary::BehaviorEntry, check::Conditions};
 
@@ -62,6 +63,7 @@ pub(super) struct Simulation {
     /// With resource limits, when the log has replicated all that was proposed.
     pub log_busy_until: Duration,
     pub clients: Clients,
+    pub time: TimeMonitor,
     pub apis: BTreeMap<NodeIndex, ApiProcess>,
     pub counters: Counters,
     /// By time, then in order of scheduling.
@@ -106,6 +108,7 @@ impl Simulation {
             log: Log::new(),
             log_busy_until: Duration::ZERO,
             clients: Clients::default(),
+            time: TimeMonitor::default(),
             apis: BTreeMap::new(),
             counters: Counters::default(),
             now: Duration::ZERO,
@@ -177,7 +180,7 @@ impl Simulation {
             }
         }
         self.now = end_time;
-        Ok(())
+        self.time.violation.take().map_or(Ok(()), Err)
     }
 
     pub fn schedule_event(&mut self, delay: Duration, event: Event) {

@@ -6,16 +6,11 @@ use anyhow::{Result, ensure};
 use frostproof::cluster::Node;
 use frostproof_client::{Client, ClientOptions, TokenLimits, TokenScope};
 use frostproof_gateway::{Config, restore_backup, write_backup};
-use frostproof_lab::{
-    directory::{NodeSettings, Topology},
-    harness::{WAIT_TIMEOUT, wait_until},
-};
+use frostproof_lab::harness::{WAIT_TIMEOUT, wait_until};
 use frostproof_protocol::{
     FormerGateway, GatewayEntry, ManifestDocument, RequesterEntry, SigningKey, get_public_key,
 };
 use frostproof_provision::{read_manifest, save_manifest, save_signing_key};
-use frostproof_replication::{SnapshotSink, StateMachine};
-use frostproof_store::Store;
 use serde_json::json;
 
 use super::{dead_gateway::load_config, procedures::restart_gracefully, registry::*};
@@ -147,42 +142,6 @@ async fn added_and_rekeyed_gateways_fetch_the_edition_that_lists_them() -> Resul
     .await?;
     added.start(&cluster)?;
     wait_for_voters(&cluster).await
-}
-
-/// Reads the replicated value from a backup.
-async fn wait_for_clock_confirmation(cluster: &TestCluster, is_confirmed: bool) -> Result<()> {
-    let has_value = async || {
-        let directory = tempfile::tempdir_in(&cluster.cluster.directory)?;
-        let backup_path = directory.path().join("backup");
-        // A gateway takes no backup during an election.
-        if (write_backup(&load_config(cluster, "gateway-0"), &backup_path).await).is_err() {
-            return Ok(None);
-        }
-        let mut store = Store::open(&directory.path().join("state"))?;
-        let mut sink = store.create_snapshot_sink()?;
-        sink.read_from(&mut fs::File::open(backup_path)?)?;
-        store.install_snapshot(sink)?;
-        Ok((store.get_reader().is_clock_confirmed()? == is_confirmed).then_some(()))
-    };
-    wait_until("the clock confirmation is committed", has_value).await
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn finish_times_are_unconfirmed_until_a_single_gateway_has_a_peer() -> Result<()> {
-    let topology = Topology {
-        gateways: 1,
-        ..Topology::default()
-    };
-    let cluster = TestCluster::start_with(&topology, NodeSettings::new(), json!([])).await;
-    wait_for_clock_confirmation(&cluster, false).await?;
-    let added = NewNode::create(&cluster, "gateway-1", "gateway-0")?;
-    publish_edition(&cluster, |document| {
-        add_gateway(document, describe_gateway(&added))
-    })
-    .await?;
-    added.start(&cluster)?;
-    wait_for_voters(&cluster).await?;
-    wait_for_clock_confirmation(&cluster, true).await
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,8 +1,6 @@
-use std::{fs, io::Write};
-
 use anyhow::{Result, ensure};
 use frostproof::cluster::{NodeRole, Signal};
-use frostproof_client::{Client, ClientOptions, Error, RequestId, RequestState, TokenScope};
+use frostproof_client::{Client, ClientOptions, Error, RequestId, TokenScope};
 use frostproof_lab::{
     harness::{WAIT_TIMEOUT, wait_until},
     stats::{Scraper, sum_metric},
@@ -157,80 +155,6 @@ async fn backup_of_a_follower_restores_the_cluster() {
     }
     client.sign(&later_request, WAIT_TIMEOUT).await.unwrap();
     cluster.sign_release("group-0", 20).await.unwrap();
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "needs faketime"]
-async fn stock_tool_retention_deletes_only_expired_requests() {
-    let cluster = TestCluster::start(create_cheaters("group-1", 1).into()).await;
-    let (client, gateways) = (&cluster.client, cluster.list_node_names(NodeRole::Gateway));
-    // `faketime` forks, so signals would not reach the gateway; `env` preloads its library instead.
-    let library = run_command(
-        "faketime",
-        &[&"-m", &"-f", &"+0", &"printenv", &"LD_PRELOAD"],
-    )
-    .unwrap();
-    let restart_gateways = async |clock_offset: &str| {
-        for name in &gateways {
-            terminate_node(&cluster, name).await?;
-        }
-        let environment = [
-            "env".to_owned(),
-            format!("LD_PRELOAD={}", library.trim()),
-            format!("FAKETIME={clock_offset}"),
-            "FAKETIME_DONT_FAKE_MONOTONIC=1".to_owned(),
-        ];
-        cluster.supervise(|supervisor| {
-            supervisor.start_nodes(|node| {
-                let command = &cluster.cluster.get_node(&node.name).unwrap().command;
-                (node.role == NodeRole::Gateway).then(|| [&environment[..], command].concat())
-            })
-        })?;
-        cluster.wait_until_ready().await
-    };
-
-    restart_gateways("-49h").await.unwrap();
-    let expired_request = create_request("group-0", "49 hours old");
-    let expired = client.sign(&expired_request, WAIT_TIMEOUT).await.unwrap();
-    cluster.arm().unwrap();
-    let get_exclusion = async || client.list_exclusions().await.unwrap().pop();
-    let exclusion = cluster
-        .sign_until("group-1", "the cheater is excluded", get_exclusion)
-        .await;
-    let last_expired = client
-        .sign(&create_request("group-0", "49 hours old"), WAIT_TIMEOUT)
-        .await
-        .unwrap();
-    restart_gateways("-47h").await.unwrap();
-    let retained = client
-        .sign(&create_request("group-0", "47 hours old"), WAIT_TIMEOUT)
-        .await
-        .unwrap();
-    restart_gateways("+0").await.unwrap();
-    assert!(is_request_stored(client, &expired.id).await);
-
-    let enable_retention = async {
-        for name in &gateways {
-            let path = &cluster.cluster.get_node(name)?.config;
-            let config = fs::read_to_string(path)?;
-            write!(fs::File::create(path)?, "retention_days = 2\n{config}")?;
-            restart_gracefully(&cluster, name).await?;
-        }
-        let is_deleted =
-            async || Ok((!is_request_stored(client, &last_expired.id).await).then_some(()));
-        wait_until("the expired requests are deleted", is_deleted).await
-    };
-    cluster.run_under_load(enable_retention).await;
-
-    assert!(!is_request_stored(client, &expired.id).await);
-    let status = client.get_request(&retained.id).await.unwrap();
-    assert!(
-        matches!(status.state, RequestState::Signed { signature, .. } if signature == retained.signature)
-    );
-    client.get_evidence(&exclusion.evidence_id).await.unwrap();
-    let mut reused = create_request("group-0", "other content");
-    reused.idempotency_key = expired_request.idempotency_key;
-    client.sign(&reused, WAIT_TIMEOUT).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -280,6 +280,37 @@ async fn cluster_of_each_release_starts_with_a_new_edition_and_signs() {
     check_stored_clusters(STORED_SERIAL + 1).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn running_time_of_release_0_3_counts_towards_retention() -> Result<()> {
+    let release = get_repository_path("testdata/releases/0.3.0");
+    let expected: Expected = serde_json::from_slice(&fs::read(release.join(EXPECTED_FILE_NAME))?)?;
+    let directory = TestDirectory::create();
+    let path = directory.get_path().canonicalize()?;
+    let cluster = extract_cluster(&release, &expected, &path, STORED_SERIAL)?;
+    let node = cluster.get_node("gateway-0")?;
+    let config = fs::read_to_string(&node.config)?;
+    fs::write(&node.config, format!("retention_days = 1\n{config}"))?;
+    // The file has a version byte, the running time, the marks and a checksum.
+    let path = node.data_dir.join("log/running-time");
+    let mut content = fs::read(&path)?;
+    content.truncate(content.len() - 32);
+    content[1..9].copy_from_slice(&(2 * 86_400_000_u64).to_le_bytes());
+    fs::write(path, [&content[..], &Hash::digest(&content).0].concat())?;
+    let options = StartOptions {
+        program: Some(PROGRAM.into()),
+        ..StartOptions::default()
+    };
+    let harness = Harness::spawn(cluster, &options)?;
+    let has_deleted_requests = async || {
+        let status = fetch_json(&harness.cluster, &harness.cluster.token, "/v1/status").await;
+        Ok(status
+            .ok()
+            .filter(|status| status["has_deleted_requests"] == true))
+    };
+    wait_until("a request is deleted", has_deleted_requests).await?;
+    Ok(())
+}
+
 #[test]
 fn bundles_of_each_release_are_proven() {
     for release in list_releases() {

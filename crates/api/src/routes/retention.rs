@@ -1,0 +1,112 @@
+//! Reading and setting the retention period.
+
+use std::{collections::BTreeMap, num::NonZeroU64, sync::Arc};
+
+use axum::{Json, body::Body, extract::State};
+use frostproof_store::{Command, Response, RetentionPolicy};
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+use utoipa::ToSchema;
+
+use crate::{
+    authentication::Admin,
+    body::{BodyReader, parse_body},
+    local_state::LocalState,
+    problem::Problem,
+    proposer::Proposer,
+    request_body::validate_integer,
+};
+
+const MAX_BODY_BYTES: usize = 1024;
+const MAX_ATTEMPT_COUNT: usize = 5;
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields, expecting = "a JSON object")]
+struct NewRetention {
+    /// Null keeps requests forever. The field is required, so that this is explicit.
+    #[serde(deserialize_with = "Option::deserialize")]
+    #[schema(required, value_type = Option<u64>, minimum = 1, maximum = 4294967295u64)]
+    period_seconds: Option<f64>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct Retention {
+    /// The running time after which a finished request is deleted. Null means never.
+    period_seconds: Option<u64>,
+    /// If false, the period is the longest of `configured_seconds`, or null if one of them is.
+    set_by_admin: bool,
+    /// The `retention_days` of each gateway, in seconds, by its name.
+    configured_seconds: BTreeMap<String, Option<u64>>,
+}
+
+impl Retention {
+    fn new(policy: &RetentionPolicy, state: &LocalState) -> Self {
+        let manifest = state.get_manifest();
+        let settings = manifest.get_document().gateways.iter().map(|gateway| {
+            let period = policy.configured_periods.get(&gateway.key);
+            (gateway.name.to_string(), period.map(|period| period.get()))
+        });
+        Self {
+            period_seconds: policy.get_period(&manifest).map(NonZeroU64::get),
+            set_by_admin: policy.admin_period.is_some(),
+            configured_seconds: settings.collect(),
+        }
+    }
+}
+
+/// Get the retention period
+#[utoipa::path(
+    get, path = "/v1/retention", tag = "retention",
+    responses((status = 200, description = "The period in force", body = Retention), (status = 403)),
+)]
+pub(super) async fn get_retention(
+    State(state): State<Arc<LocalState>>,
+    Admin(caller): Admin,
+) -> Result<Json<Retention>, Problem> {
+    state.barrier.synchronize(caller.received_at).await?;
+    let policy = state.reader.get_retention_policy();
+    Ok(Json(Retention::new(&policy, &state)))
+}
+
+/// Set the retention period
+///
+/// It replaces the gateways' `retention_days`, and also applies to the requests that have finished.
+#[utoipa::path(
+    put, path = "/v1/retention", tag = "retention", request_body = NewRetention,
+    responses((status = 200, description = "The period in force", body = Retention), (status = 403), (status = 413)),
+)]
+pub(super) async fn set_retention(
+    State(state): State<Arc<LocalState>>,
+    State(proposer): State<Arc<Proposer>>,
+    State(bodies): State<Arc<BodyReader>>,
+    Admin(caller): Admin,
+    body: Body,
+) -> Result<Json<Retention>, Problem> {
+    let (bytes, _body_permit) = bodies.read_body(&caller, body, MAX_BODY_BYTES).await?;
+    let request: NewRetention = parse_body(&bytes)?;
+    let period = (request.period_seconds)
+        .map(|seconds| validate_integer("period_seconds", seconds, u32::MAX.into()))
+        .transpose()?
+        .map(|seconds| NonZeroU64::new(seconds).expect("the minimum is 1"));
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        state.barrier.synchronize(Instant::now()).await?;
+        if state.reader.get_command_version() < 4 {
+            return Err(Problem::from_unavailable(
+                "the retention period can be set once all gateways are upgraded",
+            ));
+        }
+        let policy = state
+            .reader
+            .get_retention_policy()
+            .with_admin_period(period);
+        let command = Command::SetRetention(policy.clone());
+        if proposer.propose_authorized(&caller.token, command).await? != Response::Conflict {
+            let admin_token_id = &caller.token.id;
+            tracing::info!(period_seconds = ?period, admin_token_id, "set the retention period");
+            return Ok(Json(Retention::new(&policy, &state)));
+        }
+    }
+    Err(Problem::from_unavailable(
+        "the retention policy was changed concurrently",
+    ))
+}
