@@ -47,7 +47,8 @@ struct JsonReport<'a> {
 /// Runs the program. The first of `arguments` is its name.
 pub fn run_from(arguments: impl IntoIterator<Item = impl Into<OsString> + Clone>) -> ExitCode {
     let outcome = check_bundles(&Arguments::parse_from(arguments)).unwrap_or_else(|cause| {
-        eprintln!("error: {}", escape_control_characters(&cause));
+        // `eprintln!` would panic if standard error is closed.
+        let _ = writeln!(io::stderr(), "error: {}", escape_control_characters(&cause));
         Outcome::Unreadable
     });
     ExitCode::from(outcome.get_exit_status())

@@ -2,6 +2,10 @@
 //!
 //! This crate owns argument parsing and terminal output. It may depend on every crate but the lab.
 
+// Replaces `println!` and its siblings, which panic if a write fails.
+#[macro_use]
+extern crate frostproof_node;
+
 mod allocator;
 mod client_commands;
 pub mod cluster;
@@ -10,6 +14,7 @@ mod commands;
 use std::{ffi::OsString, process::ExitCode};
 
 pub use allocator::RoleAllocator;
+use anyhow::{Context, Result};
 use clap::{Parser, Subcommand};
 
 /// Threshold signing for package registries, with provable exclusion of cheating members.
@@ -41,16 +46,23 @@ enum Command {
 
 /// Runs the command line `arguments`, whose first item is the program name.
 pub fn run_from(arguments: impl IntoIterator<Item = impl Into<OsString> + Clone>) -> ExitCode {
-    let result = match Arguments::parse_from(arguments).command {
+    run_command(Arguments::parse_from(arguments).command).unwrap_or_else(|error| {
+        frostproof_node::report_exit_error(&error);
+        ExitCode::FAILURE
+    })
+}
+
+fn run_command(command: Command) -> Result<ExitCode> {
+    // Most commands read a key, a key share or a token.
+    frostproof_node::disable_core_dumps().context("cannot disable core dumps")?;
+    let exit_code = match command {
         Command::Dev(command) => command.run(),
         Command::Node(command) => command.run(),
         Command::Client(command) => command.run(),
         Command::Keys(command) => command.run(),
         Command::Audit(command) => command.run(),
         Command::Manifest(command) => command.run(),
-    };
-    result.unwrap_or_else(|error| {
-        frostproof_node::report_exit_error(&error);
-        ExitCode::FAILURE
-    })
+    }?;
+    frostproof_node::output::check_output()?;
+    Ok(exit_code)
 }

@@ -3,6 +3,10 @@
 //! It executes itself for each node. All malicious behavior lives here, in hooks, so that the
 //! production binary has none. This crate may depend on every other, and none depends on it.
 
+// Replaces `println!` and its siblings, which panic if a write fails.
+#[macro_use]
+extern crate frostproof_node;
+
 pub mod adversary;
 pub mod check;
 pub mod clock;

@@ -1,5 +1,5 @@
 //! What the gateway, the coordinator and the signer share as processes: configuration files,
-//! links, logging, the metrics endpoint, signals, resource and rate limits, and the data directory lock.
+//! links, logging, output, the metrics endpoint, signals, resource and rate limits, and the data directory lock.
 //!
 //! It knows nothing about signing, and depends on no frostproof crate except the protocol and the transport.
 
@@ -15,6 +15,7 @@ mod link_table;
 mod log_writer;
 mod logging;
 mod metrics;
+pub mod output;
 mod process;
 mod token_bucket;
 mod vm_generation;

@@ -2,7 +2,7 @@
 
 use std::{
     fmt::Display,
-    io::{self, IsTerminal, Write},
+    io::{self, IsTerminal},
     sync::OnceLock,
 };
 
@@ -85,7 +85,6 @@ pub fn report_exit_error(error: &impl Display) {
     if INSTALLED_FORMAT.get() == Some(&LogFormat::Json) {
         tracing::error!(error = format!("{error:#}"), "exiting");
     } else {
-        // `eprintln!` would panic if standard error is closed.
-        let _ = writeln!(io::stderr(), "error: {error:#}");
+        crate::output::write_diagnostic(format_args!("error: {error:#}\n"));
     }
 }

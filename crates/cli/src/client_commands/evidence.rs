@@ -8,7 +8,7 @@ use frostproof_evidence::parse_bundle_json;
 use frostproof_protocol::{Canonical, Hash, Manifest};
 use frostproof_provision::files::{Access, replace_file};
 
-use super::{connection::Connection, output::print_text};
+use super::connection::Connection;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -51,9 +51,10 @@ impl Command {
         replace_file(&manifest_path, Access::Public, &manifest_bytes)?;
         let finding = (Checker::new(&manifest).check_evidence(&evidence))
             .with_context(|| format!("the check of the files in {} failed", directory.display()))?;
-        print_text(&format!(
+        print!(
             "{}.\nFor the full explanation, run:\n  frostproof-check --manifest {manifest_path:?} {bundle_path:?}\n",
             finding.format_summary()
-        ))
+        );
+        Ok(())
     }
 }

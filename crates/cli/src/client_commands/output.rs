@@ -1,8 +1,8 @@
 //! Standard output of the client commands.
 
-use std::io::{self, Write};
+use std::io::Write;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use frostproof_check::escape_control_characters;
 use serde::Serialize;
 use serde_json::Value;
@@ -21,25 +21,17 @@ impl OutputOptions {
         value: &impl Serialize,
         format_text: impl FnOnce() -> String,
     ) -> Result<()> {
-        print_text(&if self.json {
-            serde_json::to_string_pretty(value)? + "\n"
-        } else {
-            format_text()
-        })
+        match self.json {
+            true => println!("{}", serde_json::to_string_pretty(value)?),
+            false => print!("{}", format_text()),
+        }
+        Ok(())
     }
 }
 
-/// A reader that has closed the pipe, such as `head`, is not an error.
-pub fn print_text(text: &str) -> Result<()> {
-    match io::stdout().write_all(text.as_bytes()) {
-        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
-        result => result.context("cannot write to standard output"),
-    }
-}
-
-/// Writes one line to standard error. Unlike `eprintln!`, it does not panic if that fails.
+/// Writes one line to standard error, with its control characters escaped.
 pub fn print_diagnostic(line: &str) {
-    let _ = io::stderr().write_all((escape_control_characters(line) + "\n").as_bytes());
+    eprintln!("{}", escape_control_characters(line));
 }
 
 /// Aligns the columns under `headings`. Control characters in the cells are escaped.

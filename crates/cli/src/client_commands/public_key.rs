@@ -8,7 +8,7 @@ use frostproof_formats::{encode_public_key, encode_signature_file};
 use frostproof_protocol::{Name, OpenpgpStatement, Statement};
 use frostproof_provision::load_signing_key;
 
-use super::{connection::Connection, output::print_text};
+use super::connection::Connection;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -28,12 +28,14 @@ pub struct Arguments {
 impl Arguments {
     pub async fn run(self) -> Result<()> {
         if self.format == "openpgp" {
-            return print_text(&self.certify_key().await?);
+            print!("{}", self.certify_key().await?);
+            return Ok(());
         }
         let client = self.connection.create_public_client()?;
         let key = client.get_group_key(&self.group).await?;
         let format = self.format.parse().map_err(Error::msg)?;
-        print_text(&encode_public_key(&key, format))
+        print!("{}", encode_public_key(&key, format));
+        Ok(())
     }
 
     async fn certify_key(&self) -> Result<String> {

@@ -1,7 +1,8 @@
 //! `frostproof tokens`.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use frostproof_client::{TokenInfo, TokenLimits, TokenScope};
+use frostproof_node::output::check_complete_output;
 use frostproof_protocol::Name;
 use serde_json::{Value, json};
 
@@ -84,7 +85,8 @@ impl Command {
                     .issue_limited_token(&name, &scope, limits)
                     .await?;
                 print_diagnostic(&format!("Issued the token with the id {:?}.", issued.id));
-                output.print_result(&issued, || format!("{}\n", issued.token))
+                output.print_result(&issued, || format!("{}\n", issued.token))?;
+                check_complete_output().context("the token is lost: revoke it, and issue another")
             }
             Self::List { output, connection } => {
                 let tokens = connection.create_client()?.list_tokens().await?;

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow};
 use frostproof_gateway::{self as gateway, BackupSummary, Config};
+use frostproof_node::output::check_complete_output;
 use frostproof_node::wait_for_shutdown;
 use jiff::Timestamp;
 
@@ -72,7 +73,7 @@ impl GatewayCommand {
     pub async fn run(self) -> Result<()> {
         match self {
             Self::Init(node) => {
-                println!("{}", gateway::initialize(Config::load(node.config)?)?);
+                print_admin_token(&gateway::initialize(Config::load(node.config)?)?)?;
                 eprintln!("Created the cluster. Store this admin token: it is shown only once.");
             }
             Self::Backup { node, output } => {
@@ -99,14 +100,13 @@ impl GatewayCommand {
                 .await;
                 let (token, summary) =
                     result.with_context(|| format!("cannot restore {}", from.display()))?;
-                println!("{token}");
                 eprintln!("Restored {}.\n{RESTORE_NOTICE}", describe_backup(&summary)?);
+                print_admin_token(&token)?;
             }
             Self::RecoverToken(node) => {
-                println!(
-                    "{}",
-                    gateway::recover_admin_token(&Config::load(node.config)?).await?
-                );
+                print_admin_token(
+                    &gateway::recover_admin_token(&Config::load(node.config)?).await?,
+                )?;
                 eprintln!(
                     "Store this admin token: it is shown only once. The lost one stays valid until you revoke it."
                 );
@@ -122,6 +122,13 @@ impl GatewayCommand {
         }
         Ok(())
     }
+}
+
+fn print_admin_token(token: &str) -> Result<()> {
+    println!("{token}");
+    check_complete_output().context(
+        "the command has taken effect, but its admin token is lost: once the gateway runs, `frostproof gateway recover-token` prints another",
+    )
 }
 
 fn describe_backup(summary: &BackupSummary) -> Result<String> {

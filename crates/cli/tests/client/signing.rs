@@ -315,6 +315,19 @@ fn rate_limit_delays_requests_until_the_signers_raise_it() {
 }
 
 #[test]
+fn token_that_reaches_no_reader_is_an_error() {
+    let harness = Harness::start_default();
+    let mut command = harness.create_command("tokens issue --name pipeline --all-groups");
+    let writer = io::pipe().unwrap().1;
+    let output = command.stdout(writer).output().unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    assert_contains(
+        &String::from_utf8_lossy(&output.stderr),
+        "the token is lost",
+    );
+}
+
+#[test]
 fn closed_standard_error_does_not_change_the_exit_status() {
     let harness = Harness::start_default();
     harness.write_files("package", 2);

@@ -23,6 +23,10 @@ fn backup_is_restored_and_each_command_says_what_it_did() {
         "config={}; echo content > package",
         gateways[0].config.display()
     ));
+    shell.assert_failure(
+        "frostproof gateway recover-token --config $config > /dev/full",
+        "its admin token is lost",
+    );
     shell.run("FROSTPROOF_TOKEN=$(frostproof gateway recover-token --config $config)");
     shell.run("frostproof sign --group group-0 package");
     let backup = "frostproof gateway backup --config $config --output backup";

@@ -1,10 +1,13 @@
 //! The offline commands, on a 10-of-15 group from distributed key generation.
 
-use std::fs;
+use std::{
+    fs, io,
+    process::{Command, Stdio},
+};
 
 use frost_ed25519::keys::KeyPackage;
 
-use crate::support::Shell;
+use crate::support::{PROGRAM, Shell};
 
 const BUILD: &str = "frostproof manifest build plan.toml --public-shares public --enrollments enrolled --output-directory edition";
 
@@ -409,4 +412,51 @@ fn plan_needs_addresses_that_other_nodes_can_dial() {
         let expected = format!("gateway gw: {field} is \"{host}:{port}\", expected an address");
         shell.assert_failure(&format!("{BUILD} --draft"), &expected);
     }
+}
+
+fn create_command(shell: &Shell, arguments: &str) -> Command {
+    let mut command = Command::new(PROGRAM);
+    (command.args(arguments.split(' '))).current_dir(shell.get_directory().join("s0"));
+    command
+}
+
+#[test]
+fn failed_output_ends_no_command_halfway() {
+    let mut shell = import_group();
+    shell.run(&format!("{BUILD} --draft"));
+    let enroll = "manifest enroll ../edition/signers/s0.json --organization s0.example --yes --output enrolled.json";
+    for (arguments, written_file) in [
+        ("keys generate --key-file other.key", "other.key"),
+        ("keys import packages --output public.json", "public.json"),
+        (enroll, "enrolled.json"),
+        (
+            "manifest build ../plan.toml --public-shares ../public --draft --output-directory .",
+            "signers/s9.json",
+        ),
+    ] {
+        let create_closed_pipe = || Stdio::from(io::pipe().unwrap().1);
+        let open_full_device = || Stdio::from(fs::File::create("/dev/full").unwrap());
+        let cases: [(&dyn Fn() -> Stdio, _); 2] =
+            [(&create_closed_pipe, 0), (&open_full_device, 1)];
+        for (open_output, expected_status) in cases {
+            let mut command = create_command(&shell, arguments);
+            let status = command.stdout(open_output()).stderr(open_output()).status();
+            assert_eq!(status.unwrap().code(), Some(expected_status), "{arguments}");
+            fs::remove_file(shell.get_directory().join("s0").join(written_file)).unwrap();
+        }
+    }
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn command_disables_core_dumps_before_it_reads_a_key() {
+    let mut shell = Shell::start();
+    // Opening the pipe for writing waits until the command opens it.
+    let limits = shell.run(
+        r#"mkfifo -m 600 key; ulimit -c "$(ulimit -H -c)"
+frostproof sign --group g --public-key key file 2> /dev/null &
+{ grep 'core file' /proc/$!/limits >&2; } > key; wait"#,
+    );
+    let values = Vec::from_iter(limits.split_whitespace().skip(4).take(2));
+    assert_eq!(values, ["0", "0"], "{limits}");
 }

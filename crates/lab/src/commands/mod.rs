@@ -52,7 +52,16 @@ enum Command {
 
 /// Runs the command line `arguments`, whose first item is the program name.
 pub fn run_from(arguments: impl IntoIterator<Item = impl Into<OsString> + Clone>) -> ExitCode {
-    let result = match Arguments::parse_from(arguments).command {
+    run_command(Arguments::parse_from(arguments).command).unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}
+
+fn run_command(command: Command) -> Result<ExitCode> {
+    // A cluster's description holds its token.
+    frostproof_node::disable_core_dumps().context("cannot disable core dumps")?;
+    let exit_code = match command {
         Command::Demo(arguments) => run_async(arguments.run()),
         Command::Init(arguments) => arguments.run(),
         Command::Up(arguments) => run_async(arguments.run()),
@@ -64,11 +73,9 @@ pub fn run_from(arguments: impl IntoIterator<Item = impl Into<OsString> + Clone>
         Command::Check(arguments) => run_async(arguments.run()),
         Command::Simulate(arguments) => arguments.run(),
         Command::Node(arguments) => arguments.run(),
-    };
-    result.unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
-        ExitCode::FAILURE
-    })
+    }?;
+    frostproof_node::output::check_output()?;
+    Ok(exit_code)
 }
 
 fn run_async(command: impl Future<Output = Result<ExitCode>>) -> Result<ExitCode> {

@@ -1,12 +1,13 @@
 //! Shows changes to a signer's approvals in plain words, and asks its operator to confirm them.
 
 use std::{
-    io::{self, IsTerminal, Write},
+    io::{self, IsTerminal},
     path::Path,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use frostproof_formats::compute_key_id;
+use frostproof_node::output::check_complete_output;
 use frostproof_protocol::{Format, Manifest, Name};
 use frostproof_provision::approvals::{Decisions, Requester, Review};
 
@@ -41,7 +42,7 @@ impl Consent {
     pub fn confirm_changes(&self, changes: &[Review]) -> Result<()> {
         if !self.yes && !changes.is_empty() {
             print!("Apply these changes to {} group(s)? [y/N] ", changes.len());
-            io::stdout().flush()?;
+            check_complete_output().context("nothing was approved")?;
             let mut answer = String::new();
             io::stdin().read_line(&mut answer)?;
             ensure!(
