@@ -8,7 +8,7 @@ an earlier failure before it waits for the journal's lock. A call that waited be
 | option | result |
 | --- | --- |
 | Look for a failure again after the fsync (0.3.0). | A worker releases the lock just before it records its failure. Suspended between the two, it was still missed. |
-| `Keyspace::flush(true)` | Rejected from reading fjall: that rotation schedules no compaction. A gateway that persists before its memtable fills would reach 30 tables in level 0, where fjall halts writes for good. |
+| `Keyspace::flush(true)` | That rotation schedules no compaction. A gateway that persists before its memtable fills reaches 30 tables in level 0, where fjall halts writes for good: `tables_of_frequent_persists_are_compacted` hangs with it. |
 | **`rotate_memtable`, then `flush(false)` on the caller's thread** | The purge depends only on tables, each of which one thread writes and syncs. A worker that fails leaves the memtable sealed, so the caller writes it again or fails too. |
 
 Recovery skips the journal's batches that a table already holds, so a journal that lost a write cannot hide newer values.
