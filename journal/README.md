@@ -82,6 +82,7 @@ One entry for each key decision, with its options, figures and failures.
 | [signer-cpu](signer-cpu.md) | The signer's CPU time |
 | [isolation](isolation.md) | Withheld large packages, the stall after an outage, T17 and T10 |
 | [isolation-profiles](isolation-profiles.md) | Where one group's burst delays the others |
+| [token-lease](token-lease.md) | Confirming a token without a lease |
 | [unapproved-requesters](unapproved-requesters.md) | An unapproved requester and its group's circuit |
 | [signer-fairness](signer-fairness.md) | Sharing a signer among coordinators and groups |
 | [signer-policy](signer-policy.md) | Which declines are signed |

@@ -44,7 +44,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has not joined the cluster"
-          description: "The field boot_gate of its /v1/status names the peer that it waits for."
+          description: "/readyz on its API port names what it waits for."
       - alert: FrostproofGatewayNotReady
         expr: frostproof_gateway_ready == 0 and frostproof_gateway_boot_gate_open == 1
         for: 2m

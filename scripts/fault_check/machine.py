@@ -11,6 +11,7 @@ import sys
 import tarfile
 import time
 import urllib.error
+import urllib.error
 import urllib.request
 from collections.abc import Callable
 from pathlib import Path
@@ -130,7 +131,12 @@ class Machine:
         return fetch_document(f"{url}/v1/status", self.cluster["token"])
 
     def _is_leader(self) -> bool:
-        is_leader = bool(self._fetch_status(self.name)["leader"] == self.nodes[0]["name"])
+        try:
+            is_leader = bool(self._fetch_status(self.name)["leader"] == self.nodes[0]["name"])
+        except urllib.error.HTTPError as error:
+            if error.code != 503:
+                raise
+            is_leader = False
         # Each gateway must read its status before the leader's fault changes it.
         time.sleep(0.5)
         return is_leader

@@ -80,6 +80,7 @@ impl AcceptanceDriver {
                 (manifest.get_group(group).is_none()).then(|| (index, group.clone()))
             }));
         let mut submissions = Vec::with_capacity(requests.len());
+        let mut rejections = Vec::new();
         let answers = join_all(requests.into_iter().map(|request| {
             let (sender, receiver) = oneshot::channel();
             let submission = request.and_then(|request| {
@@ -94,7 +95,7 @@ impl AcceptanceDriver {
                 )
             });
             match submission {
-                Err(problem) => drop(sender.send(Err(problem))),
+                Err(problem) => rejections.push((sender, problem)),
                 Ok(submission) => submissions.push((sender, submission)),
             }
             receiver.map(|answer| {
@@ -102,6 +103,13 @@ impl AcceptanceDriver {
                     .map_err(|_| Problem::new(ErrorCode::Unavailable, "this gateway is stopping"))?
             })
         }));
+        if !rejections.is_empty() {
+            self.update_acceptor(|acceptor| {
+                for (sender, problem) in rejections {
+                    acceptor.handle_rejection(sender, caller.token.token_hash, problem);
+                }
+            });
+        }
         let reads_disk = |(_, submission): &(_, Submission)| submission.may_be_stored(reader);
         if call_size == CallSize::Large || !submissions.iter().any(reads_disk) {
             self.start_submissions(call_size, std::mem::take(&mut submissions));
@@ -222,7 +230,7 @@ impl AcceptanceDriver {
         let state = self.state.clone();
         let answers = self.jobs.run_read(move || {
             let reader = barrier.map(|()| state.reader.clone());
-            Vec::from_iter(look_up.run(reader, &state.get_manifest()))
+            look_up.run(reader, &state.get_manifest())
         });
         for (sender, answer) in answers.await {
             drop(sender.send(answer));

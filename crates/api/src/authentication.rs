@@ -1,6 +1,10 @@
 //! Bearer tokens. Only their SHA-256 digests are stored.
+//!
+//! No call that starts after a committed revocation gets data. The local token table may lag, so it
+//! is only a filter. A response leaves after a read barrier that began after the call, or after the
+//! commit of the call's own `Authorized` command (`journal/token-lease.md`).
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use axum::{
     extract::{FromRef, FromRequestParts},
@@ -9,18 +13,15 @@ use axum::{
 use frostproof_node::get_unix_ms;
 use frostproof_protocol::{Group, Hash, Name};
 use frostproof_store::{Command, StoreReader, TokenLimits, TokenRecord, TokenScope};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use crate::{
     barrier::ReadBarrier,
-    isolation::IsolationMonitor,
+    call_memory::UnreadBody,
     local_state::LocalState,
     problem::{ErrorCode, Problem},
     token_clocks::TokenClock,
 };
-
-/// How often a diagnostic call that waits for the lease checks whether a leader is known.
-const LEADER_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Returns 256 random bits, with a prefix that secret scanners can match.
 pub fn generate_token() -> String {
@@ -57,7 +58,8 @@ pub(crate) fn create_token_record(
 }
 
 /// Proves that the call carries a token that is neither revoked nor expired, and that is not
-/// read-only unless the method is safe.
+/// read-only unless the method is safe. As an extractor, it also proves that the local state has
+/// everything that was committed before `received_at`.
 #[derive(Clone)]
 pub(crate) struct Caller {
     pub token: Arc<TokenRecord>,
@@ -102,22 +104,77 @@ where
     type Rejection = Problem;
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Problem> {
-        let received_at = Instant::now();
-        let token = Arc::<Authenticator>::from_ref(state)
-            .authenticate_token(&compute_token_hash(parts)?, received_at)
-            .await?;
-        if token.limits.is_read_only && !parts.method.is_safe() {
-            let detail = format!("token {} is read-only", token.id);
-            return Err(Problem::new(ErrorCode::Forbidden, detail));
+        let authenticator = Arc::<Authenticator>::from_ref(state);
+        (authenticator.authenticate_call(parts, &compute_token_hash(parts)?)).await
+    }
+}
+
+/// The caller of a submission, whose token may have passed only the local filter. So a new request
+/// waits for nothing but its commit.
+pub(crate) struct Submitter {
+    caller: Caller,
+    authenticator: Arc<Authenticator>,
+}
+
+impl<S: Sync> FromRequestParts<S> for Submitter
+where
+    Arc<Authenticator>: FromRef<S>,
+{
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Problem> {
+        let authenticator = Arc::<Authenticator>::from_ref(state);
+        let token_hash = compute_token_hash(parts)?;
+        let caller = match authenticator.check_token(&token_hash) {
+            Ok(token)
+                if !token.limits.is_read_only
+                    && !authenticator.clock.needs_peer_clock(&token)
+                    && !authenticator.barrier.is_lagging() =>
+            {
+                Caller {
+                    token,
+                    received_at: Instant::now(),
+                }
+            }
+            _ => authenticator.authenticate_call(parts, &token_hash).await?,
+        };
+        Ok(Self {
+            caller,
+            authenticator,
+        })
+    }
+}
+
+impl Submitter {
+    /// Confirms the token before an error of `submit` leaves. A success must consist of answers of
+    /// the acceptor, which confirms the token itself, or follow a call of [`Self::confirm_token`].
+    pub async fn run<T>(
+        &self,
+        submit: impl AsyncFnOnce(&Caller) -> Result<T, Problem>,
+    ) -> Result<T, Problem> {
+        let result = submit(&self.caller).await;
+        // `Unavailable` has no data, and a client should not wait for a second timeout.
+        if let Err(problem) = &result
+            && !matches!(
+                problem.get_code(),
+                ErrorCode::Unavailable | ErrorCode::Unauthenticated
+            )
+        {
+            self.confirm_token().await?;
         }
-        Ok(Self { token, received_at })
+        result
+    }
+
+    pub async fn confirm_token(&self) -> Result<(), Problem> {
+        let Caller { token, received_at } = &self.caller;
+        self.authenticator.barrier.synchronize(*received_at).await?;
+        self.authenticator.check_token(&token.token_hash).map(drop)
     }
 }
 
 pub(crate) struct Authenticator {
     reader: StoreReader,
     barrier: Arc<ReadBarrier>,
-    isolation: Arc<IsolationMonitor>,
     clock: Arc<TokenClock>,
 }
 
@@ -125,47 +182,41 @@ impl Authenticator {
     pub fn new(
         reader: StoreReader,
         barrier: Arc<ReadBarrier>,
-        isolation: Arc<IsolationMonitor>,
         clock: Arc<TokenClock>,
     ) -> Arc<Self> {
         Arc::new(Self {
             reader,
             barrier,
-            isolation,
             clock,
         })
     }
 
-    /// Fails if the token has expired, or a call that revoked it has returned.
-    pub async fn authenticate_token(
-        &self,
-        token_hash: &Hash,
-        received_at: Instant,
-    ) -> Result<Arc<TokenRecord>, Problem> {
-        let get_token = || self.reader.get_token(token_hash);
-        loop {
-            self.barrier.acquire_lease().await?;
-            let token = match get_token() {
-                Some(token) => token,
-                None => {
-                    // Another gateway may have issued the token a moment ago.
-                    self.barrier.synchronize(received_at).await?;
-                    get_token().ok_or_else(Problem::from_revoked_token)?
-                }
-            };
-            if !self.clock.needs_peer_clock(&token) {
-                return self.clock.check_expiry(token);
-            }
-            // The lease can expire during this wait, so the check repeats.
+    async fn authenticate_call(&self, parts: &Parts, token_hash: &Hash) -> Result<Caller, Problem> {
+        let received_at = Instant::now();
+        let _body_permit = parts.extensions.get().map(UnreadBody::charge).transpose()?;
+        self.barrier.synchronize(received_at).await?;
+        if let Some(token) = self.reader.get_token(token_hash) {
             self.clock.wait_for_peer_clock(&token).await?;
         }
+        let token = self.check_token(token_hash)?;
+        if token.limits.is_read_only && !parts.method.is_safe() {
+            let detail = format!("token {} is read-only", token.id);
+            return Err(Problem::new(ErrorCode::Forbidden, detail));
+        }
+        Ok(Caller { token, received_at })
     }
 
-    /// Fails if the token's revocation has been committed, which the lease does not rule out.
+    /// Fails if the token's revocation has been committed, even during the call.
     pub async fn confirm_token(&self, token: &TokenRecord) -> Result<(), Problem> {
         self.barrier.synchronize(Instant::now()).await?;
-        let token = self.reader.get_token(&token.token_hash);
-        token.map(drop).ok_or_else(Problem::from_revoked_token)
+        self.check_token(&token.token_hash).map(drop)
+    }
+
+    /// Judges by the local token table, which may lag.
+    pub fn check_token(&self, token_hash: &Hash) -> Result<Arc<TokenRecord>, Problem> {
+        let token = self.reader.get_token(token_hash);
+        self.clock
+            .check_expiry(token.ok_or_else(Problem::from_revoked_token)?)
     }
 
     /// Judges by the local token table, which may lag.
@@ -193,46 +244,6 @@ where
             ));
         }
         Ok(Self(caller))
-    }
-}
-
-/// Like [`Caller`], but a gateway without a leader relies on its local token table: status and
-/// metrics are needed most during an outage, and contain no client's data.
-pub(crate) struct DiagnosticCaller(pub Arc<TokenRecord>);
-
-impl<S: Sync> FromRequestParts<S> for DiagnosticCaller
-where
-    Arc<Authenticator>: FromRef<S>,
-{
-    type Rejection = Problem;
-
-    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Problem> {
-        let token_hash = compute_token_hash(parts)?;
-        let authenticator = Arc::<Authenticator>::from_ref(state);
-        let Authenticator {
-            reader,
-            barrier,
-            isolation,
-            clock,
-        } = &*authenticator;
-        let get_token = || reader.get_token(&token_hash);
-        if get_token().is_some() {
-            let wait_until_leaderless = async {
-                while isolation.has_leader() {
-                    sleep(LEADER_CHECK_INTERVAL).await;
-                }
-            };
-            tokio::select! {
-                lease = barrier.acquire_lease() => if isolation.has_leader() { lease? },
-                () = wait_until_leaderless => {}
-            }
-            if let Some(token) = get_token()
-                && !(isolation.has_leader() && clock.needs_peer_clock(&token))
-            {
-                return clock.check_expiry(token).map(Self);
-            }
-        }
-        Ok(Self(Caller::from_request_parts(parts, state).await?.token))
     }
 }
 

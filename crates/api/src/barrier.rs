@@ -1,17 +1,15 @@
-//! Read barriers, and the lease that spares most calls one.
+//! Read barriers. Every response that depends on the replicated state waits for one here.
 //!
 //! The log serves concurrent barriers with one round. Calls must not queue for a lock here: each
 //! would then wait for its predecessor's thread to be scheduled (`journal/overload.md`).
 
 use std::{
     sync::{Arc, Mutex, MutexGuard},
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 
-use tokio::{
-    sync::Semaphore,
-    time::{Instant, timeout},
-};
+use frostproof_replication::Status;
+use tokio::time::{Instant, timeout};
 
 use crate::{
     CommandLog, LogError,
@@ -20,21 +18,23 @@ use crate::{
     problem::{ErrorCode, Problem},
 };
 
-/// A gateway trusts its token table for this long after the start of a successful barrier, so a
-/// submission needs no barrier of its own. A revocation answers only after this long.
-pub(crate) const LEASE_DURATION: Duration = Duration::from_secs(1);
-/// A call that finds an older lease renews it in the background.
-const LEASE_RENEWAL_AGE: Duration = Duration::from_millis(250);
+/// How far the state that admission control counts may lag, and the interval of the probes for that.
+const MAX_LAG: Duration = Duration::from_secs(1);
 /// A gateway that applies nothing completes a barrier only if it has missed nothing.
 const BLOCKED_DISK_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(crate) struct ReadBarrier {
     log: Arc<dyn CommandLog>,
     isolation: Arc<IsolationMonitor>,
-    /// The local state contains everything that was committed before this time, on both clocks.
-    synchronized_at: Mutex<Option<(Instant, SystemTime)>>,
-    /// Held during a renewal of the lease.
-    renewal_permit: Arc<Semaphore>,
+    progress: Mutex<Progress>,
+}
+
+#[derive(Default)]
+struct Progress {
+    /// The local state contains everything that was committed before this time.
+    synchronized_at: Option<Instant>,
+    /// When the last barrier started that no call waits for.
+    probed_at: Option<Instant>,
 }
 
 impl ReadBarrier {
@@ -42,83 +42,84 @@ impl ReadBarrier {
         Arc::new(Self {
             log,
             isolation,
-            synchronized_at: Mutex::default(),
-            renewal_permit: Arc::new(Semaphore::new(1)),
+            progress: Mutex::default(),
         })
     }
 
     /// Returns once the local state contains everything that was committed before `instant`.
     pub async fn synchronize(&self, instant: Instant) -> Result<(), Problem> {
-        if (self.lock_synchronized_at()).is_some_and(|(started_at, _)| started_at > instant) {
+        if self.lock_progress().synchronized_at > Some(instant) {
             return Ok(());
         }
         let isolation = self.isolation.get_token();
         let barrier = isolation.run_until_cancelled(self.run_barrier());
-        let is_disk_blocked = self.log.get_status().is_disk_blocked;
-        let duration = if is_disk_blocked {
-            BLOCKED_DISK_TIMEOUT
-        } else {
-            LOG_TIMEOUT
+        let duration = match self.log.get_status().is_disk_blocked {
+            true => BLOCKED_DISK_TIMEOUT,
+            false => LOG_TIMEOUT,
         };
         let mut cause = match timeout(duration, barrier).await {
             Ok(Some(Ok(()))) => return Ok(()),
             Ok(Some(Err(error))) => error.to_string(),
-            Ok(None) if is_disk_blocked => {
-                format!("{ISOLATED_CAUSE}, and its disk is full or blocked")
-            }
             Ok(None) => ISOLATED_CAUSE.to_owned(),
-            Err(_) if is_disk_blocked => "its disk is full or blocked".to_owned(),
-            Err(_) => format!("no leader answered within {LOG_TIMEOUT:?}"),
+            Err(_) => {
+                format!("no leader answered, or the log was not applied, within {duration:?}")
+            }
         };
-        let gate = self.log.get_status().gate;
-        if !gate.is_open() {
-            cause = format!("{cause}; it has not joined the cluster: {gate}");
+        if let Some(unreadiness) = describe_unreadiness(&self.log.get_status())
+            && !cause.contains(&unreadiness)
+        {
+            cause = format!("{unreadiness}; {cause}");
         }
         let detail = format!("this gateway cannot confirm that its state is current: {cause}");
         Err(Problem::new(ErrorCode::Unavailable, detail))
     }
 
-    /// Returns once the local state is at most [`LEASE_DURATION`] old.
-    pub async fn acquire_lease(self: &Arc<Self>) -> Result<(), Problem> {
-        // The monotonic clock stops while the machine is suspended, so the wall clock counts too.
-        let age = (self.lock_synchronized_at()).map_or(Duration::MAX, |(instant, system_time)| {
-            (instant.elapsed()).max(system_time.elapsed().unwrap_or_default())
-        });
-        if age >= LEASE_DURATION {
-            return self.synchronize(Instant::now()).await;
+    /// Returns whether the local state is too old for admission control, and starts a probe if one is
+    /// due. No answer's correctness depends on this.
+    pub fn is_lagging(self: &Arc<Self>) -> bool {
+        let (mut progress, now) = (self.lock_progress(), Instant::now());
+        let Some(synchronized_at) = progress.synchronized_at else {
+            return true;
+        };
+        if let Some(probed_at) = progress.probed_at.filter(|at| *at > synchronized_at) {
+            return now - probed_at > MAX_LAG;
         }
-        if age >= LEASE_RENEWAL_AGE
-            && let Ok(permit) = self.renewal_permit.clone().try_acquire_owned()
-        {
+        if now - synchronized_at > MAX_LAG {
+            progress.probed_at = Some(now);
             let barrier = self.clone();
-            tokio::spawn(async move {
-                // After a failure the lease expires, and calls report the cause themselves.
-                let _ = timeout(LOG_TIMEOUT, barrier.run_barrier()).await;
-                drop(permit);
-            });
+            // After a failure, calls wait for barriers and report the cause themselves.
+            tokio::spawn(async move { barrier.synchronize(now).await });
         }
-        Ok(())
+        false
     }
 
     async fn run_barrier(&self) -> Result<(), LogError> {
-        let started_at = (Instant::now(), SystemTime::now());
+        let started_at = Instant::now();
         self.log.read_barrier().await?;
-        let mut synchronized_at = self.lock_synchronized_at();
-        *synchronized_at = synchronized_at.max(Some(started_at));
+        let synchronized_at = &mut self.lock_progress().synchronized_at;
+        *synchronized_at = Some(started_at).max(*synchronized_at);
         Ok(())
     }
 
-    fn lock_synchronized_at(&self) -> MutexGuard<'_, Option<(Instant, SystemTime)>> {
-        self.synchronized_at
-            .lock()
-            .expect("barrier lock is poisoned")
+    fn lock_progress(&self) -> MutexGuard<'_, Progress> {
+        self.progress.lock().expect("barrier lock is poisoned")
     }
+}
+
+/// Returns why the gateway is not ready, for `/readyz` and for each call whose barrier fails.
+pub(crate) fn describe_unreadiness(status: &Status) -> Option<String> {
+    Some(match (status.gate.is_open(), status.leader_index) {
+        _ if status.is_ready() => return None,
+        _ if status.is_disk_blocked => "its disk is blocked or full".to_owned(),
+        (true, Some(_)) => "it is much slower than the other gateways".to_owned(),
+        (true, None) => ISOLATED_CAUSE.to_owned(),
+        (false, _) => format!("it has not joined the cluster: {}", status.gate),
+    })
 }
 
 #[cfg(test)]
 mod tests {
     use bytes::Bytes;
-    use frostproof_replication::Status;
     use futures::{FutureExt, future::BoxFuture};
     use tokio::sync::Barrier;
 
@@ -154,33 +155,27 @@ mod tests {
         assert!(
             problem
                 .into_detail()
-                .contains("its disk is full or blocked")
+                .contains("its disk is blocked or full")
         );
     }
 
-    /// Returns whether a lease is granted without a barrier. No monotonic time passes.
-    fn is_lease_valid(wall_clock_age: Duration) -> bool {
-        let log = Arc::new(PairingLog(Barrier::new(2), Status::default()));
+    #[tokio::test(start_paused = true)]
+    async fn gateway_lags_from_an_overdue_probe_until_the_next_barrier() {
+        let status = Status {
+            leader_index: Some(0),
+            ..Status::default()
+        };
+        let log = Arc::new(PairingLog(Barrier::new(2), status));
         let barrier = ReadBarrier::new(log.clone(), IsolationMonitor::start(log));
-        // The margin keeps a slow test thread from ending the lease.
-        let system_time = SystemTime::now() + Duration::from_secs(3600) - wall_clock_age;
-        *barrier.lock_synchronized_at() = Some((Instant::now(), system_time));
-        barrier.acquire_lease().now_or_never().is_some()
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn suspension_that_stops_the_monotonic_clock_ends_the_lease() {
-        assert!(is_lease_valid(Duration::ZERO));
-        assert!(!is_lease_valid(Duration::from_secs(3605)));
-    }
-
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "known issue: the lease outlasts the suspension")]
-    async fn known_issue_suspension_that_stops_both_clocks_prolongs_the_lease() {
-        assert!(
-            !is_lease_valid(Duration::ZERO),
-            "known issue: the lease outlasts the suspension"
-        );
+        assert!(barrier.is_lagging());
+        let now = Instant::now();
+        tokio::try_join!(barrier.synchronize(now), barrier.synchronize(now)).unwrap();
+        tokio::time::sleep(100 * MAX_LAG).await;
+        assert!(!barrier.is_lagging(), "an idle period is no lag");
+        tokio::time::sleep(2 * MAX_LAG).await;
+        assert!(barrier.is_lagging());
+        barrier.synchronize(Instant::now()).await.unwrap();
+        assert!(!barrier.is_lagging());
     }
 
     #[tokio::test]

@@ -43,9 +43,7 @@ impl BodyReader {
             .read_body_of(token_hash, received_at, body, max_bytes)
             .await?;
         // The token may have been revoked, or have expired, during the upload.
-        self.authenticator
-            .authenticate_token(&token_hash, received_at)
-            .await?;
+        self.authenticator.check_token(&token_hash)?;
         Ok(body)
     }
 

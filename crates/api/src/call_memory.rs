@@ -22,6 +22,21 @@ pub(crate) struct ResponseCharge {
     _permit: Arc<MemoryPermit>,
 }
 
+/// The extension of a request whose body the connection buffers until a handler reads it.
+#[derive(Clone)]
+pub(crate) struct UnreadBody {
+    pub memory: Arc<CallMemory>,
+    pub owner: Hash,
+    pub max_buffered_bytes: usize,
+}
+
+impl UnreadBody {
+    /// A call holds the permit while it waits before it reads its body.
+    pub fn charge(&self) -> Result<MemoryPermit, Problem> {
+        self.memory.charge_call(self.owner, self.max_buffered_bytes)
+    }
+}
+
 pub(crate) struct CallMemory {
     call_budget: Arc<MemoryBudget>,
     response_budget: Arc<MemoryBudget>,

@@ -92,3 +92,49 @@ impl Jobs {
         queue.run_job(Some(token_hash), job).await
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::{collections::HashSet, sync::RwLock, thread};
+
+    use futures::{FutureExt, future::join_all};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn queued_jobs_share_a_bounded_number_of_threads() {
+        const JOB_COUNT: usize = 100;
+        let jobs = Jobs::new(2, CallMemory::new(&Default::default()));
+        // No job ends before all are queued, so without a bound each would get a thread.
+        let gate = Arc::new(RwLock::new(()));
+        let create_job = || {
+            let gate = gate.clone();
+            move || gate.read().map(|_| thread::current().id()).unwrap()
+        };
+        let (id_sender, list_thread_ids) = std::sync::mpsc::channel();
+        let run_jobs = async |_| {
+            let (list_job, id_sender) = (create_job(), id_sender.clone());
+            let build_list = move || {
+                id_sender
+                    .send(list_job())
+                    .map_err(Problem::from_unavailable)
+            };
+            let (read_id, computation_id, response) = tokio::join!(
+                jobs.run_read(create_job()),
+                jobs.run_computation(None, CallSize::Large, create_job()),
+                jobs.build_list_response(Hash([0; 32]), build_list),
+            );
+            response.unwrap();
+            [read_id, computation_id]
+        };
+        let mut calls = Vec::from_iter((0..JOB_COUNT).map(|index| Box::pin(run_jobs(index))));
+        {
+            let _guard = gate.write().unwrap();
+            assert!(calls.iter_mut().all(|call| call.now_or_never().is_none()));
+        }
+        let mut thread_ids = HashSet::<_>::from_iter(join_all(calls).await.concat());
+        thread_ids.extend(list_thread_ids.try_iter());
+        // Four read, one computes and one lists.
+        assert!(thread_ids.len() <= 6, "{} threads", thread_ids.len());
+    }
+}

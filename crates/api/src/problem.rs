@@ -142,7 +142,7 @@ impl Problem {
     pub(crate) fn from_revoked_token() -> Self {
         Self::new(
             ErrorCode::Unauthenticated,
-            "the token is unknown or revoked",
+            "the token is unknown or revoked, or has expired",
         )
     }
 

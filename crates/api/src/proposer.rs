@@ -4,22 +4,33 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use frostproof_store::{Command, Response, TokenRecord};
+use tokio::time::Instant;
 
 use crate::{
     command_log::CommandLog,
     isolation::{ISOLATED_CAUSE, IsolationMonitor},
     limits::LOG_TIMEOUT,
+    local_state::LocalState,
     problem::{ErrorCode, Problem},
 };
 
 pub(crate) struct Proposer {
     log: Arc<dyn CommandLog>,
     isolation: Arc<IsolationMonitor>,
+    state: Arc<LocalState>,
 }
 
 impl Proposer {
-    pub fn new(log: Arc<dyn CommandLog>, isolation: Arc<IsolationMonitor>) -> Arc<Self> {
-        Arc::new(Self { log, isolation })
+    pub fn new(
+        log: Arc<dyn CommandLog>,
+        isolation: Arc<IsolationMonitor>,
+        state: Arc<LocalState>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            log,
+            isolation,
+            state,
+        })
     }
 
     /// `command` takes effect only if `token` is not revoked first.
@@ -28,10 +39,40 @@ impl Proposer {
         token: &TokenRecord,
         command: Command,
     ) -> Result<Response, Problem> {
-        let command = command.require_token(token.token_hash);
-        match self.propose_commands(vec![command.encode()]).await?[0] {
+        let encoded = command.clone().require_token(token.token_hash).encode();
+        match self.propose_commands(vec![encoded]).await?[0] {
+            // The log may commit a proposal twice, and report the response to the second copy.
+            Response::Unauthorized if self.has_taken_effect(&command).await? => {
+                Ok(Response::Unchanged)
+            }
             Response::Unauthorized => Err(Problem::from_revoked_token()),
             response => Ok(response),
+        }
+    }
+
+    async fn has_taken_effect(&self, command: &Command) -> Result<bool, Problem> {
+        self.state.barrier.synchronize(Instant::now()).await?;
+        let has_token = |token_hash| self.state.reader.get_token(token_hash).is_some();
+        match command {
+            Command::AddToken(record) => Ok(has_token(&record.token_hash)),
+            Command::RevokeToken { token_hash } => Ok(!has_token(token_hash)),
+            Command::SetRetention(policy) => {
+                Ok(*self.state.reader.get_retention_policy() == *policy)
+            }
+            Command::Finish {
+                request_id,
+                outcome,
+            }
+            | Command::FinishWithUnconfirmedTime {
+                request_id,
+                outcome,
+            } => {
+                let stored = self.state.read_request(*request_id).await?;
+                Ok(stored.and_then(|stored| stored.outcome).as_ref() == Some(outcome))
+            }
+            _ => Err(Problem::from_unavailable(
+                "the commit is not confirmed: the token was revoked or expired during the call",
+            )),
         }
     }
 

@@ -6,7 +6,7 @@ use std::{sync::Arc, time::Duration};
 use axum::{
     body::{Body, BodyDataStream, Bytes, HttpBody},
     extract::{Request, State},
-    http::header,
+    http::{Version, header},
     middleware::Next,
     response::Response,
 };
@@ -20,7 +20,9 @@ use tokio_util::task::{TaskTracker, task_tracker::TaskTrackerToken};
 
 use crate::{
     authentication::{Authenticator, hash_bearer_token},
-    call_memory::{CallMemory, ResponseCharge, create_call_memory_problem, get_body_bytes},
+    call_memory::{
+        CallMemory, ResponseCharge, UnreadBody, create_call_memory_problem, get_body_bytes,
+    },
     limits::SMALL_BODY_BYTES,
     memory_budget::MemoryPermit,
     problem::Problem,
@@ -32,6 +34,8 @@ const CALL_BYTES: usize = 8 << 10;
 const INCLUDED_BYTES: usize = 2 << 10;
 /// A connection takes a large response in slices of this size, and buffers about one of them.
 pub(crate) const SLICE_BYTES: usize = 32 << 10;
+/// What an HTTP/2 client can send before a handler reads any of it.
+pub(crate) const RECEIVE_WINDOW_BYTES: u32 = 1 << 20;
 const SLICE_TIMEOUT: Duration = Duration::from_secs(15);
 /// The owner of all calls whose token this gateway does not know.
 const UNKNOWN_TOKEN_HASH: Hash = Hash([0; 32]);
@@ -66,10 +70,19 @@ fn compute_call_bytes(request: &Request) -> usize {
     CALL_BYTES + header_bytes.saturating_sub(INCLUDED_BYTES) + body_bytes
 }
 
+/// Returns what the connection can buffer of the body beyond `compute_call_bytes`.
+fn compute_max_buffered_bytes(request: &Request) -> usize {
+    if request.version() < Version::HTTP_2 {
+        return 0;
+    }
+    let body_bytes = request.body().size_hint().upper().unwrap_or(u64::MAX);
+    (body_bytes.min(RECEIVE_WINDOW_BYTES.into()) as usize).saturating_sub(SMALL_BODY_BYTES)
+}
+
 /// Also counts the call as in progress, for a shutdown.
 pub(crate) async fn meter_response(
     State(meter): State<Arc<ResponseMeter>>,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
     let call = meter.calls.token();
@@ -77,9 +90,17 @@ pub(crate) async fn meter_response(
     let valid_hash = token_hash.filter(|hash| meter.authenticator.is_token_valid(hash));
     // A call without a token, such as a probe, is never refused.
     let call_bytes = token_hash.map_or(0, |_| compute_call_bytes(&request));
-    let mut permit = meter
-        .memory
-        .charge_call(valid_hash.unwrap_or(UNKNOWN_TOKEN_HASH), call_bytes)?;
+    let owner = valid_hash.unwrap_or(UNKNOWN_TOKEN_HASH);
+    let mut permit = meter.memory.charge_call(owner, call_bytes)?;
+    let max_buffered_bytes = compute_max_buffered_bytes(&request);
+    if max_buffered_bytes > 0 {
+        let memory = meter.memory.clone();
+        (request.extensions_mut()).insert(UnreadBody {
+            memory,
+            owner,
+            max_buffered_bytes,
+        });
+    }
     // Such a response may hold an acknowledgement, or a token that is shown only once.
     let has_effect = !request.method().is_safe();
     let is_proxied = valid_hash.is_some() && request.headers().contains_key(header::VIA);

@@ -44,7 +44,7 @@ use crate::{
     extract::MAX_WAIT_SECONDS,
     limits::{IDLE_TIMEOUT, SMALL_BODY_BYTES, STALL_TIMEOUT},
     lingering_stream::LingeringStream,
-    response_meter::SLICE_BYTES,
+    response_meter::{RECEIVE_WINDOW_BYTES, SLICE_BYTES},
     returned_enrollments::commit_returned_enrollments,
     routes::{Parts, build_router},
     serve_error::ServeError,
@@ -280,6 +280,7 @@ fn configure_http() -> auto::Builder<TokioExecutor> {
         .header_read_timeout(IDLE_TIMEOUT);
     http.http2()
         .timer(TokioTimer::new())
+        .initial_connection_window_size(RECEIVE_WINDOW_BYTES)
         .max_send_buf_size(SLICE_BYTES)
         .keep_alive_interval(IDLE_TIMEOUT)
         .max_concurrent_streams(MAX_CONCURRENT_STREAMS);

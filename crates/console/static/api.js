@@ -6,7 +6,7 @@
  * @typedef {{name: string, reported_by: string, round_trip_ms: number, failure_count: number}} SlowSigner
  * @typedef {{state: string, reason: ?string, since_unix_ms: number}} Outage
  * @typedef {Record<string, Outage>} Outages By node name.
- * @typedef {{leader: ?string, gateway: ?string, ready: boolean, boot_gate: string, version: string,
+ * @typedef {{leader: ?string, gateway: ?string, ready: boolean, version: string,
  *   deployment_id: string, manifest_serial: number, signer_count: number, now_unix_ms: number,
  *   signed_request_count: number, refused_request_count: number, pending_request_count: number,
  *   is_counted_from_start: boolean, oldest_pending_unix_ms: ?number, exclusion_count: number, banned_coordinator_count: number,

@@ -32,7 +32,7 @@ export class State {
       /** @type {Status} */
       const status = await fetchJson(["status"], {}, STATUS_TIMEOUT_MS);
       this.identity = `${status.deployment_id} · ${status.gateway} · ${status.version}`;
-      if (!status.ready) throw new Error(`this gateway is not ready: ${describeReadiness(status)}`);
+      if (!status.ready) throw new Error("this gateway is not ready: its /readyz names the cause");
       this.status = status;
     } catch (error) {
       this.status = null;
@@ -79,12 +79,6 @@ export class State {
 
 /** Every report lists the coordinators, so an empty one means that the leader has not reported yet. */
 export const getLeaderReport = (/** @type {{status: ?Status}} */ { status }) => (status?.cluster.coordinators.length ? status.cluster : null);
-
-/** @param {Status} status */
-function describeReadiness(status) {
-  if (status.boot_gate !== "open") return `its boot gate is ${status.boot_gate}`;
-  return status.leader === null ? "it knows no leader" : "its /readyz names the cause";
-}
 
 /**
  * @param {Group[]} groups

@@ -109,11 +109,9 @@ async function testEvidence() {
 }
 
 async function testOutageAndSignOut() {
-  await page.route(/\/v1\/status/, async (route) => {
-    const status = await (await route.fetch()).json();
-    await route.fulfill({ json: { ...status, ready: false, leader: null, boot_gate: "waiting for peer gateway-2" } });
-  });
-  await waitForError("its boot gate is waiting for peer gateway-2");
+  const detail = "this gateway cannot confirm that its state is current: it has not joined the cluster: waiting for peer gateway-2";
+  await page.route(/\/v1\/status/, (route) => route.fulfill({ status: 503, json: { detail } }));
+  await waitForError(detail);
   await page.unrouteAll({ behavior: "wait" });
   await page.context().unrouteAll({ behavior: "wait" });
   await page.context().setOffline(true);

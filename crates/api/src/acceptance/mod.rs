@@ -3,8 +3,9 @@
 //! The driver passes each [`Submission`] to the [`Acceptor`], and after any input drains
 //! `poll_output`. It commits each [`Proposal`] and reports the result, in any order. For a
 //! [`LookUp`] it passes a read barrier, runs it, and reports its end. Each call gets exactly one
-//! answer, and none is acknowledged before its commit (D1). Signatures and disk reads happen in
-//! `Submission::new`, proposals and look-ups, which any thread can run.
+//! answer, and none is acknowledged before its commit (D1). An answer other than a failure of the log
+//! follows the call's own commit or a look-up, so a revoked token gets none. Signatures and disk
+//! reads happen in `Submission::new`, proposals and look-ups, which any thread can run.
 
 mod admission;
 mod look_up;
@@ -20,14 +21,14 @@ use std::{
     time::Duration,
 };
 
-use frostproof_protocol::{Group, Name, Priority, RequestId};
+use frostproof_protocol::{Group, Hash, Name, Priority, RequestId};
 use frostproof_store::{
     ClusterView, LoadTable, Outcome, RequestHeader, RequestOrigin, Response, StoreReader,
 };
 
 use self::{
     admission::AdmissionRequest,
-    look_up::WaitingCall,
+    look_up::{RejectedCall, WaitingCall},
     proposal::{ProposalQueue, ProposedRequest, TrafficClass},
     submission::ValidRequest,
 };
@@ -78,7 +79,7 @@ pub struct Acceptor<Call> {
     /// Indexed by `TrafficClass`.
     queues: [ProposalQueue; TrafficClass::ALL.len()],
     /// The calls that arrive during one look-up share the next one, and its read barrier.
-    next_look_up: Vec<WaitingCall<Call>>,
+    next_look_up: LookUp<Call>,
     is_look_up_running: bool,
     outputs: VecDeque<Output<Call>>,
 }
@@ -94,7 +95,7 @@ impl<Call> Acceptor<Call> {
             proposed_loads: HashMap::new(),
             checked_accepted_count: 0,
             queues: TrafficClass::ALL.map(ProposalQueue::new),
-            next_look_up: Vec::new(),
+            next_look_up: LookUp::default(),
             is_look_up_running: false,
             outputs: VecDeque::new(),
         }
@@ -106,6 +107,7 @@ impl<Call> Acceptor<Call> {
 
     pub fn handle_submission(&mut self, call: Call, call_size: CallSize, submission: Submission) {
         let Submission {
+            token_hash,
             id,
             statement_hash,
             has_idempotency_key,
@@ -113,6 +115,7 @@ impl<Call> Acceptor<Call> {
         } = submission;
         let mut waiting = WaitingCall {
             call,
+            token_hash,
             id,
             statement_hash,
             rejection: None,
@@ -122,7 +125,7 @@ impl<Call> Acceptor<Call> {
             return repeated_calls.push(waiting);
         }
         if self.reader.is_pending(&id) {
-            return self.next_look_up.push(waiting);
+            return self.next_look_up.waiting_calls.push(waiting);
         }
         match request.and_then(|request| self.admit_request(request)) {
             Ok(request) => {
@@ -133,12 +136,19 @@ impl<Call> Acceptor<Call> {
             // Neither load nor a changed manifest may fail the retry of a stored request.
             Err(problem) if has_idempotency_key => {
                 waiting.rejection = Some(problem);
-                self.next_look_up.push(waiting);
+                self.next_look_up.waiting_calls.push(waiting);
             }
-            Err(problem) => self
-                .outputs
-                .push_back(Output::Answer(waiting.call, Err(problem))),
+            Err(problem) => self.handle_rejection(waiting.call, token_hash, problem),
         }
+    }
+
+    /// Answers `call` with `problem`, unless its token turns out to be revoked.
+    pub fn handle_rejection(&mut self, call: Call, token_hash: Hash, problem: Problem) {
+        (self.next_look_up.rejected_calls).push(RejectedCall {
+            call,
+            token_hash,
+            problem,
+        });
     }
 
     /// `result` has one response for each command, or the reason why the outcome is unknown.
@@ -218,7 +228,7 @@ impl<Call> Acceptor<Call> {
             return None;
         }
         self.is_look_up_running = true;
-        Some(Output::LookUp(LookUp(mem::take(&mut self.next_look_up))))
+        Some(Output::LookUp(mem::take(&mut self.next_look_up)))
     }
 
     fn admit_request(&mut self, request: ValidRequest) -> Result<ValidRequest, Problem> {
@@ -280,25 +290,26 @@ impl<Call> Acceptor<Call> {
         let header = request.header.clone();
         let (mut first_call, repeated_calls) = self.take_calls(header.id);
         // The result may already be known elsewhere when a repeated call arrives.
-        self.next_look_up.extend(repeated_calls);
-        let answer = match response {
-            Response::Applied => Ok(Box::new(Acknowledged {
-                header,
-                origin: Some(origin),
-                outcome: None,
-                group,
-                is_replayed: false,
-            })),
-            Response::Unauthorized => Err(Problem::from_revoked_token()),
-            Response::Unchanged | Response::Conflict => {
-                first_call.rejection = (response == Response::Conflict)
-                    .then(|| create_mismatch_problem(&header.group));
-                first_call.proposed = Some(Box::new((header, origin)));
-                return self.next_look_up.push(first_call);
+        self.next_look_up.waiting_calls.extend(repeated_calls);
+        first_call.rejection = match response {
+            Response::Applied => {
+                let request = Acknowledged {
+                    header,
+                    origin: Some(origin),
+                    outcome: None,
+                    group,
+                    is_replayed: false,
+                };
+                let answer = Output::Answer(first_call.call, Ok(Box::new(request)));
+                return self.outputs.push_back(answer);
             }
+            // Each may be the response to a second copy of the command.
+            Response::Unchanged => None,
+            Response::Conflict => Some(create_mismatch_problem(&header.group)),
+            Response::Unauthorized => Some(Problem::from_revoked_token()),
         };
-        self.outputs
-            .push_back(Output::Answer(first_call.call, answer));
+        first_call.proposed = Some(Box::new((header, origin)));
+        self.next_look_up.waiting_calls.push(first_call);
     }
 
     fn fail_calls(&mut self, id: RequestId, problem: &Problem) {

@@ -19,6 +19,7 @@ use crate::{
 
 /// A request in a group that its token may use.
 pub struct Submission {
+    pub(super) token_hash: Hash,
     pub(super) id: RequestId,
     pub(super) statement_hash: Hash,
     pub(super) has_idempotency_key: bool,
@@ -90,6 +91,7 @@ impl Submission {
             })
         });
         Ok(Self {
+            token_hash: token.token_hash,
             id,
             statement_hash,
             has_idempotency_key: derived_id.is_some(),

@@ -17,13 +17,13 @@ use utoipa::ToSchema;
 use super::submit::SubmissionParts;
 use crate::{
     acceptance::CallSize,
-    authentication::Caller,
+    authentication::{Caller, Submitter},
     call_memory::CallMemory,
     extract::{Query, WaitQuery},
     limits::SMALL_BODY_BYTES,
     metrics::ApiMetrics,
     openapi,
-    problem::Problem,
+    problem::{ErrorCode, Problem},
     request_body::{NewRequest, split_batch},
     request_view::RequestView,
 };
@@ -66,6 +66,8 @@ struct EncodedChunk {
     /// The results, separated by commas.
     json: Bytes,
     retry_after: Option<[(HeaderName, u32); 1]>,
+    /// Whether that is the result of every item.
+    is_unauthenticated: bool,
 }
 
 /// Submit up to 10,000 requests
@@ -79,10 +81,30 @@ pub(super) async fn submit_batch(
     State(parts): State<Arc<SubmissionParts>>,
     State(memory): State<Arc<CallMemory>>,
     State(metrics): State<ApiMetrics>,
-    caller: Caller,
-    Query(query): Query<WaitQuery>,
+    submitter: Submitter,
+    query: Result<Query<WaitQuery>, Problem>,
     body: Body,
 ) -> Result<Response, Problem> {
+    let submit = async |caller: &Caller| {
+        process_batch(parts, memory, metrics, caller.clone(), query?.0, body).await
+    };
+    let chunks = submitter.run(submit).await?;
+    if chunks.is_empty() {
+        submitter.confirm_token().await?;
+    } else if chunks.iter().all(|chunk| chunk.is_unauthenticated) {
+        return Err(Problem::from_revoked_token());
+    }
+    Ok(build_response(chunks))
+}
+
+async fn process_batch(
+    parts: Arc<SubmissionParts>,
+    memory: Arc<CallMemory>,
+    metrics: ApiMetrics,
+    caller: Caller,
+    query: WaitQuery,
+    body: Body,
+) -> Result<Vec<EncodedChunk>, Problem> {
     let deadline = query.compute_deadline(caller.received_at)?;
     let (bytes, _body_permit) = parts
         .bodies
@@ -113,8 +135,7 @@ pub(super) async fn submit_batch(
         deadline,
         call_size,
     };
-    let chunks = join_all(chunks.into_iter().map(|items| call.process_chunk(items))).await;
-    Ok(build_response(chunks))
+    Ok(join_all(chunks.into_iter().map(|items| call.process_chunk(items))).await)
 }
 
 /// No chunk is empty.
@@ -160,6 +181,9 @@ impl BatchCall {
 
         let metrics = self.metrics.clone();
         self.run_job(move |parts| {
+            let is_unauthenticated = answers.iter().all(|answer| {
+                matches!(answer, Err(problem) if problem.get_code() == ErrorCode::Unauthenticated)
+            });
             let mut retry_after = None;
             let results =
                 answers.into_iter().zip(statements).map(|item| match item {
@@ -177,6 +201,7 @@ impl BatchCall {
             EncodedChunk {
                 json: array.slice(1..array.len() - 1),
                 retry_after,
+                is_unauthenticated,
             }
         })
         .await

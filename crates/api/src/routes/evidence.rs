@@ -54,7 +54,6 @@ pub(super) async fn list_exclusions(
     caller: Caller,
     Query(query): Query<PageQuery>,
 ) -> Result<Json<Page<ExclusionView>>, Problem> {
-    state.barrier.synchronize(caller.received_at).await?;
     state.reader.read_exclusions(|records| {
         Page::from_entries(
             (0..).zip(records),
@@ -80,10 +79,9 @@ pub(super) struct Equivocation {
 )]
 pub(super) async fn list_equivocations(
     State(state): State<Arc<LocalState>>,
-    caller: Caller,
+    _: Caller,
     Query(query): Query<PageQuery>,
 ) -> Result<Json<Page<Equivocation>>, Problem> {
-    state.barrier.synchronize(caller.received_at).await?;
     let bans = (0..).zip(state.reader.list_bans());
     Page::from_entries(bans, query.parse_cursor()?, query.limit, |ban| {
         Some(Equivocation {
@@ -146,7 +144,6 @@ pub(super) async fn get_evidence(
     caller: Caller,
     Path(evidence_id): Path<String>,
 ) -> Result<impl IntoResponse, Problem> {
-    state.barrier.synchronize(caller.received_at).await?;
     jobs.build_list_response(caller.token.token_hash, move || {
         let (evidence, _) = load_evidence(&state, &caller, &evidence_id)?;
         Ok((
@@ -171,7 +168,6 @@ pub(super) async fn get_evidence_manifest(
     caller: Caller,
     Path(evidence_id): Path<String>,
 ) -> Result<impl IntoResponse, Problem> {
-    state.barrier.synchronize(caller.received_at).await?;
     jobs.build_list_response(caller.token.token_hash, move || {
         let (_, group_id) = load_evidence(&state, &caller, &evidence_id)?;
         let (manifest, reader) = (state.get_manifest(), &state.reader);

@@ -149,7 +149,6 @@ pub(super) async fn list_groups(
     caller: Caller,
     Query(query): Query<ListQuery>,
 ) -> Result<Response, Problem> {
-    state.barrier.synchronize(caller.received_at).await?;
     jobs.build_list_response(caller.token.token_hash, move || {
         let (manifest, reader) = (state.get_manifest(), &state.reader);
         let mut ids = BTreeSet::from_iter(reader.list_bound_groups());
@@ -180,7 +179,6 @@ pub(super) async fn get_group(
     Path(group): Path<String>,
 ) -> Result<Json<GroupView>, Problem> {
     let group = caller.get_accessible_group(&state, &group).await?;
-    state.barrier.synchronize(caller.received_at).await?;
     Ok(Json(GroupView::new(&state, &group)))
 }
 

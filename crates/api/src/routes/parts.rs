@@ -67,17 +67,13 @@ impl Parts {
         let log = context.replica.clone();
         let isolation = IsolationMonitor::start(log.clone());
         let barrier = ReadBarrier::new(log.clone(), isolation.clone());
-        let proposer = Proposer::new(log.clone(), isolation.clone());
         let memory = CallMemory::new(options);
         let jobs = Jobs::new(thread_count, memory.clone());
         let state = LocalState::new(context, barrier.clone(), jobs.clone());
+        let proposer = Proposer::new(log.clone(), isolation.clone(), state.clone());
         let token_clock = TokenClock::new(context, barrier.clone());
-        let authenticator = Authenticator::new(
-            context.reader.clone(),
-            barrier,
-            isolation.clone(),
-            token_clock.clone(),
-        );
+        let authenticator =
+            Authenticator::new(context.reader.clone(), barrier, token_clock.clone());
         let bodies = BodyReader::new(options.max_buffered_body_bytes, authenticator.clone());
         let outcomes = OutcomeWaiter::new(state.clone(), isolation, shutdown.clone());
         let acceptance = AcceptanceDriver::new(

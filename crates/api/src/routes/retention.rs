@@ -61,9 +61,8 @@ impl Retention {
 )]
 pub(super) async fn get_retention(
     State(state): State<Arc<LocalState>>,
-    Admin(caller): Admin,
+    _: Admin,
 ) -> Result<Json<Retention>, Problem> {
-    state.barrier.synchronize(caller.received_at).await?;
     let policy = state.reader.get_retention_policy();
     Ok(Json(Retention::new(&policy, &state)))
 }

@@ -1,4 +1,4 @@
-//! Status, health and metrics. They describe the answering gateway and need no leader.
+//! Status, health and metrics. They describe the answering gateway.
 
 use std::{
     collections::{BTreeMap, HashSet},
@@ -15,7 +15,8 @@ use serde_json::{Value, json};
 use utoipa::ToSchema;
 
 use crate::{
-    authentication::DiagnosticCaller,
+    authentication::Caller,
+    barrier::describe_unreadiness,
     command_log::CommandLog,
     local_state::LocalState,
     problem::{ErrorCode, Problem},
@@ -33,7 +34,7 @@ pub(super) struct Status {
     /// The gateways that vote. They differ from `gateways` until a change is complete.
     voters: Vec<String>,
     ready: bool,
-    /// `open`, or what this gateway is waiting for before it joins the cluster.
+    /// `open`. A gateway that waits to join the cluster answers 503, and names what it waits for.
     boot_gate: String,
     term: u64,
     version: &'static str,
@@ -103,7 +104,7 @@ pub(super) async fn get_status(
     State(state): State<Arc<LocalState>>,
     State(log): State<Arc<dyn CommandLog>>,
     State(clock): State<Arc<ClusterClock>>,
-    DiagnosticCaller(token): DiagnosticCaller,
+    Caller { token, .. }: Caller,
 ) -> Json<Status> {
     let (manifest, reader) = (state.get_manifest(), &state.reader);
     let document = manifest.get_document();
@@ -143,7 +144,7 @@ pub(super) async fn get_status(
             .map(|gateway| gateway.name.to_string())
             .collect(),
         voters: log.voter_names.values().cloned().collect(),
-        ready: check_readiness(&log).is_ok(),
+        ready: log.is_ready(),
         boot_gate: log.gate.to_string(),
         term: log.term,
         version: env!("CARGO_PKG_VERSION"),
@@ -196,18 +197,12 @@ pub(super) async fn get_health() -> &'static str {
 pub(super) async fn get_readiness(
     State(log): State<Arc<dyn CommandLog>>,
 ) -> Result<&'static str, Problem> {
-    check_readiness(&log.get_status()).map(|()| "ready\n")
-}
-
-fn check_readiness(log: &frostproof_replication::Status) -> Result<(), Problem> {
-    let detail = match (log.gate.is_open(), log.leader_index) {
-        _ if log.is_ready() => return Ok(()),
-        _ if log.is_disk_blocked => "this gateway's disk is blocked".to_owned(),
-        (true, Some(_)) => "this gateway is much slower than the others".to_owned(),
-        (true, None) => "this gateway knows no leader".to_owned(),
-        (false, _) => format!("this gateway has not joined the cluster: {}", log.gate),
-    };
-    Err(Problem::new(ErrorCode::Unavailable, detail))
+    match describe_unreadiness(&log.get_status()) {
+        None => Ok("ready\n"),
+        Some(cause) => Err(Problem::from_unavailable(format!(
+            "this gateway is not ready: {cause}"
+        ))),
+    }
 }
 
 /// Get metrics in the OpenMetrics text format
@@ -217,7 +212,7 @@ fn check_readiness(log: &frostproof_replication::Status) -> Result<(), Problem> 
 )]
 pub(super) async fn get_metrics(
     State(registry): State<Arc<Registry>>,
-    DiagnosticCaller(token): DiagnosticCaller,
+    Caller { token, .. }: Caller,
 ) -> Result<impl IntoResponse, Problem> {
     if token.scope.get_groups().is_some() {
         let detail = "metrics cover all groups, so this call needs a token for all groups";

@@ -13,7 +13,7 @@ use frostproof_protocol::MAX_PAYLOAD_BYTES;
 use crate::{
     acceptance::CallSize,
     acceptance_driver::AcceptanceDriver,
-    authentication::Caller,
+    authentication::{Caller, Submitter},
     body::BodyReader,
     extract::{Path, Query, WaitQuery},
     jobs::Jobs,
@@ -58,17 +58,31 @@ pub(crate) struct SubmissionParts {
 )]
 pub(super) async fn submit_request(
     State(parts): State<Arc<SubmissionParts>>,
-    caller: Caller,
-    Path(group): Path<String>,
-    Query(query): Query<WaitQuery>,
+    submitter: Submitter,
+    group: Result<Path<String>, Problem>,
+    query: Result<Query<WaitQuery>, Problem>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, Problem> {
+    let submit = async |caller: &Caller| {
+        process_request(&parts, caller, group?.0, query?.0, &headers, body).await
+    };
+    submitter.run(submit).await
+}
+
+async fn process_request(
+    parts: &SubmissionParts,
+    caller: &Caller,
+    group: String,
+    query: WaitQuery,
+    headers: &HeaderMap,
+    body: Body,
+) -> Result<Response, Problem> {
     let deadline = query.compute_deadline(caller.received_at)?;
-    let idempotency_key = parse_idempotency_key(&headers)?;
+    let idempotency_key = parse_idempotency_key(headers)?;
     let (bytes, body_permit) = parts
         .bodies
-        .read_body(&caller, body, MAX_REQUEST_BODY_BYTES)
+        .read_body(caller, body, MAX_REQUEST_BODY_BYTES)
         .await?;
     let call_size = CallSize::from_body_bytes(bytes.len());
     let (owner, submitter) = (Some(caller.token.token_hash), caller.clone());
@@ -90,7 +104,7 @@ pub(super) async fn submit_request(
     let _retained_permit = is_replayed.then_some(body_permit);
     parts
         .outcomes
-        .wait_for_outcomes(&caller, &mut answers, deadline)
+        .wait_for_outcomes(caller, &mut answers, deadline)
         .await;
     let request = answers.remove(0)?;
     let state = parts.state.clone();

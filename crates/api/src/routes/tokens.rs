@@ -1,6 +1,6 @@
 //! Issuing, listing and revoking tokens.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use axum::{
     Json,
@@ -17,7 +17,6 @@ use utoipa::ToSchema;
 use super::page::Page;
 use crate::{
     authentication::{Admin, Caller, create_token_record, generate_token},
-    barrier::LEASE_DURATION,
     body::{BodyReader, parse_body},
     extract::{PageQuery, Path, Query},
     local_state::LocalState,
@@ -28,6 +27,8 @@ use crate::{
 };
 
 const MAX_TOKEN_BODY_BYTES: usize = 1 << 20;
+/// A gateway of release 0.3.0 trusts its token table for 1 s. The margin covers clock rates.
+const LEGACY_LEASE_DURATION: Duration = Duration::from_millis(1050);
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields, expecting = "a JSON object")]
@@ -169,10 +170,9 @@ pub(super) async fn create_token(
 )]
 pub(super) async fn list_tokens(
     State(state): State<Arc<LocalState>>,
-    Admin(caller): Admin,
+    _: Admin,
     Query(query): Query<PageQuery>,
 ) -> Result<Json<Page<TokenView>>, Problem> {
-    state.barrier.synchronize(caller.received_at).await?;
     let tokens = state.reader.list_tokens().into_iter();
     let entries = tokens.map(|record| (record.get_sort_key(), record));
     Page::from_entries(entries, query.parse_cursor()?, query.limit, |record| {
@@ -183,7 +183,7 @@ pub(super) async fn list_tokens(
 
 /// Revoke a token
 ///
-/// Takes about a second. When it returns, every gateway rejects new calls with the token.
+/// When it returns, every gateway rejects new calls with the token.
 #[utoipa::path(
     delete, path = "/v1/tokens/{id}", tag = "tokens", params(("id" = String, Path)),
     responses((status = 204, description = "Revoked"), (status = 403), (status = 404)),
@@ -198,7 +198,6 @@ pub(super) async fn revoke_token(
         let detail = "an admin token cannot revoke itself; issue another admin token and revoke this one with it";
         return Err(Problem::new(ErrorCode::Forbidden, detail));
     }
-    state.barrier.synchronize(caller.received_at).await?;
     let Some(record) = state
         .reader
         .list_tokens()
@@ -210,6 +209,7 @@ pub(super) async fn revoke_token(
             format!("no token has the id {id:?}, or it is revoked"),
         ));
     };
+    let may_have_leases = state.reader.get_command_version() < 4;
     proposer
         .propose_authorized(
             &caller.token,
@@ -223,7 +223,8 @@ pub(super) async fn revoke_token(
         admin_token_id = caller.token.id,
         "revoked a token"
     );
-    // Every lease that predates the revocation expires; the margin covers clock rates.
-    sleep(LEASE_DURATION.mul_f64(1.05)).await;
+    if may_have_leases {
+        sleep(LEGACY_LEASE_DURATION).await;
+    }
     Ok(StatusCode::NO_CONTENT)
 }

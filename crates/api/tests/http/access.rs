@@ -115,7 +115,7 @@ async fn revoked_token_stops_working_on_partitioned_gateway() {
         )
     };
     revoke(get_id(&issued)).await.expect_status(204);
-    // This retry needs no commit, so only the lease can stop it.
+    // This retry needs no commit, so only its read barrier can stop it.
     client
         .submit_request("group-0", "key", &create_dsse_body("release"), 0)
         .await

@@ -66,6 +66,8 @@ pub struct ModelReplica {
     pub barrier_lock: tokio::sync::Mutex<()>,
     /// Commits each proposal twice and returns the second response, as after a retry.
     pub is_duplicating: AtomicBool,
+    /// Is committed between the two copies of the next command.
+    pub intervening_command: Mutex<Option<Command>>,
     /// Is committed just before the next proposal.
     pub overtaking_command: Mutex<Option<Command>>,
     /// Commits each request first as the equal request of another call.
@@ -94,6 +96,10 @@ impl ModelReplica {
         {
             origin.call_id ^= 1;
             log.commit_command(Command::Accept { request, origin });
+        }
+        if let Some(intervening) = self.intervening_command.lock().unwrap().take() {
+            log.commit_command(command.clone());
+            log.commit_command(intervening);
         }
         if self.is_duplicating.load(Ordering::Relaxed) {
             log.commit_command(command.clone());
@@ -363,7 +369,7 @@ impl Cluster {
         };
         let leader = self.start_gateway(0, config.clone()).await.unwrap();
         let follower = self.start_gateway(1, config).await.unwrap();
-        // The follower now holds a lease, so it serves the next call from its lagging state.
+        // The follower has now passed a barrier, so it accepts submissions from its lagging state.
         follower.client.get("/v1/groups").await.expect_status(200);
         (self, leader, follower)
     }
@@ -380,6 +386,7 @@ impl Cluster {
             is_blocking: false.into(),
             barrier_lock: Default::default(),
             is_duplicating: false.into(),
+            intervening_command: Mutex::default(),
             overtaking_command: Mutex::default(),
             is_racing: false.into(),
             omits_origin: false.into(),

@@ -159,11 +159,11 @@ async fn status_names_awaited_peer_without_a_leader() {
         .await
         .expect_problem(503, "unavailable");
     assert!(detail.contains("gateway-0"), "{detail}");
-    let status = follower.client.get("/v1/status").await.expect_status(200);
-    assert!(
-        status["leader"].is_null() && status["ready"] == false && status["gateway"] == "gateway-1"
-    );
-    assert_eq!(status["boot_gate"], "waiting for peer gateway-0");
+    let (_, cause) = detail.split_once(": ").unwrap();
+    for path in ["/v1/status", "/metrics"] {
+        let detail = (follower.client.get(path).await).expect_problem(503, "unavailable");
+        assert!(detail.contains(cause), "{detail}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -290,28 +290,29 @@ async fn waiting_call_over_http2_buffers_no_unread_body() {
 }
 
 #[tokio::test]
-#[should_panic(
-    expected = "known issue: an HTTP/2 body exceeds the budgets while authentication waits"
-)]
-async fn known_issue_http2_body_is_uncharged_while_authentication_waits() {
+async fn http2_bodies_are_charged_while_authentication_waits() {
     let options = HttpOptions {
-        max_buffered_body_bytes: 200_000,
-        max_call_memory_bytes: 200_000,
+        max_call_memory_bytes: 3 << 20,
         ..Default::default()
     };
     let (_cluster, leader, _) = Cluster::start(options).await;
-    let _barrier = leader.replica.barrier_lock.lock().await;
-    let (mut response, mut upload) = (connect_http2(&leader).await)
-        .send_request(build_http2_call("POST", &leader, "/v1/batches"), false)
-        .unwrap();
-    tokio::select! {
-        biased;
-        () = upload_spaces(&mut upload, 900_000) => {}
-        _ = &mut response => return,
+    let barrier_guard = leader.replica.barrier_lock.lock().await;
+    let mut calls = Vec::new();
+    for _ in 0..3 {
+        let mut request = build_http2_call("POST", &leader, "/v1/batches");
+        (request.headers_mut()).insert("authorization", "Bearer unknown".parse().unwrap());
+        calls.push((connect_http2(&leader).await.send_request(request, false)).unwrap());
     }
-    let problem = response.await.unwrap().into_body().data().await;
+    let (responses, _uploads): (Vec<_>, Vec<_>) = calls.into_iter().unzip();
+    // The unknown tokens' part of the budget holds the receive windows of two connections.
+    let (response, _, waiting) = futures::future::select_all(responses).await;
+    let problem = response.unwrap().into_body().data().await.unwrap().unwrap();
     assert!(
-        !String::from_utf8_lossy(&problem.unwrap().unwrap()).contains("no leader answered"),
-        "known issue: an HTTP/2 body exceeds the budgets while authentication waits"
+        String::from_utf8_lossy(&problem).contains("max_call_memory_bytes"),
+        "{problem:?}"
     );
+    drop(barrier_guard);
+    for response in waiting {
+        assert_eq!(response.await.unwrap().status(), 401);
+    }
 }

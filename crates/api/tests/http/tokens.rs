@@ -18,18 +18,18 @@ use tokio::{
 use crate::cluster::*;
 
 /// Returns `client` with the new token, and the response that issued it.
-async fn issue_token(client: &Client, fields: Value) -> (Client, Value) {
+pub async fn issue_token(client: &Client, fields: Value) -> (Client, Value) {
     let body = merge_fields(json!({"name": "test", "groups": null}), fields);
     let issued = client.post("/v1/tokens", body).await.expect_status(201);
     (client.with_token(issued["token"].as_str().unwrap()), issued)
 }
 
-async fn revoke_token(client: &Client, issued: &Value) -> Reply {
+pub async fn revoke_token(client: &Client, issued: &Value) -> Reply {
     let path = format!("/v1/tokens/{}", get_id(issued));
     Reply::fetch(client.build_call(Method::DELETE, &path)).await
 }
 
-fn create_revocation(issued: &Value) -> Command {
+pub fn create_revocation(issued: &Value) -> Command {
     let token_hash = Hash::digest(issued["token"].as_str().unwrap().as_bytes());
     Command::RevokeToken { token_hash }
 }
@@ -262,23 +262,6 @@ async fn revoked_token_reads_no_status_on_a_lagging_gateway_that_has_a_leader() 
         .expect_problem(503, "unavailable");
 }
 
-#[tokio::test]
-#[should_panic(expected = "known issue: a revoked token reads the status")]
-async fn known_issue_revoked_token_reads_the_status_of_a_gateway_without_a_leader() {
-    let (_cluster, leader, follower) = Cluster::start(Default::default()).await;
-    let (client, issued) = issue_token(&follower.client, json!({})).await;
-    client.get("/v1/status").await.expect_status(200);
-    (follower.replica.is_partitioned).store(true, Ordering::Relaxed);
-    revoke_token(&leader.client, &issued)
-        .await
-        .expect_status(204);
-    let reply = client.get("/v1/status").await;
-    assert_ne!(
-        reply.status, 200,
-        "known issue: a revoked token reads the status of a gateway without a leader"
-    );
-}
-
 /// The token check needs a leader, even if the edition has the address that would end the outage.
 #[tokio::test]
 #[should_panic(expected = "known issue: no edition is published without a leader")]
@@ -503,17 +486,4 @@ async fn known_issue_sole_voter_without_clock_readings_accepts_an_expired_token(
     leader.replica.voter_count.store(1, Ordering::Relaxed);
     let status = client.get("/v1/groups").await.status;
     assert_ne!(status, 200, "known issue: an expired token was accepted");
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: an expired token reads the status")]
-async fn known_issue_expired_token_reads_the_status_of_a_gateway_without_a_leader() {
-    let (cluster, follower, client) = start_with_expired_token(3).await;
-    cluster.replicate_log();
-    (follower.replica.is_partitioned).store(true, Ordering::Relaxed);
-    let status = client.get("/v1/status").await.status;
-    assert_ne!(
-        status, 200,
-        "known issue: an expired token reads the status"
-    );
 }
