@@ -5,6 +5,7 @@
 
 mod background;
 mod bounded_listener;
+mod checkpoint_files;
 mod clock;
 mod cluster_clock;
 mod config;
@@ -19,6 +20,7 @@ pub mod output;
 mod process;
 mod token_bucket;
 mod vm_generation;
+mod witness;
 
 pub use background::spawn_background_job;
 pub use bounded_listener::{BoundedListener, ConnectionPermit};
@@ -38,3 +40,4 @@ pub use process::{
 };
 pub use token_bucket::TokenBucket;
 pub use vm_generation::{GenerationRng, VmGeneration};
+pub use witness::Witness;

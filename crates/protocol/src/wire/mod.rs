@@ -5,6 +5,7 @@ mod dispatch;
 mod observation;
 mod sign_batch;
 mod signing;
+mod witness;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -14,6 +15,7 @@ pub use dispatch::*;
 pub use observation::*;
 pub use sign_batch::*;
 pub use signing::*;
+pub use witness::*;
 
 use crate::{DecodeError, PayloadLimit};
 
