@@ -96,6 +96,7 @@ fn build_configs(directory: &Path) -> io::Result<Vec<ReplicaConfig>> {
         revoked_keys: Vec::new(),
         cluster_id: [0; 32],
         wall_clock: None,
+        witnesses: None,
         settings: ReplicaSettings::default(),
     };
     Ok((0..3).map(build_config).collect())

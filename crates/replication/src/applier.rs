@@ -3,7 +3,7 @@
 use std::any::Any;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -17,6 +17,7 @@ use tokio::sync::watch;
 
 use crate::blocking::run_blocking;
 use crate::gate_record::GateRecord;
+use crate::history::History;
 use crate::membership::Membership;
 use crate::membership_history::MembershipSpan;
 use crate::stall_timer::StallTimer;
@@ -98,6 +99,10 @@ trait DynStateMachine: Send {
         commands: &[Bytes],
         position: AppliedPosition,
     ) -> io::Result<Vec<Bytes>>;
+    fn is_history_enabled(&self) -> bool;
+    fn load_history(&self) -> io::Result<History>;
+    fn store_history(&mut self, history: &History) -> io::Result<()>;
+    fn is_witness_needed(&self, command: &[u8]) -> bool;
     fn create_view(&mut self) -> io::Result<Box<dyn SnapshotSource>>;
     fn create_sink(&mut self) -> io::Result<Box<dyn SnapshotSink>>;
     fn replace_state(&mut self, sink: Box<dyn Any>) -> io::Result<()>;
@@ -118,6 +123,28 @@ impl<S: StateMachine> DynStateMachine for S {
         self.apply(commands, position)
     }
 
+    fn is_history_enabled(&self) -> bool {
+        self.can_store_history()
+    }
+
+    fn load_history(&self) -> io::Result<History> {
+        let stored = self.get_history()?.map(|bytes| borsh::from_slice(&bytes));
+        let mut history: History = stored.transpose()?.unwrap_or_default();
+        if let Some(state) = self.load_applied_state()? {
+            history.append_entry(state.log_id, None);
+        }
+        Ok(history)
+    }
+
+    fn store_history(&mut self, history: &History) -> io::Result<()> {
+        self.set_history(borsh::to_vec(history)?);
+        Ok(())
+    }
+
+    fn is_witness_needed(&self, command: &[u8]) -> bool {
+        S::needs_witness(command)
+    }
+
     fn create_view(&mut self) -> io::Result<Box<dyn SnapshotSource>> {
         Ok(Box::new(self.create_snapshot()?))
     }
@@ -136,6 +163,12 @@ struct SharedApplier {
     machine: Mutex<Box<dyn DynStateMachine>>,
     /// Written while `machine` is locked.
     applied: watch::Sender<Option<AppliedState>>,
+    /// Of the committed entries. Written while `machine` is locked, and before `applied`.
+    history: Mutex<History>,
+    /// The last entry that needs a witness, or 0 if none was applied since the start.
+    last_change_index: AtomicU64,
+    /// A copy of [`StateMachine::can_store_history`].
+    can_store_history: AtomicBool,
     /// The newest state that is known to be durable.
     persisted: Mutex<Option<AppliedState>>,
     apply_timer: StallTimer,
@@ -152,6 +185,9 @@ impl Applier {
     pub fn open(machine: impl StateMachine, gate: Option<Arc<GateRecord>>) -> io::Result<Self> {
         Ok(Self(Arc::new(SharedApplier {
             applied: watch::Sender::new(machine.load_applied_state()?),
+            history: Mutex::new(machine.load_history()?),
+            last_change_index: AtomicU64::default(),
+            can_store_history: machine.can_store_history().into(),
             machine: Mutex::new(Box::new(machine)),
             persisted: Mutex::default(),
             apply_timer: StallTimer::default(),
@@ -166,6 +202,18 @@ impl Applier {
 
     pub fn watch_applied_state(&self) -> watch::Receiver<Option<AppliedState>> {
         self.0.applied.subscribe()
+    }
+
+    pub fn read_history<T>(&self, read: impl FnOnce(&History) -> T) -> T {
+        read(&self.0.history.lock())
+    }
+
+    pub fn get_last_change_index(&self) -> u64 {
+        self.0.last_change_index.load(Ordering::Relaxed)
+    }
+
+    pub fn can_store_history(&self) -> bool {
+        self.0.can_store_history.load(Ordering::Relaxed)
     }
 
     /// Returns the age of the running call of [`StateMachine::apply`], or zero.
@@ -239,6 +287,10 @@ impl Applier {
             match machine.load_applied_state()? {
                 Some(state) if Some(state.log_id) == expected_log_id => {
                     applier.record_persisted_state(&state);
+                    let history = machine.load_history()?;
+                    *applier.0.history.lock() = history;
+                    (applier.0.can_store_history)
+                        .store(machine.is_history_enabled(), Ordering::Relaxed);
                     applier.0.applied.send_replace(Some(state));
                     Ok(())
                 }
@@ -293,15 +345,28 @@ impl Applier {
         let mut commands = Vec::new();
         let mut command_counts = Vec::with_capacity(entries.len());
         let mut ended_spans = Vec::new();
+        let mut history = self.0.history.lock();
+        let mut is_history_changed = false;
         for entry in entries {
             let start = commands.len();
+            is_history_changed |=
+                history.append_entry(entry.log_id, entry.payload.get_begin_term());
+            let needs_witness = match &entry.payload {
+                Payload::Commands(batch) => {
+                    (batch.0.iter()).any(|command| machine.is_witness_needed(command))
+                }
+                _ => true,
+            };
+            if needs_witness {
+                (self.0.last_change_index).store(entry.log_id.index, Ordering::Relaxed);
+            }
             if matches!(entry.payload, Payload::VoterIds(_) | Payload::Membership(_))
                 && let Some((log_id, previous)) = membership.get_entry()
             {
                 ended_spans.push(MembershipSpan::new(log_id, &previous, entry.log_id.index));
             }
             match entry.payload {
-                Payload::Blank => {}
+                Payload::Blank | Payload::BeginTerm(_) => {}
                 Payload::Commands(batch) => commands.extend_from_slice(&batch.0),
                 Payload::VoterIds(ids) => {
                     membership = AppliedMembership::VoterIds(entry.log_id, ids)
@@ -312,6 +377,10 @@ impl Applier {
             }
             command_counts.push(commands.len() - start);
         }
+        if is_history_changed {
+            machine.store_history(&history)?;
+        }
+        drop(history);
         // Before the state, after which the entries may be purged.
         if let Some(gate) = self.0.gate.as_ref().filter(|_| !ended_spans.is_empty()) {
             gate.update_membership_history(|history| {
@@ -335,6 +404,7 @@ impl Applier {
             return Err(io::Error::other(message));
         }
         (self.0.command_count).fetch_add(commands.len() as u64, Ordering::Relaxed);
+        (self.0.can_store_history).store(machine.is_history_enabled(), Ordering::Relaxed);
         self.0.applied.send_replace(Some(state));
         let mut responses = responses.into_iter();
         Ok(command_counts

@@ -16,7 +16,7 @@ use crate::leader_router::LeaderRouter;
 use crate::peer_table::PeerTable;
 use crate::rpc::{AppliedBatch, EncodedRequest, Request, Response, StageRequest};
 use crate::storage::Storage;
-use crate::types::{CommandBatch, has_large_command};
+use crate::types::{CommandBatch, RaftData, has_large_command};
 
 pub(crate) struct Committer {
     router: LeaderRouter,
@@ -90,7 +90,7 @@ impl Committer {
             self.stage_batch(&batch).await;
         }
         let command_count = batch.0.len();
-        match raft.client_write(batch).await {
+        match raft.client_write(RaftData::Commands(batch)).await {
             Ok(response) => {
                 assert_eq!(
                     response.data.len(),

@@ -13,6 +13,7 @@ use frostproof_transport::LinkOptions;
 use openraft::SnapshotPolicy;
 
 use crate::Error;
+use crate::witnesses::Witnesses;
 
 const MIN_SEGMENT_BYTES: u64 = 16 << 10;
 
@@ -60,6 +61,8 @@ pub struct ReplicaConfig {
     pub signing_key: SigningKey,
     pub cluster_id: [u8; 32],
     pub wall_clock: Option<Arc<dyn WallClock>>,
+    /// Without them, a rollback of a majority of the disks is not detected.
+    pub witnesses: Option<Arc<dyn Witnesses>>,
     pub settings: ReplicaSettings,
 }
 

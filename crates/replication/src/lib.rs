@@ -7,6 +7,7 @@
 //! `node` creates the parts and `tasks` runs them. Each part owns its state, and imports neither.
 
 mod applier;
+mod begin_term;
 mod blocking;
 mod byte_window;
 mod catch_up;
@@ -20,6 +21,7 @@ mod fork;
 mod gate;
 mod gate_record;
 mod heartbeat;
+mod history;
 #[cfg(feature = "bulk-load")]
 mod import;
 mod leader_report;
@@ -56,10 +58,12 @@ mod storage_contract_tests;
 mod tasks;
 mod types;
 mod unadded_peers;
+mod witnesses;
 
 pub use config::{Peer, ReplicaConfig, ReplicaSettings, WallClock};
 pub use error::{Error, ProposeError, ReadBarrierError};
 pub use failover::HandoverPriority;
+pub use history::{BeginTerm, History, LogPosition, compute_incarnation_term};
 #[cfg(feature = "bulk-load")]
 pub use import::import_commands;
 pub use notice::{MembershipNotice, ReceivedNotices};
@@ -71,3 +75,4 @@ pub use state_machine::{AppliedPosition, SnapshotSink, SnapshotSource, StateMach
 pub use status::{GateState, Status};
 pub use storage::initialize;
 pub use types::{LARGE_COMMAND_BYTES, MAX_COMMAND_BYTES};
+pub use witnesses::{WitnessObjection, Witnesses};

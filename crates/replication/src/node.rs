@@ -9,7 +9,7 @@ use crate::applier::Raft;
 use crate::commit::Committer;
 use crate::config::ReplicaConfig;
 use crate::failover::FailoverHandle;
-use crate::gate::{BootGate, Declarations};
+use crate::gate::{BootGate, ColdStart, Declarations};
 use crate::leader_report::LeaderReports;
 use crate::leader_router::LeaderRouter;
 use crate::notice::Notices;
@@ -64,7 +64,8 @@ impl Node {
             peers.clone(),
             raft.clone(),
         ));
-        let declarations = Arc::new(Declarations::new(prober.clone()));
+        let declarations = Arc::new(Declarations::new(prober.clone(), config.witnesses.clone()));
+        let cold_start = Arc::new(ColdStart::new(config.witnesses.clone()));
         let notices = Arc::new(Notices::new(prober.clone(), status.subscribe()));
         let verified_keys = Arc::<VerifiedKeys>::default();
         let leader_reports = Arc::new(LeaderReports {
@@ -97,6 +98,7 @@ impl Node {
             peers: peers.clone(),
             status: status.clone(),
             declarations: declarations.clone(),
+            cold_start: cold_start.clone(),
             notices: notices.clone(),
             notice_timeout: settings.notice_timeout,
         };
@@ -116,6 +118,7 @@ impl Node {
             peers: peers.clone(),
             prober: prober.clone(),
             declarations,
+            cold_start,
             notices: notices.clone(),
             failover: failover.clone(),
             leader_reports: leader_reports.clone(),

@@ -11,6 +11,7 @@ use tokio::sync::{mpsc, watch};
 
 use crate::ReplicaSettings;
 use crate::error::CallError;
+use crate::history::HISTORY_VERSION;
 use crate::rpc::{OperatorRequest, PeerConnection, PeerDialer, Request, Response};
 use crate::snapshot_transfer::forward_chunks;
 
@@ -66,6 +67,17 @@ impl OperatorClient {
             accepts_data_loss,
         })
         .await
+    }
+
+    /// Ends the wait of this start for witnesses. A checkpoint that one has reported still counts.
+    pub async fn skip_witnesses(&self) -> Result<(), OperatorError> {
+        if self.0.get_feature_version() < HISTORY_VERSION {
+            return Err(OperatorError(
+                "the running gateway is of an earlier release, which waits for no witness"
+                    .to_owned(),
+            ));
+        }
+        self.send_request(OperatorRequest::SkipWitnesses).await
     }
 
     /// Writes a snapshot with every command that was committed before the call, and returns the

@@ -8,6 +8,7 @@ use tokio::time::Instant;
 
 use crate::Error;
 use crate::applier::Raft;
+use crate::history::History;
 use crate::probe::Prober;
 use crate::relay::relay_entries;
 use crate::status::StatusPublisher;
@@ -46,12 +47,21 @@ pub(crate) async fn probe_periodically(
 ) -> Error {
     let mut replaced_since = None;
     let mut published_log_id = None;
+    let mut published_term_id = None;
     loop {
         tokio::time::sleep(PROBE_INTERVAL).await;
         prober.update_peers();
         let membership_log_id =
             (prober.storage.get_committed_membership()).map(|(log_id, _)| log_id);
         if std::mem::replace(&mut published_log_id, membership_log_id) != membership_log_id {
+            prober.publish_link_identity();
+        }
+        let position = prober
+            .storage
+            .applier
+            .read_history(History::get_last_position);
+        let term_id = position.map(|position| position.term_id);
+        if std::mem::replace(&mut published_term_id, term_id) != term_id {
             prober.publish_link_identity();
         }
         let lacks_leader = raft.get().is_some() && status.borrow().leader_index.is_none();

@@ -10,8 +10,10 @@ use crate::applier::Raft;
 use crate::blocking::run_blocking;
 use crate::config::ReplicaConfig;
 use crate::gate_record::Fences;
+use crate::history::{HISTORY_VERSION, History};
 use crate::membership::PublicKey;
 use crate::peer_table::{PeerTable, derive_notice_key};
+use crate::rpc::messages::Histories;
 use crate::rpc::{DetailedProbe, LinkIdentity, PeerClient, ProbeResponse, Request, Response};
 use crate::storage::Storage;
 
@@ -51,7 +53,7 @@ impl Prober {
         prober
     }
 
-    /// Call it after storing the cluster's identity or a fence, and after the commit of a membership.
+    /// Call it after storing the cluster's identity or a fence, and after the commit of a term id.
     pub fn publish_link_identity(&self) {
         let identity = self.storage.log.lock_index().metadata.identity;
         let mut own_fences = self.storage.gate.get_record().fences;
@@ -60,6 +62,7 @@ impl Prober {
             incarnation: identity.incarnation,
             own_fences,
             membership_history: self.storage.get_membership_history(),
+            history: self.get_histories().committed,
         });
         self.peers.dialer.link_identity.send_replace(link_identity);
         if let Some(identity) = identity {
@@ -118,6 +121,37 @@ impl Prober {
             let _ = raft.with_raft_state(|_| ()).await;
         }
         Ok(self.probe_self())
+    }
+
+    pub fn get_histories(&self) -> Histories {
+        let mut committed = self.storage.applier.read_history(History::clone);
+        let index = self.storage.log.lock_index();
+        if let Some((log_id, _)) = index.iter_previous_memberships().next_back() {
+            index.extend_history(&mut committed, log_id.index + 1);
+        }
+        let mut logged = committed.clone();
+        index.extend_history(&mut logged, u64::MAX);
+        Histories {
+            committed,
+            logged,
+            has_passed_gate: self.raft.get().is_some(),
+        }
+    }
+
+    /// Returns `None` if the peer does not answer. One of release 0.3.0 has no term id.
+    pub async fn fetch_histories(&self, client: &PeerClient) -> Option<Histories> {
+        if client.get_feature_version() < HISTORY_VERSION {
+            return client.data.is_connected().then(Histories::default);
+        }
+        match timeout(
+            PROBE_TIMEOUT,
+            client.data.call_on_current_link(Request::GetHistories),
+        )
+        .await
+        {
+            Ok(Ok(Response::Histories(histories))) => Some(*histories),
+            _ => None,
+        }
     }
 
     /// Fails if a new fence applies to this replica's own state.

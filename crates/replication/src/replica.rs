@@ -11,6 +11,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::error::{CallError, STOPPED_CAUSE, describe_send_error};
 use crate::failover::{FailoverHandle, HandoverCause, HandoverPriority};
+use crate::history::History;
 use crate::node::Node;
 use crate::notice::{ReceivedNotices, query_notices};
 use crate::peer_table::{PeerList, PeerTable};
@@ -45,6 +46,8 @@ pub struct Replica {
     received_notices: watch::Receiver<ReceivedNotices>,
     /// Weak, so that a stopped replica's links end.
     peers: Weak<PeerTable>,
+    /// Weak, so that a stopped replica's files are closed.
+    storage: Weak<Storage>,
 }
 
 impl Replica {
@@ -158,6 +161,7 @@ impl Replica {
             notice_payload: node.notices.payload.clone(),
             received_notices: node.notices.received.subscribe(),
             peers: Arc::downgrade(&node.peers),
+            storage: Arc::downgrade(&node.storage),
         };
         tokio::spawn(async move {
             run_tasks(
@@ -250,6 +254,13 @@ impl Replica {
             Some(peers) => query_notices(&peers).await,
             None => Vec::new(),
         }
+    }
+
+    /// Returns the committed history, and the index of its last entry that needs a witness. Returns
+    /// `None` once the replica has stopped.
+    pub fn get_history(&self) -> Option<(History, u64)> {
+        let applier = &self.storage.upgrade()?.applier;
+        Some(applier.read_history(|history| (history.clone(), applier.get_last_change_index())))
     }
 
     /// If this replica leads, hands over to the peer at `successor_index`.

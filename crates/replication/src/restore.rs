@@ -6,6 +6,7 @@ use bytes::Bytes;
 
 use crate::applier::Applier;
 use crate::gate_record::GateRecord;
+use crate::history::compute_incarnation_term;
 use crate::log::{ENTRY_BATCH_BYTES, LogStore, Record};
 use crate::membership::Membership;
 use crate::storage::{LOG_DIRECTORY_NAME, check_cluster_id};
@@ -13,10 +14,6 @@ use crate::types::{
     Ballot, ClusterIdentity, CommandBatch, Entry, LogId, Payload, Vote, get_next_index,
 };
 use crate::{Error, ReplicaConfig, StateMachine};
-
-/// More elections than the old cluster has held since the copy. Signers and coordinators follow the
-/// highest term, and a leader of release 0.2.0 that survives the restore never withdraws its own.
-const RESTORE_TERM_INCREMENT: u64 = 1 << 24;
 
 /// Returns false if the log in `config.data_dir` is missing, or was found empty or damaged and has
 /// not been copied from the peers since. A log that cannot be replayed is removed, so pass a copy.
@@ -42,10 +39,12 @@ fn open_log(config: &ReplicaConfig) -> std::io::Result<LogStore> {
 /// of the old cluster can join it. Blocks.
 ///
 /// It first applies the rest of the log in `config.data_dir`, if there is one, and then the result
-/// of `create_commands`. An interrupted run leaves files that must be discarded.
+/// of `create_commands`. An interrupted run leaves files that must be discarded. The new
+/// incarnation's number exceeds `reported_incarnation`, the highest of the witnesses' checkpoints.
 pub async fn restore(
     config: &ReplicaConfig,
     machine: impl StateMachine,
+    reported_incarnation: u64,
     create_commands: impl FnOnce() -> Vec<Bytes>,
 ) -> Result<(), Error> {
     config.validate()?;
@@ -85,7 +84,9 @@ pub async fn restore(
         incarnation: rand::random(),
     };
     let ballot = Ballot {
-        term: log_id.ballot.term + RESTORE_TERM_INCREMENT,
+        // Signers and coordinators follow the highest term.
+        term: compute_incarnation_term(log_id.ballot.term, reported_incarnation)
+            .map_err(Error::InvalidConfig)?,
         node_id: config.node_index as u64,
     };
     let payloads = [

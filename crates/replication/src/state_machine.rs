@@ -32,6 +32,28 @@ pub trait StateMachine: Send + 'static {
     /// than once, so commands must be idempotent.
     fn apply(&mut self, commands: &[Bytes], position: AppliedPosition) -> io::Result<Vec<Bytes>>;
 
+    /// Returns whether every replica knows feature version 4, so that terms can get ids. A state that
+    /// never returns true needs neither of the next two methods.
+    fn can_store_history(&self) -> bool {
+        false
+    }
+
+    /// Returns the bytes of the last `set_history` that the state includes.
+    fn get_history(&self) -> io::Result<Option<Vec<u8>>> {
+        Ok(None)
+    }
+
+    /// Makes `history` part of the write of the next `apply`, and so of snapshots. It is too large for
+    /// each [`AppliedPosition`].
+    fn set_history(&mut self, _history: Vec<u8>) {
+        unreachable!("`can_store_history` returns false");
+    }
+
+    /// Returns false for a command whose loss would be harmless, so that it needs no witness.
+    fn needs_witness(_command: &[u8]) -> bool {
+        true
+    }
+
     /// Returns a view of the current state in constant time.
     fn create_snapshot(&mut self) -> io::Result<Self::Snapshot>;
 

@@ -29,6 +29,14 @@ pub enum GateState {
         peer: String,
         cause: String,
     },
+    /// No peer is running, and too few witnesses have reported. `cause` names them.
+    WaitingForWitnesses {
+        cause: String,
+    },
+    /// No replica holds an entry of which a witness has a checkpoint. An operator has to act.
+    RolledBack {
+        cause: String,
+    },
     /// Copying the log, and a snapshot if necessary, from `peer`.
     Copying {
         peer: String,
@@ -59,6 +67,10 @@ impl fmt::Display for GateState {
             Self::PeerMismatch { peer, cause } => {
                 write!(formatter, "refusing peer {peer}: {cause}")
             }
+            Self::WaitingForWitnesses { cause } => {
+                write!(formatter, "waiting for witnesses: {cause}")
+            }
+            Self::RolledBack { cause } => write!(formatter, "rolled back: {cause}"),
             Self::Copying { peer } => write!(formatter, "copying from peer {peer}"),
             Self::WaitingForDiskSpace => write!(formatter, "waiting for free disk space"),
             Self::WaitingForMembership => {

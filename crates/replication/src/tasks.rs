@@ -8,6 +8,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::applier::{Raft, RaftApplier};
+use crate::begin_term::begin_terms;
 use crate::compaction::compact_log;
 use crate::config::LEADER_TIMEOUT;
 use crate::failover::{FailoverDriver, HandoverCause};
@@ -151,6 +152,7 @@ async fn run_raft(node: &Node) -> Result<(), Error> {
         error = failover.run() => Err(error),
         error = node.notices.wait_for_rollback_notice() => Err(error),
         never = verify_unadded_peers(&node.prober, &node.verified_keys) => match never {},
+        never = begin_terms(raft, &node.storage.applier, node.status.subscribe(), node.config.witnesses.as_deref()) => match never {},
         result = open_gate => result,
     }
 }

@@ -11,11 +11,12 @@ use openraft::EntryPayload;
 use openraft::impls::leader_id_adv::LeaderId;
 use openraft::type_config::alias::{EntryOf, LogIdOf, VoteOf};
 
+use crate::history::BeginTerm;
 use crate::membership::{Membership, RaftNode};
 
 openraft::declare_raft_types!(
     pub(crate) TypeConfig:
-        D = CommandBatch,
+        D = RaftData,
         R = Vec<Bytes>,
         Node = Option<RaftNode>,
 );
@@ -77,16 +78,23 @@ impl CommandBatch {
     }
 }
 
-impl fmt::Display for CommandBatch {
+/// Omits the commands, which can hold secrets.
+impl fmt::Debug for CommandBatch {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{} commands", self.0.len())
     }
 }
 
-/// Omits the commands, which can hold secrets.
-impl fmt::Debug for CommandBatch {
+/// The payloads that openraft does not interpret.
+#[derive(Clone, Debug)]
+pub(crate) enum RaftData {
+    Commands(CommandBatch),
+    BeginTerm(BeginTerm),
+}
+
+impl fmt::Display for RaftData {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        fmt::Display::fmt(self, formatter)
+        fmt::Debug::fmt(self, formatter)
     }
 }
 
@@ -97,21 +105,30 @@ pub(crate) enum Payload {
     /// The membership under feature version 1.
     VoterIds(Vec<u64>),
     Membership(Arc<Membership>),
+    /// From feature version 4.
+    BeginTerm(BeginTerm),
 }
 
 impl Payload {
     /// A full disk stores the empty entries of a new leader and of rule G5, so that reads keep working.
     pub fn is_empty(&self) -> bool {
         match self {
-            Self::Blank => true,
+            Self::Blank | Self::BeginTerm(_) => true,
             Self::Commands(batch) => batch.0.is_empty(),
             Self::VoterIds(_) | Self::Membership(_) => false,
         }
     }
 
+    pub fn get_begin_term(&self) -> Option<BeginTerm> {
+        match self {
+            Self::BeginTerm(entry) => Some(*entry),
+            _ => None,
+        }
+    }
+
     pub fn get_membership(&self) -> Option<Arc<Membership>> {
         match self {
-            Self::Blank | Self::Commands(_) => None,
+            Self::Blank | Self::Commands(_) | Self::BeginTerm(_) => None,
             Self::VoterIds(voter_ids) => Some(Arc::new(Membership::from_voter_ids(voter_ids))),
             Self::Membership(membership) => Some(membership.clone()),
         }
@@ -139,7 +156,7 @@ impl Entry {
                 .iter()
                 .map(|command| command.len() + COMMAND_OVERHEAD_BYTES)
                 .sum(),
-            Payload::Blank | Payload::VoterIds(_) | Payload::Membership(_) => 0,
+            _ => 0,
         };
         ENTRY_OVERHEAD_BYTES + command_bytes as u64
     }
@@ -194,7 +211,8 @@ impl From<EntryOf<TypeConfig>> for Entry {
     fn from(entry: EntryOf<TypeConfig>) -> Self {
         let payload = match entry.payload {
             EntryPayload::Blank => Payload::Blank,
-            EntryPayload::Normal(batch) => Payload::Commands(batch),
+            EntryPayload::Normal(RaftData::Commands(batch)) => Payload::Commands(batch),
+            EntryPayload::Normal(RaftData::BeginTerm(entry)) => Payload::BeginTerm(entry),
             EntryPayload::Membership(membership) => match Membership::from(&membership) {
                 converted if converted.has_keys() => Payload::Membership(Arc::new(converted)),
                 _ => Payload::VoterIds(membership.voter_ids().collect()),
@@ -211,7 +229,8 @@ impl From<Entry> for EntryOf<TypeConfig> {
     fn from(entry: Entry) -> Self {
         let payload = match entry.payload {
             Payload::Blank => EntryPayload::Blank,
-            Payload::Commands(batch) => EntryPayload::Normal(batch),
+            Payload::Commands(batch) => EntryPayload::Normal(RaftData::Commands(batch)),
+            Payload::BeginTerm(entry) => EntryPayload::Normal(RaftData::BeginTerm(entry)),
             Payload::VoterIds(voter_ids) => {
                 EntryPayload::Membership((&Membership::from_voter_ids(&voter_ids)).into())
             }

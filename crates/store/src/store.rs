@@ -22,6 +22,8 @@ pub struct Store<B = DiskBackend> {
     pub(crate) backend: Arc<B>,
     reader: StoreReader,
     pub(crate) position: Option<AppliedPosition>,
+    /// Written with the next batch.
+    unwritten_history: Option<Vec<u8>>,
 }
 
 impl Store<DiskBackend> {
@@ -121,6 +123,9 @@ impl<B: Backend> Store<B> {
             Table::Checkpoint.build_sequence_key(position.index),
             &checkpoint,
         );
+        if let Some(history) = self.unwritten_history.take() {
+            transaction.put(Table::History.get_prefix(), &history);
+        }
         transaction.commit()?;
         self.position = Some(position);
 
@@ -152,6 +157,7 @@ impl<B: Backend> Store<B> {
             backend,
             reader,
             position: None,
+            unwritten_history: None,
         };
         store.reload()?;
         Ok(store)
@@ -192,6 +198,25 @@ impl StateMachine for Store<DiskBackend> {
             .iter()
             .map(encode_value)
             .collect())
+    }
+
+    fn can_store_history(&self) -> bool {
+        self.reader.get_command_version() >= 4
+    }
+
+    fn get_history(&self) -> io::Result<Option<Vec<u8>>> {
+        Transaction::new(&*self.backend).read(&Table::History.get_prefix())
+    }
+
+    fn set_history(&mut self, history: Vec<u8>) {
+        self.unwritten_history = Some(history);
+    }
+
+    /// A lost tick only delays retention and deadlines. So an idle cluster sends no checkpoint.
+    fn needs_witness(command: &[u8]) -> bool {
+        const MAX_TICK_BYTES: usize = 32;
+        command.len() > MAX_TICK_BYTES
+            || !matches!(borsh::from_slice(command), Ok(Command::Tick { .. }))
     }
 
     fn create_snapshot(&mut self) -> io::Result<Snapshot> {

@@ -186,7 +186,7 @@ pub async fn restore_source(
         .map(|command| command.encode())
         .collect()
     };
-    frostproof_replication::restore(&replica_config, store, create_commands).await?;
+    frostproof_replication::restore(&replica_config, store, 0, create_commands).await?;
     check_latest_edition(config, &node_key, manifest, source, ignores_node_serials).await?;
     let summary = BackupSummary::read(&reader)?;
     // Closes the store.

@@ -199,6 +199,7 @@ fn build_replica_config(
         signing_key,
         cluster_id: Hash::digest(document.deployment_id.as_bytes()).0,
         wall_clock: None,
+        witnesses: None,
         settings: ReplicaSettings {
             // The other half lets pending requests finish after admission has stopped.
             reserved_disk_bytes: config.http.admission.min_free_disk_bytes / 2,

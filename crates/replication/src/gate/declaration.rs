@@ -4,6 +4,7 @@
 //! persisted them before it answers.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 
@@ -11,9 +12,12 @@ use super::sweep::{Sweep, SweepError};
 use crate::Error;
 use crate::error::CallError;
 use crate::gate_record::{Fence, Fences};
+use crate::history::{HISTORY_VERSION, compute_incarnation_term};
 use crate::membership::PublicKey;
 use crate::probe::Prober;
 use crate::rpc::Request;
+use crate::types::Ballot;
+use crate::witnesses::Witnesses;
 
 impl From<SweepError> for CallError {
     fn from(error: SweepError) -> Self {
@@ -30,14 +34,47 @@ pub(crate) struct Declarations {
     prober: Arc<Prober>,
     /// The replicas that were declared lost since this start.
     lost_keys: Mutex<Vec<PublicKey>>,
+    /// The first term of the incarnation that a declaration has begun since this start, or 0.
+    min_term: AtomicU64,
+    witnesses: Option<Arc<dyn Witnesses>>,
 }
 
 impl Declarations {
-    pub fn new(prober: Arc<Prober>) -> Self {
+    pub fn new(prober: Arc<Prober>, witnesses: Option<Arc<dyn Witnesses>>) -> Self {
         Self {
             prober,
             lost_keys: Mutex::default(),
+            min_term: AtomicU64::default(),
+            witnesses,
         }
+    }
+
+    /// Returns the ballot that G3 has to reach. The replicas in Raft need one from the gate for a
+    /// majority, so each later leader is of the new incarnation.
+    pub(super) fn get_min_ballot(&self) -> Option<Ballot> {
+        let term = self.min_term.load(Ordering::Relaxed);
+        (term > 0).then_some(Ballot { term, node_id: 0 })
+    }
+
+    pub fn start_incarnation(&self, term: u64) {
+        self.min_term.fetch_max(term, Ordering::Relaxed);
+    }
+
+    /// Ends the effect of all earlier checkpoints, and keeps the lost log's ballots from being reused.
+    async fn accept_loss(&self, sweep: &Sweep) -> Result<(), CallError> {
+        let reported_incarnation = (self.witnesses.as_ref())
+            .map_or(Ok(0), |witnesses| witnesses.get_reported_incarnation())
+            .map_err(CallError::Rejected)?;
+        let highest_term = sweep.find_highest_ballot().map_or(0, |ballot| ballot.term);
+        let term = compute_incarnation_term(highest_term, reported_incarnation)
+            .map_err(CallError::Rejected)?;
+        self.start_incarnation(term);
+        for (client, _) in &sweep.peers {
+            if client.get_feature_version() >= HISTORY_VERSION {
+                client.call(Request::StartIncarnation(term)).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Returns the keys that G1 may omit: those that were declared lost, and have not returned.
@@ -123,6 +160,9 @@ impl Declarations {
             ));
         }
 
+        if accepts_data_loss {
+            self.accept_loss(&sweep).await?;
+        }
         tracing::warn!(
             ?names,
             accepts_data_loss,

@@ -7,14 +7,36 @@ use std::io;
 use sha2::{Digest, Sha256};
 
 use crate::blocking::run_blocking;
-use crate::error::CallError;
+use crate::error::{CallError, DIFFERENT_HISTORIES_CAUSE};
 use crate::log::{ENTRY_BATCH_BYTES, LogStore};
 use crate::membership::Membership;
 use crate::membership_history::fetch_membership_history;
 use crate::probe::Prober;
-use crate::rpc::messages::EntryHash;
+use crate::rpc::messages::{EntryHash, Histories};
 use crate::rpc::{FetchResponse, PeerClient, Request, Response};
+use crate::status::GateState;
 use crate::types::{LogId, get_next_index};
+
+/// Returns the histories of `peer`, unless it does not answer, or they conflict with this replica's.
+pub(super) async fn compare_histories(
+    prober: &Prober,
+    peer: &PeerClient,
+) -> Result<Histories, GateState> {
+    let name = peer.name.clone();
+    let Some(other) = prober.fetch_histories(peer).await else {
+        return Err(GateState::WaitingForPeer { peer: name });
+    };
+    let own = prober.get_histories();
+    if own.committed.conflicts_with(&other.committed)
+        || own.logged.shares_reused_ballot(&other.logged)
+    {
+        return Err(GateState::PeerMismatch {
+            peer: name,
+            cause: DIFFERENT_HISTORIES_CAUSE.to_owned(),
+        });
+    }
+    Ok(other)
+}
 
 /// `target` is the highest log id of any peer, and `source` holds it.
 pub(super) async fn has_same_history(

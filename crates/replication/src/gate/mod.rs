@@ -14,6 +14,7 @@
 //! - **G7.** A replica that knows no peer waits for `notice_timeout`, and stays out after a notice of a
 //!   later membership. No rule can cover a notice that takes longer.
 
+mod cold_start;
 mod declaration;
 mod history;
 mod new_entry;
@@ -28,6 +29,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+pub(crate) use self::cold_start::ColdStart;
 pub(crate) use self::declaration::Declarations;
 pub(crate) use self::history::{LogComparison, compare_logs, hash_entries};
 pub(crate) use self::new_entry::commit_empty_entry;
@@ -53,6 +55,7 @@ pub(crate) struct BootGate {
     pub peers: Arc<PeerTable>,
     pub status: Arc<StatusPublisher>,
     pub declarations: Arc<Declarations>,
+    pub cold_start: Arc<ColdStart>,
     pub notices: Arc<Notices>,
     pub notice_timeout: Duration,
 }
@@ -94,8 +97,10 @@ impl BootGate {
     /// Rules G1, G2 and G7. Waits for as long as a peer does not answer.
     async fn plan_by_sweeps(&self) -> Result<RecoveryPlan, Error> {
         let notice_deadline = Instant::now() + self.notice_timeout;
+        let mut previous_state = GateState::Probing;
         loop {
-            let state = match sweep_twice(&self.prober, &self.declarations.list_lost_keys()).await {
+            let state = match sweep_twice(&self.prober, &self.declarations, &self.cold_start).await
+            {
                 Ok(plan) if plan.has_peers => return Ok(plan),
                 Ok(plan) => match self.notices.find_later_notice() {
                     Some(notice) => GateState::PeerMismatch {
@@ -108,7 +113,11 @@ impl BootGate {
                 Err(SweepError::Blocked(state)) => state,
                 Err(SweepError::Fatal(error)) => return Err(error),
             };
-            self.status.set_gate_state(state);
+            // A running leader can have a checkpoint stored between a sweep and its check.
+            if !matches!(state, GateState::RolledBack { .. }) || state == previous_state {
+                self.status.set_gate_state(state.clone());
+            }
+            previous_state = state;
             tokio::time::sleep(RETRY_DELAY).await;
         }
     }
@@ -123,6 +132,13 @@ impl BootGate {
         }
         let last_log_id = log.lock_index().get_last_log_id();
         if let Some((target, source)) = &plan.target {
+            if plan.is_target_new
+                && let Err(state) = history::compare_histories(&self.prober, source).await
+            {
+                self.status.set_gate_state(state);
+                tokio::time::sleep(BLOCKED_RETRY_DELAY).await;
+                return Ok(false);
+            }
             let membership = plan.source_membership.as_deref();
             let Ok(is_same) =
                 history::has_same_history(&self.prober, source, *target, membership).await

@@ -16,10 +16,13 @@ use crate::applier::Raft;
 use crate::error::CallError;
 use crate::probe::Prober;
 use crate::rpc::{PeerClient, Request, Response};
-use crate::types::CommandBatch;
+use crate::types::{CommandBatch, RaftData};
 
 pub(crate) async fn commit_empty_entry(raft: &Raft) -> Result<Response, CallError> {
-    match raft.client_write(CommandBatch(Arc::default())).await {
+    match raft
+        .client_write(RaftData::Commands(CommandBatch(Arc::default())))
+        .await
+    {
         Ok(response) => Ok(Response::Committed(response.log_id.into())),
         Err(error) => Err(CallError::Failed(error.to_string())),
     }

@@ -2,13 +2,16 @@
 
 use std::sync::Arc;
 
+use super::cold_start::ColdStart;
+use super::declaration::Declarations;
+use super::history::compare_histories;
 use super::plan::RecoveryPlan;
 use crate::fork::{fetch_removed_learner_ids, get_removed_learner_ids};
 use crate::membership::{Membership, PublicKey};
 use crate::probe::Prober;
 use crate::revocation::fetch_report;
 use crate::rpc::{DetailedProbe, PeerClient};
-use crate::types::ClusterIdentity;
+use crate::types::{Ballot, ClusterIdentity};
 use crate::{Error, GateState};
 
 pub(super) struct Sweep {
@@ -24,28 +27,26 @@ pub(super) enum SweepError {
 
 pub(super) async fn sweep_twice(
     prober: &Prober,
-    lost_keys: &[PublicKey],
+    declarations: &Declarations,
+    cold_start: &ColdStart,
 ) -> Result<RecoveryPlan, SweepError> {
+    let lost_keys = &declarations.list_lost_keys();
     let first_sweep = Sweep::run(prober, lost_keys).await?;
     let sweep = Sweep::run(prober, lost_keys).await?;
     let get_boot_id = |probe: &DetailedProbe| probe.summary.boot_id;
     if (first_sweep.iter_probes().map(get_boot_id)).ne(sweep.iter_probes().map(get_boot_id)) {
         return Err(SweepError::Blocked(GateState::Probing));
     }
-    let ballots = sweep
-        .iter_probes()
-        .flat_map(|DetailedProbe { summary, .. }| {
-            [
-                summary.vote.map(|vote| vote.ballot),
-                summary.last_log_id.map(|log_id| log_id.ballot),
-            ]
-        });
     let identity = sweep.find_identity(prober)?;
     sweep.check_highest_logs(prober).await?;
+    let ballot = sweep
+        .find_highest_ballot()
+        .max(declarations.get_min_ballot());
+    (sweep.check_histories(prober, cold_start, ballot).await).map_err(SweepError::Blocked)?;
     let source = (sweep.peers.iter()).max_by_key(|(_, probe)| probe.summary.last_log_id);
     Ok(RecoveryPlan {
         identity,
-        ballot: ballots.flatten().max(),
+        ballot,
         is_target_new: false,
         has_peers: !sweep.peers.is_empty(),
         target: source
@@ -109,6 +110,43 @@ impl Sweep {
 
     fn iter_probes(&self) -> impl Iterator<Item = &DetailedProbe> {
         self.peers.iter().map(|(_, probe)| probe).chain([&self.own])
+    }
+
+    pub fn find_highest_ballot(&self) -> Option<Ballot> {
+        let ballots = self
+            .iter_probes()
+            .flat_map(|DetailedProbe { summary, .. }| {
+                [
+                    summary.vote.map(|vote| vote.ballot),
+                    summary.last_log_id.map(|log_id| log_id.ballot),
+                ]
+            });
+        ballots.flatten().max()
+    }
+
+    /// Compares each peer's history with this replica's, and that of the highest log with the witnesses'.
+    async fn check_histories(
+        &self,
+        prober: &Prober,
+        cold_start: &ColdStart,
+        ballot: Option<Ballot>,
+    ) -> Result<(), GateState> {
+        let mut highest = (self.own.summary.last_log_id, prober.get_histories().logged);
+        let mut has_running_peer = false;
+        for (client, probe) in &self.peers {
+            let histories = compare_histories(prober, client).await?;
+            // Such a peer has itself waited for the witnesses, or has followed one that has.
+            has_running_peer |= histories.has_passed_gate;
+            if probe.summary.last_log_id >= highest.0 {
+                highest = (probe.summary.last_log_id, histories.logged);
+            }
+        }
+        let (_, mut history) = highest;
+        ballot.inspect(|ballot| history.raise_incarnation(*ballot));
+        // Only a leader can let a non-member in, and the witnesses may not know its address yet.
+        let is_non_member = (self.find_membership())
+            .is_some_and(|membership| membership.find_node_id(&prober.peers.own_key).is_none());
+        cold_start.check_history(&history, has_running_peer || is_non_member)
     }
 
     /// Fails if a highest log is that of a [fork](crate::fork), which G4 would copy or keep.

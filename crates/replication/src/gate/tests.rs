@@ -130,6 +130,7 @@ fn build_config(directory: &TempDir, other_peers: &[Peer]) -> ReplicaConfig {
         signing_key: build_key(0),
         cluster_id: [0; 32],
         wall_clock: None,
+        witnesses: None,
         settings: ReplicaSettings {
             segment_bytes: 16 << 10,
             ..ReplicaSettings::default()
@@ -285,6 +286,7 @@ async fn overloaded_replica_records_the_identity_of_a_link() {
         incarnation: 2,
         own_fences: Default::default(),
         membership_history: Default::default(),
+        history: Default::default(),
     });
     link.send_with_backpressure(encode_frame(NOTIFICATION_ID, &identify))
         .await

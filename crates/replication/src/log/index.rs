@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::segment::{LogMetadata, Record, Segment};
+use crate::history::{BeginTerm, History};
 use crate::membership::Membership;
 use crate::types::{Entry, LogId, Payload, get_next_index};
 
@@ -69,6 +70,8 @@ pub(crate) struct LogIndex {
     evicted_count: usize,
     /// Of the retained entries, by ascending index.
     memberships: Vec<(u64, Arc<Membership>)>,
+    /// Likewise.
+    begin_terms: Vec<(u64, BeginTerm)>,
 }
 
 impl LogIndex {
@@ -96,6 +99,28 @@ impl LogIndex {
     ) -> impl DoubleEndedIterator<Item = (LogId, Arc<Membership>)> {
         (self.memberships.iter().rev().skip(1).rev())
             .filter_map(|(index, membership)| Some((self.get_log_id(*index)?, membership.clone())))
+    }
+
+    /// Appends the entries between `history` and `end_index`, if this log continues it.
+    pub fn extend_history(&self, history: &mut History, end_index: u64) {
+        if history.get_end_index() < self.get_first_index() {
+            return;
+        }
+        let [mut start, end] =
+            [history.get_end_index(), end_index].map(|index| self.count_slots_before(index));
+        while start < end {
+            let first = self.slots[start].log_id;
+            start = (self.slots)
+                .partition_point(|slot| slot.log_id.ballot <= first.ballot)
+                .min(end);
+            let last = self.slots[start - 1].log_id;
+            for &(index, entry) in &self.begin_terms {
+                if (first.index..=last.index).contains(&index) {
+                    history.append_entry(LogId { index, ..first }, Some(entry));
+                }
+            }
+            history.append_entry(last, None);
+        }
     }
 
     /// Returns the id of the retained or last purged entry at `index`.
@@ -198,6 +223,7 @@ impl LogIndex {
         let retained = self.get_first_index()..get_next_index(self.get_last_log_id());
         self.memberships
             .retain(|(index, _)| retained.contains(index));
+        (self.begin_terms).retain(|(index, _)| retained.contains(index));
         Ok(())
     }
 
@@ -214,6 +240,8 @@ impl LogIndex {
         let membership = entry.payload.get_membership();
         self.memberships
             .extend(membership.map(|membership| (entry.log_id.index, membership)));
+        let begin_term = entry.payload.get_begin_term();
+        (self.begin_terms).extend(begin_term.map(|begin_term| (entry.log_id.index, begin_term)));
         let start = self.get_end_byte();
         self.slots.push_back(Slot {
             log_id: entry.log_id,

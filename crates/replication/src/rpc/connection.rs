@@ -71,6 +71,8 @@ fn needs_same_incarnation(request: &Request) -> bool {
         Request::Probe
             | Request::DetailedProbe(_)
             | Request::AcceptDeclaration(_)
+            | Request::StartIncarnation(_)
+            | Request::GetHistories
             | Request::GetRevocations
             | Request::GetRemovedLearners
     )

@@ -18,6 +18,7 @@ use super::messages::{
     LINK_PROBE_ID, LinkIdentity, NOTIFICATION_ID, Request, Response, decode_frame, encode_frame,
 };
 use crate::config::{ReplicaSettings, WallClock};
+use crate::history::HISTORY_VERSION;
 use crate::membership::PublicKey;
 use crate::revocation::RevokedKeys;
 
@@ -149,8 +150,12 @@ impl PeerDialer {
             let event = tokio::select! {
                 biased;
                 Ok(()) = link_identity.changed() => {
-                    if let Some(identity) = link_identity.borrow_and_update().clone() {
+                    if let Some(mut identity) = link_identity.borrow_and_update().clone() {
+                        let history = std::mem::take(&mut identity.history);
                         link.send(encode_frame(NOTIFICATION_ID, &Request::Identify(identity))).ok()?;
+                        if state.feature_version.load(Ordering::Relaxed) >= HISTORY_VERSION {
+                            link.send(encode_frame(NOTIFICATION_ID, &Request::AnnounceHistory(history))).ok()?;
+                        }
                     }
                     continue;
                 }

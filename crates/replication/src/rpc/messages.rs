@@ -10,6 +10,7 @@ use bytes::Bytes;
 use crate::applier::AppliedState;
 use crate::gate_record::{Fences, Record};
 use crate::heartbeat::Heartbeat;
+use crate::history::History;
 use crate::membership::Membership;
 use crate::membership_history::MembershipHistory;
 use crate::notice::MembershipNotice;
@@ -98,6 +99,13 @@ pub(crate) enum Request {
     GetMembershipHistory,
     /// Answered by `Value`. From feature version 4.
     ReadValue(Bytes),
+    /// A notification, from feature version 4. It follows each `Identify`.
+    AnnounceHistory(History),
+    /// Answered by `Histories`, also while the boot gate is closed. From feature version 4.
+    GetHistories,
+    /// Precedes a declaration that accepts a loss, with the first term of the new incarnation. Answered
+    /// by `Done`, also while the boot gate is closed. From feature version 4.
+    StartIncarnation(u64),
 }
 
 /// What a listener compares with its own state before each request of the link.
@@ -108,6 +116,9 @@ pub(crate) struct LinkIdentity {
     pub own_fences: Fences,
     /// Sent again after the commit of a membership.
     pub membership_history: MembershipHistory,
+    /// The committed history, for `AnnounceHistory`.
+    #[borsh(skip)]
+    pub history: History,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -132,6 +143,7 @@ pub(crate) enum OperatorRequest {
         names: Vec<String>,
         accepts_data_loss: bool,
     },
+    SkipWitnesses,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -171,6 +183,16 @@ pub(crate) enum Response {
     Notice(MembershipNotice),
     MembershipHistory(MembershipHistory),
     Value(Option<Bytes>),
+    Histories(Box<Histories>),
+}
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Histories {
+    pub committed: History,
+    /// Up to the end of the log. After a crash, that holds committed entries which are not applied.
+    pub logged: History,
+    /// The replica takes part in Raft, and no witness has reported an entry that its log lacks.
+    pub has_passed_gate: bool,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -17,7 +17,7 @@ pub(crate) use self::raft_server::RaftServer;
 use self::session::Session;
 use crate::error::{CallError, CopyError, Error};
 use crate::failover::FailoverHandle;
-use crate::gate::{self, Declarations};
+use crate::gate::{self, ColdStart, Declarations};
 use crate::leader_report::LeaderReports;
 use crate::notice::Notices;
 use crate::peer_table::PeerTable;
@@ -37,6 +37,7 @@ pub(crate) struct RequestServer {
     pub peers: Arc<PeerTable>,
     pub prober: Arc<Prober>,
     pub declarations: Arc<Declarations>,
+    pub cold_start: Arc<ColdStart>,
     pub notices: Arc<Notices>,
     pub failover: Arc<FailoverHandle>,
     pub leader_reports: Arc<LeaderReports>,
@@ -88,10 +89,13 @@ impl RequestServer {
                         continue;
                     }
                     match decode_frame(&frame) {
-                        // `Identify` completes at its first poll, and its sender does not repeat it.
+                        // These two complete at their first poll, and their sender does not repeat them.
                         Ok((request_id, request))
                             if requests.len() < MAX_REQUESTS_IN_FLIGHT
-                                || matches!(request, Request::Identify(_)) =>
+                                || matches!(
+                                    request,
+                                    Request::Identify(_) | Request::AnnounceHistory(_)
+                                ) =>
                         {
                             let answer = self.answer_request(session.clone(), request_id, request);
                             requests.push(Either::Right(answer));
@@ -136,6 +140,18 @@ impl RequestServer {
                 session.set_sender_identity(identity);
                 return Ok(());
             }
+            Request::AnnounceHistory(history) => {
+                session.set_sender_history(&self.prober, history);
+                return Ok(());
+            }
+            Request::GetHistories => {
+                let mut histories = self.prober.get_histories();
+                histories.has_passed_gate &= self
+                    .cold_start
+                    .check_history(&histories.logged, true)
+                    .is_ok();
+                Ok(Response::Histories(histories.into()))
+            }
             Request::Probe => Ok(Response::Probe(self.prober.answer_probe())),
             Request::DetailedProbe(fences) => Ok(Response::DetailedProbe(Box::new(
                 self.prober.answer_detailed_probe(&fences).await?,
@@ -157,6 +173,10 @@ impl RequestServer {
             _ if sender_check.is_err() => sender_check.map(|()| Response::Done),
             Request::AcceptDeclaration(fences) => {
                 self.declarations.accept_declaration(&fences).await?;
+                Ok(Response::Done)
+            }
+            Request::StartIncarnation(term) => {
+                self.declarations.start_incarnation(term);
                 Ok(Response::Done)
             }
             Request::Fetch {
@@ -225,6 +245,10 @@ impl RequestServer {
                 .map(drop),
             OperatorRequest::WaitForBarrier => {
                 (self.barriers.wait_for_barrier().await).map_err(CallError::from_failure)
+            }
+            OperatorRequest::SkipWitnesses => {
+                self.cold_start.skip_wait();
+                Ok(())
             }
             OperatorRequest::DeclareLost {
                 names,

@@ -6,6 +6,7 @@ use frostproof_transport::Link;
 use parking_lot::Mutex;
 
 use crate::error::{CallError, DIFFERENT_HISTORIES_CAUSE};
+use crate::history::History;
 use crate::membership_history::MembershipHistory;
 use crate::probe::Prober;
 use crate::rpc::{LinkIdentity, Request};
@@ -16,6 +17,7 @@ pub(super) struct Session {
     pub link: Link,
     pub snapshot: SnapshotExport,
     sender_identity: Mutex<Option<LinkIdentity>>,
+    sender_history: Mutex<History>,
     /// Cleared when `sender_identity` changes.
     history_check: Mutex<Option<HistoryCheck>>,
 }
@@ -34,6 +36,7 @@ impl Session {
             link,
             snapshot: SnapshotExport::default(),
             sender_identity: Mutex::default(),
+            sender_history: Mutex::default(),
             history_check: Mutex::default(),
         }
     }
@@ -41,6 +44,19 @@ impl Session {
     pub fn set_sender_identity(&self, identity: LinkIdentity) {
         *self.sender_identity.lock() = Some(identity);
         *self.history_check.lock() = None;
+    }
+
+    pub fn set_sender_history(&self, prober: &Prober, history: History) {
+        *self.sender_history.lock() = history;
+        if self.has_other_history(prober)
+            && let Some(peer) = prober.peers.find_client(&self.link.get_peer_key())
+        {
+            tracing::error!("refusing peer {}: {DIFFERENT_HISTORIES_CAUSE}", peer.name);
+        }
+    }
+
+    fn has_other_history(&self, prober: &Prober) -> bool {
+        (prober.storage.applier).read_history(|own| own.conflicts_with(&self.sender_history.lock()))
     }
 
     pub fn reject_invalid_request(&self, error: &io::Error) {
@@ -81,7 +97,10 @@ impl Session {
             Some(identity) if own_incarnation.is_some_and(|own| own != identity.incarnation) => {
                 return reject("the sender was restored or initialized separately");
             }
-            Some(identity) if self.has_history_conflict(prober, &identity.membership_history) => {
+            Some(identity)
+                if self.has_other_history(prober)
+                    || self.has_history_conflict(prober, &identity.membership_history) =>
+            {
                 return reject(DIFFERENT_HISTORIES_CAUSE);
             }
             Some(LinkIdentity {
@@ -95,6 +114,7 @@ impl Session {
                 let is_for_gate = matches!(
                     request,
                     Request::AcceptDeclaration(_)
+                        | Request::StartIncarnation(_)
                         | Request::CommitEmptyEntry
                         | Request::Fetch { .. }
                         | Request::HashEntries { .. }

@@ -1,6 +1,6 @@
 //! Peers that must count for nothing: those of another incarnation or history, and revoked keys.
 
-use frostproof_replication::{Error, GateState};
+use frostproof_replication::{Error, GateState, HandoverPriority};
 
 use crate::cluster::{Cluster, limit_duration, wait_until};
 use crate::dead_peer::expect_declaration;
@@ -148,6 +148,30 @@ async fn lost_disk_is_refused_under_a_new_key() {
         cluster.start_node(3).await;
         cluster.assert_nothing_lost().await;
     }
+}
+
+#[tokio::test]
+async fn declaration_that_accepts_a_loss_reuses_no_term_of_the_lost_replica() {
+    let mut cluster = Cluster::launch(3).await;
+    // Replica 1 misses these terms.
+    cluster.crash_node(1).await;
+    for _ in 0..3 {
+        let (leader, _) = cluster.wait_for_leader().await;
+        let term = cluster.get_status(leader).term;
+        wait_until("a later term", || {
+            (cluster.get_replica(leader))
+                .request_leadership_transfer(2 - leader, HandoverPriority::Urgent);
+            cluster.get_status(2).term > term
+        })
+        .await;
+    }
+    let lost_term = cluster.get_status(2).term;
+    cluster.crash_all().await;
+    cluster.erase_disk(0);
+    start_nodes(&mut cluster, &[0, 1]).await;
+    expect_declaration(&cluster, 1, &[2], true, Ok(())).await;
+    cluster.wait_for_gate(1, GateState::is_open).await;
+    assert!(cluster.get_status(1).term > lost_term);
 }
 
 #[tokio::test]

@@ -116,7 +116,7 @@ async fn fork_that_stopped_at_a_notice_does_not_lead_again_until_a_restore() {
     cluster.crash_node(0).await;
     let config = &cluster.configs[0];
     let machine = TestMachine::open(get_node_directory(config));
-    restore(config, machine, Vec::new).await.unwrap();
+    restore(config, machine, 0, Vec::new).await.unwrap();
     cluster.start_node(0).await;
     cluster.wait_for_gate(0, GateState::is_open).await;
 }
@@ -399,24 +399,6 @@ async fn fork_that_has_promoted_and_removed_other_replicas_is_not_copied() {
 #[tokio::test]
 async fn fork_that_has_promoted_and_removed_other_replicas_is_not_copied_after_a_purge() {
     assert!(is_grown_fork_refused(&[0], true).await);
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: a fork that release 0.2.0 has purged is copied")]
-async fn known_issue_fork_that_has_recorded_no_memberships_is_copied_after_a_purge() {
-    let (mut deployment, _) = start_grown_fork(true).await;
-    commit_forked_commands(&deployment.cluster, 200, 100).await;
-    deployment.publish_peers(&[0], &[0, 3, 4]);
-    deployment.start_voters(&[0]).await;
-    purge_forked_logs(&deployment.cluster, &[0]).await;
-    deployment.cluster.crash_all().await;
-    // Release 0.2.0 does not write this file.
-    fs::remove_file(deployment.cluster.configs[0].data_dir.join("memberships")).unwrap();
-    deployment.start_voters(&[0]).await;
-    assert!(
-        is_former_peer_refusing(&mut deployment, &[0]).await,
-        "known issue: a fork that release 0.2.0 has purged is copied"
-    );
 }
 
 #[tokio::test]

@@ -33,6 +33,7 @@ pub fn parse_response(response: &[u8]) -> u64 {
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct State {
     position: Option<(u64, Vec<u8>)>,
+    history: Option<Vec<u8>>,
     /// Each command with its sequence number, which is also its response.
     commands: BTreeMap<u64, (u64, Bytes)>,
     pub installed_snapshot_count: u64,
@@ -56,6 +57,7 @@ pub struct TestMachine {
     pub state: Arc<Mutex<State>>,
     /// The index in the file, locked while the file is written.
     persisted_index: Arc<Mutex<Option<u64>>>,
+    unwritten_history: Option<Vec<u8>>,
 }
 
 impl TestMachine {
@@ -69,6 +71,7 @@ impl TestMachine {
             path,
             state: Arc::new(Mutex::new(state)),
             persisted_index: Arc::default(),
+            unwritten_history: None,
         }
     }
 }
@@ -123,7 +126,20 @@ impl StateMachine for TestMachine {
             responses.push(Bytes::copy_from_slice(&number.to_le_bytes()));
         }
         state.position = Some((position.index, position.metadata));
+        state.history = self.unwritten_history.take().or(state.history.take());
         Ok(responses)
+    }
+
+    fn can_store_history(&self) -> bool {
+        true
+    }
+
+    fn get_history(&self) -> io::Result<Option<Vec<u8>>> {
+        Ok(self.state.lock().history.clone())
+    }
+
+    fn set_history(&mut self, history: Vec<u8>) {
+        self.unwritten_history = Some(history);
     }
 
     fn create_snapshot(&mut self) -> io::Result<TestSnapshot> {
@@ -174,6 +190,7 @@ pub fn build_configs(directory: &Path, addresses: &[String]) -> Vec<ReplicaConfi
         signing_key: keys[node_index].clone(),
         cluster_id: [7; 32],
         wall_clock: None,
+        witnesses: None,
         settings: ReplicaSettings {
             retained_log_bytes: 128 << 10,
             max_log_bytes: 512 << 10,

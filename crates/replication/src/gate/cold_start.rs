@@ -1,0 +1,44 @@
+//! Rule G7: a start without a running peer waits for the witnesses, and no start by a sweep proceeds
+//! with a log that lacks one of their checkpoints.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use crate::history::History;
+use crate::status::GateState;
+use crate::witnesses::{WitnessObjection, Witnesses};
+
+pub(crate) struct ColdStart {
+    witnesses: Option<Arc<dyn Witnesses>>,
+    /// By an operator, for this start.
+    is_wait_skipped: AtomicBool,
+}
+
+impl ColdStart {
+    pub fn new(witnesses: Option<Arc<dyn Witnesses>>) -> Self {
+        Self {
+            witnesses,
+            is_wait_skipped: AtomicBool::new(false),
+        }
+    }
+
+    pub fn skip_wait(&self) {
+        tracing::warn!("an operator ended the wait for witnesses");
+        self.is_wait_skipped.store(true, Ordering::Relaxed);
+    }
+
+    /// `history` is that of the highest log. With `is_warm`, only the reports that have arrived count.
+    pub fn check_history(&self, history: &History, is_warm: bool) -> Result<(), GateState> {
+        let Some(witnesses) = &self.witnesses else {
+            return Ok(());
+        };
+        let must_wait = !is_warm && !self.is_wait_skipped.load(Ordering::Relaxed);
+        match witnesses.check_cold_start(history) {
+            Err(WitnessObjection::RolledBack(cause)) => Err(GateState::RolledBack { cause }),
+            Err(WitnessObjection::Waiting(cause)) if must_wait => {
+                Err(GateState::WaitingForWitnesses { cause })
+            }
+            _ => Ok(()),
+        }
+    }
+}
