@@ -468,19 +468,6 @@ async fn create_comment_request_without_its_file(harness: &Harness) -> SignReque
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn minisign_rerun_keeps_the_cancelled_comment_of_a_deleted_request() {
-    let mut harness = Harness::start_with_formats(&[Format::Minisign]);
-    harness.write_files("package", 1);
-    let comment = create_comment_request_without_its_file(&harness).await;
-    submit_and_cancel(&mut harness, &comment).await;
-    for options in ["", " --retry-refused"] {
-        let output = harness.run_command(&format!("{SIGN} --format minisign{options}"), 3);
-        assert_contains(&output.stderr, "cancelled");
-    }
-    assert_eq!(harness.list_request_ids("").len(), 2);
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn minisign_rerun_attaches_to_the_comment_of_a_deleted_request() {
     let harness = Harness::start_with_formats(&[Format::Minisign]);
     harness.write_files("package", 1);
@@ -504,6 +491,55 @@ async fn minisign_rerun_keeps_a_cancelled_comment_of_release_0_3_0() {
         assert_contains(&output.stderr, "cancelled");
     }
     assert_eq!(harness.list_request_ids("").len(), 2);
+}
+
+/// Leaves the request of `command` cancelled, and expects that to outlast the retention of all requests.
+fn assert_cancellation_outlasts_retention(mut harness: Harness, command: &str) {
+    submit_pending_request(&mut harness, command);
+    harness.run_command("cancel --release v1", 0);
+    harness.restart_signers();
+    harness.run_command("retention --seconds 1", 0);
+    wait_until(|| harness.list_request_ids("").is_empty());
+    harness.run_command("retention --forever", 0);
+    assert_contains(
+        &harness.run_command(command, 3).stderr,
+        "refused (cancelled)",
+    );
+    assert!(harness.list_request_ids("").is_empty());
+    harness.run_command(&format!("{command} --generation 1"), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cancelled_replacement_of_many_refusals_outlasts_retention() {
+    let mut harness = Harness::start_default();
+    harness.write_files("package", 1);
+    harness.kill_signers();
+    let client = Client::new(harness.create_client_options()).unwrap();
+    for retry_count in 0..6 {
+        let mut request = create_keyed_request(create_package_statement(Format::Dsse), retry_count);
+        request.deadline_seconds = Some(1);
+        client.submit(&request, TIMEOUT).await.unwrap();
+    }
+    wait_until(|| harness.list_request_ids("--state refused").len() == 6);
+    assert_cancellation_outlasts_retention(harness, &format!("{SIGN} --retry-refused"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cancelled_replacement_of_a_postdated_signature_outlasts_retention() {
+    let harness = Harness::start_with_formats(&[Format::Openpgp]);
+    harness.write_files("package", 1);
+    let client = Client::new(harness.create_client_options()).unwrap();
+    (client.sign(&create_postdated_request(), TIMEOUT).await).unwrap();
+    assert_cancellation_outlasts_retention(harness, &format!("{SIGN} --format openpgp"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cancelled_minisign_comment_outlasts_retention() {
+    let harness = Harness::start_with_formats(&[Format::Minisign]);
+    harness.write_files("package", 1);
+    let request = create_keyed_request(create_package_statement(Format::Minisign), 0);
+    sign_minisign_digest(&harness, &request.idempotency_key).await;
+    assert_cancellation_outlasts_retention(harness, &format!("{SIGN} --format minisign"));
 }
 
 #[test]
