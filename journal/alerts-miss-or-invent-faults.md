@@ -10,6 +10,7 @@ Found by independent models' checks of the API, of upgrades and of the operator'
 | Cancellations were not counted as refusals. | Only the dispatcher counted, and any gateway proposes a cancellation. | The leader counts one when it commits. | `cancellation_counts_as_a_refusal` |
 | `NoLeader` was silent while all gateways were down. | The maximum of no series is empty. | It also fires if no gateway can be scraped. `absent()` would fire at every signing organization. | `alerts-test.yml` |
 | One follower that was cut off raised `OldPendingRequest` for a signed request. | The rule took the maximum over all gateways. | The rule and the dashboard omit gateways that are not ready. Using only the leader's value could restart the rule's timer at each handover. | `alerts-test.yml` |
+| An empty gateway that ran alone after an outage raised `CoordinatorBanned` for an old ban. | Only one rule omitted gateways that are not ready, and the count rose from its 0. | Every rule and panel that reads the cluster's gauges omits them. Comparing with the highest past count would hide a new ban after a restore had lost one. | `alerts-test.yml` |
 
 Each test fails without its fix, except the second, which tests a new function. That fault needs the programs of 0.1.0, and was checked with them.
 

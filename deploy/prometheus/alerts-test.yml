@@ -178,3 +178,26 @@ tests:
       - expr: count(ALERTS{alertname="FrostproofOldPendingRequest",alertstate="firing"})
         eval_time: 80m
         exp_samples: [{value: 1}]
+  # After an outage, the empty gateway b runs alone for 20 minutes. The ban and the exclusion are old.
+  - interval: 1m
+    input_series:
+      - {series: 'frostproof_gateway_ready{instance="a"}', values: 1x9 stale _x28 1x20}
+      - {series: 'frostproof_gateway_banned_coordinators{instance="a"}', values: 1x9 stale _x28 1x20}
+      - {series: 'frostproof_gateway_exclusions{instance="a"}', values: 3x9 stale _x28 3x20}
+      - {series: 'frostproof_gateway_ready{instance="b"}', values: _x19 0x19 1x20}
+      - {series: 'frostproof_gateway_banned_coordinators{instance="b"}', values: _x19 0x19 1x20}
+      - {series: 'frostproof_gateway_exclusions{instance="b"}', values: _x19 0x19 3x20}
+    alert_rule_test:
+      - {eval_time: 50m, alertname: FrostproofCoordinatorBanned}
+      - {eval_time: 50m, alertname: FrostproofMemberExcluded}
+  # Gateway b is not ready, and has an old view of everything.
+  - interval: 1m
+    input_series:
+      - {series: 'frostproof_gateway_ready{instance="a"}', values: 1x40}
+      - {series: 'frostproof_gateway_manifest_serial{instance="a"}', values: 2x40}
+      - {series: 'frostproof_gateway_ready{instance="b"}', values: 0x40}
+      - {series: 'frostproof_gateway_manifest_serial{instance="b"}', values: 1x40}
+      - {series: 'frostproof_gateway_groups{instance="b",spare_members="negative"}', values: 1x40}
+      - {series: 'frostproof_gateway_groups{instance="b",spare_members="2"}', values: 1x40}
+      - {series: 'frostproof_gateway_offline_gateways{instance="b"}', values: 1x40}
+    promql_expr_test: [{expr: ALERTS, eval_time: 40m, exp_samples: []}]

@@ -2,7 +2,7 @@
 groups:
   - name: frostproof-registry
     rules:
-      # A gateway that is not ready may hold an old state.
+      # A gateway that is not ready may hold an old or an empty state, so no rule takes the cluster's gauges from it.
       - alert: FrostproofOldPendingRequest
         expr: max(frostproof_gateway_oldest_pending_age_seconds unless on (instance) frostproof_gateway_ready == 0) > 60
         for: 2m
@@ -11,21 +11,21 @@ groups:
           summary: "A request has been pending for over a minute"
           description: "frostproof requests --state pending gives the cause for each request."
       - alert: FrostproofGroupCannotSign
-        expr: max(frostproof_gateway_groups{spare_members="negative"}) > 0
+        expr: max(frostproof_gateway_groups{spare_members="negative"} unless on (instance) frostproof_gateway_ready == 0) > 0
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} groups have fewer available members than their threshold"
           description: "frostproof groups GROUP names the members that are offline or declining; contact their organizations. If too many are excluded, create a new group and retire this one."
       - alert: FrostproofGroupLowOnSpareMembers
-        expr: max(sum by (instance) (frostproof_gateway_groups{spare_members=~"0|1|2"})) > 0
+        expr: max(sum by (instance) (frostproof_gateway_groups{spare_members=~"0|1|2"} unless on (instance) frostproof_gateway_ready == 0)) > 0
         for: 15m
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} groups have at most two spare members"
           description: "Contact the members that are offline, or plan a new group if they are excluded."
       - alert: FrostproofGatewayDown
-        expr: max(frostproof_gateway_offline_gateways) > 0
+        expr: max(frostproof_gateway_offline_gateways unless on (instance) frostproof_gateway_ready == 0) > 0
         for: 2m
         labels: {severity: warning}
         annotations:
@@ -83,9 +83,9 @@ groups:
           description: "For 429, check the pending requests against the limits in http.admission. The body of a 503 names its cause."
       # A replaced gateway counts up from 0, so the next two alerts compare the maximum with its own past.
       - record: frostproof:gateway_exclusions:max
-        expr: max(frostproof_gateway_exclusions)
+        expr: max(frostproof_gateway_exclusions unless on (instance) frostproof_gateway_ready == 0)
       - record: frostproof:gateway_banned_coordinators:max
-        expr: max(frostproof_gateway_banned_coordinators)
+        expr: max(frostproof_gateway_banned_coordinators unless on (instance) frostproof_gateway_ready == 0)
       - alert: FrostproofMemberExcluded
         expr: frostproof:gateway_exclusions:max > min_over_time(frostproof:gateway_exclusions:max[1h])
         labels: {severity: warning}
@@ -99,7 +99,9 @@ groups:
           summary: "A coordinator was banned in the last day"
           description: "Treat its machine and key as compromised. Retire it and add one with a new key."
       - alert: FrostproofManifestMismatch
-        expr: max(frostproof_gateway_manifest_serial) != min(frostproof_gateway_manifest_serial)
+        expr: >-
+          max(frostproof_gateway_manifest_serial unless on (instance) frostproof_gateway_ready == 0)
+          != min(frostproof_gateway_manifest_serial unless on (instance) frostproof_gateway_ready == 0)
         for: 15m
         labels: {severity: warning}
         annotations:
