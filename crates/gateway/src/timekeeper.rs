@@ -9,12 +9,12 @@ use frostproof_store::{Command, LocalRunningTime};
 use crate::context::Context;
 
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
-/// Other commits wait while one deletion is applied, so deletions are small and paced: at most
-/// 64,000 requests each second (journal/time-in-the-log.md).
-const PRUNE_BATCH_SIZE: u64 = 256;
-const PRUNE_INTERVAL: Duration = Duration::from_millis(4);
-/// Requests whose deletion is proposed and not applied. It sustains that rate over a 30 ms round trip.
-const PRUNE_WINDOW_SIZE: u64 = 8 * PRUNE_BATCH_SIZE;
+/// Other commits wait while a deletion is applied, so deletions are small, and their rate of at most
+/// 42,000 requests each second is below what the store can apply (journal/time-in-the-log.md).
+const PRUNE_BATCH_SIZE: u64 = 128;
+const PRUNE_INTERVAL: Duration = Duration::from_millis(3);
+/// Requests whose deletion is proposed and not applied. It sustains that rate with commits of 30 ms.
+const PRUNE_WINDOW_SIZE: u64 = 12 * PRUNE_BATCH_SIZE;
 
 #[derive(Default)]
 pub(crate) struct Timekeeper {
@@ -124,7 +124,9 @@ impl Pruning {
 
     /// The next tick repeats whatever a reordered or ignored proposal has left.
     fn propose_batch(&mut self, context: &mut Context) {
-        self.next_proposal_at = context.now.monotonic + PRUNE_INTERVAL;
+        // A timer that fires a little late does not lower the rate.
+        let earliest_time = context.now.monotonic + PRUNE_INTERVAL / 3;
+        self.next_proposal_at = (self.next_proposal_at + PRUNE_INTERVAL).max(earliest_time);
         let pruned_count = context.reader.get_totals().pruned_count;
         if self.proposed_end_sequence < pruned_count + PRUNE_WINDOW_SIZE {
             let start_sequence = self.proposed_end_sequence.max(pruned_count);

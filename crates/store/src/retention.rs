@@ -128,11 +128,10 @@ impl Applier<'_> {
             self.totals.pruned_count..end_sequence.min(self.find_first_pending_sequence()?);
         let mut tombstone_count = 0;
         for sequence in sequences.clone().take(MAX_PRUNE_COUNT) {
-            let mut outcome = None;
-            if (self.transaction).contains(&Table::Refused.build_sequence_key(sequence))? {
-                let key = Table::Outcome.build_sequence_key(sequence);
-                outcome = Some(self.transaction.read_required(&key)?);
-            }
+            let outcome_key = Table::Outcome.build_sequence_key(sequence);
+            let outcome = (self.delete_index_entry(Table::Refused, sequence)?)
+                .then(|| self.transaction.read_required(&outcome_key))
+                .transpose()?;
             let StoredHeader { header, origin } = self.delete_oldest_request(true)?;
             let Some(Outcome {
                 finished_at_unix_ms,
@@ -175,13 +174,24 @@ impl Applier<'_> {
             if outcome.is_none_or(|outcome| !is_expired(sequence, &outcome, is_time_confirmed)) {
                 break;
             }
+            self.delete_index_entry(Table::Refused, sequence)?;
             let header = self.delete_oldest_request(keeps_bindings)?.header;
             (self.transaction).delete(Table::RequestId.build_key(&header.id));
         }
         Ok(self.totals.pruned_count > first_sequence)
     }
 
-    /// Deletes all records of a finished request but that of its id.
+    /// Returns whether `table` had the entry. Few requests have one, and a deletion costs a write.
+    fn delete_index_entry(&mut self, table: Table, sequence: u64) -> io::Result<bool> {
+        let key = table.build_sequence_key(sequence);
+        let is_present = self.transaction.contains(&key)?;
+        if is_present {
+            self.transaction.delete(key);
+        }
+        Ok(is_present)
+    }
+
+    /// Leaves the request's entries in `Table::RequestId` and `Table::Refused` to the caller.
     fn delete_oldest_request(&mut self, keeps_binding: bool) -> io::Result<StoredHeader> {
         let sequence = self.totals.pruned_count;
         self.totals.pruned_count += 1;
@@ -190,12 +200,7 @@ impl Applier<'_> {
         if keeps_binding && stored.origin.is_none() {
             save_authorization_binding(&mut self.transaction, &stored.header);
         }
-        for table in [Table::Refused, Table::UnconfirmedFinishTime] {
-            let key = table.build_sequence_key(sequence);
-            if self.transaction.contains(&key)? {
-                self.transaction.delete(key);
-            }
-        }
+        self.delete_index_entry(Table::UnconfirmedFinishTime, sequence)?;
         [Table::Header, Table::Statement, Table::Outcome]
             .map(|table| table.build_sequence_key(sequence))
             .into_iter()

@@ -118,7 +118,7 @@ fn deletion_is_paced_at_over_40_000_requests_each_second_with_slow_commits() {
     }
     for _ in 0..300 {
         harness.advance_clock(1);
-        assert!(harness.uncommitted_commands.len() <= 8);
+        assert!(harness.uncommitted_commands.len() <= 12);
     }
     assert_eq!(get_pruned_count(&harness), 12_000);
 }
