@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use frostproof_node::ClusterClock;
+use frostproof_node::get_unix_ms;
 use futures::{FutureExt, future::join_all};
 use tokio::{
     sync::oneshot,
@@ -37,7 +37,6 @@ pub(crate) struct AcceptanceDriver {
     acceptor: Mutex<Acceptor<AnswerSender>>,
     authorizer: Authorizer,
     disk_monitor: DiskMonitor,
-    clock: Arc<ClusterClock>,
     state: Arc<LocalState>,
     proposer: Arc<Proposer>,
     jobs: Arc<Jobs>,
@@ -57,7 +56,6 @@ impl AcceptanceDriver {
             acceptor: Mutex::new(Acceptor::new(limits, context.reader.clone())),
             authorizer: Authorizer::new(&context.node_key),
             disk_monitor: DiskMonitor::new(context.data_dir.clone(), limits.min_free_disk_bytes),
-            clock: context.clock.clone(),
             state,
             proposer,
             jobs,
@@ -90,7 +88,7 @@ impl AcceptanceDriver {
                     &manifest,
                     reader,
                     &self.authorizer,
-                    self.clock.get_unix_ms(),
+                    get_unix_ms(),
                     &mut rand::rng(),
                 )
             });

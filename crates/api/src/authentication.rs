@@ -20,7 +20,6 @@ use crate::{
     call_memory::UnreadBody,
     local_state::LocalState,
     problem::{ErrorCode, Problem},
-    token_clocks::TokenClock,
 };
 
 /// Returns 256 random bits, with a prefix that secret scanners can match.
@@ -126,11 +125,7 @@ where
         let authenticator = Arc::<Authenticator>::from_ref(state);
         let token_hash = compute_token_hash(parts)?;
         let caller = match authenticator.check_token(&token_hash) {
-            Ok(token)
-                if !token.limits.is_read_only
-                    && !authenticator.clock.needs_peer_clock(&token)
-                    && !authenticator.barrier.is_lagging() =>
-            {
+            Ok(token) if !token.limits.is_read_only && !authenticator.barrier.is_lagging() => {
                 Caller {
                     token,
                     received_at: Instant::now(),
@@ -175,29 +170,17 @@ impl Submitter {
 pub(crate) struct Authenticator {
     reader: StoreReader,
     barrier: Arc<ReadBarrier>,
-    clock: Arc<TokenClock>,
 }
 
 impl Authenticator {
-    pub fn new(
-        reader: StoreReader,
-        barrier: Arc<ReadBarrier>,
-        clock: Arc<TokenClock>,
-    ) -> Arc<Self> {
-        Arc::new(Self {
-            reader,
-            barrier,
-            clock,
-        })
+    pub fn new(reader: StoreReader, barrier: Arc<ReadBarrier>) -> Arc<Self> {
+        Arc::new(Self { reader, barrier })
     }
 
     async fn authenticate_call(&self, parts: &Parts, token_hash: &Hash) -> Result<Caller, Problem> {
         let received_at = Instant::now();
         let _body_permit = parts.extensions.get().map(UnreadBody::charge).transpose()?;
         self.barrier.synchronize(received_at).await?;
-        if let Some(token) = self.reader.get_token(token_hash) {
-            self.clock.wait_for_peer_clock(&token).await?;
-        }
         let token = self.check_token(token_hash)?;
         if token.limits.is_read_only && !parts.method.is_safe() {
             let detail = format!("token {} is read-only", token.id);
@@ -214,15 +197,24 @@ impl Authenticator {
 
     /// Judges by the local token table, which may lag.
     pub fn check_token(&self, token_hash: &Hash) -> Result<Arc<TokenRecord>, Problem> {
-        let token = self.reader.get_token(token_hash);
-        self.clock
-            .check_expiry(token.ok_or_else(Problem::from_revoked_token)?)
+        let token = (self.reader.get_token(token_hash)).ok_or_else(Problem::from_revoked_token)?;
+        let Some(expiry_unix_ms) = token.limits.expires_at_unix_ms else {
+            return Ok(token);
+        };
+        let (id, unix_ms) = (&token.id, get_unix_ms());
+        if !self.reader.has_token_expired(&token, unix_ms) {
+            return Ok(token);
+        }
+        let detail = match unix_ms.checked_sub(expiry_unix_ms) {
+            Some(age_ms) => format!("token {id} expired {} s ago", age_ms / 1000),
+            None => format!("token {id} has expired by the cluster's running time"),
+        };
+        Err(Problem::new(ErrorCode::Unauthenticated, detail))
     }
 
     /// Judges by the local token table, which may lag.
     pub fn is_token_valid(&self, token_hash: &Hash) -> bool {
-        let token = self.reader.get_token(token_hash);
-        token.is_some_and(|token| self.clock.check_expiry(token).is_ok())
+        self.check_token(token_hash).is_ok()
     }
 }
 

@@ -25,7 +25,6 @@ pub struct ApiContext {
     pub cluster_view: watch::Receiver<Arc<ClusterView>>,
     /// New requests are rejected when this directory's file system is nearly full.
     pub data_dir: PathBuf,
-    pub clock: Arc<frostproof_node::ClusterClock>,
     /// Served without authentication beside the API, such as the console's static files.
     pub extra_routes: Router,
 }

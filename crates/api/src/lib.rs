@@ -40,7 +40,6 @@ mod serve_error;
 mod server;
 mod threads;
 mod tls;
-mod token_clocks;
 mod unread_body;
 mod uploader;
 

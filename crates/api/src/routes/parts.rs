@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use axum::extract::FromRef;
 use frostproof_distribution::Publisher;
-use frostproof_node::ClusterClock;
 use prometheus_client::registry::Registry;
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
@@ -15,7 +14,7 @@ use crate::{
     body::BodyReader, call_memory::CallMemory, command_log::CommandLog, config::HttpOptions,
     context::ApiContext, isolation::IsolationMonitor, jobs::Jobs, local_state::LocalState,
     metrics::ApiMetrics, outcomes::OutcomeWaiter, proposer::Proposer,
-    response_meter::ResponseMeter, token_clocks::TokenClock, uploader::Uploader,
+    response_meter::ResponseMeter, uploader::Uploader,
 };
 
 /// One reference, because the router clones its state for each call.
@@ -40,7 +39,6 @@ macro_rules! declare_parts {
 declare_parts! {
     authenticator: Arc<Authenticator>,
     bodies: Arc<BodyReader>,
-    clock: Arc<ClusterClock>,
     jobs: Arc<Jobs>,
     log: Arc<dyn CommandLog>,
     memory: Arc<CallMemory>,
@@ -52,7 +50,6 @@ declare_parts! {
     registry: Arc<Registry>,
     state: Arc<LocalState>,
     submission: Arc<SubmissionParts>,
-    token_clock: Arc<TokenClock>,
     uploader: Arc<Uploader>,
 }
 
@@ -71,9 +68,7 @@ impl Parts {
         let jobs = Jobs::new(thread_count, memory.clone());
         let state = LocalState::new(context, barrier.clone(), jobs.clone());
         let proposer = Proposer::new(log.clone(), isolation.clone(), state.clone());
-        let token_clock = TokenClock::new(context, barrier.clone());
-        let authenticator =
-            Authenticator::new(context.reader.clone(), barrier, token_clock.clone());
+        let authenticator = Authenticator::new(context.reader.clone(), barrier);
         let bodies = BodyReader::new(options.max_buffered_body_bytes, authenticator.clone());
         let outcomes = OutcomeWaiter::new(state.clone(), isolation, shutdown.clone());
         let acceptance = AcceptanceDriver::new(
@@ -98,7 +93,6 @@ impl Parts {
                 state: state.clone(),
             }),
             uploader: Uploader::new(state.clone(), proposer.clone(), jobs.clone()),
-            clock: context.clock.clone(),
             metrics: context.metrics.clone(),
             publisher: context.publisher.clone(),
             registry: context.registry.clone(),
@@ -110,7 +104,6 @@ impl Parts {
             outcomes,
             proposer,
             state,
-            token_clock,
         })
     }
 }

@@ -7,7 +7,7 @@ use axum::{
     extract::State,
     response::{IntoResponse, Response},
 };
-use frostproof_node::ClusterClock;
+use frostproof_node::get_unix_ms;
 use frostproof_protocol::RequestId;
 use frostproof_store::{Outcome, RefusalCode, RequestFilter, RequestResult, RequestStatus};
 use serde::{Deserialize, Serialize};
@@ -129,7 +129,6 @@ pub(super) async fn cancel_request(
     State(state): State<Arc<LocalState>>,
     State(jobs): State<Arc<Jobs>>,
     State(proposer): State<Arc<Proposer>>,
-    State(clock): State<Arc<ClusterClock>>,
     mut caller: Caller,
     Path(id): Path<String>,
 ) -> Result<Response, Problem> {
@@ -140,7 +139,7 @@ pub(super) async fn cancel_request(
             detail: format!("token {} cancelled the request", caller.token.id),
         };
         let outcome = Outcome {
-            finished_at_unix_ms: clock.get_event_unix_ms(),
+            finished_at_unix_ms: get_unix_ms(),
             result,
         };
         let command = (state.reader).create_finish_command(stored.header.id, outcome);

@@ -6,7 +6,7 @@ use std::{
 };
 
 use axum::{Json, extract::State, http::header, response::IntoResponse};
-use frostproof_node::{ClusterClock, METRICS_CONTENT_TYPE, encode_metrics, get_unix_ms};
+use frostproof_node::{METRICS_CONTENT_TYPE, encode_metrics, get_unix_ms};
 use frostproof_protocol::Name;
 use frostproof_store::{ClusterView, RATE_WINDOW_MS};
 use prometheus_client::registry::Registry;
@@ -45,7 +45,7 @@ pub(super) struct Status {
     unavailable_group_count: usize,
     signer_count: usize,
     now_unix_ms: u64,
-    /// The time on the slowest gateway clock that can date outcomes, or 0 if too few clocks are known.
+    /// Always 0. Without it, the `sign` command of release 0.3.0 would trust one clock.
     earliest_now_unix_ms: u64,
     /// True for a token with a list of groups: finished requests are counted from this gateway's start.
     is_counted_from_start: bool,
@@ -103,7 +103,6 @@ fn restrict_view(
 pub(super) async fn get_status(
     State(state): State<Arc<LocalState>>,
     State(log): State<Arc<dyn CommandLog>>,
-    State(clock): State<Arc<ClusterClock>>,
     Caller { token, .. }: Caller,
 ) -> Json<Status> {
     let (manifest, reader) = (state.get_manifest(), &state.reader);
@@ -156,7 +155,7 @@ pub(super) async fn get_status(
             .count(),
         signer_count,
         now_unix_ms,
-        earliest_now_unix_ms: clock.get_earliest_event_unix_ms(),
+        earliest_now_unix_ms: 0,
         is_counted_from_start: token.scope.get_groups().is_some(),
         has_deleted_requests: reader.get_totals().pruned_count > 0,
         accepted_request_count: activity.signed_count

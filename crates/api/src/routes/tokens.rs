@@ -9,6 +9,7 @@ use axum::{
     http::{StatusCode, header},
     response::IntoResponse,
 };
+use frostproof_node::get_unix_ms;
 use frostproof_store::{Command, TokenLimits, TokenRecord, TokenScope};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
@@ -23,7 +24,6 @@ use crate::{
     problem::{ErrorCode, Problem},
     proposer::Proposer,
     request_body::{validate_integer, validate_label},
-    token_clocks::TokenClock,
 };
 
 const MAX_TOKEN_BODY_BYTES: usize = 1 << 20;
@@ -123,7 +123,6 @@ pub(super) async fn create_token(
     State(state): State<Arc<LocalState>>,
     State(proposer): State<Arc<Proposer>>,
     State(bodies): State<Arc<BodyReader>>,
-    State(clock): State<Arc<TokenClock>>,
     Admin(caller): Admin,
     body: Body,
 ) -> Result<impl IntoResponse, Problem> {
@@ -135,10 +134,7 @@ pub(super) async fn create_token(
     let lifetime_seconds = (request.expires_in_seconds)
         .map(|seconds| validate_integer("expires_in_seconds", seconds, u32::MAX.into()))
         .transpose()?;
-    let created_at_unix_ms = match lifetime_seconds {
-        Some(_) => clock.wait_for_agreed_time().await?,
-        None => clock.get_unix_ms(),
-    };
+    let created_at_unix_ms = get_unix_ms();
     let limits = TokenLimits {
         is_read_only: request.read_only,
         expires_at_unix_ms: lifetime_seconds.map(|seconds| created_at_unix_ms + 1000 * seconds),

@@ -9,6 +9,7 @@ use axum::{
     response::IntoResponse,
 };
 use frostproof_distribution::Publisher;
+use frostproof_node::get_unix_ms;
 use frostproof_protocol::{Hash, SignerEntry};
 use frostproof_provision::verify_signer_token;
 use tokio::time::Instant;
@@ -19,7 +20,6 @@ use crate::{
     local_state::LocalState,
     memory_budget::MemoryPermit,
     problem::{ErrorCode, Problem},
-    token_clocks::TokenClock,
     uploader::{
         MAX_UPLOAD_BYTES, Uploader, create_enrollment_command, create_public_shares_command,
     },
@@ -35,7 +35,6 @@ impl<S: Sync> FromRequestParts<S> for Operator
 where
     Arc<Authenticator>: FromRef<S>,
     Arc<LocalState>: FromRef<S>,
-    Arc<TokenClock>: FromRef<S>,
 {
     type Rejection = Problem;
 
@@ -56,7 +55,7 @@ where
             let detail = "this call needs a token that a signer's operator key made";
             return Err(Problem::new(ErrorCode::Forbidden, detail));
         }
-        let key = verify_signer_token(token, Arc::<TokenClock>::from_ref(router).get_unix_ms())
+        let key = verify_signer_token(token, get_unix_ms())
             .map_err(|error| Problem::new(ErrorCode::Unauthenticated, error))?;
         match state
             .get_manifest()

@@ -304,7 +304,6 @@ pub struct Gateway {
     pub server: ApiServer,
     pub client: Client,
     pub replica: Arc<ModelReplica>,
-    pub clock: Arc<frostproof_node::ClusterClock>,
     pub data_dir: std::path::PathBuf,
 }
 
@@ -411,7 +410,6 @@ impl Cluster {
             registry: Arc::new(registry),
             cluster_view: self.cluster_view.subscribe(),
             data_dir: data_dir.into(),
-            clock: Arc::default(),
             extra_routes: Default::default(),
         };
         let data_dir = data_dir.to_owned();
@@ -423,12 +421,10 @@ impl Cluster {
                 reload.finish(Ok(manifest));
             }
         });
-        let clock = context.clock.clone();
         let server = serve(config, context).await?;
         let http = create_client_builder().build().unwrap();
         let url = format!("http://{}", server.get_local_address());
         Ok(Gateway {
-            clock,
             data_dir,
             server,
             client: Client {

@@ -8,6 +8,7 @@ mod evidence;
 mod paging;
 mod replays;
 mod requests;
+mod retention;
 mod revocation;
 mod server;
 mod slow_clients;

@@ -3,10 +3,7 @@ use std::{sync::atomic::Ordering, time::Duration};
 use frostproof_evidence::fixture::derive_node_key;
 use frostproof_node::get_unix_ms;
 use frostproof_protocol::{Hash, Manifest};
-use frostproof_provision::{
-    create_signer_token,
-    publication::{Signatures, SignedManifest},
-};
+use frostproof_provision::publication::{Signatures, SignedManifest};
 use frostproof_store::Command;
 use reqwest::Method;
 use serde_json::{Value, json};
@@ -279,211 +276,34 @@ async fn known_issue_publication_needs_a_leader() {
     }
 }
 
-const DAY_MS: i64 = 86_400_000;
-
-/// Gives `gateway` two peers, whose clocks are ahead of its own by `offsets_ms`, or unknown.
-fn set_peer_clocks(gateway: &Gateway, offsets_ms: [Option<i64>; 2]) {
-    let peer_keys = [1, 2].map(|byte| frostproof_protocol::PublicKey([byte; 32]));
-    gateway.clock.set_peers(peer_keys.into_iter());
-    gateway.replica.voter_count.store(3, Ordering::Relaxed);
-    for (key, offset_ms) in peer_keys.iter().zip(offsets_ms) {
-        if let Some(offset_ms) = offset_ms {
-            let unix_ms = get_unix_ms().saturating_add_signed(offset_ms);
-            (gateway.clock).record_answer(key, gateway.clock.get_monotonic_ms(), unix_ms);
+/// The follower has applied no tick, and its clock says that the token is valid, as after a suspension.
+#[tokio::test]
+async fn running_time_ends_a_token_at_a_lagging_gateway() {
+    for is_submission in [false, true] {
+        let (cluster, leader, follower) = Cluster::start(Default::default()).await;
+        let (_, issued) = issue_token(&leader.client, json!({"expires_in_seconds": 600})).await;
+        let client = follower
+            .client
+            .with_token(issued["token"].as_str().unwrap());
+        client.get("/v1/groups").await.expect_status(200);
+        cluster.commit_command(Command::StartRunningTime {
+            local: Default::default(),
+            unix_ms: 0,
+        });
+        for index in 0..60 {
+            cluster.commit_command(Command::Tick {
+                expected_running_ms: 1 + 10_000 * index,
+                elapsed_ms: 10_000,
+                unix_ms: 0,
+            });
         }
+        let body = create_dsse_body("release");
+        let reply = match is_submission {
+            true => client.submit_request("group-0", "key", &body, 0).await,
+            false => client.get("/v1/groups").await,
+        };
+        reply.expect_problem(401, "unauthenticated");
+        let page = leader.client.get("/v1/requests").await.expect_status(200);
+        assert_eq!(page["items"], json!([]));
     }
-}
-
-#[tokio::test]
-async fn lifetime_starts_at_the_time_of_the_majority() {
-    let (_cluster, leader, _) = Cluster::start(Default::default()).await;
-    for offset_ms in [-DAY_MS, -50_000] {
-        set_peer_clocks(&leader, [Some(offset_ms); 2]);
-        let (_, issued) = issue_token(&leader.client, json!({"expires_in_seconds": 5})).await;
-        let created_at_unix_ms = issued["created_at_unix_ms"].as_u64().unwrap();
-        assert_eq!(issued["expires_at_unix_ms"], created_at_unix_ms + 5000);
-        assert!(created_at_unix_ms < get_unix_ms().saturating_add_signed(offset_ms / 2));
-    }
-}
-
-#[tokio::test]
-async fn no_lifetime_starts_without_an_agreeing_majority_of_clocks() {
-    let (_cluster, leader, follower) = Cluster::start(Default::default()).await;
-    let check_refusal = async |gateway: &Gateway, offset_ms| {
-        set_peer_clocks(gateway, [offset_ms, None]);
-        assert_no_lifetime_starts(gateway).await;
-        issue_token(&gateway.client, json!({})).await;
-    };
-    tokio::join!(
-        check_refusal(&leader, None),
-        check_refusal(&follower, Some(-DAY_MS))
-    );
-}
-
-#[tokio::test]
-async fn gateway_whose_clock_is_behind_accepts_no_expired_token() {
-    let (_cluster, leader, _) = Cluster::start(Default::default()).await;
-    let (client, _) = issue_token(&leader.client, json!({"expires_in_seconds": 3600})).await;
-    let signer_token = create_signer_token(&derive_node_key("signer-0"), get_unix_ms());
-    set_peer_clocks(&leader, [Some(DAY_MS), None]);
-    (client.get("/v1/groups").await).expect_problem(503, "unavailable");
-    set_peer_clocks(&leader, [Some(DAY_MS); 2]);
-    (client.get("/v1/groups").await).expect_problem(401, "unauthenticated");
-    let signer = client.with_token(&signer_token);
-    let detail = (signer.get("/v1/signer/manifest").await).expect_problem(401, "unauthenticated");
-    assert!(detail.contains("check the clock"), "{detail}");
-}
-
-#[tokio::test]
-async fn token_that_has_expired_by_one_clock_gets_no_final_rejection() {
-    let (_cluster, leader, _) = Cluster::start(Default::default()).await;
-    set_peer_clocks(&leader, [Some(-59_000); 2]);
-    let (client, issued) = issue_token(&leader.client, json!({"expires_in_seconds": 58})).await;
-    let reply = client.get("/v1/groups").await;
-    assert!(issued["expires_at_unix_ms"].as_u64().unwrap() < get_unix_ms());
-    assert!(reply.expect_problem(503, "unavailable").contains("clocks"));
-}
-
-#[tokio::test]
-async fn lifetime_needs_no_clock_of_a_gateway_that_has_not_joined() {
-    let (_cluster, leader, _) = Cluster::start(Default::default()).await;
-    set_peer_clocks(&leader, [None; 2]);
-    leader.replica.voter_count.store(1, Ordering::Relaxed);
-    let (client, _) = issue_token(&leader.client, json!({"expires_in_seconds": 3600})).await;
-    client.get("/v1/groups").await.expect_status(200);
-}
-
-async fn assert_no_lifetime_starts(gateway: &Gateway) {
-    let body = json!({"name": "test", "groups": null, "expires_in_seconds": 5});
-    let reply = gateway.client.post("/v1/tokens", body).await;
-    assert!(reply.expect_problem(503, "unavailable").contains("clocks"));
-}
-
-#[tokio::test]
-async fn learner_beside_a_sole_voter_starts_no_lifetime_by_its_own_clock() {
-    let (_cluster, _, learner) = Cluster::start(Default::default()).await;
-    set_peer_clocks(&learner, [None; 2]);
-    learner.replica.voter_count.store(1, Ordering::Relaxed);
-    assert_no_lifetime_starts(&learner).await;
-}
-
-#[tokio::test]
-async fn lifetime_during_an_upgrade_needs_only_the_known_clocks_to_agree() {
-    let cluster = Cluster::with_command_version(2);
-    let (_cluster, leader, _) = cluster.start_gateways(Default::default()).await;
-    set_peer_clocks(&leader, [None; 2]);
-    let (client, _) = issue_token(&leader.client, json!({"expires_in_seconds": 3600})).await;
-    client.get("/v1/groups").await.expect_status(200);
-    set_peer_clocks(&leader, [Some(-DAY_MS), None]);
-    assert_no_lifetime_starts(&leader).await;
-}
-
-/// Returns a follower that has read no other clock, and its client with an expired token.
-async fn start_with_expired_token(command_version: u32) -> (Cluster, Gateway, Client) {
-    let cluster = Cluster::with_command_version(command_version);
-    let (cluster, leader, follower) = cluster.start_gateways(Default::default()).await;
-    let (client, issued) = issue_token(&leader.client, json!({"expires_in_seconds": 3600})).await;
-    // The clocks of the majority are a day ahead, and only the leader has read them.
-    set_peer_clocks(&leader, [Some(DAY_MS); 2]);
-    set_peer_clocks(&follower, [None; 2]);
-    (client.get("/v1/groups").await).expect_problem(401, "unauthenticated");
-    let client = (follower.client).with_token(issued["token"].as_str().unwrap());
-    (cluster, follower, client)
-}
-
-#[tokio::test]
-async fn gateway_without_clock_readings_accepts_no_expired_token() {
-    let (cluster, follower, client) = start_with_expired_token(3).await;
-    cluster.replicate_log();
-    let replies = tokio::join!(client.get("/v1/groups"), client.get("/v1/status"));
-    for reply in [replies.0, replies.1] {
-        assert!(reply.expect_problem(503, "unavailable").contains("clock"));
-    }
-    follower.client.get("/v1/groups").await.expect_status(200);
-    set_peer_clocks(&follower, [Some(DAY_MS); 2]);
-    (client.get("/v1/groups").await).expect_problem(401, "unauthenticated");
-}
-
-#[tokio::test]
-async fn resumed_gateway_accepts_no_expired_token() {
-    let (_cluster, leader, _) = Cluster::start(Default::default()).await;
-    set_peer_clocks(&leader, [Some(0); 2]);
-    let (client, _) = issue_token(&leader.client, json!({"expires_in_seconds": 3600})).await;
-    let unix_ms = frostproof_node::get_unix_ms() + DAY_MS as u64;
-    (leader.clock).record_announced_time(&frostproof_protocol::PublicKey([0; 32]), unix_ms);
-    (client.get("/v1/groups").await).expect_problem(503, "unavailable");
-}
-
-#[tokio::test]
-async fn token_stays_valid_when_an_edition_replaces_all_other_gateways() {
-    let (_cluster, leader, _) = Cluster::start(Default::default()).await;
-    set_peer_clocks(&leader, [Some(0); 2]);
-    let (client, _) = issue_token(&leader.client, json!({"expires_in_seconds": 3600})).await;
-    let added_keys = [3, 4].map(|byte| frostproof_protocol::PublicKey([byte; 32]));
-    leader.clock.set_peers(added_keys.into_iter());
-    client.get("/v1/groups").await.expect_status(200);
-}
-
-/// Returns the status that a valid token gets once an edition lists only a new peer.
-async fn get_status_after_replacement(
-    offsets_ms: [Option<i64>; 2],
-    prepare: impl FnOnce(&Gateway),
-) -> u16 {
-    let (_cluster, leader, _) = Cluster::start(Default::default()).await;
-    let (client, _) = issue_token(&leader.client, json!({"expires_in_seconds": 3600})).await;
-    set_peer_clocks(&leader, offsets_ms);
-    prepare(&leader);
-    let added_key = frostproof_protocol::PublicKey([3; 32]);
-    leader.clock.set_peers([added_key].into_iter());
-    client.get("/v1/groups").await.status
-}
-
-#[tokio::test]
-async fn wrong_clock_of_a_removed_gateway_rejects_no_token() {
-    let remove_peers = |leader: &Gateway| {
-        leader.clock.set_peers(std::iter::empty());
-        leader.replica.voter_count.store(1, Ordering::Relaxed);
-    };
-    let status = get_status_after_replacement([None, Some(DAY_MS)], remove_peers).await;
-    assert_eq!(status, 200);
-}
-
-#[tokio::test]
-async fn outvoted_clock_of_a_replaced_gateway_rejects_no_token() {
-    let status = get_status_after_replacement([Some(0), Some(DAY_MS)], |_| ()).await;
-    assert_eq!(status, 200);
-}
-
-/// After a restart, the gateway has no `address` of the voters that the edition has replaced.
-#[tokio::test]
-async fn restarted_gateway_checks_an_expiry_by_the_clock_of_a_replaced_voter() {
-    let announce_time = |leader: &Gateway| {
-        let replaced_key = frostproof_protocol::PublicKey([9; 32]);
-        (leader.clock).record_announced_time(&replaced_key, frostproof_node::get_unix_ms());
-    };
-    let status = get_status_after_replacement([None; 2], announce_time).await;
-    assert_eq!(status, 200);
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: an expired token was accepted")]
-async fn known_issue_gateway_among_gateways_of_release_0_2_accepts_an_expired_token() {
-    let (_cluster, _follower, client) = start_with_expired_token(2).await;
-    let status = client.get("/v1/groups").await.status;
-    assert_ne!(status, 200, "known issue: an expired token was accepted");
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: an expired token was accepted")]
-async fn known_issue_sole_voter_without_clock_readings_accepts_an_expired_token() {
-    let (_cluster, leader, _) = Cluster::start(Default::default()).await;
-    let (client, _) = issue_token(&leader.client, json!({"expires_in_seconds": 3600})).await;
-    set_peer_clocks(&leader, [Some(DAY_MS); 2]);
-    (client.get("/v1/groups").await).expect_problem(401, "unauthenticated");
-    // As after a restart while the learners are down.
-    leader.clock.set_peers(std::iter::empty());
-    set_peer_clocks(&leader, [None; 2]);
-    leader.replica.voter_count.store(1, Ordering::Relaxed);
-    let status = client.get("/v1/groups").await.status;
-    assert_ne!(status, 200, "known issue: an expired token was accepted");
 }

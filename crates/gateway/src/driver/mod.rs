@@ -205,7 +205,6 @@ async fn serve(
         metrics: api_metrics,
         cluster_view: cluster_view.subscribe(),
         data_dir: config.data_dir.clone(),
-        clock: clock.clone(),
         extra_routes: frostproof_console::build_router(),
     };
     let http_config = HttpConfig {

@@ -4,7 +4,7 @@ use std::fs;
 
 use anyhow::Result;
 use frostproof::cluster::NodeRole;
-use frostproof_client::Error;
+use frostproof_client::{Client, ClientOptions, Error, TokenLimits, TokenScope};
 use frostproof_lab::{
     harness::{WAIT_TIMEOUT, wait_until},
     stats::Scraper,
@@ -129,5 +129,48 @@ async fn retention_follows_the_replicated_period_and_keeps_refusals() -> Result<
     assert_refusal(client.sign(&cancelled, WAIT_TIMEOUT).await, "cancelled");
     signed.statement = create_request("group-0", "other content").statement;
     client.sign(&signed, WAIT_TIMEOUT).await?;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn wrong_clock_ends_a_token_at_one_gateway_and_prolongs_none() -> Result<()> {
+    let cluster = FaultCluster::start().await;
+    let issue_token = async |lifetime_seconds| {
+        let limits = TokenLimits {
+            is_read_only: false,
+            expires_in_seconds: Some(lifetime_seconds),
+        };
+        let issued = (cluster.client).issue_limited_token("ci", &TokenScope::AllGroups, limits);
+        anyhow::Ok(issued.await?.token)
+    };
+    let is_accepted = async |token: &str, index: usize| {
+        let options = ClientOptions::new([&cluster.cluster.gateway_urls[index]], Some(token));
+        match Client::new(options)?.list_exclusions().await {
+            Err(Error::Rejected(problem)) if problem.status == 401 => Ok(false),
+            result => result.map(|_| true),
+        }
+    };
+    let token = issue_token(3600).await?;
+    cluster.set_clock_offset("gateway-1", DAY_S)?;
+    assert!(!is_accepted(&token, 1).await?);
+    assert!(is_accepted(&token, 0).await?);
+    let has_offset = async || {
+        for name in ["gateway-0", "gateway-1"] {
+            let offset_s = read_gauge(&cluster, name, "frostproof_gateway_clock_offset_seconds");
+            if (offset_s.await?).is_some_and(|offset_s| offset_s.abs() > 86_000.0) {
+                return Ok(Some(()));
+            }
+        }
+        Ok(None)
+    };
+    wait_until("a follower reports the offset", has_offset).await?;
+
+    set_gateway_clocks(&cluster, DAY_S)?;
+    let token = issue_token(1).await?;
+    set_gateway_clocks(&cluster, -DAY_S)?;
+    for index in 0..3 {
+        let is_rejected = async || Ok((!is_accepted(&token, index).await?).then_some(()));
+        wait_until("the token has expired", is_rejected).await?;
+    }
     Ok(())
 }
