@@ -35,3 +35,8 @@ and wait for barriers of their own while that probe is over a second late. No an
 Until a handler reads it, an HTTP/2 connection buffers up to 1 MiB of a body. A fixed count of waiting calls with unknown tokens would have let a few bad calls turn a new
 token's calls into 503, and would have missed known tokens during an election. A call that waits for a barrier is instead charged what its connection can buffer, and all
 unknown tokens share one part of that budget.
+
+## The simulator
+
+A quarter of the seeds revoke tokens. Of the first 400 seeds, 23 fail without the look-up's token check, and 11 if `Unauthorized` is answered at once. With revocations in every
+seed, the changed random draws left one rare branch of the signer unreached, so the other seeds run as before.

@@ -47,9 +47,13 @@ impl Simulation {
         if !self.nodes[index].is_running() || !self.start_api(index) {
             return;
         }
+        let token_hash = self.get_token_hash(call);
         let (time, _) = self.nodes[index].read_clocks(self.now);
         let api = self.apis.get_mut(&index).expect("the API has started");
-        let token = &api.reader.list_tokens()[0];
+        // The local filter.
+        let Some(token) = &api.reader.get_token(&token_hash) else {
+            return;
+        };
         let submission = Submission::new(
             request,
             token,
@@ -139,16 +143,17 @@ impl Simulation {
             return Err(create_log_problem());
         }
         let is_repeated = is_faulty && self.rng.random_bool(0.1);
-        let mut append_commands = || {
+        let append_commands = |simulation: &mut Self| {
             Vec::from_iter(proposal.create_commands().map(|command| {
-                self.trigger_fault(&command);
-                self.append_command(index, command)
+                simulation.trigger_fault(&command);
+                simulation.append_command(index, command)
             }))
         };
         if is_repeated {
-            append_commands();
+            append_commands(self);
+            self.revoke_used_tokens();
         }
-        Ok(append_commands())
+        Ok(append_commands(self))
     }
 
     fn flush_acceptor(&mut self, index: NodeIndex) {

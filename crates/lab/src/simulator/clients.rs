@@ -7,7 +7,6 @@ use base64::{Engine, engine::general_purpose::STANDARD};
 use frostproof_api::{
     NewRequest,
     acceptance::{Answer, CallSize},
-    create_admin_token_command,
 };
 use frostproof_protocol::{
     Authorization, Canonical, Group, Priority, RequestId, RequesterSignature, Signed, Statement,
@@ -20,6 +19,7 @@ use rand::{RngExt, seq::IteratorRandom};
 
 use super::{
     plan::{choose_item, draw_delay, draw_duration},
+    revocations::{RevocableToken, TokenState},
     simulation::{Event, Simulation, to_unix_ms},
 };
 use crate::{
@@ -38,6 +38,8 @@ const SHORT_DEADLINE_SECONDS: u64 = 1;
 #[derive(Default)]
 pub(super) struct Clients {
     pub requests: Vec<ClientRequest>,
+    /// One for each request, or none in a run without revocations.
+    pub tokens: Vec<RevocableToken>,
     pub history: Vec<HistoryEvent>,
     /// Describes an answer that contradicts an earlier one.
     pub wrong_answer: Option<String>,
@@ -57,7 +59,9 @@ pub(super) struct ClientRequest {
 
 #[derive(Clone, Copy)]
 pub(super) struct Call {
-    request_index: usize,
+    pub request_index: usize,
+    /// The state of the request's revocable token before this call, if the call carries it.
+    pub token_state: Option<TokenState>,
     /// Whether the client knew the result when it started this call.
     follows_result: bool,
 }
@@ -98,14 +102,6 @@ pub(super) fn convert_status(header: RequestHeader, outcome: Option<Outcome>) ->
 }
 
 impl Simulation {
-    pub fn add_token(&mut self) {
-        let mut add_token = create_admin_token_command("token");
-        if let Command::AddToken(record) = &mut add_token {
-            record.created_at_unix_ms = to_unix_ms(self.now);
-        }
-        self.append_command(0, add_token);
-    }
-
     pub fn schedule_requests(&mut self) {
         let mut delay = Duration::ZERO;
         for request_index in 0..self.plan.request_count {
@@ -132,12 +128,19 @@ impl Simulation {
             client.id,
             Call {
                 request_index,
+                token_state: None,
                 follows_result: client.is_finished,
             },
         );
         if !client.is_acknowledged || self.rng.random_bool(0.3) {
             let call_size = choose_item(&mut self.rng, &[CallSize::Small, CallSize::Large]);
-            self.submit_request(gateway_index, Some(call), call_size, client.request.clone());
+            let request = client.request.clone();
+            let token_state = self.select_token(request_index);
+            let call = Some(Call {
+                token_state,
+                ..call
+            });
+            self.submit_request(gateway_index, call, call_size, request);
         } else if let Some(reader) = self.read_replica(gateway_index) {
             let status = reader.get_request(&id).expect("memory does not fail");
             let stored = status.map(|status| convert_status(status.header, status.outcome));
@@ -154,6 +157,11 @@ impl Simulation {
 
     pub fn receive_answer(&mut self, gateway_index: usize, call: Option<Call>, answer: Answer) {
         let Some(call) = call else { return };
+        match self.check_token_answer(call, &answer) {
+            Ok(false) => {}
+            Ok(true) => return,
+            Err(description) => return self.clients.wrong_answer = Some(description),
+        }
         let client = &mut self.clients.requests[call.request_index];
         match answer {
             Ok(request) => {

@@ -17,6 +17,7 @@ mod objections;
 mod partitions;
 mod plan;
 mod resources;
+mod revocations;
 mod running_time;
 mod simulation;
 #[cfg(test)]
@@ -72,6 +73,9 @@ pub struct Summary {
 pub fn run_seed(seed: u64, is_traced: bool) -> SeedReport {
     Simulation::new(seed, is_traced).run(|simulation| {
         simulation.schedule_requests();
+        if seed.is_multiple_of(4) {
+            simulation.add_revocable_tokens();
+        }
         simulation.schedule_faults();
         simulation.run_until_verdict()?;
         match simulation.rng.random_bool(RETENTION_PHASE_PROBABILITY) {

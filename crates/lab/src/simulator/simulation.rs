@@ -21,6 +21,7 @@ use super::{
     network::Network,
     node::{Node, NodeEvent, NodeIndex, create_nodes},
     plan::Plan,
+    revocations::PERMANENT_TOKEN,
     running_time::TimeMonitor,
 };
 use crate::{adversary::BehaviorEntry, check::Conditions};
@@ -130,11 +131,11 @@ impl Simulation {
         }
         simulation.elect_leader();
         simulation.compare_reachability();
-        simulation.add_token();
+        simulation.add_token(PERMANENT_TOKEN);
         simulation
     }
 
-    pub fn run(mut self, run_scenario: fn(&mut Self) -> Result<(), String>) -> SeedReport {
+    pub fn run(mut self, run_scenario: impl FnOnce(&mut Self) -> Result<(), String>) -> SeedReport {
         let failure = run_scenario(&mut self).err();
 
         for node in &self.nodes {
