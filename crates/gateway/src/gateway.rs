@@ -12,6 +12,7 @@ use frostproof_protocol::{
     wire::{CoordinatorToGateway, DeclineReason, SignerToGateway},
 };
 use frostproof_store::{ClusterView, LocalRunningTime, StoreEvent, StoreReader};
+use frostproof_transport::LinkVersion;
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use crate::{
@@ -177,6 +178,11 @@ impl Gateway {
         }
     }
 
+    /// Precedes the link's `handle_connect`, and follows `new` for each of its `peers`.
+    pub fn record_link_version(&mut self, peer: PublicKey, version: LinkVersion) {
+        self.blame.bystanders.record_link(peer, version);
+    }
+
     pub fn handle_connect(&mut self, now: Now, peer: PublicKey) {
         let context = &mut self.context;
         context.now = now;
@@ -218,6 +224,9 @@ impl Gateway {
         self.reports.remove_coordinator(&peer);
         self.dispatcher.remove_coordinator(&self.context, &peer);
         self.handover.remove_link(&peer);
+        if self.term.is_none() {
+            self.blame.bystanders.remove_peer(&peer);
+        }
     }
 
     pub fn handle_coordinator_message(

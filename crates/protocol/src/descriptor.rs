@@ -48,6 +48,11 @@ impl GroupDescriptor {
         self.get_fault_tolerance() + 1
     }
 
+    /// Returns the mask of all members, in which bit i is member index i.
+    pub fn get_member_mask(&self) -> u64 {
+        !u64::MAX.unbounded_shl(self.members.len() as u32)
+    }
+
     pub fn find_member(&self, identifier: &Identifier) -> Option<(MemberIndex, &Member)> {
         self.iter_members()
             .find(|(_, member)| member.identifier == *identifier)

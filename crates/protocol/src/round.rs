@@ -5,11 +5,15 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BootId, Canonical, Hash, Identifier, Point, PublicKey, RequestId, ScalarBytes,
+    BootId, Canonical, Group, Hash, Identifier, Point, PublicKey, RequestId, ScalarBytes,
     json::base64_bytes,
 };
 
 /// Unique for each attempt. `boot_id` keeps a restarted coordinator from convicting itself.
+///
+/// From [`Self::MIN_BOUND_COUNTER`] on, a round is *bound*: the second half of `boot_id` encodes its
+/// group and its members, and a signer declines a package that has others. So only these members
+/// can hold a second package of the round (P6).
 #[derive(
     Clone,
     Copy,
@@ -32,9 +36,43 @@ pub struct RoundId {
 }
 
 impl RoundId {
-    /// JSON tools that use floats would change a larger counter in a bundle. An honest coordinator
-    /// counts from 0.
+    /// JSON tools that use floats would change a larger counter in a bundle.
     pub const MAX_COUNTER: u64 = (1 << 53) - 1;
+    /// A coordinator counts from here, and one of release 0.3.0 from 0.
+    pub const MIN_BOUND_COUNTER: u64 = 1 << 52;
+
+    /// Keeps the first half of `boot_id`, and replaces the second. Bit i of `member_mask` is member index i.
+    pub fn bind_members(mut self, group: &Group, member_mask: u64) -> Self {
+        assert!(self.is_bound(), "counter {} is not bound", self.counter);
+        let binding = member_mask ^ get_group_tag(group);
+        self.boot_id.0[8..].copy_from_slice(&binding.to_le_bytes());
+        self
+    }
+
+    /// Returns the mask of the only t members of `group` for which a signer accepts this id. Returns
+    /// `None` if the round is not bound, or not to this group.
+    pub fn get_bound_mask(&self, group: &Group) -> Option<u64> {
+        let binding = u64::from_le_bytes(*self.boot_id.0.last_chunk()?);
+        let (mask, descriptor) = (binding ^ get_group_tag(group), &group.descriptor);
+        (self.is_bound()
+            && mask.count_ones() == u32::from(descriptor.threshold)
+            && mask & !descriptor.get_member_mask() == 0)
+            .then_some(mask)
+    }
+
+    /// Returns whether a package of this round may list the members of `member_mask`.
+    pub fn allows_members(&self, group: &Group, member_mask: u64) -> bool {
+        !self.is_bound() || self.get_bound_mask(group) == Some(member_mask)
+    }
+
+    fn is_bound(&self) -> bool {
+        self.counter >= Self::MIN_BOUND_COUNTER
+    }
+}
+
+/// The encoding is no hash, so two sets of one group never share it, however large the group is.
+fn get_group_tag(group: &Group) -> u64 {
+    u64::from_le_bytes(*(group.descriptor_hash.0.first_chunk()).expect("a hash has 32 bytes"))
 }
 
 /// One entry of an RFC 9591 commitment list.

@@ -9,7 +9,7 @@ use std::{
 };
 
 use frostproof_flow::{Cost, Timers, compute_cost};
-use frostproof_protocol::RequestId;
+use frostproof_protocol::{RequestId, RoundId};
 
 pub use self::attempt::{Aggregation, Attempt, Slot};
 use crate::{covering::MAX_SET_COUNT, member_mask::has_member};
@@ -49,7 +49,7 @@ pub struct Attempts {
     by_request: BTreeSet<(u64, u64)>,
     /// The same by request id, which unlike a serial number outlasts a cancellation.
     by_request_id: BTreeSet<(RequestId, u64)>,
-    next_round_counter: u64,
+    inserted_count: u64,
     total_cost: Cost,
     /// Attempts that are kept only for the shares of their expired members. No other field covers them.
     inactive_attempts: BTreeMap<u64, Box<Attempt>>,
@@ -91,8 +91,8 @@ impl Attempts {
 
     /// Returns the attempt's round counter, which no other attempt of this process has.
     pub fn insert(&mut self, attempt: Attempt) -> u64 {
-        let round_counter = self.next_round_counter;
-        self.next_round_counter += 1;
+        let round_counter = RoundId::MIN_BOUND_COUNTER + self.inserted_count;
+        self.inserted_count += 1;
         self.insert_at(round_counter, Box::new(attempt));
         round_counter
     }

@@ -458,7 +458,8 @@ impl Coordinator {
                 coordinator_key: self.identity.public_key,
                 boot_id: self.identity.boot_id,
                 counter: round_counter,
-            },
+            }
+            .bind_members(&group.group, mask),
             commitments: commitments.collect(),
         };
         let request_id = request.dispatch.request_id;

@@ -10,7 +10,7 @@ use frostproof_protocol::{
 };
 use frostproof_store::{CaseAnswers, CaseKey, CaseRecord, Command, MemberKey};
 
-use super::{Blame, Judgement, Source, proposals::ProposalKind};
+use super::{Blame, Bystanders, Judgement, Source, proposals::ProposalKind};
 use crate::{Document, context::Context, handover::Stall};
 
 /// `OBJECTION_TIMEOUT` is timed in this many parts, so that a pause of the leader uses up only one.
@@ -140,19 +140,20 @@ impl CaseState {
         }
     }
 
-    /// Any member that can sign may hold another header of the round, also one that is offline.
+    /// Any member that can sign in the round may hold another header of it, also one that is offline.
     /// One that has answered an earlier leader may have received it since, so it gets the timeout too.
-    fn has_all_answers(&self, context: &Context, group: &Group) -> bool {
+    fn has_all_answers(&self, context: &Context, group: &Group, bystanders: &Bystanders) -> bool {
         let answered_mask = match self.is_objection_timeout_expired {
             true => self.answered_mask,
             false => self.heard_mask,
         };
-        let skipped_mask = answered_mask | context.get_excluded_mask(&group.descriptor_hash);
-        group.descriptor.iter_members().all(|(index, member)| {
-            skipped_mask >> index & 1 == 1
-                || (context.manifest.get_peer(&member.operator_key))
-                    .is_some_and(|peer| peer.retired)
-        })
+        let missing_mask = group.descriptor.get_member_mask()
+            & !(answered_mask
+                | context.get_excluded_mask(&group.descriptor_hash)
+                | group.retired_member_mask);
+        let package = &self.record.case.proof.package;
+        missing_mask == 0
+            || bystanders.contains_members(&context.manifest, group, package, missing_mask)
     }
 
     fn is_overdue(&self, group: &Group) -> bool {
@@ -404,7 +405,7 @@ impl Blame {
         else {
             return;
         };
-        if case.has_all_answers(context, &group) {
+        if case.has_all_answers(context, &group, &self.bystanders) {
             self.exclude_accused(context, key);
         } else if case.has_heard_any_member()
             && !std::mem::replace(&mut case.is_awaiting_objections, true)
@@ -449,7 +450,7 @@ impl Blame {
         if context
             .banned_coordinators
             .contains(&case.get_coordinator_key())
-            && !case.has_all_answers(context, &group)
+            && !case.has_all_answers(context, &group, &self.bystanders)
         {
             case.is_exclusion_submitted = false;
             return None;

@@ -71,10 +71,12 @@ impl Blame {
     ) {
         let round_id = proof.first.body.round_id;
         let case_keys: Vec<CaseKey> = self.list_undecided_cases(&round_id).copied().collect();
-        let is_redundant = context
-            .banned_coordinators
-            .contains(&round_id.coordinator_key)
-            && case_keys.is_empty();
+        // No honest member signs above `MAX_COUNTER`, and JSON tools could corrupt such a bundle.
+        let is_redundant = case_keys.is_empty()
+            && (context
+                .banned_coordinators
+                .contains(&round_id.coordinator_key)
+                || round_id.counter > RoundId::MAX_COUNTER);
         if is_redundant || self.budgets.is_exhausted(context, &sender) {
             return;
         }

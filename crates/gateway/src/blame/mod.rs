@@ -3,6 +3,7 @@
 //! No timer starts a case: one exists only for a `ProvenInvalid` (S1).
 
 mod budgets;
+mod bystanders;
 mod cases;
 mod equivocation;
 mod header_log;
@@ -24,6 +25,7 @@ use frostproof_store::{CaseKey, CaseRecord, MemberKey};
 
 use self::{
     budgets::FailureBudgets,
+    bystanders::Bystanders,
     cases::CaseState,
     header_log::HeaderLog,
     judgement::Source,
@@ -46,6 +48,7 @@ const JUDGEMENTS_PER_CASE: f64 = 2.0;
 const MAX_RUNNING_JUDGEMENT_COUNT: usize = 2;
 
 pub(crate) struct Blame {
+    pub(crate) bystanders: Bystanders,
     /// Queued, proposed and committed cases.
     cases: BTreeMap<CaseKey, CaseState>,
     case_keys_by_id: HashMap<Hash, CaseKey>,
@@ -71,6 +74,7 @@ pub(crate) struct Blame {
 impl Blame {
     pub(crate) fn new() -> Self {
         Self {
+            bystanders: Bystanders::default(),
             cases: BTreeMap::new(),
             case_keys_by_id: HashMap::new(),
             case_keys_by_round: HashMap::new(),

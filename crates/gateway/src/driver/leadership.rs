@@ -85,6 +85,9 @@ impl<H> DriverInputs<H> {
             links.iter_peers(),
         );
         gateway.set_local_running_time(self.local_running_time.clone());
+        for link in links.iter_peers().filter_map(|peer| links.get_link(&peer)) {
+            gateway.record_link_version(PublicKey(link.get_peer_key()), link.get_version());
+        }
         (gateway, store_events)
     }
 }
@@ -355,6 +358,8 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
                     if self.inputs.manifest.has_changed().unwrap_or(false) {
                         self.load_manifest();
                     }
+                    let link = self.links.get_link(&peer).expect("the link was just added");
+                    self.gateway.record_link_version(peer, link.get_version());
                     self.gateway.handle_connect(now, peer);
                 }
                 PeerEvent::Frame(peer, frame) => self.handle_frame(now, peer, &frame),

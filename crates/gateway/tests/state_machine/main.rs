@@ -1,6 +1,7 @@
 //! Drives the leader's state machine over an in-memory store, with scripted peers and a virtual clock.
 
 mod blame;
+mod bystanders;
 mod case_admission;
 mod case_handovers;
 mod cheater_attempts;

@@ -284,34 +284,22 @@ fn known_issue_header_that_is_8192_rounds_late_bans_no_coordinator() {
     );
 }
 
-/// Only a signer of 0.2.0 or earlier, or the coordinator or its accomplice, reports such headers.
 #[test]
-#[should_panic(expected = "known issue: a ban's bundle does not survive a conversion to floats")]
-fn known_issue_ban_bundle_has_a_round_counter_that_a_json_number_may_not_hold() {
-    let [is_exact_proven, is_rounded_proven] = [1 << 53, (1 << 53) + 1].map(|counter| {
-        let mut harness = Harness::new();
-        report_equivocation(&mut harness, counter);
-        let evidence_id = harness.reader.list_bans()[0].evidence_id;
-        let evidence = harness.reader.get_evidence(&evidence_id).unwrap();
-        let Some(Evidence::Equivocation(proof)) = evidence else {
-            panic!("the ban's evidence is {evidence:?}");
-        };
-        verify_equivocation(&harness.manifest, &proof).unwrap();
-
-        // As a tool does that parses each JSON number as an `f64`.
-        let mut json = serde_json::to_value(proof).unwrap();
-        for field in ["first", "second"] {
-            let pointer = format!("/{field}/body/round_id/counter");
-            let value = json.pointer_mut(&pointer).unwrap();
-            if let Some(number) = value.as_f64() {
-                *value = (number as u64).into();
-            }
-        }
-        verify_equivocation(&harness.manifest, &serde_json::from_value(json).unwrap()).is_ok()
-    });
-    assert!(is_exact_proven);
-    assert!(
-        is_rounded_proven,
-        "known issue: a ban's bundle does not survive a conversion to floats"
-    );
+fn ban_bundle_survives_a_tool_that_parses_numbers_as_floats() {
+    let mut harness = Harness::new();
+    report_equivocation(&mut harness, RoundId::MAX_COUNTER + 2);
+    assert!(harness.reader.list_bans().is_empty());
+    report_equivocation(&mut harness, RoundId::MAX_COUNTER);
+    let evidence_id = harness.reader.list_bans()[0].evidence_id;
+    let evidence = harness.reader.get_evidence(&evidence_id).unwrap();
+    let Some(Evidence::Equivocation(proof)) = evidence else {
+        panic!("the ban's evidence is {evidence:?}");
+    };
+    let mut json = serde_json::to_value(proof).unwrap();
+    for field in ["first", "second"] {
+        let pointer = format!("/{field}/body/round_id/counter");
+        let value = json.pointer_mut(&pointer).unwrap();
+        *value = (value.as_f64().unwrap() as u64).into();
+    }
+    verify_equivocation(&harness.manifest, &serde_json::from_value(json).unwrap()).unwrap();
 }

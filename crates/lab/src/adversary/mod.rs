@@ -25,6 +25,7 @@ mod late_equivocation;
 mod leader;
 mod replay_all_groups;
 mod replay_authorization;
+mod reuse_round_id;
 mod sequential_colluder;
 mod silent;
 mod slow;
@@ -140,6 +141,7 @@ define_behaviors! {
         late_equivocation::LateEquivocation,
         replay_all_groups::ReplayAllGroups,
         replay_authorization::ReplayAuthorization,
+        reuse_round_id::ReuseRoundId,
         slow_result::SlowResult,
         unauthorized_message::UnauthorizedMessage,
         wrong_challenge::WrongChallenge,

@@ -20,7 +20,7 @@ const EXCLUDABLE_BEHAVIORS: [&str; 5] = [
     "sequential_colluder",
 ];
 /// The behaviors that sign a second header for the round that they record.
-const EQUIVOCATING_BEHAVIORS: [&str; 2] = ["equivocate", "late_equivocation"];
+const EQUIVOCATING_BEHAVIORS: [&str; 3] = ["equivocate", "late_equivocation", "reuse_round_id"];
 
 pub(super) fn digest_records(conditions: &Conditions, node: &str, records: &NodeRecords) -> Digest {
     let mut digest = Digest::default();
@@ -129,12 +129,14 @@ pub(super) fn get_coordinator_prefix(round_id: &str) -> [u8; 4] {
 
 /// Returns the coordinator key and the boot id.
 pub(super) fn get_process_id(round_id: &str) -> &str {
-    round_id.rsplit_once(':').map_or("", |(prefix, _)| prefix)
+    // The coordinator's key, a colon, and the half of the boot id that does not depend on the round.
+    const PROCESS_ID_LENGTH: usize = 64 + 1 + 16;
+    round_id.get(..PROCESS_ID_LENGTH).unwrap_or(round_id)
 }
 
 fn digest_attempts(digest: &mut Digest, node: &str, records: &NodeRecords) {
     for item in &records.announcements {
-        let key = (item.case_id, item.process_id.clone());
+        let key = (item.case_id, get_process_id(&item.process_id).to_owned());
         digest.announcements.entry(key).or_insert(item.unix_ms);
     }
     let mut first_times = HashMap::new();

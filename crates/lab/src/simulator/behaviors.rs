@@ -99,7 +99,7 @@ fn draw_signer_behavior(rng: &mut StdRng, faulty_coordinators: &[Name]) -> Value
 }
 
 fn draw_coordinator_behavior(rng: &mut StdRng) -> Value {
-    match rng.random_range(0..15) {
+    match rng.random_range(0..18) {
         0..3 => json!({
             "behavior": "equivocate",
             "round_count": choose_item(rng, &[None, Some(1)]),
@@ -117,6 +117,7 @@ fn draw_coordinator_behavior(rng: &mut StdRng) -> Value {
         }),
         6 => json!({"behavior": "replay_authorization", "interval_ms": 700}),
         7 => json!({"behavior": "slow_result", "delay_ms": choose_item(rng, &[80, 2000])}),
+        8..11 => json!({"behavior": "reuse_round_id", "other_group": rng.random_bool(0.3)}),
         _ => json!({"behavior": choose_item(rng, &[
             "drop_request",
             "false_failure_report",

@@ -11,6 +11,7 @@ use frostproof_protocol::{
 };
 use frostproof_replication::AppliedPosition;
 use frostproof_store::{Command, MemoryBackend, Response, Store, StoreEvent, StoreReader};
+use frostproof_transport::LinkVersion;
 use rand::{RngExt, seq::IndexedRandom};
 use tokio::sync::mpsc::UnboundedReceiver;
 
@@ -34,6 +35,8 @@ pub(super) struct Log {
     pub finish_times: BTreeMap<RequestId, Duration>,
     /// By case id.
     pub case_package_hashes: BTreeMap<Hash, Hash>,
+    /// By case id.
+    pub case_commit_times: BTreeMap<Hash, Duration>,
 }
 
 pub(super) struct Proposal {
@@ -71,6 +74,7 @@ impl Log {
             evidence_commit_times: BTreeMap::new(),
             finish_times: BTreeMap::new(),
             case_package_hashes: BTreeMap::new(),
+            case_commit_times: BTreeMap::new(),
         }
     }
 
@@ -117,7 +121,7 @@ impl Simulation {
         applied_count: usize,
     ) -> Process {
         let node = &self.nodes[index];
-        let (gateway, store_events) = Gateway::new(
+        let (mut gateway, store_events) = Gateway::new(
             self.manifest.clone(),
             &self.deployment.gateway_keys[index],
             store.get_reader(),
@@ -125,6 +129,9 @@ impl Simulation {
             node.read_clocks(self.now).1,
             node.links.keys().copied(),
         );
+        for peer in node.links.keys() {
+            gateway.record_link_version(*peer, LinkVersion::V4);
+        }
         Process::Gateway(Box::new(Replica {
             store,
             applied_count,
@@ -331,6 +338,7 @@ impl Simulation {
                     self.log
                         .case_package_hashes
                         .insert(record.case_id, package_hash);
+                    (self.log.case_commit_times.entry(record.case_id)).or_insert(self.now);
                     continue;
                 }
                 StoreEvent::Finished { request_id, .. } => {

@@ -19,7 +19,7 @@ use frostproof_protocol::{
 use frostproof_provision::approvals::Approvals;
 use frostproof_signer::{self as signer, Incoming, Keyring, Outgoing, Signer, SignerOptions, Time};
 use frostproof_store::Store;
-use frostproof_transport::TcpConnector;
+use frostproof_transport::{LinkVersion, TcpConnector};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use super::{
@@ -308,9 +308,10 @@ impl Simulation {
             (Process::Coordinator(machine), false) => {
                 machine.handle_input(time.monotonic, Input::Disconnected(peer));
             }
-            (process, true) => {
-                process.update_replica(|replica| replica.gateway.handle_connect(now, peer))
-            }
+            (process, true) => process.update_replica(|replica| {
+                replica.gateway.record_link_version(peer, LinkVersion::V4);
+                replica.gateway.handle_connect(now, peer)
+            }),
             (process, false) => {
                 process.update_replica(|replica| replica.gateway.handle_disconnect(now, peer));
             }

@@ -1,23 +1,33 @@
 //! The part of P6 that needs the order of a member's records and each case's package, which a real
 //! run does not record.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use frostproof_protocol::{Canonical, Evidence, Hash, wire::OBJECTION_TIMEOUT};
+use frostproof_protocol::{
+    Canonical, CommitmentPackage, Evidence, Hash, Identifier, wire::OBJECTION_TIMEOUT,
+};
 use frostproof_store::Command;
 
 use super::{node::Node, simulation::Simulation};
-use crate::records::{Record, RecordedAnswer};
+use crate::records::{Record, RecordedAnswer, format_round_id};
 
 impl Simulation {
-    /// An honest member that signed another package of a case's round does not accuse. If its first
-    /// answer shows the equivocation and cannot be late, the case leads to no exclusion.
+    /// An honest member that signed another package of a case's round does not accuse. If no answer can be
+    /// late, a selected member whose first answer shows the equivocation prevents the exclusion.
     pub fn check_objections(&mut self) -> Result<(), String> {
         let has_headers = |node: &&Node| self.conditions.has_headers(&node.name);
         let is_timely = (self.plan.get_delivery_bound_ms())
             .is_some_and(|bound_ms| u128::from(2 * bound_ms) < OBJECTION_TIMEOUT.as_millis());
         self.check_excluded_rounds()?;
-        let excluding_case_ids = self.list_excluding_case_ids();
+        let excluding_cases = self.list_excluding_cases();
+        for (package, duration) in excluding_cases.values() {
+            if is_timely || *duration < OBJECTION_TIMEOUT {
+                self.check_single_package(package)?;
+            }
+        }
         for node in self.nodes.iter().filter(has_headers) {
             let (mut signed_packages, mut answered_case_ids) = (BTreeMap::new(), BTreeSet::new());
             for record in node.records.lock().expect("no holder panics").iter() {
@@ -37,7 +47,9 @@ impl Simulation {
                     RecordedAnswer::Equivocation
                         if is_timely
                             && is_first_answer
-                            && excluding_case_ids.contains(&case.case_id) =>
+                            && excluding_cases
+                                .get(&case.case_id)
+                                .is_some_and(|(package, _)| self.is_selected(package, node)) =>
                     {
                         "showed the equivocation in time, and the gateway excluded"
                     }
@@ -71,15 +83,53 @@ impl Simulation {
         Ok(())
     }
 
-    fn list_excluding_case_ids(&self) -> BTreeSet<Hash> {
+    /// No honest member of the group signs another package of an exclusion's round, before it or after.
+    fn check_single_package(&self, package: &CommitmentPackage) -> Result<(), String> {
+        let (round_id, package_hash) = (format_round_id(&package.round_id), package.compute_hash());
+        let is_conflict = |record: &Record| {
+            matches!(record, Record::Envelope(envelope)
+                if envelope.round_id == round_id && envelope.package_hash != package_hash)
+        };
+        let holder = self.nodes.iter().find(|node| {
+            self.conditions.has_headers(&node.name)
+                && self.find_identifier(package, node).is_some()
+                && (node.records.lock().expect("no holder panics").iter()).any(is_conflict)
+        });
+        holder.map_or(Ok(()), |node| {
+            Err(format!(
+                "P6: a member is excluded for round {round_id}, in which {} signed another package",
+                node.name
+            ))
+        })
+    }
+
+    fn find_identifier(&self, package: &CommitmentPackage, node: &Node) -> Option<Identifier> {
+        let group = self.manifest.get_group_by_hash(&package.descriptor_hash)?;
+        Some(group.descriptor.find_operator(&node.key)?.1.identifier)
+    }
+
+    fn is_selected(&self, package: &CommitmentPackage, node: &Node) -> bool {
+        let identifier = self.find_identifier(package, node);
+        (package.commitments.iter()).any(|entry| Some(entry.identifier) == identifier)
+    }
+
+    /// Returns each one's package and the time from its opening to the exclusion, by case id.
+    fn list_excluding_cases(&self) -> BTreeMap<Hash, (CommitmentPackage, Duration)> {
         let reader = self.log.get_reader();
-        (self.log.evidence_commit_times.keys())
-            .filter_map(
-                |id| match reader.get_evidence(id).expect("memory does not fail")? {
-                    Evidence::Exclusion(bundle) => Some(bundle.proof.compute_hash()),
-                    Evidence::Equivocation(_) => None,
-                },
-            )
+        let find_case = |(id, excluded_at): (&Hash, &Duration)| {
+            let Evidence::Exclusion(bundle) =
+                reader.get_evidence(id).expect("memory does not fail")?
+            else {
+                return None;
+            };
+            let case_id = bundle.proof.compute_hash();
+            let duration = *excluded_at - *self.log.case_commit_times.get(&case_id)?;
+            Some((case_id, (bundle.proof.package, duration)))
+        };
+        self.log
+            .evidence_commit_times
+            .iter()
+            .filter_map(find_case)
             .collect()
     }
 }

@@ -179,6 +179,11 @@ fn verify_package(
         .ok_or(DeclineReason::MalformedPackage)?;
     let builder =
         PackageBuilder::new(group, message, commitments).ok_or(DeclineReason::MalformedPackage)?;
+    // P6: the leader relies on this when it does not wait for the members outside a package.
+    let member_mask = (commitments.iter()).fold(0, |mask, (index, _)| mask | 1 << index);
+    if !request.round_id.allows_members(group, member_mask) {
+        return Err(DeclineReason::InvalidHeader);
+    }
     let round = Round::from_wire_for_signer(key_share, &builder.message, &builder.participants)
         .ok()
         .filter(|round| round.get_challenge() == request.challenge.0)

@@ -13,6 +13,20 @@ async fn start_without_honest_coordinator(behaviors: &[Value]) -> TestCluster {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn reused_round_id_does_not_save_a_cheater() {
+    let coordinator = assign_coordinator(json!({"behavior": "reuse_round_id"}));
+    let cluster =
+        start_without_honest_coordinator(&[create_cheaters(0..1), coordinator].concat()).await;
+    cluster.arm().unwrap();
+    let expected = Expected {
+        excluded: 0..1,
+        ..Expected::with_counter(INVALID_HEADER)
+    };
+    (cluster.run_under_load(wait_for_outcome(&cluster, &expected))).await;
+    assert_outcome(&cluster, &expected).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn second_package_after_an_exclusion_undoes_nothing() {
     let coordinator = assign_coordinator(json!({"behavior": "late_equivocation"}));
     let cluster =

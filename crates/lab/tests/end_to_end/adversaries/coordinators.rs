@@ -38,6 +38,11 @@ define_cases! {
         alter_commitments("replaced") => Expected::with_counter(UNKNOWN_COMMITMENT);
     replayed_commitment_reuses_no_nonce:
         alter_commitments("replayed") => Expected::with_counter(UNKNOWN_COMMITMENT);
+    round_id_that_is_reused_for_another_set_is_declined:
+        assign_coordinator(json!({"behavior": "reuse_round_id"})) => Expected::with_counter(INVALID_HEADER);
+    round_id_that_is_reused_for_another_group_is_declined:
+        assign_coordinator(json!({"behavior": "reuse_round_id", "other_group": true}))
+        => Expected::with_counter(INVALID_HEADER);
     wrong_challenge_is_declined:
         assign_coordinator(json!({"behavior": "wrong_challenge"})) => expect_declines(MALFORMED_PACKAGE);
     authorization_of_another_statement_is_declined:

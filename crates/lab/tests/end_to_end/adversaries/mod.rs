@@ -22,6 +22,7 @@ use crate::support::TestCluster;
 
 const REJECTED_SUBMISSIONS: &str = "frostproof_rejected_submissions_total";
 const MALFORMED_MESSAGES: &str = "frostproof_coordinator_malformed_messages_total";
+const INVALID_HEADER: &str = r#"frostproof_signer_declines_total{reason="InvalidHeader"}"#;
 const MALFORMED_PACKAGE: &str = r#"frostproof_signer_declines_total{reason="MalformedPackage"}"#;
 const UNKNOWN_COMMITMENT: &str = r#"frostproof_signer_declines_total{reason="UnknownCommitment"}"#;
 const UNAUTHORIZED: &str = r#"frostproof_signer_declines_total{reason="Unauthorized"}"#;
