@@ -155,6 +155,18 @@ tests:
       - expr: count(ALERTS{alertname="FrostproofGatewayDown",alertstate="firing"})
         eval_time: 80m
         exp_samples: [{value: 1}]
+  # Gateway b catches up, and so applies old ticks.
+  - interval: 1m
+    input_series:
+      - {series: 'frostproof_gateway_clock_offset_seconds{instance="a"}', values: 0x40 -60x40}
+      - {series: 'frostproof_gateway_clock_offset_seconds{instance="b"}', values: 3600x80}
+      - {series: 'frostproof_gateway_ready{instance="a"}', values: 1x80}
+      - {series: 'frostproof_gateway_ready{instance="b"}', values: 0x80}
+    alert_rule_test: [{eval_time: 40m, alertname: FrostproofClockOffset}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="FrostproofClockOffset",alertstate="firing"})
+        eval_time: 80m
+        exp_samples: [{value: 1}]
   # No gateway is scraped. A signing organization, which has no such job, gets no alert.
   - interval: 1m
     input_series:

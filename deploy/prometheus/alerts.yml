@@ -67,13 +67,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is running out of disk space"
-          description: "Grow the file system, or set retention_days."
+          description: "Grow the file system, or set a period with frostproof retention."
       - alert: FrostproofDiskFull
         expr: frostproof_gateway_disk_free_bytes < frostproof_gateway_disk_min_free_bytes
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} rejects new requests for lack of disk space"
-          description: "Grow the file system, or set retention_days."
+          description: "Grow the file system, or set a period with frostproof retention."
       - alert: FrostproofRequestsRejected
         expr: sum(rate(frostproof_http_rejected_requests_total{status=~"429|503"}[5m])) > 0
         for: 10m
@@ -98,6 +98,13 @@ groups:
         annotations:
           summary: "A coordinator was banned in the last day"
           description: "Treat its machine and key as compromised. Retire it and add one with a new key."
+      - alert: FrostproofClockOffset
+        expr: abs(frostproof_gateway_clock_offset_seconds) > 10 and frostproof_gateway_ready == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The wall clock of {{ $labels.instance }} differs from the leader's"
+          description: "Synchronize the clocks. If every follower reports it, the leader's is wrong. A wrong clock ends tokens early."
       - alert: FrostproofManifestMismatch
         expr: >-
           max(frostproof_gateway_manifest_serial unless on (instance) frostproof_gateway_ready == 0)
