@@ -520,8 +520,11 @@ async fn gateway_that_lacks_a_path_is_left_for_one_of_a_later_release() {
     let (old_url, _) =
         start_gateway(|_, _| create_response(json!({"status": 404, "code": "path_not_found"})))
             .await;
-    let (url, _) =
-        start_gateway(|_, _| Json(json!({"serial": 3, "nodes": []})).into_response()).await;
+    let (url, _) = start_gateway(|_, _| {
+        let status = json!({"serial": 3, "nodes": [], "conflicting_gateways": [], "conflicting_coordinators": []});
+        Json(status).into_response()
+    })
+    .await;
     let client = create_client(&[&old_url, &old_url, &url]);
     assert_eq!(client.get_manifest_status().await.unwrap().serial, 3);
     let result = create_client(&[&old_url, &old_url])
