@@ -1,5 +1,5 @@
 //! What the boot gate keeps beside the log: the fences, whether the disk is known to lack data, the
-//! public key under which it was last used, the learners that it has removed, the history of its
+//! public key that owns the disk, the learners that it has removed, the history of its
 //! memberships, and whether it holds a fork.
 //!
 //! Each file holds a version byte, one value, and their CRC-32.
@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -14,6 +15,7 @@ use parking_lot::Mutex;
 use rustix::io::Errno;
 use tokio::sync::SetOnce;
 
+use crate::log::LogIndex;
 use crate::membership::PublicKey;
 use crate::membership_history::MembershipHistory;
 
@@ -22,6 +24,9 @@ pub(crate) const KEY_FILE_NAME: &str = "key";
 const FORK_FILE_NAME: &str = "fork";
 const LEARNERS_FILE_NAME: &str = "removed-learners";
 const HISTORY_FILE_NAME: &str = "memberships";
+/// Holds the next value until its rename. It is preallocated, so that a full disk can store a fence.
+pub(crate) const SPARE_FILE_NAME: &str = "spare";
+const SPARE_BYTES: usize = 4096;
 const FORMAT_VERSION: u8 = 1;
 
 /// Declares that the disk of the replica with `key` is lost. That replica stores the fence only on a
@@ -69,6 +74,8 @@ pub(crate) struct GateRecord {
     directory: PathBuf,
     /// Held while the file is replaced.
     writer: Mutex<()>,
+    /// Held while the spare file is in use.
+    spare: Mutex<()>,
     durable: Mutex<Record>,
     /// The fences that their own replicas have reported since this one started.
     lifted_fences: Mutex<Fences>,
@@ -83,9 +90,11 @@ pub(crate) struct GateRecord {
 impl GateRecord {
     pub fn open(directory: &Path) -> io::Result<Self> {
         let record = read_value(&directory.join(GATE_FILE_NAME))?.unwrap_or_default();
+        preallocate_spare(directory);
         Ok(Self {
             directory: directory.to_owned(),
             writer: Mutex::default(),
+            spare: Mutex::default(),
             durable: Mutex::new(record),
             lifted_fences: Mutex::default(),
             disk_key: Mutex::new(read_value(&directory.join(KEY_FILE_NAME))?),
@@ -119,9 +128,15 @@ impl GateRecord {
     }
 
     /// Returns false if the record in `directory` says that the disk lacks data, or is unreadable.
-    pub fn is_disk_complete(directory: &Path) -> bool {
-        read_value::<Record>(&directory.join(GATE_FILE_NAME))
-            .is_ok_and(|record| !record.unwrap_or_default().is_incomplete)
+    /// `log` decides only for a directory of a release before 0.3.0, which lacks one of the files.
+    pub fn is_disk_complete(directory: &Path, log: &LogIndex) -> bool {
+        let has_records = [GATE_FILE_NAME, KEY_FILE_NAME]
+            .iter()
+            .all(|name| directory.join(name).exists());
+        log.metadata.identity.is_some()
+            && (has_records || log.is_complete())
+            && read_value::<Record>(&directory.join(GATE_FILE_NAME))
+                .is_ok_and(|record| !record.unwrap_or_default().is_incomplete)
     }
 
     pub fn get_record(&self) -> Record {
@@ -133,7 +148,7 @@ impl GateRecord {
         let _writer = self.writer.lock();
         let mut record = self.get_record();
         update(&mut record);
-        if record == *self.durable.lock() {
+        if record == *self.durable.lock() && self.directory.join(GATE_FILE_NAME).exists() {
             return Ok(());
         }
         self.write_value(GATE_FILE_NAME, &record)?;
@@ -141,7 +156,7 @@ impl GateRecord {
         Ok(())
     }
 
-    /// Returns the key under which the disk last passed the gate. Release 0.2.0 did not record it.
+    /// Returns the key that owns the disk. Release 0.2.0 did not record it.
     pub fn get_disk_key(&self) -> Option<PublicKey> {
         *self.disk_key.lock()
     }
@@ -245,18 +260,41 @@ impl GateRecord {
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
         // Opened first, so that a lack of file descriptors changes nothing.
         let directory = File::open(&self.directory)?;
-        let mut file = tempfile::NamedTempFile::new_in(&self.directory)?;
+        let _spare = self.spare.lock();
+        let mut file = open_spare(&self.directory)?;
         file.write_all(&bytes)?;
-        file.as_file().sync_all()?;
-        match file.persist(self.directory.join(file_name)) {
-            Ok(_) => directory.sync_all(),
+        file.set_len(bytes.len() as u64)?;
+        file.sync_all()?;
+        match fs::rename(
+            self.directory.join(SPARE_FILE_NAME),
+            self.directory.join(file_name),
+        ) {
+            Ok(()) => directory.sync_all(),
             // Only with EIO may a failed rename have taken place.
-            Err(failure) if Errno::from_io_error(&failure.error) == Some(Errno::IO) => {
-                Err(failure.error)
-            }
-            Err(failure) => return Err(failure.error),
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => Err(error),
+            Err(error) => return Err(error),
         }
-        .map_err(|error| self.record_failure(file_name, error))
+        .map_err(|error| self.record_failure(file_name, error))?;
+        preallocate_spare(&self.directory);
+        Ok(())
+    }
+}
+
+/// Keeps the blocks that the file has.
+fn open_spare(directory: &Path) -> io::Result<File> {
+    (File::options()
+        .write(true)
+        .create(true)
+        .truncate(false)
+        .mode(0o600))
+    .open(directory.join(SPARE_FILE_NAME))
+}
+
+/// After a failure, the next write needs free space, and reports its own error.
+fn preallocate_spare(directory: &Path) {
+    if let Err(error) = open_spare(directory).and_then(|mut file| file.write_all(&[0; SPARE_BYTES]))
+    {
+        tracing::warn!(%error, "cannot preallocate {}", directory.join(SPARE_FILE_NAME).display());
     }
 }
 
@@ -274,5 +312,34 @@ fn read_value<T: BorshDeserialize>(path: &Path) -> io::Result<Option<T>> {
                 path.display()
             ))),
         },
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::MetadataExt;
+
+    use super::*;
+
+    #[test]
+    fn each_fence_is_written_into_preallocated_blocks() {
+        let directory = tempfile::TempDir::new().unwrap();
+        let gate = GateRecord::open(directory.path()).unwrap();
+        let read_metadata = |name| fs::metadata(directory.path().join(name)).unwrap();
+        for declaration_id in 0..3 {
+            let spare = read_metadata(SPARE_FILE_NAME);
+            let fence = Fence {
+                incarnation: 1,
+                key: [2; 32],
+                declaration_id,
+            };
+            gate.update_record(|record| record.fences.extend([fence]))
+                .unwrap();
+            let stored = read_metadata(GATE_FILE_NAME);
+            assert_eq!(stored.ino(), spare.ino());
+            assert!(stored.len() <= spare.len());
+        }
+        let reopened = GateRecord::open(directory.path()).unwrap();
+        assert_eq!(reopened.get_record().fences.len(), 3);
     }
 }

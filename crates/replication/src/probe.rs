@@ -162,9 +162,9 @@ impl Prober {
             fences.retain(|fence| {
                 fence.incarnation == incarnation || fence.key == self.peers.own_key
             });
-            if (fences.iter()).any(|fence| {
-                fence.incarnation == incarnation && self.may_have_written_disk(&fence.key)
-            }) {
+            if (fences.iter())
+                .any(|fence| fence.incarnation == incarnation && fence.key == self.peers.own_key)
+            {
                 return Err(Error::DeclaredLost);
             }
         }
@@ -173,18 +173,6 @@ impl Prober {
             self.publish_link_identity();
         }
         Ok(())
-    }
-
-    /// A re-keyed replica may keep its disk.
-    fn may_have_written_disk(&self, key: &PublicKey) -> bool {
-        let own_key = self.peers.own_key;
-        *key == own_key
-            || match self.storage.gate.get_disk_key() {
-                Some(disk_key) => *key == disk_key,
-                None => self.storage.get_membership().is_some_and(|membership| {
-                    membership.has_keys() && membership.find_node_id(&own_key).is_none()
-                }),
-            }
     }
 
     /// Returns `None` if the peer does not answer.

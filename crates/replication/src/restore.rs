@@ -25,7 +25,10 @@ pub fn has_complete_log(config: &ReplicaConfig) -> Result<bool, Error> {
         }
         result => result?,
     };
-    Ok(log.lock_index().is_complete() && GateRecord::is_disk_complete(&config.data_dir))
+    Ok(GateRecord::is_disk_complete(
+        &config.data_dir,
+        &log.lock_index(),
+    ))
 }
 
 fn open_log(config: &ReplicaConfig) -> std::io::Result<LogStore> {

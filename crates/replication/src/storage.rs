@@ -12,7 +12,7 @@ use bytes::Bytes;
 use crate::applier::Applier;
 use crate::blocking::run_blocking;
 use crate::error::CallError;
-use crate::gate_record::{GATE_FILE_NAME, GateRecord, KEY_FILE_NAME};
+use crate::gate_record::{GATE_FILE_NAME, GateRecord, KEY_FILE_NAME, SPARE_FILE_NAME};
 use crate::log::{LogStore, Record};
 use crate::membership::{Membership, PublicKey};
 use crate::membership_history::{MembershipHistory, MembershipSpan};
@@ -53,6 +53,7 @@ pub fn initialize(config: &ReplicaConfig, initial_commands: Vec<Bytes>) -> Resul
             LOG_DIRECTORY_NAME,
             GATE_FILE_NAME,
             KEY_FILE_NAME,
+            SPARE_FILE_NAME,
         ]
         .iter()
         .all(|expected| name != *expected)
@@ -201,15 +202,16 @@ impl Storage {
         let log_identity = self.log.lock_index().metadata.identity;
         let state_identity = self.applier.get_applied_state().map(|state| state.identity);
         let is_single_replica = config.peers.len() == 1;
-        if !self.log.lock_index().is_complete() && !is_single_replica {
+        let is_complete = GateRecord::is_disk_complete(&self.directory, &self.log.lock_index());
+        let own_key = config.peers[config.node_index].public_key;
+        if !is_complete && !is_single_replica {
             self.set_incomplete(true).await?;
         }
         let Some(identity) = state_identity.or(log_identity) else {
             if is_single_replica {
                 return Err(Error::NotInitialized(config.data_dir.clone()));
             }
-            self.record_disk_key(config.peers[config.node_index].public_key)
-                .await?;
+            self.record_disk_key(own_key).await?;
             if self.log.lock_index().get_last_log_id().is_some() {
                 self.log
                     .write_records(vec![Record::Reset { purged: None }])
@@ -218,6 +220,8 @@ impl Storage {
             return Ok(());
         };
         check_cluster_id(config, identity)?;
+        self.check_disk_key(own_key)?;
+        self.record_disk_key(own_key).await?;
         match log_identity {
             Some(log_identity) if log_identity == identity => Ok(()),
             Some(_) => Err(Error::IdentityMismatch(format!(
@@ -243,7 +247,25 @@ impl Storage {
             .await
     }
 
-    pub async fn record_disk_key(&self, key: PublicKey) -> io::Result<()> {
+    /// Fences and votes name a key, so under another key a disk would escape them.
+    fn check_disk_key(&self, own_key: PublicKey) -> Result<(), Error> {
+        let is_own_disk = match self.gate.get_disk_key() {
+            Some(disk_key) => disk_key == own_key,
+            None => self.get_membership().is_none_or(|membership| {
+                !membership.has_keys() || membership.find_node_id(&own_key).is_some()
+            }),
+        };
+        match is_own_disk {
+            true => Ok(()),
+            false => Err(Error::IdentityMismatch(format!(
+                "{} was written under another key than {}; a new key needs an empty data directory",
+                self.directory.display(),
+                hex::encode(own_key)
+            ))),
+        }
+    }
+
+    async fn record_disk_key(&self, key: PublicKey) -> io::Result<()> {
         let gate = self.gate.clone();
         run_blocking(move || gate.set_disk_key(key)).await
     }

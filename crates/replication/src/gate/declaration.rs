@@ -85,11 +85,6 @@ impl Declarations {
     }
 
     pub async fn accept_declaration(&self, fences: &Fences) -> Result<(), Error> {
-        // The declaration's sweep counted this disk as remaining, even if it names the disk's former key.
-        self.prober
-            .storage
-            .record_disk_key(self.prober.peers.own_key)
-            .await?;
         self.prober.store_fences(fences).await?;
         self.lost_keys
             .lock()
@@ -176,16 +171,11 @@ impl Declarations {
                 declaration_id,
             })
             .collect();
-        // Probes spread a stored fence, so a round without fences first records every remaining disk's key.
-        for fences in [Fences::new(), fences] {
-            self.accept_declaration(&fences)
-                .await
-                .map_err(SweepError::Fatal)?;
-            for (client, _) in &sweep.peers {
-                client
-                    .call(Request::AcceptDeclaration(fences.clone()))
-                    .await?;
-            }
+        (self.accept_declaration(&fences).await).map_err(SweepError::Fatal)?;
+        for (client, _) in &sweep.peers {
+            client
+                .call(Request::AcceptDeclaration(fences.clone()))
+                .await?;
         }
         Ok(())
     }

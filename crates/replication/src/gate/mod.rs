@@ -78,14 +78,7 @@ impl BootGate {
                 self.check_replica_count()?;
                 self.prober.update_peers();
                 if let Some(node_id) = self.peers.find_node_id(&self.peers.own_key) {
-                    let log = &self.storage.log;
-                    if !log.lock_index().is_complete() {
-                        // Marks the log as complete, with a record that every release can replay.
-                        log.write_records(vec![Record::Identity(plan.identity)])
-                            .await?;
-                    }
                     self.storage.set_incomplete(false).await?;
-                    self.storage.record_disk_key(self.peers.own_key).await?;
                     return Ok((plan.identity, node_id));
                 }
                 self.status.set_gate_state(GateState::WaitingForMembership);

@@ -77,7 +77,7 @@ pub(crate) struct LogIndex {
 impl LogIndex {
     /// Returns false if the log is new or was discarded, and is not known to have been recovered since.
     ///
-    /// The files beside the log cannot tell: release 0.1.0 discards a log without updating them.
+    /// Only for directories of releases before 0.3.0. In later ones the gate's record decides.
     pub fn is_complete(&self) -> bool {
         self.metadata.identity.is_some() && self.has_passed_gate && self.discarded_log_id.is_none()
     }

@@ -13,6 +13,7 @@ use tempfile::TempDir;
 
 use super::segment::{FIRST_FRAME_OFFSET, is_segment_path};
 use super::{LogStore, MAX_QUEUED_BYTES, Record};
+use crate::gate_record::GateRecord;
 use crate::membership::Membership;
 use crate::types::{
     Ballot, ClusterIdentity, CommandBatch, Entry, LogId, Payload, Vote, get_next_index,
@@ -400,8 +401,7 @@ fn backward_reset_makes_the_log_incomplete_until_it_is_recovered() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an intact log counts as incomplete")]
-fn known_issue_snapshot_after_an_uncommitted_vote_makes_an_intact_log_incomplete() {
+fn gate_record_shows_an_intact_disk_after_a_snapshot_beside_an_uncommitted_vote() {
     let directory = TempDir::new().unwrap();
     let log = open_log(&directory);
     let identity = Record::Identity(ClusterIdentity {
@@ -424,10 +424,15 @@ fn known_issue_snapshot_after_an_uncommitted_vote_makes_an_intact_log_incomplete
     (log.write_records_blocking(&[Record::Reset { purged }])).unwrap();
     log.0.pool.run_maintenance().unwrap();
     drop(log);
-    assert!(
-        open_log(&directory).lock_index().is_complete(),
-        "known issue: an intact log counts as incomplete"
-    );
+    let gate_directory = TempDir::new().unwrap();
+    let gate = GateRecord::open(gate_directory.path()).unwrap();
+    gate.set_disk_key([0; 32]).unwrap();
+    let log = open_log(&directory);
+    for is_incomplete in [false, true] {
+        (gate.update_record(|record| record.is_incomplete = is_incomplete)).unwrap();
+        let is_complete = GateRecord::is_disk_complete(gate_directory.path(), &log.lock_index());
+        assert_eq!(is_complete, !is_incomplete);
+    }
 }
 
 /// Writes a membership of `voter_ids` and then one command, and zeroes the command's whole frame.

@@ -139,11 +139,9 @@ async fn lost_disk_is_refused_under_a_new_key() {
         if !has_key_file {
             std::fs::remove_file(cluster.configs[3].data_dir.join("key")).unwrap();
         }
-        cluster.start_node(3).await;
-        let result = wait_for_recovery(&cluster, 3).await;
-        assert_eq!(result, Err(Error::DeclaredLost));
+        let error = cluster.try_start_node(3).await.unwrap_err();
+        assert!(error.to_string().contains("under another key"), "{error}");
 
-        cluster.crash_node(3).await;
         cluster.erase_disk(3);
         cluster.start_node(3).await;
         cluster.assert_nothing_lost().await;
@@ -223,36 +221,6 @@ async fn gate_copies_nothing_from_a_revoked_key() {
     cluster.wait_for_gate(0, GateState::is_open).await;
     let applied = cluster.get_machine(0).state.lock().get_sequence_numbers();
     assert_eq!(applied.len(), 1);
-}
-
-#[tokio::test]
-async fn rekeyed_replica_declares_its_former_key_lost_and_keeps_its_disk() {
-    declare_former_key_lost(3).await;
-}
-
-#[tokio::test]
-async fn rekeyed_replica_keeps_its_disk_when_a_peer_declares_its_former_key_lost() {
-    // The declaration races with the probes that spread its fences.
-    for _ in 0..10 {
-        declare_former_key_lost(0).await;
-    }
-}
-
-async fn declare_former_key_lost(declaring_index: usize) {
-    let mut cluster = launch_with_spare_machine().await;
-    cluster.commit_commands(2, 10, 100).await;
-    cluster.crash_all().await;
-    cluster.configs[3].peers.remove(2);
-    cluster.configs[3].node_index = 2;
-    for index in [0, 1, 3] {
-        cluster.configs[index].peers = cluster.configs[3].peers.clone();
-        cluster.configs[index].peers_serial = 2;
-    }
-    let [source, destination] = [2, 3].map(|index| get_node_directory(&cluster.configs[index]));
-    copy_directory(source, destination);
-    start_nodes(&mut cluster, &[0, 1, 3]).await;
-    expect_declaration(&cluster, declaring_index, &[2], false, Ok(())).await;
-    cluster.assert_nothing_lost().await;
 }
 
 #[tokio::test]
