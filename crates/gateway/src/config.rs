@@ -1,6 +1,7 @@
 //! The gateway's configuration file.
 
 use std::{
+    collections::BTreeMap,
     net::SocketAddr,
     num::{NonZeroU32, NonZeroUsize},
     path::{Path, PathBuf},
@@ -23,6 +24,9 @@ pub struct Config {
     pub listen: SocketAddr,
     /// For the other gateways.
     pub replication_listen: SocketAddr,
+    /// Replication addresses by gateway name, which are dialed in preference to the manifest's.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub peer_addresses: BTreeMap<String, String>,
     pub http_listen: SocketAddr,
     /// Serves `/metrics`, `/healthz` and `/readyz` without a token.
     pub metrics_listen: Option<SocketAddr>,

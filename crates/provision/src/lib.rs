@@ -39,4 +39,4 @@ pub use parallel::map_in_parallel;
 pub use signer_token::{create_signer_token, verify_signer_token};
 pub use unsaved_edition::{has_unsaved_edition, mark_unsaved_edition};
 pub use update::{check_extract_update, check_manifest_update};
-pub use validation::{validate_group, validate_manifest, validate_signer};
+pub use validation::{check_address, validate_group, validate_manifest, validate_signer};

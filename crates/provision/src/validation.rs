@@ -81,7 +81,8 @@ fn check_key(key: &PublicKey) -> Result<(), String> {
     }
 }
 
-fn check_address(field: &str, address: &str) -> Result<(), String> {
+/// The error names the setting `field`.
+pub fn check_address(field: &str, address: &str) -> Result<(), String> {
     let is_valid = address.rsplit_once(':').is_some_and(|(host, port)| {
         !host.is_empty()
             && !host.contains(|character: char| character == '/' || character.is_whitespace())

@@ -94,6 +94,8 @@ fn build_configs(directory: &Path) -> io::Result<Vec<ReplicaConfig>> {
         signing_key: keys[node_index].clone(),
         peers_serial: 1,
         revoked_keys: Vec::new(),
+        peer_addresses: Default::default(),
+        header_verifier: None,
         cluster_id: [0; 32],
         wall_clock: None,
         witnesses: None,

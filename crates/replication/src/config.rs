@@ -1,6 +1,6 @@
 //! The configuration of one replica.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::fmt::Debug;
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -45,18 +45,36 @@ pub trait WallClock: Debug + Send + Sync {
     fn handle_announced_time(&self, peer_key: [u8; 32], unix_ms: u64);
 }
 
+/// What a signed header proves. It need not have been committed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Header {
+    pub serial: u64,
+    pub peers: Vec<Peer>,
+    pub stolen_keys: Vec<[u8; 32]>,
+}
+
+pub trait HeaderVerifier: Debug + Send + Sync {
+    /// Fails, with the cause, unless the authority over this cluster's replicas has signed the header. May block.
+    fn verify_header(&self, signed_header: &[u8]) -> Result<Header, String>;
+}
+
 #[derive(Clone, Debug)]
 pub struct ReplicaConfig {
     /// A directory for this crate's files only. It is created if it is missing.
     pub data_dir: PathBuf,
     /// The index of this replica in `peers`.
     pub node_index: usize,
-    /// The replicas that the cluster should have, including this one.
+    /// The latest known list of replicas, including this one. The boot gate waits for all of them.
+    /// It need not be committed, so only `Replica::set_peers` changes the membership.
     pub peers: Vec<Peer>,
     /// Increases with every change to `peers`.
     pub peers_serial: u64,
     /// No request or response of these keys counts, even while they are members.
     pub revoked_keys: Vec<[u8; 32]>,
+    /// Addresses that are dialed in preference to the listed ones, by the peer's name.
+    pub peer_addresses: BTreeMap<String, String>,
+    /// Without one, signed headers are ignored.
+    pub header_verifier: Option<Arc<dyn HeaderVerifier>>,
     pub listen: SocketAddr,
     pub signing_key: SigningKey,
     pub cluster_id: [u8; 32],

@@ -3,6 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::sync::mpsc::error::TrySendError;
 
 /// Why a replica cannot be created or started, or why it stopped.
@@ -62,6 +63,17 @@ pub enum ProposeError {
     /// The command may have been committed, or may be committed later.
     #[error("the outcome of the command is unknown: {0}")]
     OutcomeUnknown(String),
+}
+
+/// Why a list of replicas must not be committed now. Each variant holds the cause.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
+pub enum PrepareError {
+    /// A repetition may succeed, as when no leader is known or a learner is still catching up.
+    #[error("{0}")]
+    Unavailable(String),
+    /// An operator has to start a replica, or to correct the list.
+    #[error("{0}")]
+    NotReady(String),
 }
 
 /// The replica could not confirm that its state is current. Holds the cause.

@@ -18,9 +18,11 @@ use tokio::sync::SetOnce;
 use crate::log::LogIndex;
 use crate::membership::PublicKey;
 use crate::membership_history::MembershipHistory;
+use crate::revoked_keys::TheftProof;
 
 pub(crate) const GATE_FILE_NAME: &str = "gate";
 pub(crate) const KEY_FILE_NAME: &str = "key";
+pub(crate) const STOLEN_KEYS_FILE_NAME: &str = "stolen-keys";
 const FORK_FILE_NAME: &str = "fork";
 const LEARNERS_FILE_NAME: &str = "removed-learners";
 const HISTORY_FILE_NAME: &str = "memberships";
@@ -80,6 +82,8 @@ pub(crate) struct GateRecord {
     /// The fences that their own replicas have reported since this one started.
     lifted_fences: Mutex<Fences>,
     disk_key: Mutex<Option<PublicKey>>,
+    /// A restore keeps them.
+    theft_proofs: Mutex<Vec<TheftProof>>,
     fork_record: Option<ForkRecord>,
     removed_learners: Mutex<RemovedLearners>,
     membership_history: Mutex<MembershipHistory>,
@@ -98,6 +102,9 @@ impl GateRecord {
             durable: Mutex::new(record),
             lifted_fences: Mutex::default(),
             disk_key: Mutex::new(read_value(&directory.join(KEY_FILE_NAME))?),
+            theft_proofs: Mutex::new(
+                read_value(&directory.join(STOLEN_KEYS_FILE_NAME))?.unwrap_or_default(),
+            ),
             fork_record: read_value(&directory.join(FORK_FILE_NAME))?,
             removed_learners: Mutex::new(
                 read_value(&directory.join(LEARNERS_FILE_NAME))?.unwrap_or_default(),
@@ -167,6 +174,17 @@ impl GateRecord {
             self.write_value(KEY_FILE_NAME, &key)?;
             *self.disk_key.lock() = Some(key);
         }
+        Ok(())
+    }
+
+    pub fn get_theft_proofs(&self) -> Vec<TheftProof> {
+        self.theft_proofs.lock().clone()
+    }
+
+    /// Blocks until `proofs` are durable.
+    pub fn set_theft_proofs(&self, proofs: Vec<TheftProof>) -> io::Result<()> {
+        self.write_value(STOLEN_KEYS_FILE_NAME, &proofs)?;
+        *self.theft_proofs.lock() = proofs;
         Ok(())
     }
 

@@ -20,6 +20,7 @@ mod failover;
 mod fork;
 mod gate;
 mod gate_record;
+mod headers;
 mod heartbeat;
 mod history;
 #[cfg(feature = "bulk-load")]
@@ -45,6 +46,7 @@ mod repair;
 mod replica;
 mod restore;
 mod revocation;
+mod revoked_keys;
 mod rpc;
 mod server;
 mod snapshot_space;
@@ -60,8 +62,8 @@ mod types;
 mod unadded_peers;
 mod witnesses;
 
-pub use config::{Peer, ReplicaConfig, ReplicaSettings, WallClock};
-pub use error::{Error, ProposeError, ReadBarrierError};
+pub use config::{Header, HeaderVerifier, Peer, ReplicaConfig, ReplicaSettings, WallClock};
+pub use error::{Error, PrepareError, ProposeError, ReadBarrierError};
 pub use failover::HandoverPriority;
 pub use history::{BeginTerm, History, LogPosition, compute_incarnation_term};
 #[cfg(feature = "bulk-load")]

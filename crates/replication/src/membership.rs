@@ -12,6 +12,24 @@ pub(crate) const NODE_ID_LIMIT: u64 = 1 << 16;
 pub(crate) type PublicKey = [u8; 32];
 pub(crate) type RaftMembership = openraft::Membership<u64, Option<RaftNode>>;
 
+/// The replicas that the cluster should have. `serial` increases with each change.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct PeerList {
+    pub serial: u64,
+    pub peers: Vec<Peer>,
+}
+
+impl PeerList {
+    pub fn find_peer(&self, key: &PublicKey) -> Option<&Peer> {
+        self.peers.iter().find(|peer| peer.public_key == *key)
+    }
+
+    /// Returns whether the list has the key of `peer` at the same address.
+    pub fn has_address(&self, peer: &Peer) -> bool {
+        (self.find_peer(&peer.public_key)).is_some_and(|own| own.address == peer.address)
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Membership {
     /// The old and the new voters during a change, and otherwise one set.

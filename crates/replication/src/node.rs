@@ -10,8 +10,10 @@ use crate::commit::Committer;
 use crate::config::ReplicaConfig;
 use crate::failover::FailoverHandle;
 use crate::gate::{BootGate, ColdStart, Declarations};
+use crate::headers::{HeaderExchange, HeaderTable};
 use crate::leader_report::LeaderReports;
 use crate::leader_router::LeaderRouter;
+use crate::membership_change::Preparations;
 use crate::notice::Notices;
 use crate::peer_table::PeerTable;
 use crate::probe::Prober;
@@ -39,6 +41,8 @@ pub(crate) struct Node {
     pub leader_reports: Arc<LeaderReports>,
     pub proposals: Arc<ProposalBatcher>,
     pub barriers: Arc<ReadBarriers>,
+    pub headers: Arc<HeaderExchange>,
+    pub preparations: Arc<Preparations>,
     pub gate: BootGate,
     pub server: RequestServer,
 }
@@ -58,10 +62,20 @@ impl Node {
         let raft = Arc::<OnceLock<Raft>>::default();
         let status = Arc::<StatusPublisher>::default();
         let failover = Arc::new(FailoverHandle::new(&config));
+        let headers = Arc::new(HeaderExchange {
+            table: Arc::new(HeaderTable::new(
+                config.header_verifier.clone(),
+                peers.dialer.revoked_keys.clone(),
+                storage.gate.get_theft_proofs(),
+            )),
+            peers: peers.clone(),
+            gate: storage.gate.clone(),
+        });
         let prober = Arc::new(Prober::new(
             &config,
             storage.clone(),
             peers.clone(),
+            headers.clone(),
             raft.clone(),
         ));
         let declarations = Arc::new(Declarations::new(prober.clone(), config.witnesses.clone()));
@@ -86,6 +100,11 @@ impl Node {
             queue: proposal_queue,
             request_timeout: settings.request_timeout,
         });
+        let preparations = Arc::new(Preparations::new(
+            router.clone(),
+            peers.clone(),
+            settings.request_timeout,
+        ));
         let barriers = Arc::new(ReadBarriers {
             router,
             peers: peers.clone(),
@@ -124,6 +143,8 @@ impl Node {
             leader_reports: leader_reports.clone(),
             proposals: proposals.clone(),
             barriers: barriers.clone(),
+            headers: headers.clone(),
+            preparations: preparations.clone(),
             raft_server,
         };
         Self {
@@ -139,6 +160,8 @@ impl Node {
             leader_reports,
             proposals,
             barriers,
+            headers,
+            preparations,
             gate,
             server,
         }

@@ -1,5 +1,6 @@
-//! The replicas that this one dials and accepts: the members in its log, and those of a list that is at least as new.
+//! The replicas that this one dials and accepts: the members in its log, and those of each list that is at least as new.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock, Weak};
 
@@ -8,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::config::{Peer, ReplicaConfig};
-use crate::membership::{Membership, PublicKey};
+use crate::membership::{Membership, PeerList, PublicKey};
 use crate::rpc::{PeerClient, PeerDialer};
 
 pub(crate) fn derive_notice_key(incarnation: u128) -> SigningKey {
@@ -18,17 +19,12 @@ pub(crate) fn derive_notice_key(incarnation: u128) -> SigningKey {
     SigningKey::from_bytes(&seed)
 }
 
-#[derive(Clone, Debug, Default)]
-pub(crate) struct PeerList {
-    pub serial: u64,
-    pub peers: Vec<Peer>,
-}
-
-impl PeerList {
-    /// Returns how many of these replicas' disks may be stale or lost at once.
-    pub fn get_minority_count(&self) -> usize {
-        self.peers.len().saturating_sub(1) / 2
-    }
+/// Former replicas and backups yield this key too, so it grants no trust.
+pub(crate) fn derive_header_key(incarnation: u128) -> SigningKey {
+    let mut seed = [0; 32];
+    seed[..16].copy_from_slice(b"frostproof/headr");
+    seed[16..].copy_from_slice(&incarnation.to_le_bytes());
+    SigningKey::from_bytes(&seed)
 }
 
 #[derive(Default)]
@@ -36,6 +32,10 @@ struct State {
     membership: Arc<Membership>,
     /// The newest membership that a peer has reported. The leader may be among its members only.
     reported: Arc<Membership>,
+    /// On the leader, those of a list that is about to be committed.
+    prepared_peers: Vec<Peer>,
+    /// From the signed headers of peers, whose logs are ahead.
+    signed_lists: Vec<PeerList>,
     clients: BTreeMap<PublicKey, Arc<PeerClient>>,
     /// Also the clients that only Raft or a sweep holds.
     live_clients: BTreeMap<PublicKey, Weak<PeerClient>>,
@@ -45,7 +45,13 @@ pub(crate) struct PeerTable {
     pub dialer: PeerDialer,
     pub own_key: PublicKey,
     pub own_name: String,
+    /// The latest list that the application knows, committed or not. A sweep needs all its replicas.
     pub configured: watch::Sender<PeerList>,
+    /// The list that the voters follow. `None` until the application has passed one.
+    pub committed: watch::Sender<Option<PeerList>>,
+    address_overrides: BTreeMap<String, String>,
+    /// Set once the replica has an incarnation.
+    pub header_key: OnceLock<PublicKey>,
     /// Supplies the keys until the log has them.
     pub initial_membership: Arc<Membership>,
     /// The public key of membership notices. Set once the replica has an incarnation.
@@ -64,6 +70,9 @@ impl PeerTable {
                 serial: config.peers_serial,
                 peers: config.peers.clone(),
             }),
+            committed: watch::Sender::default(),
+            address_overrides: config.peer_addresses.clone(),
+            header_key: OnceLock::new(),
             initial_membership: Arc::new(Membership::new(&config.peers, 0)),
             notice_key: OnceLock::new(),
             state: Mutex::default(),
@@ -75,23 +84,50 @@ impl PeerTable {
         let membership = (stored.filter(|stored| stored.has_keys()))
             .unwrap_or_else(|| self.initial_membership.clone());
         self.state.lock().membership = membership.clone();
-        let configured = self.configured.borrow().clone();
-        let reported = self.state.lock().reported.clone();
+        let lists = self.list_known_lists();
+        let (reported, prepared_peers) = {
+            let state = self.state.lock();
+            (state.reported.clone(), state.prepared_peers.clone())
+        };
         // Under one serial, members are added as they answer, and those with lower ids were removed.
         let reported_peers = reported.members.iter().filter(|(node_id, _)| {
             (reported.serial, **node_id) >= (membership.serial, membership.next_node_id)
         });
-        let newer_peers = (configured.peers.iter())
-            .filter(|_| configured.serial >= membership.serial)
+        let newer_peers = (lists.iter())
+            .filter(|list| list.serial >= membership.serial)
+            .flat_map(|list| &list.peers)
             .chain(reported_peers.map(|(_, peer)| peer));
-        let peers: BTreeMap<_, _> = (membership.members.values().chain(newer_peers))
-            .map(|peer| (peer.public_key, peer))
-            .collect();
+        // Of the entries with one key, the last counts.
+        let peers: BTreeMap<_, _> = (prepared_peers
+            .iter()
+            .chain(newer_peers)
+            .chain(membership.members.values()))
+        .map(|peer| (peer.public_key, peer))
+        .collect();
         let clients = (peers.into_iter())
             .filter(|(key, _)| *key != self.own_key)
             .map(|(key, peer)| (key, self.connect(peer)))
             .collect();
         self.state.lock().clients = clients;
+    }
+
+    /// Takes effect with the next `update`.
+    pub fn set_prepared_peers(&self, peers: Vec<Peer>) {
+        self.state.lock().prepared_peers = peers;
+    }
+
+    /// Takes effect with the next `update`.
+    pub fn set_signed_lists(&self, lists: Vec<PeerList>) {
+        self.state.lock().signed_lists = lists;
+    }
+
+    /// Returns the highest serial first.
+    fn list_known_lists(&self) -> Vec<PeerList> {
+        let mut lists = Vec::from_iter(self.committed.borrow().clone());
+        lists.push(self.configured.borrow().clone());
+        lists.extend(self.state.lock().signed_lists.clone());
+        lists.sort_by_key(|list| Reverse(list.serial));
+        lists
     }
 
     pub fn record_reported_members(&self, membership: &Arc<Membership>) {
@@ -101,27 +137,33 @@ impl PeerTable {
         }
     }
 
-    /// Returns the one client of `peer`. A configured address overrides that of `peer`, and the one in
-    /// the log is dialed while it does not answer.
+    /// Returns the one client of `peer`. It prefers the operator's address, then those of the lists and
+    /// the log. That of `peer` counts only for a key that none of them has.
     pub fn connect(&self, peer: &Peer) -> Arc<PeerClient> {
-        let configured = self.configured.borrow();
-        let peer = (configured.peers.iter())
-            .find(|other| other.public_key == peer.public_key)
-            .unwrap_or(peer);
+        let lists = self.list_known_lists();
         let State {
             membership,
+            prepared_peers,
             live_clients,
             ..
         } = &mut *self.state.lock();
-        let stored = (membership.members.values()).filter(|member| {
-            member.public_key == peer.public_key && member.address != peer.address
-        });
-        let addresses = Vec::from_iter(
-            [peer]
-                .into_iter()
-                .chain(stored)
-                .map(|peer| peer.address.clone()),
+        let is_member = membership.find_node_id(&peer.public_key).is_some();
+        let mut entries = Vec::from_iter(
+            (prepared_peers.iter().filter(|_| !is_member))
+                .chain(lists.iter().flat_map(|list| &list.peers))
+                .chain(membership.members.values())
+                .filter(|entry| entry.public_key == peer.public_key),
         );
+        if entries.is_empty() {
+            entries.push(peer);
+        }
+        let peer = entries[0];
+        let mut addresses = Vec::from_iter(self.address_overrides.get(&peer.name).cloned());
+        for entry in entries {
+            if !addresses.contains(&entry.address) {
+                addresses.push(entry.address.clone());
+            }
+        }
         if let Some(client) = live_clients.get(&peer.public_key).and_then(Weak::upgrade) {
             client.set_addresses(addresses);
             return client;
@@ -148,6 +190,10 @@ impl PeerTable {
     pub fn is_authorized(&self, key: &PublicKey) -> bool {
         *key == self.own_key
             || (self.state.lock().clients.contains_key(key) && !self.dialer.is_revoked(key))
+    }
+
+    pub fn is_header_key(&self, key: &PublicKey) -> bool {
+        self.header_key.get() == Some(key)
     }
 
     pub fn is_notice_key(&self, key: &PublicKey) -> bool {

@@ -10,9 +10,10 @@ use crate::applier::Raft;
 use crate::blocking::run_blocking;
 use crate::config::ReplicaConfig;
 use crate::gate_record::Fences;
+use crate::headers::HeaderExchange;
 use crate::history::{HISTORY_VERSION, History};
 use crate::membership::PublicKey;
-use crate::peer_table::{PeerTable, derive_notice_key};
+use crate::peer_table::{PeerTable, derive_header_key, derive_notice_key};
 use crate::rpc::messages::Histories;
 use crate::rpc::{DetailedProbe, LinkIdentity, PeerClient, ProbeResponse, Request, Response};
 use crate::storage::Storage;
@@ -24,6 +25,7 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) struct Prober {
     pub storage: Arc<Storage>,
     pub peers: Arc<PeerTable>,
+    pub headers: Arc<HeaderExchange>,
     raft: Arc<OnceLock<Raft>>,
     cluster_id: [u8; 32],
     /// With `configured_count`, the position in the list of a cluster whose log has no keys yet.
@@ -37,11 +39,13 @@ impl Prober {
         config: &ReplicaConfig,
         storage: Arc<Storage>,
         peers: Arc<PeerTable>,
+        headers: Arc<HeaderExchange>,
         raft: Arc<OnceLock<Raft>>,
     ) -> Self {
         let prober = Self {
             storage,
             peers,
+            headers,
             raft,
             cluster_id: config.cluster_id,
             configured_index: config.node_index as u32,
@@ -66,6 +70,11 @@ impl Prober {
         });
         self.peers.dialer.link_identity.send_replace(link_identity);
         if let Some(identity) = identity {
+            (self.peers.header_key).get_or_init(|| {
+                derive_header_key(identity.incarnation)
+                    .verifying_key()
+                    .to_bytes()
+            });
             let signing_key = derive_notice_key(identity.incarnation);
             let _ = (self.peers.notice_key).set(signing_key.verifying_key().to_bytes());
         }

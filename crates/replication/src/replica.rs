@@ -11,19 +11,22 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::error::{CallError, STOPPED_CAUSE, describe_send_error};
 use crate::failover::{FailoverHandle, HandoverCause, HandoverPriority};
+use crate::headers::HeaderTable;
 use crate::history::History;
+use crate::membership::PeerList;
+use crate::membership_change::{MAX_QUEUED_PREPARATIONS, PreparationCall};
 use crate::node::Node;
 use crate::notice::{ReceivedNotices, query_notices};
-use crate::peer_table::{PeerList, PeerTable};
+use crate::peer_table::PeerTable;
 use crate::proposal_queue::{MAX_QUEUED_PROPOSALS, Proposal, submit_proposal};
 use crate::read_barrier::{BarrierSender, MAX_QUEUED_BARRIERS};
-use crate::revocation::RevokedKeys;
+use crate::revoked_keys::RevokedKeys;
 use crate::rpc::LINK_EVENT_CAPACITY;
 use crate::status::StatusReader;
 use crate::storage::Storage;
 use crate::tasks::{NodeInputs, StopMode, run_tasks};
 use crate::{
-    Error, MAX_COMMAND_BYTES, MembershipNotice, Peer, ProposeError, ReadBarrierError,
+    Error, MAX_COMMAND_BYTES, MembershipNotice, Peer, PrepareError, ProposeError, ReadBarrierError,
     ReplicaConfig, StateMachine, Status,
 };
 
@@ -42,6 +45,9 @@ pub struct Replica {
     failover: Arc<FailoverHandle>,
     revoked_keys: watch::Sender<RevokedKeys>,
     configured_peers: watch::Sender<PeerList>,
+    committed_peers: watch::Sender<Option<PeerList>>,
+    preparations: mpsc::Sender<PreparationCall>,
+    headers: Arc<HeaderTable>,
     notice_payload: watch::Sender<Bytes>,
     received_notices: watch::Receiver<ReceivedNotices>,
     /// Weak, so that a stopped replica's links end.
@@ -127,6 +133,7 @@ impl Replica {
 
         let (proposal_sender, proposals) = mpsc::channel(MAX_QUEUED_PROPOSALS);
         let (barrier_sender, barriers) = mpsc::channel(MAX_QUEUED_BARRIERS);
+        let (preparation_sender, preparations) = mpsc::channel(MAX_QUEUED_PREPARATIONS);
         let (stop_sender, stop) = mpsc::channel(1);
         let (failure_sender, failure) = watch::channel(None);
         let (running_sender, running) = watch::channel(());
@@ -141,7 +148,9 @@ impl Replica {
         let listener = spawn_listener_with_acceptor(
             Identity::new(&node.config.signing_key),
             acceptor,
-            Arc::new(move |key| peers.is_authorized(key) || peers.is_notice_key(key)),
+            Arc::new(move |key| {
+                peers.is_authorized(key) || peers.is_notice_key(key) || peers.is_header_key(key)
+            }),
             node.config.settings.build_link_options(),
             event_sender,
         )?;
@@ -158,6 +167,9 @@ impl Replica {
             failover: node.failover.clone(),
             revoked_keys: node.peers.dialer.revoked_keys.clone(),
             configured_peers: node.peers.configured.clone(),
+            committed_peers: node.peers.committed.clone(),
+            preparations: preparation_sender,
+            headers: node.headers.table.clone(),
             notice_payload: node.notices.payload.clone(),
             received_notices: node.notices.received.subscribe(),
             peers: Arc::downgrade(&node.peers),
@@ -169,6 +181,7 @@ impl Replica {
                 NodeInputs {
                     link_events,
                     proposals,
+                    preparations,
                     barriers,
                     stop,
                 },
@@ -232,10 +245,42 @@ impl Replica {
         (self.revoked_keys).send_modify(|revoked_keys| revoked_keys.configured = keys);
     }
 
-    /// Replaces `config.peers_serial` and `config.peers`. A leader then changes the membership to match.
+    /// Call it with each signed header on its receipt, and with that of each committed list. Blocks.
+    ///
+    /// Its stolen keys are refused at once and for good, also while the boot gate is closed, and the
+    /// proof is passed to the peers. Returns the cause if `config.header_verifier` refuses it.
+    pub fn offer_header(&self, signed_header: Bytes) -> Result<(), String> {
+        self.headers.offer_header(signed_header)
+    }
+
+    /// Returns whether `config.revoked_keys` or a signed header lists `key`.
+    pub fn is_key_stolen(&self, key: &[u8; 32]) -> bool {
+        self.revoked_keys.borrow().is_known_stolen(key)
+    }
+
+    /// Call it before the commit of a list. Succeeds once each added replica has caught up as a learner,
+    /// each new address has answered, and a majority of `peers` is up.
+    ///
+    /// The learners leave when they stop, or a minute after the last call unless the list is committed.
+    pub async fn prepare_members(&self, serial: u64, peers: Vec<Peer>) -> Result<(), PrepareError> {
+        let (sender, receiver) = oneshot::channel();
+        (self
+            .preparations
+            .try_send((PeerList { serial, peers }, sender)))
+        .map_err(|error| PrepareError::Unavailable(describe_send_error(&error)))?;
+        (receiver.await)
+            .unwrap_or_else(|_| Err(PrepareError::Unavailable(STOPPED_CAUSE.to_owned())))
+    }
+
+    /// Passes the committed list. A leader then makes the voters exactly `peers`.
     pub fn set_peers(&self, serial: u64, peers: Vec<Peer>) {
-        self.configured_peers
-            .send_replace(PeerList { serial, peers });
+        let list = PeerList { serial, peers };
+        self.configured_peers.send_modify(|configured| {
+            if serial >= configured.serial {
+                configured.clone_from(&list);
+            }
+        });
+        self.committed_peers.send_replace(Some(list));
     }
 
     /// Sends `payload` to the members that refuse this replica's key. A notice over 16 KiB is dropped.

@@ -1,46 +1,24 @@
-//! The keys that a replica refuses, and how a replica with an older list learns of them.
+//! Unsigned reports of revoked keys, for lists without a signed header and for peers of release 0.3.0.
 //!
-//! A voter that a list removes does not receive that list. With a revoked leader, it could
-//! otherwise keep a quorum that never acts on the revocation.
+//! A voter that a list removes does not receive that list. With a revoked leader, it could otherwise
+//! keep a quorum that never acts on the revocation. A report is never stored.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
-
-use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::membership::PublicKey;
 use crate::peer_table::PeerTable;
+use crate::revoked_keys::RevocationReport;
 use crate::rpc::{PeerClient, ProbeResponse, Request, Response};
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
-/// The members that the sender's list with `serial` revokes.
-#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct RevocationReport {
-    serial: u64,
-    keys: Vec<PublicKey>,
-}
-
-#[derive(Debug, Default)]
-pub(crate) struct RevokedKeys {
-    pub configured: Vec<PublicKey>,
-    /// By sender, until the own list has the report's serial.
-    reports: BTreeMap<PublicKey, RevocationReport>,
-}
-
-impl RevokedKeys {
-    /// Only the own list silences a sender, so a revoked peer gains nothing by reporting first.
-    pub fn contains(&self, key: &PublicKey) -> bool {
-        self.configured.contains(key)
-            || (self.reports.iter()).any(|(sender, report)| {
-                !self.configured.contains(sender) && report.keys.contains(key)
-            })
-    }
-}
-
 pub(crate) fn build_report(peers: &PeerTable) -> RevocationReport {
-    let serial = peers.configured.borrow().serial;
-    let mut keys = peers.dialer.revoked_keys.borrow().configured.clone();
+    let configured_serial = peers.configured.borrow().serial;
+    let RevocationReport { serial, mut keys } = peers
+        .dialer
+        .revoked_keys
+        .borrow()
+        .build_report(configured_serial);
     keys.retain(|key| peers.find_node_id(key).is_some());
     RevocationReport { serial, keys }
 }

@@ -12,7 +12,9 @@ use bytes::Bytes;
 use crate::applier::Applier;
 use crate::blocking::run_blocking;
 use crate::error::CallError;
-use crate::gate_record::{GATE_FILE_NAME, GateRecord, KEY_FILE_NAME, SPARE_FILE_NAME};
+use crate::gate_record::{
+    GATE_FILE_NAME, GateRecord, KEY_FILE_NAME, SPARE_FILE_NAME, STOLEN_KEYS_FILE_NAME,
+};
 use crate::log::{LogStore, Record};
 use crate::membership::{Membership, PublicKey};
 use crate::membership_history::{MembershipHistory, MembershipSpan};
@@ -54,6 +56,7 @@ pub fn initialize(config: &ReplicaConfig, initial_commands: Vec<Bytes>) -> Resul
             GATE_FILE_NAME,
             KEY_FILE_NAME,
             SPARE_FILE_NAME,
+            STOLEN_KEYS_FILE_NAME,
         ]
         .iter()
         .all(|expected| name != *expected)

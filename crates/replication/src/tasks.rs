@@ -13,7 +13,7 @@ use crate::compaction::compact_log;
 use crate::config::LEADER_TIMEOUT;
 use crate::failover::{FailoverDriver, HandoverCause};
 use crate::leader_router::LEADER_RETRY_DELAY;
-use crate::membership_change::change_membership;
+use crate::membership_change::{MembershipDriver, PreparationCall};
 use crate::node::Node;
 use crate::periodic_probes::probe_periodically;
 use crate::proposal_queue::Proposal;
@@ -31,6 +31,7 @@ pub(crate) enum StopMode {
 pub(crate) struct NodeInputs {
     pub link_events: mpsc::Receiver<LinkEvent>,
     pub proposals: mpsc::Receiver<Proposal>,
+    pub preparations: mpsc::Receiver<PreparationCall>,
     pub barriers: mpsc::Receiver<BarrierSender>,
     /// Closing the channel stops the node too.
     pub stop: mpsc::Receiver<StopMode>,
@@ -45,6 +46,7 @@ pub(crate) async fn run_tasks(
     let NodeInputs {
         link_events,
         proposals,
+        preparations,
         barriers,
         mut stop,
     } = inputs;
@@ -70,6 +72,10 @@ pub(crate) async fn run_tasks(
         None
     });
     spawn_task(&node, &mut tasks, |node| async move {
+        node.preparations.serve_calls(preparations).await;
+        None
+    });
+    spawn_task(&node, &mut tasks, |node| async move {
         Some(probe_periodically(&node.prober, &node.status, &node.raft).await)
     });
     spawn_task(&node, &mut tasks, |node| async move {
@@ -81,7 +87,10 @@ pub(crate) async fn run_tasks(
         None
     });
     spawn_task(&node, &mut tasks, |node| async move {
-        exchange_reports(&node.peers).await;
+        tokio::join!(
+            exchange_reports(&node.peers),
+            node.headers.exchange_headers()
+        );
         None
     });
 
@@ -139,7 +148,15 @@ async fn run_raft(node: &Node) -> Result<(), Error> {
             tokio::time::sleep(LEADER_RETRY_DELAY).await;
         }
         node.status.set_gate_state(GateState::Open);
-        change_membership(&node.prober, &node.failover, &node.status, raft).await
+        MembershipDriver::new(
+            &node.prober,
+            &node.failover,
+            &node.status,
+            &node.preparations,
+            raft,
+        )
+        .run()
+        .await
     };
     let failover = FailoverDriver {
         handle: &node.failover,

@@ -9,6 +9,7 @@ mod kept_gateways;
 mod leadership;
 mod link_events;
 mod operator;
+mod peers;
 mod retention;
 mod setup;
 mod staging;

@@ -17,6 +17,7 @@ use tokio::{
 
 use super::editions::{reload_manifest, update_installed_manifest};
 use super::kept_gateways;
+use super::peers::{RegistryVerifier, check_peer_addresses, convert_gateways};
 use super::subscription::encode_notice_payload;
 use crate::Config;
 
@@ -142,13 +143,7 @@ fn list_stolen_keys(manifest: &Manifest) -> Vec<[u8; 32]> {
 }
 
 fn list_peers(manifest: &Manifest) -> Vec<Peer> {
-    (manifest.get_document().gateways.iter())
-        .map(|entry| Peer {
-            name: entry.name.to_string(),
-            address: entry.replication_address.clone(),
-            public_key: entry.key.0,
-        })
-        .collect()
+    convert_gateways(&manifest.get_document().gateways)
 }
 
 /// A replaced gateway starts too, since a quorum may need it until it has left the voters.
@@ -195,6 +190,8 @@ fn build_replica_config(
         peers,
         peers_serial: document.serial,
         revoked_keys: list_stolen_keys(manifest),
+        peer_addresses: check_peer_addresses(config, document)?,
+        header_verifier: Some(Arc::new(RegistryVerifier::new(config, document))),
         listen: config.replication_listen,
         signing_key,
         cluster_id: Hash::digest(document.deployment_id.as_bytes()).0,

@@ -88,6 +88,7 @@ impl Sweep {
                         .storage
                         .gate
                         .is_fenced(&peer.public_key, probe.summary.incarnation)
+                        && prober.headers.fetch_headers(&client).await
                         && fetch_report(
                             &prober.peers,
                             &client,

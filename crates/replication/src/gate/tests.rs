@@ -93,6 +93,7 @@ async fn spawn_scripted_peer(node_index: u32, script: &'static [(u128, u64)]) ->
                                 record: Default::default(),
                             }))
                         }
+                        Request::GetHeaders => Response::Headers(Default::default()),
                         // Only a sweep sends it, after its probe.
                         Request::GetRevocations => {
                             sweep_count += 1;
@@ -126,6 +127,8 @@ fn build_config(directory: &TempDir, other_peers: &[Peer]) -> ReplicaConfig {
         peers: [&[build_peer(0, "127.0.0.1:0".to_owned())], other_peers].concat(),
         peers_serial: 1,
         revoked_keys: Vec::new(),
+        peer_addresses: Default::default(),
+        header_verifier: None,
         listen: ([127, 0, 0, 1], 0).into(),
         signing_key: build_key(0),
         cluster_id: [0; 32],

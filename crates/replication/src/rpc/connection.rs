@@ -74,6 +74,8 @@ fn needs_same_incarnation(request: &Request) -> bool {
             | Request::StartIncarnation(_)
             | Request::GetHistories
             | Request::GetRevocations
+            | Request::GetHeaders
+            | Request::Headers(_)
             | Request::GetRemovedLearners
     )
 }

@@ -20,7 +20,7 @@ use super::messages::{
 use crate::config::{ReplicaSettings, WallClock};
 use crate::history::HISTORY_VERSION;
 use crate::membership::PublicKey;
-use crate::revocation::RevokedKeys;
+use crate::revoked_keys::RevokedKeys;
 
 /// An empty peer is probed this often, until it has an incarnation.
 const EMPTY_PEER_PROBE_INTERVAL: Duration = Duration::from_millis(20);

@@ -8,13 +8,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::applier::AppliedState;
+use crate::error::PrepareError;
 use crate::gate_record::{Fences, Record};
 use crate::heartbeat::Heartbeat;
 use crate::history::History;
-use crate::membership::Membership;
+use crate::membership::{Membership, PeerList};
 use crate::membership_history::MembershipHistory;
 use crate::notice::MembershipNotice;
-use crate::revocation::RevocationReport;
+use crate::revoked_keys::RevocationReport;
 use crate::types::{ClusterIdentity, CommandBatch, Entry, LogId, Vote};
 
 const PROTOCOL_VERSION: u8 = 1;
@@ -106,6 +107,20 @@ pub(crate) enum Request {
     /// Precedes a declaration that accepts a loss, with the first term of the new incarnation. Answered
     /// by `Done`, also while the boot gate is closed. From feature version 4.
     StartIncarnation(u64),
+    /// Feature version 4. Answered by `Prepared`.
+    PrepareMembers(PeerList),
+    /// A notification, from feature version 4.
+    Headers(SignedHeaders),
+    /// Feature version 4. Answered by `Headers`, also while the boot gate is closed.
+    GetHeaders,
+}
+
+/// Unverified.
+#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct SignedHeaders {
+    /// That of the sender's committed list.
+    pub committed: Option<Bytes>,
+    pub theft_proofs: Vec<Bytes>,
 }
 
 /// What a listener compares with its own state before each request of the link.
@@ -183,6 +198,8 @@ pub(crate) enum Response {
     Notice(MembershipNotice),
     MembershipHistory(MembershipHistory),
     Value(Option<Bytes>),
+    Prepared(Result<(), PrepareError>),
+    Headers(SignedHeaders),
     Histories(Box<Histories>),
 }
 

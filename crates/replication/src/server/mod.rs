@@ -4,13 +4,14 @@ mod raft_server;
 mod session;
 
 use std::collections::HashMap;
+use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use frostproof_transport::{LinkEvent, SendError};
-use futures::StreamExt;
-use futures::future::Either;
+use futures::future::{Either, Fuse, FusedFuture};
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use tokio::sync::mpsc;
 
 pub(crate) use self::raft_server::RaftServer;
@@ -18,7 +19,9 @@ use self::session::Session;
 use crate::error::{CallError, CopyError, Error};
 use crate::failover::FailoverHandle;
 use crate::gate::{self, ColdStart, Declarations};
+use crate::headers::HeaderExchange;
 use crate::leader_report::LeaderReports;
+use crate::membership_change::Preparations;
 use crate::notice::Notices;
 use crate::peer_table::PeerTable;
 use crate::probe::Prober;
@@ -42,6 +45,8 @@ pub(crate) struct RequestServer {
     pub failover: Arc<FailoverHandle>,
     pub leader_reports: Arc<LeaderReports>,
     pub proposals: Arc<ProposalBatcher>,
+    pub headers: Arc<HeaderExchange>,
+    pub preparations: Arc<Preparations>,
     pub barriers: Arc<ReadBarriers>,
     pub raft_server: RaftServer,
 }
@@ -52,6 +57,8 @@ impl RequestServer {
         let mut sessions = HashMap::new();
         // New futures are first polled in insertion order, so Raft receives appends in link order.
         let mut requests = FuturesUnordered::new();
+        // One at a time, so that the header key cannot take the slots of the members. Senders repeat.
+        let mut header_receipt = pin!(Fuse::terminated());
         loop {
             let event = tokio::select! {
                 biased;
@@ -59,11 +66,12 @@ impl RequestServer {
                     Ok(()) => continue,
                     Err(error) => return error,
                 },
+                () = &mut header_receipt, if !header_receipt.is_terminated() => continue,
                 event = events.recv() => event,
             };
             match event {
                 Some(LinkEvent::Connected(link)) => {
-                    if !self.peers.is_notice_key(&link.get_peer_key()) {
+                    if self.peers.is_authorized(&link.get_peer_key()) {
                         let clock = self.peers.dialer.wall_clock.as_ref();
                         for frame in encode_announcements(clock.map(|clock| clock.get_unix_ms())) {
                             let _ = link.send(frame);
@@ -79,6 +87,9 @@ impl RequestServer {
                     if !self.peers.is_authorized(&peer_key) {
                         if self.peers.is_notice_key(&peer_key) {
                             self.notices.receive_notice(&frame);
+                        }
+                        if self.peers.is_header_key(&peer_key) && header_receipt.is_terminated() {
+                            header_receipt.set(self.headers.receive_frame(frame).fuse());
                         }
                         session.link.close();
                         continue;
@@ -159,6 +170,11 @@ impl RequestServer {
             Request::GetRevocations => {
                 Ok(Response::Revocations(revocation::build_report(&self.peers)))
             }
+            Request::GetHeaders => Ok(Response::Headers(self.headers.list_headers())),
+            Request::Headers(headers) => {
+                self.headers.receive_headers(headers).await;
+                return Ok(());
+            }
             Request::GetRemovedLearners => Ok(Response::RemovedLearners(
                 fork::get_removed_learner_ids(&self.prober),
             )),
@@ -193,6 +209,11 @@ impl RequestServer {
             )),
             Request::GetNotice => Ok(Response::Notice(self.notices.build_notice())),
             Request::ReadValue(key) => repair::answer_read(&self.storage.applier, key).await,
+            Request::PrepareMembers(list) => {
+                Box::pin(self.preparations.prepare_locally(peer_key, list))
+                    .await
+                    .map(Response::Prepared)
+            }
             Request::OpenSnapshot => session.snapshot.open(&self.storage.applier).await,
             Request::ReadSnapshot => session.snapshot.read_chunk().await,
             Request::LeaderReport(report) => {

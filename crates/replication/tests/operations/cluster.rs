@@ -126,6 +126,8 @@ impl Connector for PartitionConnector {
 pub struct Cluster {
     pub configs: Vec<ReplicaConfig>,
     pub history: History,
+    /// Whether a replica that starts is told that the list in its configuration is committed.
+    pub is_config_committed: bool,
     nodes: Vec<Option<(Replica, TestMachine)>>,
     /// Bound but not listening, so that no other process takes the port of a stopped replica.
     _port_reservations: Vec<TcpSocket>,
@@ -155,6 +157,7 @@ impl Cluster {
         Self {
             configs,
             history: History::default(),
+            is_config_committed: true,
             nodes: vec![None; replica_count],
             _port_reservations: sockets,
             directory,
@@ -181,7 +184,7 @@ impl Cluster {
     pub async fn try_start_node(&mut self, index: usize) -> Result<(), Error> {
         let machine = TestMachine::open(get_node_directory(&self.configs[index]));
         let replica = Replica::start(self.configs[index].clone(), machine.clone()).await?;
-        self.nodes[index] = Some((replica, machine));
+        self.add_node(index, replica, machine);
         Ok(())
     }
 
@@ -202,7 +205,15 @@ impl Cluster {
         let machine = TestMachine::open(get_node_directory(&config));
         let replica =
             Replica::start_with_connector(config, machine.clone(), Arc::new(connector)).await;
-        self.nodes[index] = Some((replica.unwrap(), machine));
+        self.add_node(index, replica.unwrap(), machine);
+    }
+
+    fn add_node(&mut self, index: usize, replica: Replica, machine: TestMachine) {
+        if self.is_config_committed {
+            let config = &self.configs[index];
+            replica.set_peers(config.peers_serial, config.peers.clone());
+        }
+        self.nodes[index] = Some((replica, machine));
     }
 
     pub async fn start_node(&mut self, index: usize) {

@@ -1,11 +1,31 @@
 //! A cluster whose list of replicas changes.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use frostproof_replication::{GateState, Peer, StateMachine};
+use bytes::Bytes;
+use frostproof_replication::{GateState, Header, HeaderVerifier, Peer, PrepareError, StateMachine};
 
-use crate::cluster::{Cluster, wait_until};
+use crate::cluster::{Cluster, limit_duration, wait_until};
 use crate::support::get_node_name;
+
+const SIGNATURE: &[u8] = b"signed";
+
+/// Accepts what [`Deployment::sign_header`] returns.
+#[derive(Debug)]
+struct PrefixVerifier;
+
+impl HeaderVerifier for PrefixVerifier {
+    fn verify_header(&self, signed_header: &[u8]) -> Result<Header, String> {
+        let fields = (signed_header.strip_prefix(SIGNATURE)).ok_or("invalid signature")?;
+        let (serial, peers, stolen_keys) = borsh::from_slice(fields).unwrap();
+        Ok(Header {
+            serial,
+            peers,
+            stolen_keys,
+        })
+    }
+}
 
 /// More machines than the cluster has members.
 pub struct Deployment {
@@ -16,7 +36,10 @@ pub struct Deployment {
 
 impl Deployment {
     pub async fn launch(machine_count: usize, indexes: &[usize]) -> Self {
-        let cluster = Cluster::new(machine_count);
+        let mut cluster = Cluster::new(machine_count);
+        for config in &mut cluster.configs {
+            config.header_verifier = Some(Arc::new(PrefixVerifier));
+        }
         let machines = cluster.configs[0].peers.clone();
         let mut deployment = Self {
             cluster,
@@ -27,6 +50,50 @@ impl Deployment {
         deployment.cluster.initialize_node(indexes[0]).unwrap();
         deployment.start_voters(indexes).await;
         deployment
+    }
+
+    pub fn list_peers(&self, indexes: &[usize]) -> Vec<Peer> {
+        Vec::from_iter(indexes.iter().map(|index| self.machines[*index].clone()))
+    }
+
+    /// Returns a header with the next serial.
+    pub fn sign_header(&self, indexes: &[usize], stolen_indexes: &[usize]) -> Bytes {
+        let stolen_keys = Vec::from_iter(
+            stolen_indexes
+                .iter()
+                .map(|index| self.machines[*index].public_key),
+        );
+        let fields = borsh::to_vec(&(self.serial + 1, self.list_peers(indexes), stolen_keys));
+        [SIGNATURE, &fields.unwrap()].concat().into()
+    }
+
+    /// Starts the machine at `index` with the list `indexes` under the next serial, which is not committed.
+    pub async fn start_with_next_list(&mut self, index: usize, indexes: &[usize]) {
+        let peers = self.list_peers(indexes);
+        let config = &mut self.cluster.configs[index];
+        config.node_index = indexes.iter().position(|other| *other == index).unwrap();
+        (config.peers, config.peers_serial) = (peers, self.serial + 1);
+        self.cluster.is_config_committed = false;
+        self.cluster.start_node(index).await;
+        self.cluster.is_config_committed = true;
+    }
+
+    /// Repeats the preparation of the next list at replica `index` while it is unavailable.
+    pub async fn prepare_peers(&self, index: usize, indexes: &[usize]) -> Result<(), String> {
+        let replica = self.cluster.get_replica(index);
+        limit_duration("the preparation", async {
+            loop {
+                match replica
+                    .prepare_members(self.serial + 1, self.list_peers(indexes))
+                    .await
+                {
+                    Ok(()) => return Ok(()),
+                    Err(PrepareError::NotReady(cause)) => return Err(cause),
+                    Err(PrepareError::Unavailable(_)) => tokio::task::yield_now().await,
+                }
+            }
+        })
+        .await
     }
 
     /// Gives the list `indexes` to the machines at `receiver_indexes`.
@@ -50,7 +117,7 @@ impl Deployment {
 
     /// Like `publish_peers`, under the last serial.
     pub fn publish_peers_again(&mut self, indexes: &[usize], receiver_indexes: &[usize]) {
-        let peers = Vec::from_iter(indexes.iter().map(|index| self.machines[*index].clone()));
+        let peers = self.list_peers(indexes);
         for &receiver in receiver_indexes {
             if let Some(node_index) = indexes.iter().position(|index| *index == receiver) {
                 let config = &mut self.cluster.configs[receiver];

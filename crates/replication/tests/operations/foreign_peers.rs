@@ -224,8 +224,7 @@ async fn gate_copies_nothing_from_a_revoked_key() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a restart waits for a stolen key's declaration")]
-async fn known_issue_replaced_voter_that_restarts_waits_for_a_stolen_voter() {
+async fn restart_counts_a_stolen_voter_as_dead() {
     let mut cluster = Cluster::new(5);
     for config in &mut cluster.configs[..3] {
         config.peers.truncate(3);
@@ -244,8 +243,5 @@ async fn known_issue_replaced_voter_that_restarts_waits_for_a_stolen_voter() {
     cluster.start_node(2).await;
     let is_blocked = |gate: &GateState| gate.to_string().contains("listed as stolen");
     (cluster.wait_for_gate(2, |gate| gate.is_open() || is_blocked(gate))).await;
-    assert!(
-        cluster.get_status(2).gate.is_open(),
-        "known issue: a restart waits for a stolen key's declaration"
-    );
+    assert!(is_blocked(&cluster.get_status(2).gate));
 }

@@ -11,5 +11,6 @@ mod initialization;
 mod membership;
 mod notices;
 mod service;
+mod stolen_keys;
 #[path = "../support/mod.rs"]
 mod support;

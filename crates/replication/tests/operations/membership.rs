@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use frostproof_replication::{Error, GateState, HandoverPriority};
+use frostproof_replication::{Error, GateState, HandoverPriority, StateMachine};
 use tokio_util::sync::CancellationToken;
 
 use crate::cluster::{Cluster, PartitionConnector, limit_duration, wait_until};
@@ -146,10 +146,7 @@ async fn mistaken_addresses_stop_neither_running_nor_restarted_replicas() {
 }
 
 #[tokio::test]
-#[should_panic(
-    expected = "known issue: a follower with stale addresses refuses the added replicas"
-)]
-async fn known_issue_follower_with_stale_addresses_refuses_the_added_replicas() {
+async fn follower_accepts_added_and_moved_replicas_on_a_signed_header() {
     let mut deployment = Deployment::launch(6, &[0, 1, 2]).await;
     let machines = deployment.machines.clone();
     let partition = CancellationToken::new();
@@ -179,6 +176,7 @@ async fn known_issue_follower_with_stale_addresses_refuses_the_added_replicas() 
     }
     deployment.publish_peers(&indexes, &[2]);
     deployment.machines = machines;
+    let header = deployment.sign_header(&indexes, &[]);
     deployment.publish_peers(&indexes, &[0, 1, 3, 4]);
     let cluster = &mut deployment.cluster;
     for index in [3, 4] {
@@ -196,12 +194,10 @@ async fn known_issue_follower_with_stale_addresses_refuses_the_added_replicas() 
         cluster.crash_node(index).await;
     }
 
-    let commit = cluster.commit_commands(3, 1, 100);
-    let result = tokio::time::timeout(Duration::from_secs(3), commit).await;
-    assert!(
-        result.is_ok(),
-        "known issue: a follower with stale addresses refuses the added replicas"
-    );
+    for index in [3, 4] {
+        (cluster.get_replica(index).offer_header(header.clone())).unwrap();
+    }
+    cluster.commit_commands(2, 1, 100).await;
     cluster.assert_nothing_lost().await;
 }
 
@@ -297,25 +293,117 @@ async fn is_waiting_for_peer(cluster: &Cluster, index: usize, peer_index: usize)
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a restart waits for a listed replica that never ran")]
-async fn known_issue_restart_during_a_rekey_waits_for_the_new_key() {
-    let mut deployment = Deployment::launch(4, &[0, 1, 2]).await;
-    deployment.publish_peers(&[0, 1, 3], &[0, 1, 2]);
-    deployment.start_voters(&[0, 1]).await;
+async fn list_with_a_replica_that_never_ran_is_refused_and_delays_no_restart() {
+    let mut deployment = Deployment::launch(5, &[0, 1, 2]).await;
+    let indexes = [0, 1, 2, 3, 4];
+    deployment.start_with_next_list(3, &indexes).await;
+    let (_, followers) = deployment.cluster.wait_for_leader().await;
+    let cause = deployment.prepare_peers(followers[0], &indexes).await;
+    assert!(cause.unwrap_err().contains("gateway-4 does not answer"));
+    deployment.cluster.crash_all().await;
+    deployment.start_voters(&[0, 1, 2]).await;
+}
+
+#[tokio::test]
+async fn prepared_learner_holds_the_log_and_leaves_when_it_stops() {
+    let mut deployment = Deployment::launch(2, &[0]).await;
+    deployment.cluster.commit_commands(0, 20, 50_000).await;
+    deployment.start_with_next_list(1, &[0, 1]).await;
+    deployment.prepare_peers(0, &[0, 1]).await.unwrap();
     let cluster = &mut deployment.cluster;
+    cluster.assert_nothing_lost().await;
+    assert_eq!(cluster.get_status(0).voter_names.len(), 1);
+
     cluster.crash_node(1).await;
-    cluster.start_node(1).await;
-    assert!(
-        !is_waiting_for_peer(cluster, 1, 3).await,
-        "known issue: a restart waits for a listed replica that never ran"
-    );
+    let machine = cluster.get_machine(0);
+    wait_until("the learner's removal", || {
+        let position = machine.get_applied_position().unwrap().unwrap();
+        memchr::memmem::find(&position.metadata, &deployment.machines[1].public_key).is_none()
+    })
+    .await;
+    cluster.crash_node(0).await;
+    deployment.start_voters(&[0]).await;
+}
+
+#[tokio::test]
+async fn voters_follow_the_committed_list_and_not_a_later_configuration() {
+    let mut deployment = Deployment::launch(3, &[0, 1, 2]).await;
+    deployment.cluster.crash_all().await;
+    deployment.serial += 5;
+    for index in [0, 1] {
+        deployment.start_with_next_list(index, &[0, 1]).await;
+    }
+    deployment.serial -= 5;
+    deployment.start_voters(&[0, 1, 2]).await;
+    // A leader that had acted on its configuration would ignore this lower serial.
+    deployment.publish_peers(&[1, 2], &[0, 1, 2]);
+    deployment.start_voters(&[1, 2]).await;
+}
+
+#[tokio::test]
+async fn leader_that_the_list_replaces_lets_a_listed_replica_prepare_it() {
+    let mut deployment = Deployment::launch(4, &[0, 1, 2]).await;
+    let (leader, followers) = deployment.cluster.wait_for_leader().await;
+    let indexes = [followers[0], followers[1], 3];
+    deployment.start_with_next_list(3, &indexes).await;
+    deployment.prepare_peers(leader, &indexes).await.unwrap();
+    deployment.publish_peers(&indexes, &[0, 1, 2, 3]);
+    deployment.start_voters(&indexes).await;
+}
+
+#[tokio::test]
+async fn follower_restarts_at_each_stage_of_a_rekey() {
+    let mut deployment = Deployment::launch(4, &[0, 1, 2]).await;
+    let indexes = [0, 1, 3];
+    deployment.start_with_next_list(3, &indexes).await;
+    for stage in 0..3 {
+        match stage {
+            0 => {}
+            1 => deployment.prepare_peers(0, &indexes).await.unwrap(),
+            _ => deployment.publish_peers(&indexes, &[0, 1, 2, 3]),
+        }
+        let cluster = &mut deployment.cluster;
+        cluster.crash_node(1).await;
+        cluster.start_node(1).await;
+        cluster.commit_commands(1, 5, 100).await;
+    }
+    // A leader change before the commit makes the learner join again.
+    let cluster = &mut deployment.cluster;
+    cluster.crash_node(3).await;
+    deployment.start_voters(&indexes).await;
+    deployment.cluster.crash_node(2).await;
+    deployment.cluster.assert_nothing_lost().await;
+}
+
+#[tokio::test]
+async fn address_override_ends_an_outage_and_the_new_address_can_then_be_committed() {
+    let mut deployment = Deployment::launch(4, &[0, 1, 2]).await;
+    deployment.cluster.commit_commands(0, 5, 100).await;
+    let cluster = &mut deployment.cluster;
+    cluster.crash_all().await;
+    cluster.erase_disk(2);
+    cluster.configs[2].listen = cluster.configs[3].listen;
+    let address = deployment.machines[3].address.clone();
+    for config in &mut cluster.configs {
+        (config.peer_addresses).insert(get_node_name(2), address.clone());
+    }
+    deployment.start_voters(&[0, 1, 2]).await;
+
+    deployment.machines[2].address = address;
+    deployment.prepare_peers(0, &[0, 1, 2]).await.unwrap();
+    deployment.commit_serial(&[0, 1, 2], &[0, 1, 2]).await;
+    deployment.cluster.crash_all().await;
+    (deployment.cluster.configs.iter_mut()).for_each(|config| config.peer_addresses.clear());
+    deployment.start_voters(&[0, 1, 2]).await;
+    deployment.cluster.assert_nothing_lost().await;
 }
 
 #[tokio::test]
 async fn two_of_five_replicas_that_are_rolled_back_into_a_rekey_wait_for_the_new_key() {
     let mut deployment = Deployment::launch(6, &[0, 1, 2]).await;
-    deployment.publish_peers(&[0, 1, 3], &[0, 1, 2, 3]);
+    deployment.publish_peers(&[0, 1], &[0, 1, 2]);
     deployment.start_voters(&[0, 1]).await;
+    deployment.commit_serial(&[0, 1, 3], &[0, 1, 2, 3]).await;
     deployment.cluster.crash_all().await;
     let old_configs = [0, 1].map(|index| {
         deployment.cluster.back_up_disk(index);
@@ -366,56 +454,13 @@ async fn disk_of_a_sole_voter_waits_for_the_replicas_that_it_has_not_added() {
 }
 
 #[tokio::test]
-async fn voter_that_missed_an_addition_is_told_of_it_and_elects_an_added_voter() {
-    let mut deployment = Deployment::launch(5, &[0, 1, 2]).await;
-    // Revoking its peers' keys partitions replica 2 without a restart.
-    let peer_keys = [0, 1].map(|index| deployment.machines[index].public_key);
-    let lagging = deployment.cluster.get_replica(2).clone();
-    lagging.set_revoked_keys(peer_keys.to_vec());
-    let has_leader = || lagging.watch_status().borrow().leader_index.is_some();
-    wait_until("the partition", || !has_leader()).await;
-    deployment.publish_peers(&[0, 1, 2, 3, 4], &[0, 1, 3, 4]);
-    let cluster = &mut deployment.cluster;
-    for index in [3, 4] {
-        cluster.start_node(index).await;
-    }
-    for index in [3, 4] {
-        wait_until("five voters", || {
-            let status = cluster.get_status(index);
-            status.gate.is_open() && status.voter_names.len() == 5
-        })
-        .await;
-        cluster.commit_commands(index, 5, 100).await;
-    }
-
-    for index in [0, 1] {
-        cluster.crash_node(index).await;
-    }
-    lagging.set_revoked_keys(Vec::new());
-    let mut notices = lagging.watch_notices();
-    let notice = notices.wait_for(|notices| {
-        notices
-            .iter()
-            .any(|notice| notice.serial == deployment.serial)
-    });
-    drop(limit_duration("notice", notice).await.unwrap());
-    // A gateway does this once it has fetched and verified the edition.
-    deployment.publish_peers_again(&[0, 1, 2, 3, 4], &[2]);
-    deployment.cluster.commit_commands(2, 1, 100).await;
-    deployment.cluster.assert_nothing_lost().await;
-}
-
-#[tokio::test]
-async fn two_replaced_keys_of_five_leave_one_after_the_other() {
+async fn two_replaced_voters_of_five_stay_until_both_successors_run() {
     let mut deployment = Deployment::launch(7, &[0, 1, 2, 3, 4]).await;
     deployment.publish_peers(&[0, 1, 2, 5, 6], &Vec::from_iter(0..7));
-    let count_voters = |cluster: &Cluster| cluster.get_status(0).voter_names.len();
-    wait_until("a removal", || count_voters(&deployment.cluster) < 5).await;
-    // Time for the step that the leader must not take.
-    tokio::time::sleep(Duration::from_secs(2)).await;
-    assert_eq!(count_voters(&deployment.cluster), 4);
-    deployment.cluster.start_node(5).await;
-    deployment.start_voters(&[0, 1, 2, 5]).await;
+    let cluster = &mut deployment.cluster;
+    cluster.start_node(5).await;
+    cluster.commit_commands(5, 5, 100).await;
+    assert!(cluster.get_status(5).voter_names.keys().copied().eq(0..5));
     deployment.start_voters(&[0, 1, 2, 5, 6]).await;
 }
 
@@ -478,14 +523,23 @@ async fn declaration_ignores_the_empty_disk_of_a_replica_that_does_not_vote() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: one of two voters cannot be declared lost")]
-async fn known_issue_death_during_a_rekey_needs_a_replacement_with_the_same_key() {
+async fn replica_that_dies_during_a_rekey_can_be_declared_lost() {
     let mut deployment = Deployment::launch(4, &[0, 1, 2]).await;
-    deployment.publish_peers(&[0, 1, 3], &[0, 1, 2, 3]);
-    deployment.start_voters(&[0, 1]).await;
+    deployment.commit_serial(&[0, 1, 3], &[0, 1, 2, 3]).await;
     let cluster = &mut deployment.cluster;
-    cluster.crash_node(1).await;
-    cluster.start_node(3).await;
-    expect_declaration(cluster, 0, &[1], true, Err("1 of 2 voters")).await;
-    panic!("known issue: one of two voters cannot be declared lost");
+    cluster.crash_all().await;
+    for index in [0, 2, 3] {
+        cluster.start_node(index).await;
+    }
+    deployment.publish_peers_again(&[0, 1, 3], &[2]);
+    let cluster = &deployment.cluster;
+    for index in [0, 2, 3] {
+        assert!(is_waiting_for_peer(cluster, index, 1).await);
+    }
+    expect_declaration(cluster, 0, &[1], false, Ok(())).await;
+    wait_until("the voters", || {
+        cluster.get_status(3).voter_names.keys().eq(&[0, 1, 3])
+    })
+    .await;
+    cluster.commit_commands(3, 5, 100).await;
 }

@@ -156,7 +156,9 @@ pub async fn start_replica(
 ) -> turmoil::Result<(Replica, TestMachine)> {
     let machine = TestMachine::open(get_node_directory(&config));
     let acceptor = SimulatedAcceptor(TcpListener::bind((Ipv4Addr::UNSPECIFIED, PORT)).await?);
+    let (serial, peers) = (config.peers_serial, config.peers.clone());
     let replica = Replica::start_with_network(config, machine.clone(), connector, acceptor).await?;
+    replica.set_peers(serial, peers);
     Ok((replica, machine))
 }
 

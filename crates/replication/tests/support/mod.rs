@@ -186,6 +186,8 @@ pub fn build_configs(directory: &Path, addresses: &[String]) -> Vec<ReplicaConfi
         peers: (0..addresses.len()).map(build_peer).collect(),
         peers_serial: 1,
         revoked_keys: Vec::new(),
+        peer_addresses: Default::default(),
+        header_verifier: None,
         listen: ([127, 0, 0, 1], 0).into(),
         signing_key: keys[node_index].clone(),
         cluster_id: [7; 32],

@@ -1,0 +1,335 @@
+//! Adding, removing, moving and re-keying gateways.
+
+use std::{collections::BTreeSet, fs, time::Duration};
+
+use anyhow::{Result, ensure};
+use frostproof::cluster::{Node, reserve_ports};
+use frostproof_client::{Client, ClientOptions};
+use frostproof_gateway::{Config, restore_backup, write_backup};
+use frostproof_lab::harness::{WAIT_TIMEOUT, wait_until};
+use frostproof_protocol::{FormerGateway, GatewayEntry, ManifestDocument, RequesterEntry};
+use frostproof_provision::{read_manifest, save_manifest};
+use serde_json::json;
+use tokio::net::TcpStream;
+
+use super::{dead_gateway::load_config, registry::*};
+use crate::support::{TestCluster, create_request};
+
+pub fn describe_gateway(node: &NewNode) -> GatewayEntry {
+    GatewayEntry {
+        name: node.node.name.parse().unwrap(),
+        key: node.key,
+        address: node.get_address("listen"),
+        replication_address: node.get_address("replication_listen"),
+    }
+}
+
+pub fn connect(node: &NewNode, token: &str) -> Result<Client> {
+    let url = format!("http://{}", node.get_address("http_listen"));
+    Ok(Client::new(ClientOptions::new([url], Some(token)))?)
+}
+
+pub fn add_gateway(document: &mut ManifestDocument, entry: GatewayEntry) {
+    for group in &mut document.groups {
+        group.requesters.push(entry.name.clone());
+    }
+    document.requesters.push(RequesterEntry {
+        name: entry.name.clone(),
+        key: entry.key,
+        retired: false,
+        former_gateway: None,
+    });
+    document.gateways.push(entry);
+}
+
+pub fn remove_gateway(document: &mut ManifestDocument, name: &str) -> GatewayEntry {
+    let requester = document
+        .requesters
+        .iter_mut()
+        .find(|entry| *entry.name == *name)
+        .unwrap();
+    (requester.retired, requester.former_gateway) = (true, Some(FormerGateway::Replaced));
+    let index = document
+        .gateways
+        .iter()
+        .position(|entry| *entry.name == *name);
+    document.gateways.remove(index.unwrap())
+}
+
+/// Waits until the voters are the gateways of the cluster's manifest.
+pub async fn wait_for_voters(cluster: &TestCluster) -> Result<()> {
+    let manifest = read_manifest(&cluster.cluster.manifest)?;
+    let expected: BTreeSet<_> = (manifest.get_document().gateways.iter())
+        .map(|entry| entry.name.clone())
+        .collect();
+    let has_voters = async || {
+        let voters = cluster.client.get_status().await?.voters;
+        Ok((BTreeSet::from_iter(voters) == expected).then_some(()))
+    };
+    wait_until("the listed gateways vote", has_voters).await
+}
+
+/// Gives `node` a copy of the cluster's manifest file, as on a separate machine, so that it gets
+/// later editions only by delivery.
+fn copy_manifest(cluster: &TestCluster, node: &Node) -> Result<()> {
+    let path = node.config.with_file_name("manifest.json");
+    fs::copy(&cluster.cluster.manifest, path)?;
+    let config = fs::read_to_string(&node.config)?;
+    ensure!(config.contains("../../manifest.json"));
+    let config = config.replace("../../manifest.json", "manifest.json");
+    Ok(fs::write(&node.config, config)?)
+}
+
+/// Asks each gateway, since the removed one may not learn of its removal.
+async fn wait_for_removal(cluster: &TestCluster, name: &str) -> Result<()> {
+    let is_removed = async || {
+        for url in &cluster.cluster.gateway_urls {
+            let client = Client::new(ClientOptions::new([url], Some(&cluster.cluster.token)))?;
+            if let Ok(status) = client.get_status().await
+                && !status.voters.is_empty()
+                && status.voters.iter().all(|voter| **voter != *name)
+            {
+                return Ok(Some(()));
+            }
+        }
+        Ok(None)
+    };
+    wait_until("the old name has left the voters", is_removed).await
+}
+
+/// Starts `nodes` with an edition that adds them and removes `removed_names`, and then publishes it.
+async fn change_gateways(
+    cluster: &TestCluster,
+    nodes: &[NewNode],
+    removed_names: &[&str],
+) -> Result<()> {
+    let edit = |document: &mut ManifestDocument| {
+        (removed_names.iter()).for_each(|name| drop(remove_gateway(document, name)));
+        (nodes.iter()).for_each(|node| add_gateway(document, describe_gateway(node)));
+    };
+    let edition = sign_edition(cluster, edit)?;
+    for node in nodes {
+        copy_manifest(cluster, &node.node)?;
+        save_manifest(
+            node.node.config.with_file_name("manifest.json"),
+            &edition.manifest,
+        )?;
+        node.start(cluster)?;
+        // It answers the leader from then on, although it is not ready.
+        let address = node.get_address("replication_listen");
+        let is_listening = async || Ok(TcpStream::connect(&address).await.ok().map(drop));
+        wait_until("the added gateway listens", is_listening).await?;
+    }
+    publish_edition(cluster, edit).await
+}
+
+fn edit_config(node: &Node, edit: impl FnOnce(&mut toml::Table)) -> Result<()> {
+    let mut config: toml::Table = fs::read_to_string(&node.config)?.parse()?;
+    edit(&mut config);
+    Ok(fs::write(&node.config, config.to_string())?)
+}
+
+/// The new key then runs as the node `name` again, whose HTTP address the clients know.
+async fn rekey_gateway(cluster: &TestCluster, name: &str) -> Result<()> {
+    let successors = [NewNode::create(cluster, &format!("{name}b"), name)?];
+    change_gateways(cluster, &successors, &[name]).await?;
+    wait_for_removal(cluster, name).await?;
+    cluster.kill_node(name)?;
+    wait_for_voters(cluster).await?;
+
+    let (node, [successor]) = (cluster.cluster.get_node(name)?, successors);
+    cluster.kill_node(&successor.node.name)?;
+    fs::remove_dir_all(&node.data_dir)?;
+    fs::rename(&successor.node.key_file, &node.key_file)?;
+    edit_config(node, |config| {
+        for setting in ["listen", "replication_listen"] {
+            config[setting] = successor.get_address(setting).into();
+        }
+    })?;
+    cluster.restart_node(name)?;
+    cluster.wait_until_ready().await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn dead_gateway_is_replaced_under_a_new_key_while_another_is_added() -> Result<()> {
+    let cluster = TestCluster::start(json!([])).await;
+    cluster.kill_node("gateway-2")?;
+    let nodes = ["gateway-3", "gateway-4"]
+        .map(|name| NewNode::create(&cluster, name, "gateway-0").unwrap());
+    change_gateways(&cluster, &nodes, &["gateway-2"]).await?;
+    wait_for_voters(&cluster).await?;
+    cluster.sign_release("group-0", 1).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn peer_addresses_end_an_outage_in_which_no_edition_can_be_published() -> Result<()> {
+    let cluster = TestCluster::start(json!([])).await;
+    let names = ["gateway-0", "gateway-1", "gateway-2"];
+    names.iter().try_for_each(|name| cluster.kill_node(name))?;
+    let moved = cluster.cluster.get_node("gateway-2")?;
+    let address = format!("{}:{}", moved.host, reserve_ports(1)?[0]);
+    fs::remove_dir_all(&moved.data_dir)?;
+    edit_config(moved, |config| {
+        config["replication_listen"] = address.clone().into()
+    })?;
+    for name in names {
+        edit_config(cluster.cluster.get_node(name)?, |config| {
+            let addresses = toml::Table::from_iter([(moved.name.clone(), address.clone().into())]);
+            config.insert("peer_addresses".to_owned(), addresses.into());
+        })?;
+        cluster.restart_node(name)?;
+    }
+    cluster.wait_until_ready().await?;
+    publish_edition(&cluster, |document| {
+        document.gateways[2].replication_address = address
+    })
+    .await?;
+    wait_for_serial(&cluster, 2).await?;
+    cluster.sign_release("group-0", 1).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn gateway_that_missed_an_addition_fetches_the_edition_from_an_added_one() -> Result<()> {
+    let cluster = TestCluster::start(json!([])).await;
+    let nodes = ["gateway-3", "gateway-4"]
+        .map(|name| NewNode::create(&cluster, name, "gateway-0").unwrap());
+    cluster.pause_node("gateway-2")?;
+    // Its replication links time out, so that its sockets do not buffer the new membership.
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    change_gateways(&cluster, &nodes, &[]).await?;
+    for node in &nodes {
+        let client = connect(node, &cluster.cluster.token)?;
+        let has_joined = async || {
+            let is_published = client
+                .get_manifest_status()
+                .await?
+                .published_serial
+                .is_some();
+            Ok((is_published && client.get_status().await?.voters.len() == 5).then_some(()))
+        };
+        wait_until("the added gateway votes", has_joined).await?;
+    }
+    // A commit without the paused gateway shows that the change has ended.
+    cluster.sign_release("group-0", 1).await?;
+
+    cluster.kill_node("gateway-0")?;
+    cluster.kill_node("gateway-1")?;
+    cluster.resume_node("gateway-2")?;
+    cluster.sign_release("group-0", 1).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn running_gateway_votes_again_after_its_removal_is_undone() -> Result<()> {
+    let cluster = TestCluster::start(json!([])).await;
+    let original = read_manifest(&cluster.cluster.manifest)?
+        .get_document()
+        .clone();
+    publish_edition(&cluster, |document| {
+        drop(remove_gateway(document, "gateway-2"))
+    })
+    .await?;
+    wait_for_removal(&cluster, "gateway-2").await?;
+    publish_edition(&cluster, |document| {
+        *document = ManifestDocument {
+            serial: document.serial,
+            ..original
+        }
+    })
+    .await?;
+    let urls = &cluster.cluster.gateway_urls;
+    let client = Client::new(ClientOptions::new([&urls[0]], Some(&cluster.cluster.token)))?;
+    let is_voter = async || {
+        if let Some(name) = cluster.reap_exited_nodes().pop() {
+            panic!("{name} has exited");
+        }
+        Ok((client.get_status().await?.voters.len() == 3).then_some(()))
+    };
+    wait_until("the gateway votes again", is_voter).await?;
+    cluster.wait_until_ready().await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn registry_adds_a_group_replaces_a_coordinator_grows_rekeys_and_backs_up_under_load()
+-> Result<()> {
+    let cluster =
+        TestCluster::start(json!([{"node": "coordinator-1", "behavior": "equivocate"}])).await;
+    let backup_path = cluster.cluster.directory.join("backup");
+    let (mut group, mut signed_requests) = (String::new(), Vec::new());
+    let nodes = ["gateway-3", "gateway-4"]
+        .map(|name| NewNode::create(&cluster, name, "gateway-0").unwrap());
+    let make_changes = async {
+        group = publish_group(&cluster).await?;
+        for node in list_signers(&cluster) {
+            enroll_signer(&cluster, node).await?;
+        }
+
+        cluster.arm()?;
+        let get_ban = async || Ok(cluster.client.list_equivocations().await?.pop());
+        wait_until("the coordinator is banned", get_ban).await?;
+        replace_coordinator(&cluster, "coordinator-1", "coordinator-2").await?;
+        cluster.kill_node("coordinator-0")?;
+        cluster.kill_node("coordinator-1")?;
+
+        change_gateways(&cluster, &nodes, &[]).await?;
+        wait_for_voters(&cluster).await?;
+
+        rekey_gateway(&cluster, "gateway-2").await
+    };
+    cluster.run_under_load(make_changes).await;
+    cluster.check_promises().await?;
+
+    let sign_and_back_up = async {
+        for node in &nodes {
+            let request = create_request(&group, &node.node.name);
+            let signed = connect(node, &cluster.cluster.token)?
+                .sign(&request, WAIT_TIMEOUT)
+                .await?;
+            signed_requests.push((request, signed.signature));
+        }
+        write_backup(&load_config(&cluster, "gateway-1"), &backup_path)
+            .await
+            .map(drop)
+    };
+    cluster.run_under_load(sign_and_back_up).await;
+
+    let node = NewNode::create(&cluster, "separate", "gateway-0")?;
+    let edition = sign_edition(&cluster, |document| {
+        for entry in document.gateways.clone() {
+            remove_gateway(document, &entry.name);
+        }
+        add_gateway(document, describe_gateway(&node));
+    })?;
+    copy_manifest(&cluster, &node.node)?;
+    let config = Config::load(&node.node.config)?;
+    save_manifest(&config.manifest, &edition.manifest)?;
+    let (admin_token, _) = restore_backup(&config, &backup_path).await?;
+    node.start(&cluster)?;
+    cluster.wait_until_ready().await?;
+    let client = connect(&node, &admin_token)?;
+    for (request, signature) in &signed_requests {
+        ensure!(client.sign(request, WAIT_TIMEOUT).await?.signature == *signature);
+    }
+    ensure!(client.list_equivocations().await? == cluster.client.list_equivocations().await?);
+    cluster.sign_release("group-0", 5).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_gateway_is_rekeyed_under_load_starting_with_the_leader() {
+    let cluster = TestCluster::start(json!([])).await;
+    let rekey_gateways = async {
+        publish_edition(&cluster, |_| ()).await?;
+        for node in list_signers(&cluster) {
+            enroll_signer(&cluster, node).await?;
+        }
+        let leader = cluster.wait_for_leader().await?;
+        let mut names = ["gateway-0", "gateway-1", "gateway-2"];
+        names.sort_by_key(|name| *name != leader);
+        for (name, serial) in names.into_iter().zip(3..) {
+            rekey_gateway(&cluster, name).await?;
+            wait_for_serial(&cluster, serial).await?;
+        }
+        Ok(())
+    };
+    cluster.run_under_load(rekey_gateways).await;
+    cluster.check_promises().await.unwrap();
+}

@@ -1,0 +1,255 @@
+//! Changes the membership on the leader, one entry at a time. This module observes and acts, and
+//! [`planner`] decides.
+
+mod planner;
+mod preparation;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use openraft::async_runtime::WatchReceiver;
+use openraft::{ChangeMembers, EntryPayload, LogIdOptionExt, Precondition, RaftMetrics};
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+use self::planner::{Observation, Step};
+pub(crate) use self::preparation::{MAX_QUEUED_PREPARATIONS, PreparationCall, Preparations};
+use crate::applier::Raft;
+use crate::config::Peer;
+use crate::error::Error;
+use crate::failover::{FailoverHandle, HandoverCause, HandoverPriority};
+use crate::fork::{check_unadded_peers, record_removed_learners};
+use crate::membership::{Membership, PeerList, PublicKey, RaftMembership};
+use crate::probe::Prober;
+use crate::rpc::PeerConnection;
+use crate::status::StatusPublisher;
+use crate::types::TypeConfig;
+use crate::unadded_peers::list_addable_keys;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// A replica has caught up if it holds what was committed this many checks ago. That exceeds the
+/// longest supported round trip, by which a distant replica always lags.
+const MAX_LAG_CHECK_COUNT: usize = 6;
+
+pub(crate) struct MembershipDriver<'a> {
+    prober: &'a Prober,
+    failover: &'a FailoverHandle,
+    status: &'a StatusPublisher,
+    preparations: &'a Preparations,
+    raft: &'a Raft,
+    /// Of the last checks, oldest first.
+    committed_end_indexes: VecDeque<u64>,
+    /// Each dials only its entry's address.
+    address_checks: Vec<(Peer, PeerConnection)>,
+}
+
+impl<'a> MembershipDriver<'a> {
+    pub fn new(
+        prober: &'a Prober,
+        failover: &'a FailoverHandle,
+        status: &'a StatusPublisher,
+        preparations: &'a Preparations,
+        raft: &'a Raft,
+    ) -> Self {
+        Self {
+            prober,
+            failover,
+            status,
+            preparations,
+            raft,
+            committed_end_indexes: VecDeque::new(),
+            address_checks: Vec::new(),
+        }
+    }
+
+    /// Returns only on failure.
+    pub async fn run(mut self) -> Result<(), Error> {
+        loop {
+            while self.take_step().await? {}
+            if self.committed_end_indexes.len() == MAX_LAG_CHECK_COUNT {
+                self.committed_end_indexes.pop_front();
+            }
+            let committed = self.raft.metrics().borrow_watched().cluster_committed;
+            self.committed_end_indexes.push_back(committed.next_index());
+            tokio::time::sleep(CHECK_INTERVAL).await;
+        }
+    }
+
+    /// Returns whether it has committed a membership entry.
+    async fn take_step(&mut self) -> Result<bool, Error> {
+        let peers = &self.prober.peers;
+        let is_leading = self.status.borrow().leading_term.is_some();
+        let addable_keys = match self.prober.is_sole_voter() {
+            true => check_unadded_peers(self.prober).await?,
+            false => list_addable_keys(self.prober, is_leading).await?,
+        };
+        let committed = peers.committed.borrow().clone();
+        let committed_serial = committed.as_ref().map_or(0, |list| list.serial);
+        let preparation = (self.preparations).update_preparation(Instant::now(), committed_serial);
+        let prepared = (preparation.as_ref())
+            .map_or_else(Vec::new, |preparation| preparation.list.peers.clone());
+        peers.set_prepared_peers(prepared.clone());
+        if !is_leading {
+            self.address_checks.clear();
+            return Ok(false);
+        }
+        let metrics = self.raft.metrics().borrow_watched().clone();
+        let membership = Membership::from(metrics.membership_config.membership());
+        if !membership.has_keys() {
+            let step = Step::SetMembers(Membership::clone(&peers.initial_membership));
+            return Ok(self.perform_step(&metrics, step).await);
+        }
+        // Even without a list, a leader completes the change of an earlier one.
+        let committed = match committed {
+            Some(list) => list,
+            None if membership.voter_sets.len() > 1 => PeerList::default(),
+            None => return Ok(false),
+        };
+        self.update_address_checks(&membership, &committed, &prepared);
+        let observation =
+            self.observe_members(&metrics, membership, committed, prepared, addable_keys);
+        if let Some(preparation) = preparation {
+            (preparation.verdict).send_modify(|verdict| *verdict = observation.check_preparation());
+        }
+        Ok(match observation.plan_step() {
+            Some(step) => self.perform_step(&metrics, step).await,
+            None => false,
+        })
+    }
+
+    /// Dials the prepared addresses that the committed list lacks, and the committed ones that the log lacks.
+    fn update_address_checks(
+        &mut self,
+        membership: &Membership,
+        committed: &PeerList,
+        prepared: &[Peer],
+    ) {
+        let has_moved = |peer: &&Peer| {
+            (membership.members.values()).any(|member| {
+                member.public_key == peer.public_key && member.address != peer.address
+            })
+        };
+        let new_peers = Vec::from_iter(
+            (prepared.iter().filter(|peer| !committed.has_address(peer)))
+                .chain(committed.peers.iter().filter(has_moved)),
+        );
+        (self.address_checks).retain(|(peer, _)| new_peers.contains(&peer));
+        for peer in new_peers {
+            if self.address_checks.iter().all(|(other, _)| other != peer) {
+                let (_, addresses) = watch::channel(vec![peer.address.clone()]);
+                let connection =
+                    (self.prober.peers.dialer).connect(&peer.name, peer.public_key, addresses);
+                self.address_checks.push((peer.clone(), connection));
+            }
+        }
+    }
+
+    fn observe_members(
+        &self,
+        metrics: &RaftMetrics<TypeConfig>,
+        membership: Membership,
+        committed: PeerList,
+        prepared: Vec<Peer>,
+        addable_keys: Vec<PublicKey>,
+    ) -> Observation {
+        // A replica whose disk is full, or that has just stopped, lacks the last membership entry.
+        let min_end_index = (*self.committed_end_indexes.front().unwrap_or(&u64::MAX))
+            .max(metrics.membership_config.log_id().next_index());
+        let has_caught_up = |node_id: u64| {
+            let matched = (metrics.replication.as_ref()).and_then(|matched| matched.get(&node_id));
+            self.failover.is_reachable(node_id as usize)
+                && matched.is_some_and(|log_id| log_id.next_index() >= min_end_index)
+        };
+        let select_ids =
+            |includes_leader: bool, is_included: &dyn Fn(u64) -> bool| -> BTreeSet<u64> {
+                (membership.members.keys().copied())
+                    .filter(|id| {
+                        if *id == metrics.id {
+                            includes_leader
+                        } else {
+                            is_included(*id)
+                        }
+                    })
+                    .collect()
+            };
+        let is_connected = |node_id: u64| {
+            (self
+                .prober
+                .peers
+                .find_client(&membership.members[&node_id].public_key))
+            .is_some_and(|client| client.data.is_connected())
+        };
+        let is_disk_blocked = self.status.borrow().is_disk_blocked;
+        Observation {
+            leader_id: metrics.id,
+            committed,
+            prepared,
+            addable_keys: addable_keys.into_iter().collect(),
+            answered_peers: (self.address_checks.iter())
+                .filter(|(_, connection)| connection.is_connected())
+                .map(|(peer, _)| peer.clone())
+                .collect(),
+            connected_ids: select_ids(true, &is_connected),
+            caught_up_ids: select_ids(true, &has_caught_up),
+            writable_ids: select_ids(!is_disk_blocked, &|id| {
+                self.failover.can_peer_lead(id as usize)
+            }),
+            membership,
+        }
+    }
+
+    /// Changes nothing if another membership has followed that of `metrics`.
+    async fn perform_step(&self, metrics: &RaftMetrics<TypeConfig>, step: Step) -> bool {
+        let next = match &step {
+            Step::SetMembers(next) | Step::Append(next) => next,
+            Step::TransferLeadership(successor) => {
+                let cause = HandoverCause::Requested(*successor as usize, HandoverPriority::Urgent);
+                self.failover.request_handover(cause);
+                return false;
+            }
+        };
+        let previous = Membership::from(metrics.membership_config.membership());
+        if let Err(error) = record_removed_learners(self.prober, &previous, next).await {
+            tracing::warn!(%error, "cannot record the removed learners, so the membership stays unchanged");
+            return false;
+        }
+        let preconditions = [Precondition::LastMembershipLogId {
+            last_membership_log_id: *metrics.membership_config.log_id(),
+        }];
+        let next_for_raft = RaftMembership::from(next);
+        let result = match step {
+            // `append_membership` refuses to change a member's data.
+            Step::SetMembers(_) => {
+                let nodes = (next_for_raft.nodes()).map(|(node_id, node)| (*node_id, node.clone()));
+                let change = ChangeMembers::SetNodes(nodes.collect());
+                (self
+                    .raft
+                    .change_membership_if(change, true, preconditions)
+                    .await)
+                    .map(drop)
+            }
+            _ => (self
+                .raft
+                .append_membership(next_for_raft, EntryPayload::Blank, preconditions)
+                .await)
+                .map(drop),
+        };
+        if let Err(error) = result {
+            tracing::warn!(%error, "cannot change the membership");
+            return false;
+        }
+        let list_names = |voters: &BTreeSet<u64>| {
+            Vec::from_iter(voters.iter().map(|node_id| &next.members[node_id].name))
+        };
+        let voters: Vec<_> = next.voter_sets.iter().map(list_names).collect();
+        tracing::info!(
+            ?voters,
+            member_count = next.members.len(),
+            serial = next.serial,
+            "membership changed"
+        );
+        true
+    }
+}
