@@ -7,7 +7,6 @@
 use std::{
     collections::VecDeque,
     io::{self, IoSlice},
-    os::fd::OwnedFd,
     pin::Pin,
     task::{Context, Poll, ready},
     time::{Duration, Instant},
@@ -15,11 +14,9 @@ use std::{
 
 use bytes::{Buf, Bytes};
 use frostproof_transport::{BoxedStream, Connector, StreamFuture, TcpConnector};
-use rustix::time::{
-    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
-    timerfd_settime,
-};
-use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf, unix::AsyncFd};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+use crate::timer::PreciseTimer;
 
 /// Plays the part of the TCP window.
 const MAX_IN_FLIGHT_BYTES: usize = 4 << 20;
@@ -34,7 +31,7 @@ impl Connector for DelayingConnector {
             // The TCP handshake.
             tokio::time::sleep(self.round_trip).await;
             let stream = TcpConnector.connect(address).await?;
-            Ok(Box::new(DelayedStream::new(stream, self.round_trip)?) as BoxedStream)
+            Ok(Box::new(DelayedStream::new(stream, self.round_trip)) as BoxedStream)
         })
     }
 }
@@ -44,54 +41,33 @@ struct DelayedStream {
     delay: Duration,
     in_flight: VecDeque<(Instant, Bytes)>,
     in_flight_bytes: usize,
-    /// tokio's timers round up to a millisecond, and wake the process once more for each level of
-    /// their timing wheel. A timerfd does neither.
-    timer: AsyncFd<OwnedFd>,
-    timer_deadline: Option<Instant>,
+    timer: PreciseTimer,
 }
 
 impl DelayedStream {
-    fn new(inner: BoxedStream, delay: Duration) -> io::Result<Self> {
-        let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
-        let timer = timerfd_create(TimerfdClockId::Monotonic, flags)?;
-        // SAFETY: an `OwnedFd` keeps one open descriptor until it is dropped, and nothing else has it.
-        #[expect(unsafe_code, reason = "tokio has no safe way to register a descriptor")]
-        let timer = unsafe { AsyncFd::register_with_interest(timer, Interest::READABLE) }?;
-        Ok(Self {
+    fn new(inner: BoxedStream, delay: Duration) -> Self {
+        Self {
             inner,
             delay,
             in_flight: VecDeque::new(),
             in_flight_bytes: 0,
-            timer,
-            timer_deadline: None,
-        })
+            timer: PreciseTimer::default(),
+        }
     }
 
     /// Writes the chunks that are due. Ready once no chunk is in flight.
     fn poll_delivery(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         while let Some((deadline, chunk)) = self.in_flight.front_mut() {
-            let remaining = deadline.saturating_duration_since(Instant::now());
-            if remaining.is_zero() {
-                let byte_count = ready!(Pin::new(&mut self.inner).poll_write(context, chunk))?;
-                if byte_count == 0 {
-                    return Poll::Ready(Err(io::ErrorKind::WriteZero.into()));
-                }
-                self.in_flight_bytes -= byte_count;
-                chunk.advance(byte_count);
-                if chunk.is_empty() {
-                    self.in_flight.pop_front();
-                }
-                continue;
+            ready!(self.timer.poll_deadline(context, *deadline))?;
+            let byte_count = ready!(Pin::new(&mut self.inner).poll_write(context, chunk))?;
+            if byte_count == 0 {
+                return Poll::Ready(Err(io::ErrorKind::WriteZero.into()));
             }
-            if self.timer_deadline.replace(*deadline) != Some(*deadline) {
-                // Setting the timer also resets its expiration count, so it is never read.
-                let setting = Itimerspec {
-                    it_interval: Timespec::default(),
-                    it_value: remaining.try_into().map_err(io::Error::other)?,
-                };
-                timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &setting)?;
+            self.in_flight_bytes -= byte_count;
+            chunk.advance(byte_count);
+            if chunk.is_empty() {
+                self.in_flight.pop_front();
             }
-            ready!(self.timer.poll_read_ready(context))?.clear_ready();
         }
         Pin::new(&mut self.inner).poll_flush(context)
     }
@@ -165,7 +141,7 @@ mod tests {
     async fn delivers_more_than_a_window_in_order_and_never_early() {
         let delay = Duration::from_millis(30);
         let (near, mut far) = tokio::io::duplex(4096);
-        let mut stream = DelayedStream::new(Box::new(near), delay).unwrap();
+        let mut stream = DelayedStream::new(Box::new(near), delay);
         let expected: Vec<u8> = (0..2 * MAX_IN_FLIGHT_BYTES)
             .map(|index| (index % 251) as u8)
             .collect();

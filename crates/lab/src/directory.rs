@@ -202,7 +202,7 @@ pub fn create_load_target(cluster: &Cluster) -> Result<LoadTarget> {
         })
     });
     Ok(LoadTarget {
-        gateway_urls: cluster.gateway_urls.clone(),
+        urls_by_region: [(0, cluster.gateway_urls.clone())].into(),
         token: cluster.token.clone(),
         groups: groups.collect::<Result<_>>()?,
     })

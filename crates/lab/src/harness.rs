@@ -28,6 +28,7 @@ use crate::{
     load::{LoadOptions, LoadReport, LoadTarget, Workload, run_load},
     network::ClientProxies,
     node::build_node_command,
+    regions::{Regions, locate_nodes},
     usage::{Usage, UsageMeter},
 };
 
@@ -44,8 +45,10 @@ pub struct StartOptions {
     /// The `frostproof-signer` executable, for the signers that need no hooks.
     pub signer_program: Option<PathBuf>,
     pub behaviors: Vec<BehaviorEntry>,
-    /// Added to the links of the signers whose index is not a multiple of 3.
+    /// Added to the links of the signers whose index is not a multiple of 3, or with `regions`, of
+    /// those outside the regions.
     pub round_trip_ms: f64,
+    pub regions: Option<Regions>,
     pub record: bool,
     /// Starts only the nodes of this machine.
     pub host: Option<String>,
@@ -54,8 +57,9 @@ pub struct StartOptions {
 }
 
 impl StartOptions {
-    pub(crate) fn has_link_faults(&self) -> bool {
-        (self.faults.iter()).any(|fault| fault.get_link_conditions().is_some())
+    pub(crate) fn has_relayed_links(&self) -> bool {
+        self.regions.is_some()
+            || (self.faults.iter()).any(|fault| fault.get_link_conditions().is_some())
     }
 }
 
@@ -119,10 +123,12 @@ impl Harness {
         let library = (!slow_disk_nodes.is_empty())
             .then(|| PreloadLibrary::create(&directory, nodes))
             .transpose()?;
-        let mut supervisor = Supervisor::new(cluster)?;
+        let regions = locate_nodes(&cluster);
+        let mut supervisor = Supervisor::new(cluster.clone())?;
         supervisor.start_nodes(|node| {
-            let mut command =
-                is_local(node).then(|| build_node_command(&program, &directory, node, options))?;
+            let region = regions.get(node.name.as_str()).copied();
+            let mut command = is_local(node)
+                .then(|| build_node_command(&program, &directory, node, options, region))?;
             if let Some(library) = library.as_ref().filter(|_| needs_library(node)) {
                 command = library.wrap_command(node, command);
             }
@@ -131,8 +137,8 @@ impl Harness {
         let cluster = supervisor.get_cluster().clone();
         Ok(Self {
             client: create_client(&cluster)?,
-            client_proxies: (options.has_link_faults())
-                .then(|| ClientProxies::start(&cluster))
+            client_proxies: (options.has_relayed_links())
+                .then(|| ClientProxies::start(&cluster, options.regions.as_ref()))
                 .transpose()?,
             cluster,
             host: options.host.clone(),
@@ -204,7 +210,7 @@ impl Harness {
     pub fn create_load_target(&self) -> Result<LoadTarget> {
         let mut target = create_load_target(&self.cluster)?;
         if let Some(proxies) = &self.client_proxies {
-            target.gateway_urls.clone_from(&proxies.urls);
+            target.urls_by_region.clone_from(&proxies.urls_by_region);
         }
         Ok(target)
     }

@@ -24,9 +24,11 @@ pub mod load;
 pub mod network;
 pub mod node;
 pub mod records;
+pub mod regions;
 pub mod scenario;
 pub mod simulator;
 pub mod stats;
+mod timer;
 pub mod usage;
 
 pub use commands::run_from;

@@ -22,6 +22,7 @@ use crate::{
     hooks::{Chain, HookContext},
     network::FaultyConnector,
     records::create_file_sink,
+    regions::is_near_signer,
 };
 
 /// The command line holds the node's behaviors, so that running it again restores them.
@@ -30,23 +31,32 @@ pub fn build_node_command(
     directory: &Path,
     node: &Node,
     options: &StartOptions,
+    region: Option<usize>,
 ) -> Vec<String> {
     let mut command = node.build_command(program);
     command.insert(1, "node".to_owned());
     let plain_length = command.len();
-    let signer_index = node.name.strip_prefix("signer-");
-    let signer_index = signer_index.and_then(|index| index.parse::<usize>().ok());
-    if options.round_trip_ms > 0.0 && signer_index.is_some_and(|index| index % 3 != 0) {
+    let is_distant = match (&options.regions, region) {
+        (Some(regions), Some(region)) => {
+            let round_trips = regions.list_round_trips(region);
+            let values_us = round_trips.map(|round_trip| round_trip.as_micros().to_string());
+            command.push(format!("--region-round-trips-us={}", values_us.join(",")));
+            false
+        }
+        (Some(_), None) => true,
+        (None, _) => node.role == NodeRole::Signer && !is_near_signer(&node.name),
+    };
+    if is_distant && options.round_trip_ms > 0.0 {
         command.push(format!("--round-trip-ms={}", options.round_trip_ms));
     }
     let entries = options.behaviors.iter();
     let entries: Vec<_> = entries.filter(|entry| *entry.node == *node.name).collect();
     let is_recording = options.record && node.role != NodeRole::Gateway;
     let has_chain = is_recording || !entries.is_empty();
-    if options.has_link_faults() {
+    if options.has_relayed_links() {
         command.push(format!("--link-rules={}", directory.display()));
     }
-    if has_chain || options.has_link_faults() {
+    if has_chain || options.has_relayed_links() {
         command.push(format!("--name={}", node.name));
     }
     if has_chain {
@@ -83,6 +93,9 @@ pub struct NodeArguments {
     /// The directory that holds the rules for link faults
     #[arg(long, requires = "name", conflicts_with = "crash_points")]
     link_rules: Option<PathBuf>,
+    /// From this node to each region
+    #[arg(long, requires = "link_rules", value_delimiter = ',')]
+    region_round_trips_us: Vec<u64>,
 }
 
 /// An honest node on delayed or faulty links.
@@ -166,8 +179,14 @@ impl NodeArguments {
             return Ok(connector);
         };
         let manifest = read_manifest(manifest)?;
+        let round_trips = self.region_round_trips_us.iter().copied();
+        let round_trips = Vec::from_iter(round_trips.map(Duration::from_micros));
         Ok(Arc::new(FaultyConnector::new(
-            connector, directory, &self.name, &manifest,
+            connector,
+            directory,
+            &self.name,
+            &manifest,
+            &round_trips,
         )))
     }
 

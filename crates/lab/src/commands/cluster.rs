@@ -106,6 +106,7 @@ impl UpArguments {
                 .as_deref()
                 .map_or(Ok(Vec::new()), read_json_file)?,
             round_trip_ms: self.round_trip_ms,
+            regions: None,
             record: self.record,
             host: self.host,
             faults: faults.clone(),

@@ -28,8 +28,8 @@ pub struct Fault {
     pub name: Option<String>,
     /// From time zero.
     pub at_s: f64,
-    /// A node name, `leader`, `follower` for the first other gateway, `zone-I`, `leader-zone`, or a
-    /// role in the plural.
+    /// A node name, `leader`, `follower` for the first other gateway, `zone-I`, `leader-zone`,
+    /// `region-I`, `leader-region`, `next-region`, or a role in the plural.
     pub node: String,
     pub action: FaultAction,
     /// The node is resumed or restarted after this time. The default is never.

@@ -3,13 +3,22 @@
 use anyhow::{Context, Result, ensure};
 use frostproof::cluster::{Cluster, Node, NodeRole};
 
+use crate::regions::{REGION_COUNT, locate_nodes, parse_node_index};
+
 /// Gateways and coordinators are dealt to the zones in index order.
 const ZONE_COUNT: usize = 3;
 /// The name of the far end of every HTTP connection.
 pub const CLIENTS: &str = "clients";
 
 pub fn depends_on_leader(selector: &str) -> bool {
-    ["leader", "follower", "leader-zone"].contains(&selector)
+    [
+        "leader",
+        "follower",
+        "leader-zone",
+        "leader-region",
+        "next-region",
+    ]
+    .contains(&selector)
 }
 
 /// Returns the names of the nodes that `selector` stands for while `leader` leads.
@@ -19,7 +28,14 @@ pub fn select_nodes(cluster: &Cluster, selector: &str, leader: &str) -> Result<V
     let follower = (cluster.nodes.iter())
         .find(|node| node.role == NodeRole::Gateway && node.name != leader)
         .map(|node| &node.name);
+    let region = match selector {
+        "leader-region" => Some(leader_index % REGION_COUNT),
+        "next-region" => Some((leader_index + 1) % REGION_COUNT),
+        _ => (selector.strip_prefix("region-")).and_then(|index| index.parse().ok()),
+    };
+    let regions = region.map(|_| locate_nodes(cluster));
     let is_selected = |node: &&Node| match selector {
+        _ if let Some(regions) = &regions => regions.get(node.name.as_str()) == region.as_ref(),
         "leader" => node.name == leader,
         "follower" => Some(&node.name) == follower,
         // Gateways are counted from the leader, so that its zone is always one of the largest.
@@ -60,6 +76,5 @@ fn get_zone(node: &Node) -> Option<String> {
 
 /// Returns the index of a gateway or coordinator within its role.
 fn get_registry_index(node: &Node) -> Option<usize> {
-    let index = node.name.rsplit_once('-')?.1.parse().ok();
-    index.filter(|_| node.role != NodeRole::Signer)
+    parse_node_index(&node.name).filter(|_| node.role != NodeRole::Signer)
 }

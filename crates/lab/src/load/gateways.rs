@@ -39,7 +39,7 @@ pub struct Call {
 pub struct Response {
     pub gateway_index: usize,
     pub status: u16,
-    retry_after: Duration,
+    pub retry_after: Duration,
     pub body: Bytes,
 }
 
@@ -64,11 +64,19 @@ struct PooledClient {
 
 impl GatewayPool {
     pub fn new(urls: &[String], token: &str, workload: &Workload) -> Result<Self> {
-        let (is_http1, response_timeout) = (
-            workload.http1,
-            Duration::from_secs_f64(workload.gateway_timeout_s),
-        );
         ensure!(!urls.is_empty(), "gateway_urls is empty");
+        let response_timeout = Duration::from_secs_f64(workload.gateway_timeout_s);
+        Ok(Self::create(urls, token, workload.http1, response_timeout))
+    }
+
+    /// Returns a pool for the same gateways, as a client that has just started has it.
+    pub fn create_fresh_copy(&self) -> Self {
+        let urls = Vec::from_iter(self.gateways.iter().map(|gateway| gateway.url.clone()));
+        let first = &self.gateways[0];
+        Self::create(&urls, &self.token, first.is_http1, first.response_timeout)
+    }
+
+    fn create(urls: &[String], token: &str, is_http1: bool, response_timeout: Duration) -> Self {
         let (client_count, calls_per_client) = match is_http1 {
             true => (1, HTTP1_MAX_CALL_COUNT / urls.len()),
             false => (HTTP2_MAX_CONNECTION_COUNT, HTTP2_CALLS_PER_CONNECTION),
@@ -93,14 +101,14 @@ impl GatewayPool {
                 .map(|body| body.is_ok())
                 .boxed()
         });
-        Ok(Self {
+        Self {
             gateways,
             token: token.to_owned(),
             failover,
-        })
+        }
     }
 
-    /// Returns the first response that is not a 5xx; a 429 is final, since the load is open-loop.
+    /// Returns the first response that is not a 5xx, which may be a 429.
     /// `observe_failure` gets the gateway's index and the result of each attempt that ends otherwise.
     pub async fn execute_call(
         &self,

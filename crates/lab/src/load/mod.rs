@@ -1,6 +1,7 @@
-//! The open-loop load generator. Requests are sent at their scheduled times whatever the cluster
-//! does, and latency runs from that time to the verified signature.
+//! The load generator. Requests are sent at their scheduled times whatever the cluster does, and
+//! latency runs from that time to the verified signature. Only a bulk load waits for results.
 
+mod bulk;
 mod gateways;
 mod payload;
 mod report;
@@ -8,6 +9,7 @@ mod submitter;
 mod workload;
 
 use std::{
+    collections::{BTreeMap, HashSet},
     path::Path,
     sync::Arc,
     time::{Duration, Instant},
@@ -22,7 +24,7 @@ pub use payload::{PAYLOAD_TYPE, build_message, build_payload, is_signature_valid
 pub use report::{LoadReport, Outcome, Percentiles, Sample};
 use submitter::Submitter;
 pub use workload::Workload;
-use workload::{Submission, SubmissionKind};
+use workload::{Priority, Submission, SubmissionKind};
 
 use crate::{clock::get_unix_time, history::HistoryWriter};
 
@@ -31,7 +33,8 @@ const LOAD_NICE_VALUE: i32 = -10;
 /// All that the load generator knows about a cluster.
 #[derive(Clone, Debug)]
 pub struct LoadTarget {
-    pub gateway_urls: Vec<String>,
+    /// The gateways' URLs for the clients of each region. A cluster without regions has region 0.
+    pub urls_by_region: BTreeMap<usize, Vec<String>>,
     pub token: String,
     pub groups: Vec<TargetGroup>,
 }
@@ -67,7 +70,45 @@ pub async fn run_load(
         "the start time passed {lateness:.0?} ago"
     );
     let time_zero = Instant::now() + start_time.saturating_sub(now) - lateness;
+    let duration = Duration::from_secs_f64(workload.duration_s);
 
+    let (samples, group_count, duration) = match workload.bulk_window {
+        Some(window) => {
+            let (samples, group_count) =
+                bulk::send_catalogue(&submitter, workload, window, options.seed, time_zero.into())
+                    .await?;
+            // The rate covers the last batches too, whose requests were partly signed in time.
+            let ends = samples.iter().map(|sample| sample.offset + sample.elapsed);
+            let duration = ends.fold(duration, Duration::max);
+            (samples, group_count, duration)
+        }
+        None => {
+            let samples = send_schedule(&submitter, workload, options.seed, time_zero).await?;
+            let groups = HashSet::<_>::from_iter(samples.iter().map(|sample| sample.group_index));
+            (samples, groups.len(), duration)
+        }
+    };
+    let submitter = Arc::into_inner(submitter).context("a submission is still running")?;
+    if let Some(history) = submitter.history {
+        history.close().context("cannot write the client history")?;
+    }
+    let start_unix_ms = start_time.as_millis() as u64;
+    Ok(LoadReport {
+        hedge_count: (submitter.shared_pools.iter())
+            .map(|(_, pool)| pool.failover.get_hedge_count())
+            .sum(),
+        group_count,
+        group_ids: submitter.groups.into_iter().map(|group| group.id).collect(),
+        ..LoadReport::new(start_unix_ms, duration, samples)
+    })
+}
+
+async fn send_schedule(
+    submitter: &Arc<Submitter>,
+    workload: &Workload,
+    seed: u64,
+    time_zero: Instant,
+) -> Result<Vec<Sample>> {
     // The schedule bounds this channel.
     let (sender, mut receiver) = mpsc::unbounded_channel();
     let cancellation = CancellationToken::new();
@@ -79,14 +120,14 @@ pub async fn run_load(
         raise_thread_priority();
         let mut sequence = 0;
         let group_count = shared_submitter.groups.len();
-        for submission in schedule.generate_submissions(group_count, options.seed) {
+        for submission in schedule.generate_submissions(group_count, seed) {
             let scheduled_at = time_zero + submission.offset;
             std::thread::sleep(scheduled_at.saturating_duration_since(Instant::now()));
             if cancellation.is_cancelled() {
                 return;
             }
             let first_sequence = sequence;
-            sequence += submission.payload_sizes.len() as u64;
+            sequence += submission.items.len() as u64;
             let (submitter, sender) = (shared_submitter.clone(), sender.clone());
             runtime.spawn(async move {
                 let sample =
@@ -101,15 +142,7 @@ pub async fn run_load(
     let mut samples = Vec::new();
     while receiver.recv_many(&mut samples, usize::MAX).await > 0 {}
     ensure!(scheduler.join().is_ok(), "the load scheduler panicked");
-    let submitter = Arc::into_inner(submitter).context("a submission is still running")?;
-    if let Some(history) = submitter.history {
-        history.close().context("cannot write the client history")?;
-    }
-    let start_unix_ms = start_time.as_millis() as u64;
-    Ok(LoadReport {
-        hedge_count: submitter.gateways.failover.get_hedge_count(),
-        ..LoadReport::new(start_unix_ms, duration, samples)
-    })
+    Ok(samples)
 }
 
 /// Keeps the calling thread on schedule when the nodes saturate the same machine, as a client on
@@ -131,8 +164,16 @@ fn create_submitter(
         ensure!(!groups.is_empty(), "group is {id:?}: no such group");
     }
     ensure!(!groups.is_empty(), "the cluster has no groups");
+    let shared_pools = (target.urls_by_region.iter()).map(|(region, urls)| {
+        Ok((
+            *region,
+            gateways::GatewayPool::new(urls, &target.token, workload)?,
+        ))
+    });
     Ok(Submitter {
-        gateways: gateways::GatewayPool::new(&target.gateway_urls, &target.token, workload)?,
+        shared_pools: shared_pools.collect::<Result<_>>()?,
+        submission_count: Default::default(),
+        priority: workload.priority,
         groups,
         history: history_path.map(HistoryWriter::open).transpose()?,
         key_prefix: hex::encode(rand::random::<[u8; 5]>()),

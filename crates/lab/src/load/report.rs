@@ -1,7 +1,7 @@
 //! The results of a load run. A request that is not signed has infinite latency, which JSON
 //! output writes as `null`.
 
-use std::{collections::BTreeMap, fmt, time::Duration};
+use std::{collections::BTreeMap, fmt, ops::Range, time::Duration};
 
 use serde::Serialize;
 
@@ -34,13 +34,17 @@ impl Outcome {
     }
 }
 
-/// The result of one single request or one release.
+/// The result of one single request or one batch.
 #[derive(Clone, Debug)]
 pub struct Sample {
     /// The scheduled send time, from time zero.
     pub offset: Duration,
+    /// Of the first request, in [`LoadReport::group_ids`].
     pub group_index: usize,
+    pub client_region: usize,
+    /// A batch of a bulk load counts as a release.
     pub is_release: bool,
+    pub has_fresh_client: bool,
     /// How late the load generator itself started the submission. `elapsed` includes it.
     pub send_delay: Duration,
     /// From the scheduled send time to the last verified result.
@@ -51,6 +55,15 @@ pub struct Sample {
 }
 
 impl Sample {
+    /// Returns whether it is a single request of a client that was already running.
+    pub fn is_ordinary(&self) -> bool {
+        !self.is_release && !self.has_fresh_client
+    }
+
+    pub fn is_fresh_single(&self) -> bool {
+        !self.is_release && self.has_fresh_client
+    }
+
     pub fn get_latency_ms(&self) -> f64 {
         match self.count_signed() == self.outcomes.len() {
             true => convert_to_ms(self.elapsed),
@@ -119,14 +132,18 @@ pub struct LoadReport {
     pub start_unix_ms: u64,
     /// Single requests and the requests of releases.
     pub request_count: usize,
+    /// The groups that got a request.
+    pub group_count: usize,
     pub outcome_counts: BTreeMap<Outcome, usize>,
     /// Signatures that arrived while load was offered, per second.
     pub signed_per_s: f64,
     pub attempts_per_signature: f64,
     /// Calls that were repeated at another gateway because theirs was silent.
     pub hedge_count: u64,
-    /// Of single requests.
+    /// Of the single requests of clients that were already running.
     pub latency: Percentiles,
+    /// Of the other single requests. It includes connecting.
+    pub fresh_latency: Percentiles,
     /// From the scheduled send time to the last verified signature of a release.
     pub release_latency: Percentiles,
     pub send_delay: Percentiles,
@@ -136,6 +153,8 @@ pub struct LoadReport {
     pub signed_count_by_second: Vec<usize>,
     #[serde(skip)]
     pub samples: Vec<Sample>,
+    #[serde(skip)]
+    pub group_ids: Vec<String>,
 }
 
 impl LoadReport {
@@ -157,7 +176,7 @@ impl LoadReport {
                 *count += sample.count_signed();
             }
             if let Some(second) = seconds.get_mut(sample.offset.as_secs() as usize)
-                && !sample.is_release
+                && sample.is_ordinary()
             {
                 second.push(sample);
             }
@@ -171,13 +190,31 @@ impl LoadReport {
             signed_per_s: timely_count as f64 / duration.as_secs_f64(),
             attempts_per_signature: attempt_count as f64 / signed_count as f64,
             hedge_count: 0,
-            latency: samples.iter().filter(|sample| !sample.is_release).collect(),
+            group_count: 0,
+            group_ids: Vec::new(),
+            latency: samples
+                .iter()
+                .filter(|sample| sample.is_ordinary())
+                .collect(),
+            fresh_latency: samples
+                .iter()
+                .filter(|sample| sample.is_fresh_single())
+                .collect(),
             release_latency: samples.iter().filter(|sample| sample.is_release).collect(),
             send_delay: send_delays.map(convert_to_ms).collect(),
             latency_by_second: seconds.into_iter().map(Percentiles::from_iter).collect(),
             signed_count_by_second,
             samples,
         }
+    }
+
+    /// Returns the latency of the ordinary requests that were scheduled within `offsets_s`.
+    pub fn compute_latency(&self, offsets_s: Range<f64>) -> Percentiles {
+        (self.samples.iter())
+            .filter(|sample| {
+                sample.is_ordinary() && offsets_s.contains(&sample.offset.as_secs_f64())
+            })
+            .collect()
     }
 
     pub fn get_count(&self, outcome: Outcome) -> usize {
@@ -201,6 +238,9 @@ impl fmt::Display for LoadReport {
             self.signed_per_s, self.attempts_per_signature, self.hedge_count
         )?;
         writeln!(formatter, "latency     {}", self.latency)?;
+        if self.fresh_latency.count > 0 {
+            writeln!(formatter, "fresh       {}", self.fresh_latency)?;
+        }
         if self.release_latency.count > 0 {
             writeln!(formatter, "releases    {}", self.release_latency)?;
         }
@@ -217,7 +257,9 @@ mod tests {
         let create_sample = |index: u64| Sample {
             offset: Duration::from_millis(index),
             group_index: 0,
+            client_region: 0,
             is_release: false,
+            has_fresh_client: false,
             send_delay: Duration::ZERO,
             elapsed: Duration::from_millis(index),
             attempt_count: 1,

@@ -1,6 +1,12 @@
 //! Takes one submission from its first call to its verified results, across gateway failures.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
 
 use anyhow::{Result, ensure};
 use base64::{Engine, engine::general_purpose::STANDARD};
@@ -11,7 +17,7 @@ use serde_json::json;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{
-    Outcome, Sample, Submission, SubmissionKind, TargetGroup,
+    Outcome, Priority, Sample, Submission, SubmissionKind, TargetGroup,
     gateways::{BATCH_WAIT_S, Call, GatewayPool, Response, SINGLE_WAIT_S},
     payload::{PAYLOAD_TYPE, is_signature_valid, with_message, with_payload},
 };
@@ -26,7 +32,10 @@ const MAX_RETRY_BACKOFF: Duration = Duration::from_millis(100);
 const MIN_REPLIES_PER_THREAD: usize = 32;
 
 pub struct Submitter {
-    pub gateways: GatewayPool,
+    /// Each region that has clients, and their shared connections.
+    pub shared_pools: Vec<(usize, GatewayPool)>,
+    pub submission_count: AtomicUsize,
+    pub priority: Priority,
     pub groups: Vec<TargetGroup>,
     pub history: Option<HistoryWriter>,
     /// Random, so that keys and payloads are new even when a seed is repeated on one cluster.
@@ -35,10 +44,12 @@ pub struct Submitter {
     pub timeout: Duration,
 }
 
-struct Request {
+struct Request<'a> {
+    group: &'a TargetGroup,
     key: String,
     payload_bytes: usize,
     deadline_s: Option<u64>,
+    priority: Priority,
     /// The newest reply, except that a reply without an `id` never replaces an acknowledgement.
     reply: Reply,
     outcome: Option<Outcome>,
@@ -53,12 +64,20 @@ impl Submitter {
         scheduled_at: Instant,
     ) -> Sample {
         let send_delay = scheduled_at.elapsed();
+        let submission_index = self.submission_count.fetch_add(1, Ordering::Relaxed);
+        let (client_region, shared_pool) =
+            &self.shared_pools[submission_index % self.shared_pools.len()];
+        let fresh_pool = (submission.has_fresh_client).then(|| shared_pool.create_fresh_copy());
+        let gateways = fresh_pool.as_ref().unwrap_or(shared_pool);
         let submit = async || {
-            let requests = self.submit_requests(&submission, first_sequence, scheduled_at);
+            let requests =
+                self.submit_requests(gateways, &submission, first_sequence, scheduled_at);
             (requests.await, scheduled_at.elapsed())
         };
         let ((requests, latency), duplicate) = match submission.kind {
-            SubmissionKind::Single | SubmissionKind::Release => (submit().await, None),
+            SubmissionKind::Single | SubmissionKind::Release | SubmissionKind::Bulk => {
+                (submit().await, None)
+            }
             SubmissionKind::Repeated => (submit().await, Some(submit().await.0)),
             SubmissionKind::Concurrent => {
                 // Boxed, so that this rare case does not double the size of every task.
@@ -78,8 +97,10 @@ impl Submitter {
         let attempt_counts = requests.iter().filter_map(|item| item.reply.attempt_count);
         Sample {
             offset: submission.offset,
-            group_index: submission.group_index,
-            is_release: submission.kind == SubmissionKind::Release,
+            group_index: submission.items[0].group_index,
+            client_region: *client_region,
+            is_release: submission.kind.is_batch(),
+            has_fresh_client: submission.has_fresh_client,
             send_delay,
             elapsed: latency,
             attempt_count: attempt_counts.map(u64::from).sum(),
@@ -89,17 +110,19 @@ impl Submitter {
 
     async fn submit_requests(
         &self,
+        gateways: &GatewayPool,
         submission: &Submission,
         first_sequence: u64,
         scheduled_at: Instant,
-    ) -> Vec<Request> {
-        let group = &self.groups[submission.group_index];
+    ) -> Vec<Request<'_>> {
         let mut requests: Vec<_> = (first_sequence..)
-            .zip(&submission.payload_sizes)
-            .map(|(sequence, payload_bytes)| Request {
+            .zip(&submission.items)
+            .map(|(sequence, item)| Request {
+                group: &self.groups[item.group_index],
                 key: format!("{}-{sequence}", self.key_prefix),
-                payload_bytes: *payload_bytes,
+                payload_bytes: item.payload_bytes,
                 deadline_s: self.deadline_s,
+                priority: self.priority,
                 reply: Reply::default(),
                 outcome: None,
             })
@@ -107,13 +130,12 @@ impl Submitter {
         for request in &requests {
             self.record_event(|unix_ms| HistoryEvent::Sent {
                 unix_ms,
-                group: group.id.clone(),
+                group: request.group.id.clone(),
                 key: request.key.clone(),
                 payload_bytes: request.payload_bytes,
             });
         }
-        let is_batch = submission.kind == SubmissionKind::Release;
-        let calls = self.call_until_finished(group, &mut requests, is_batch);
+        let calls = self.call_until_finished(gateways, &mut requests, submission.kind);
         // A request that has no outcome at the deadline is missing.
         let _ = timeout_at(scheduled_at + self.timeout, calls).await;
         requests
@@ -121,12 +143,12 @@ impl Submitter {
 
     async fn call_until_finished(
         &self,
-        group: &TargetGroup,
-        requests: &mut [Request],
-        is_batch: bool,
+        gateways: &GatewayPool,
+        requests: &mut [Request<'_>],
+        kind: SubmissionKind,
     ) {
-        let mut backoff = Duration::ZERO;
-        let release = requests[0].key.clone();
+        let (is_batch, mut backoff) = (kind.is_batch(), Duration::ZERO);
+        let release = (kind == SubmissionKind::Release).then(|| requests[0].key.clone());
         loop {
             let is_unfinished = |request: &&mut Request| request.outcome.is_none();
             let mut unfinished: Vec<_> = requests.iter_mut().filter(is_unfinished).collect();
@@ -139,8 +161,8 @@ impl Submitter {
             backoff = (backoff + RETRY_BACKOFF_STEP).min(MAX_RETRY_BACKOFF);
 
             let call = match is_batch {
-                true => run_computation(true, || build_batch_call(group, &release, &unfinished)),
-                false => build_single_call(group, unfinished[0]),
+                true => run_computation(true, || build_batch_call(release.as_deref(), &unfinished)),
+                false => build_single_call(unfinished[0]),
             };
             let request_count = unfinished.len();
             let parse = |response: Response| {
@@ -149,18 +171,30 @@ impl Submitter {
             let record_failure = |gateway_index, response: Result<Response>| {
                 self.record_replies(&unfinished, gateway_index, &response.and_then(parse));
             };
-            let response = self.gateways.execute_call(&call, &record_failure).await;
+            let response = gateways.execute_call(&call, &record_failure).await;
+            let retry_after = response.retry_after;
             run_computation(is_batch, || {
                 let (gateway_index, replies) = (response.gateway_index, parse(response));
                 self.record_replies(&unfinished, gateway_index, &replies);
                 let replies = replies.unwrap_or_default();
                 (unfinished.par_iter_mut().zip(&replies))
                     .with_min_len(MIN_REPLIES_PER_THREAD)
-                    .for_each(|(request, reply)| request.apply_reply(group, reply));
+                    .for_each(|(request, reply)| request.apply_reply(reply));
                 for _ in replies.iter().filter(|reply| reply.status >= 500) {
-                    self.gateways.failover.report_failure(gateway_index);
+                    gateways.failover.report_failure(gateway_index);
                 }
             });
+            if kind == SubmissionKind::Bulk {
+                for request in unfinished {
+                    if request
+                        .outcome
+                        .take_if(|outcome| *outcome == Outcome::Throttled)
+                        .is_some()
+                    {
+                        backoff = backoff.max(retry_after);
+                    }
+                }
+            }
         }
     }
 
@@ -196,7 +230,7 @@ impl Submitter {
     }
 }
 
-impl Request {
+impl Request<'_> {
     fn get_outcome(&self) -> Outcome {
         self.outcome.unwrap_or(Outcome::Missing)
     }
@@ -205,6 +239,9 @@ impl Request {
     fn append_statement(&self, body: &mut String) {
         if let Some(deadline_s) = self.deadline_s {
             *body += &format!(r#""deadline_seconds":{deadline_s},"#);
+        }
+        if self.priority == Priority::Backfill {
+            *body += r#""priority":"backfill","#;
         }
         body.extend([
             r#""format":"dsse","payload_type":""#,
@@ -217,13 +254,14 @@ impl Request {
         body.push_str(r#""}"#);
     }
 
-    fn apply_reply(&mut self, group: &TargetGroup, reply: &Reply) {
+    fn apply_reply(&mut self, reply: &Reply) {
         let is_acknowledged = self.reply.id.is_some();
         self.outcome = match (reply.state, reply.status) {
             _ if are_replies_inconsistent(&self.reply, reply) => Some(Outcome::Inconsistent),
             (Some(RequestState::Signed), _) => {
                 let signature = reply.signature.as_deref().unwrap_or_default();
-                let verify = |message: &[u8]| is_signature_valid(&group.key, message, signature);
+                let verify =
+                    |message: &[u8]| is_signature_valid(&self.group.key, message, signature);
                 Some(match with_message(&self.key, self.payload_bytes, verify) {
                     true => Outcome::Signed,
                     false => Outcome::InvalidSignature,
@@ -265,7 +303,7 @@ fn are_replies_inconsistent(first: &Reply, second: &Reply) -> bool {
 }
 
 /// An acknowledged request is looked up and not sent again, which would hide its loss.
-fn build_single_call(group: &TargetGroup, request: &Request) -> Call {
+fn build_single_call(request: &Request) -> Call {
     match &request.reply.id {
         Some(id) => Call {
             method: Method::GET,
@@ -276,7 +314,7 @@ fn build_single_call(group: &TargetGroup, request: &Request) -> Call {
         },
         None => Call {
             method: Method::POST,
-            path: format!("/v1/groups/{}/requests", group.id),
+            path: format!("/v1/groups/{}/requests", request.group.id),
             wait_s: SINGLE_WAIT_S,
             idempotency_key: Some(request.key.clone()),
             body: {
@@ -292,11 +330,14 @@ fn build_single_call(group: &TargetGroup, request: &Request) -> Call {
     }
 }
 
-fn build_batch_call(group: &TargetGroup, release: &str, requests: &[&mut Request]) -> Call {
+fn build_batch_call(release: Option<&str>, requests: &[&mut Request]) -> Call {
     let mut body = r#"{"requests":["#.to_owned();
     for request in requests {
-        let (group, key, release) = (json!(group.id), json!(request.key), json!(release));
-        body += &format!(r#"{{"group":{group},"idempotency_key":{key},"release":{release},"#);
+        let (group, key) = (json!(request.group.id), json!(request.key));
+        body += &format!(r#"{{"group":{group},"idempotency_key":{key},"#);
+        if let Some(release) = release {
+            body += &format!(r#""release":{},"#, json!(release));
+        }
         request.append_statement(&mut body);
         body.push(',');
     }
@@ -351,6 +392,8 @@ mod tests {
             key: SigningKey::from_bytes(&[1; 32]).verifying_key(),
         };
         let mut request = Request {
+            group: &group,
+            priority: Priority::Normal,
             key: "key".to_owned(),
             payload_bytes: 200,
             deadline_s: None,
@@ -358,7 +401,7 @@ mod tests {
             outcome: None,
         };
         for reply in [json!({"status": 202, "id": "a", "state": "pending"}), reply] {
-            request.apply_reply(&group, &serde_json::from_value(reply).unwrap());
+            request.apply_reply(&serde_json::from_value(reply).unwrap());
         }
         request.outcome
     }

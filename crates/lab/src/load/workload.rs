@@ -53,6 +53,31 @@ pub struct Workload {
     /// Use one HTTP/1.1 connection for each call in flight instead of HTTP/2
     #[arg(long)]
     pub http1: bool,
+    #[arg(long, value_enum, default_value_t)]
+    pub priority: Priority,
+    /// Fraction of single requests that a newly started client sends; above 0, each release too
+    #[arg(long, default_value_t = Self::default().fresh_client_fraction)]
+    pub fresh_client_fraction: f64,
+    /// Sign a catalogue, group after group, with this many requests in flight; replaces --rate and the releases
+    #[arg(long, value_name = "COUNT")]
+    pub bulk_window: Option<usize>,
+    /// Requests in each batch call of the catalogue
+    #[arg(long, default_value_t = Self::default().bulk_batch_size)]
+    pub bulk_batch_size: usize,
+    /// Statements of group-0 in the catalogue; the sizes fall by a power law to 1 for the last group
+    #[arg(long, default_value_t = Self::default().bulk_max_group_size)]
+    pub bulk_max_group_size: usize,
+    /// Most requests of the catalogue that are sent per second [default: no limit]
+    #[arg(long)]
+    pub bulk_rate: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Priority {
+    #[default]
+    Normal,
+    Backfill,
 }
 
 impl Default for Workload {
@@ -71,19 +96,31 @@ impl Default for Workload {
             gateway_timeout_s: frostproof_client::failover::DEFAULT_RESPONSE_TIMEOUT.as_secs_f64(),
             deadline_s: None,
             http1: false,
+            priority: Priority::default(),
+            fresh_client_fraction: 0.0,
+            bulk_window: None,
+            bulk_batch_size: 500,
+            bulk_max_group_size: 100_000,
+            bulk_rate: None,
         }
     }
 }
 
-/// One single request or one release.
+/// One single request or one batch.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Submission {
     /// The scheduled send time, from time zero.
     pub offset: Duration,
-    pub group_index: usize,
-    /// One entry for each request.
-    pub payload_sizes: Vec<usize>,
+    pub items: Vec<SubmissionItem>,
     pub kind: SubmissionKind,
+    /// A client without connections or knowledge of the gateways sends it.
+    pub has_fresh_client: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct SubmissionItem {
+    pub group_index: usize,
+    pub payload_bytes: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -94,6 +131,14 @@ pub enum SubmissionKind {
     /// Submitted again after its result has arrived.
     Repeated,
     Release,
+    /// A batch of a catalogue. Unlike the other kinds, it repeats a request that gets 429.
+    Bulk,
+}
+
+impl SubmissionKind {
+    pub fn is_batch(self) -> bool {
+        matches!(self, Self::Release | Self::Bulk)
+    }
 }
 
 impl Workload {
@@ -113,6 +158,11 @@ impl Workload {
             ("resubmission_fraction", self.resubmission_fraction, 0.0, 1.0),
             ("timeout_s", self.timeout_s, 0.001, MAX_TIME_S),
             ("gateway_timeout_s", self.gateway_timeout_s, 0.001, MAX_TIME_S),
+            ("fresh_client_fraction", self.fresh_client_fraction, 0.0, 1.0),
+            ("bulk_window", self.bulk_window.unwrap_or(1) as f64, 1.0, MAX_REQUEST_COUNT),
+            ("bulk_batch_size", self.bulk_batch_size as f64, 1.0, MAX_RELEASE_SIZE as f64),
+            ("bulk_max_group_size", self.bulk_max_group_size as f64, 1.0, MAX_REQUEST_COUNT),
+            ("bulk_rate", self.bulk_rate.unwrap_or(1.0), 1.0, MAX_REQUEST_COUNT),
         ];
         for (name, value, min, max) in ranges {
             ensure!(
@@ -121,6 +171,13 @@ impl Workload {
             );
         }
         Ok(())
+    }
+
+    pub(super) fn draw_item(&self, group_index: usize, rng: &mut StdRng) -> SubmissionItem {
+        SubmissionItem {
+            group_index,
+            payload_bytes: rng.random_range(self.min_payload_bytes..=self.max_payload_bytes),
+        }
     }
 
     /// Yields the submissions in time order, for a workload that passed `validate`. Group 0 is
@@ -156,12 +213,14 @@ impl Workload {
                 };
                 (kind, rng.sample(groups) as usize - 1, 1)
             };
+            let has_fresh_client = self.fresh_client_fraction > 0.0
+                && (kind.is_batch() || rng.random_bool(self.fresh_client_fraction));
             Some(Submission {
                 offset: Duration::from_secs_f64(time_s),
-                group_index,
-                payload_sizes: (0..request_count)
-                    .map(|_| rng.random_range(self.min_payload_bytes..=self.max_payload_bytes))
-                    .collect(),
+                items: Vec::from_iter(
+                    (0..request_count).map(|_| self.draw_item(group_index, &mut rng)),
+                ),
+                has_fresh_client,
                 kind,
             })
         })
@@ -191,7 +250,10 @@ mod tests {
         assert_eq!(releases.len(), 6);
         assert!(singles.len().abs_diff(54_000) < 1000);
         // The 4,000th harmonic number is 8.87.
-        let busiest_count = singles.iter().filter(|item| item.group_index == 0).count();
+        let busiest_count = singles
+            .iter()
+            .filter(|single| single.items[0].group_index == 0)
+            .count();
         assert!(busiest_count.abs_diff(6088) < 300);
     }
 

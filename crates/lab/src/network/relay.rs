@@ -7,14 +7,17 @@ use frostproof_transport::BoxedStream;
 use futures::{SinkExt, StreamExt, channel::mpsc, future::poll_fn};
 use tokio::{
     io::{AsyncRead, AsyncWriteExt, ReadBuf, ReadHalf, WriteHalf},
-    time::{Instant, sleep, sleep_until, timeout_at},
+    time::{Instant, sleep, timeout_at},
 };
 
 use super::rules::RuleFile;
+use crate::timer::PreciseTimer;
 
 pub(super) const CHUNK_BYTES: usize = 32 << 10;
 /// Plays the part of the TCP window.
 const MAX_IN_FLIGHT_CHUNK_COUNT: usize = 256;
+/// Each small write is a chunk, and a busy link between regions must hold all of one delay.
+const MAX_DELAYED_CHUNK_COUNT: usize = 16 * MAX_IN_FLIGHT_CHUNK_COUNT;
 const HEAL_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const PACKET_BYTES: usize = 1448;
 /// Linux's minimum. It applies to a lost packet that no later packet follows.
@@ -25,6 +28,8 @@ pub(super) struct Link {
     rules: Arc<RuleFile>,
     sender: Arc<str>,
     receiver: Arc<str>,
+    /// Between the regions of the two ends. The rules add to it.
+    round_trip: Duration,
 }
 
 struct Chunk {
@@ -34,21 +39,30 @@ struct Chunk {
 }
 
 impl Link {
-    pub fn new(rules: Arc<RuleFile>, dialer: &str, listener: &str) -> Self {
+    pub fn new(rules: Arc<RuleFile>, dialer: &str, listener: &str, round_trip: Duration) -> Self {
         Self {
             rules,
             sender: dialer.into(),
             receiver: listener.into(),
+            round_trip,
         }
     }
 
     fn reverse_direction(&self) -> Self {
-        Self::new(self.rules.clone(), &self.receiver, &self.sender)
+        Self::new(
+            self.rules.clone(),
+            &self.receiver,
+            &self.sender,
+            self.round_trip,
+        )
     }
 
     pub async fn wait_for_handshake(&self) {
         self.wait_until_healed().await;
         self.reverse_direction().wait_until_healed().await;
+        if !self.round_trip.is_zero() {
+            sleep(self.round_trip).await;
+        }
     }
 
     /// Returns when either end has closed and the other has been told.
@@ -62,7 +76,10 @@ impl Link {
     }
 
     async fn relay_direction(&self, input: ReadHalf<BoxedStream>, output: WriteHalf<BoxedStream>) {
-        let (sender, receiver) = mpsc::channel(MAX_IN_FLIGHT_CHUNK_COUNT);
+        let (sender, receiver) = mpsc::channel(match self.round_trip.is_zero() {
+            true => MAX_IN_FLIGHT_CHUNK_COUNT,
+            false => MAX_DELAYED_CHUNK_COUNT,
+        });
         tokio::join!(
             self.send_chunks(input, sender),
             self.deliver_chunks(receiver, output)
@@ -78,7 +95,7 @@ impl Link {
             let packet_count = bytes.len().div_ceil(PACKET_BYTES) as i32;
             let chunk = Chunk {
                 bytes,
-                arrives_at: transmitted_at + conditions.delay,
+                arrives_at: transmitted_at + self.round_trip / 2 + conditions.delay,
                 is_lost: !rand::random_bool((1.0 - conditions.loss_fraction).powi(packet_count)),
             };
             if chunks.send(chunk).await.is_err() {
@@ -94,6 +111,7 @@ impl Link {
         mut output: WriteHalf<BoxedStream>,
     ) {
         let mut chunks = std::pin::pin!(chunks.peekable());
+        let mut timer = PreciseTimer::default();
         while let Some(mut chunk) = chunks.next().await {
             if chunk.is_lost {
                 // The arrival of the next packet triggers a fast retransmission.
@@ -102,8 +120,13 @@ impl Link {
                 chunk.arrives_at = (next.await.ok().flatten())
                     .map_or(timeout, |next| next.arrives_at.min(timeout));
             }
-            if chunk.arrives_at > Instant::now() {
-                flush_during(&mut output, sleep_until(chunk.arrives_at)).await;
+            let arrival = poll_fn(|context| timer.poll_deadline(context, chunk.arrives_at.into()));
+            if let Err(error) = flush_during(&mut output, arrival).await {
+                eprintln!(
+                    "cannot delay the link from {} to {}: {error}",
+                    self.sender, self.receiver
+                );
+                return;
             }
             flush_during(&mut output, self.wait_until_healed()).await;
             let _ = output.write_all(&chunk.bytes).await;
@@ -172,7 +195,8 @@ mod tests {
             conditions,
         };
         append_link_rule(directory.path(), rule).unwrap();
-        let link = Link::new(Arc::new(RuleFile::new(directory.path())), "a", listener);
+        let rules = Arc::new(RuleFile::new(directory.path()));
+        let link = Link::new(rules, "a", listener, Duration::ZERO);
         let (near, far) = (tokio::io::duplex(4096), tokio::io::duplex(4096));
         tokio::spawn(link.relay_streams(Box::new(near.1), Box::new(far.1)));
         (near.0, far.0, directory)

@@ -67,6 +67,14 @@ pub fn append_link_rule(directory: &Path, rule: LinkRule) -> Result<()> {
     JsonLinesWriter::open(&directory.join(RULE_FILE_NAME))?.append_lines([rule])
 }
 
+pub fn read_link_rules(directory: &Path) -> Result<Vec<LinkRule>> {
+    let path = directory.join(RULE_FILE_NAME);
+    match path.exists() {
+        true => read_json_lines(&path),
+        false => Ok(Vec::new()),
+    }
+}
+
 pub(super) struct RuleFile {
     path: PathBuf,
     cache: Mutex<Cache>,
@@ -98,16 +106,25 @@ impl RuleFile {
                 cache.rules = read_json_lines(&self.path).expect("only the lab writes the rules");
             }
         }
-        let mut total = LinkConditions::default();
-        for rule in &cache.rules {
-            if rule.unix_ms.contains(&unix_ms) && rule.applies_to(sender, receiver) {
-                total.is_cut |= rule.conditions.is_cut;
-                total.delay += rule.conditions.delay;
-                total.loss_fraction += (1.0 - total.loss_fraction) * rule.conditions.loss_fraction;
-                total.seconds_per_byte =
-                    (total.seconds_per_byte).max(rule.conditions.seconds_per_byte);
-            }
-        }
-        total
+        combine_rules(&cache.rules, sender, receiver, unix_ms)
     }
+}
+
+/// Combines the rules that are in force at `unix_ms`.
+pub fn combine_rules(
+    rules: &[LinkRule],
+    sender: &str,
+    receiver: &str,
+    unix_ms: u64,
+) -> LinkConditions {
+    let mut total = LinkConditions::default();
+    for rule in rules {
+        if rule.unix_ms.contains(&unix_ms) && rule.applies_to(sender, receiver) {
+            total.is_cut |= rule.conditions.is_cut;
+            total.delay += rule.conditions.delay;
+            total.loss_fraction += (1.0 - total.loss_fraction) * rule.conditions.loss_fraction;
+            total.seconds_per_byte = (total.seconds_per_byte).max(rule.conditions.seconds_per_byte);
+        }
+    }
+    total
 }

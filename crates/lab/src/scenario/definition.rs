@@ -13,6 +13,7 @@ use crate::{
     directory::{NodeSettings, Topology},
     faults::{Fault, RandomFaults},
     load::Workload,
+    regions::Regions,
 };
 
 const SCENARIO_VERSION: u32 = 1;
@@ -28,6 +29,7 @@ pub struct Scenario {
     pub topology: Topology,
     pub settings: NodeSettings,
     pub round_trip_ms: f64,
+    pub regions: Option<Regions>,
     /// As `up --record`.
     pub record: bool,
     /// Scrapes every node each second, which costs the nodes CPU time.
@@ -40,6 +42,7 @@ pub struct Scenario {
     pub load: Workload,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub bursts: Vec<Burst>,
+    pub backfill: Option<Backfill>,
     /// Seconds for which the cluster is measured without load. They come last, because signers
     /// fill their nonce pools for a while after their start.
     pub idle_s: f64,
@@ -76,6 +79,15 @@ pub struct Burst {
     pub at_s: f64,
     /// Each client sends `load` over its own connections.
     pub client_count: NonZeroU64,
+    pub load: Workload,
+}
+
+/// A bulk load that another client sends from `at_s` until the end of the measured load.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Backfill {
+    pub at_s: f64,
+    /// For its `duration_s`, it first runs alone, before the warm-up.
     pub load: Workload,
 }
 
@@ -146,6 +158,18 @@ impl Scenario {
             "version is {version}, but this release reads scenario version {SCENARIO_VERSION}"
         );
         self.load.validate()?;
+        self.regions.as_ref().map_or(Ok(()), Regions::validate)?;
+        if let Some(Backfill { at_s, load }) = &self.backfill {
+            ensure!(
+                (0.0..self.load.duration_s).contains(at_s),
+                "backfill.at_s is {at_s}: expected a time within load.duration_s"
+            );
+            ensure!(
+                load.bulk_window.is_some(),
+                "backfill.load.bulk_window is missing"
+            );
+            load.validate().context("backfill")?;
+        }
         for Burst { name, load, .. } in &self.bursts {
             ensure!(load.group.is_some(), "burst {name}: load.group is missing");
             load.validate().with_context(|| format!("burst {name}"))?;
@@ -178,6 +202,10 @@ impl Scenario {
         self.load.release_interval_s *= factor;
         for burst in &mut self.bursts {
             burst.at_s *= factor;
+        }
+        if let Some(backfill) = &mut self.backfill {
+            backfill.at_s *= factor;
+            backfill.load.duration_s *= factor;
         }
         for fault in &mut self.faults {
             fault.at_s *= factor;

@@ -7,15 +7,18 @@ use serde::{Deserialize, Serialize};
 use crate::{
     faults::{Fault, FaultRecord},
     load::{LoadReport, Outcome, Percentiles, Sample},
+    stats::sum_metric,
     usage::Usage,
 };
 
 /// A fault can delay the requests in flight, and those sent soon after it has ended.
-const FAULT_WINDOW_LEAD_S: f64 = 1.0;
+pub(super) const FAULT_WINDOW_LEAD_S: f64 = 1.0;
 const FAULT_WINDOW_TAIL_S: f64 = 3.0;
 /// The time that the cluster gets to route around a lasting fault.
 const FAULT_SETTLING_S: f64 = 1.0;
 const RATE_WINDOW_S: usize = 5;
+const DISPATCHES_METRIC: &str = "frostproof_dispatches_total";
+const REDISPATCHES_METRIC: &str = "frostproof_redispatches_total";
 
 /// `None`, or `null` in JSON, is infinite. A figure that was not measured is absent.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -48,6 +51,8 @@ impl Figures {
 
     pub(super) fn add_load(&mut self, load: &LoadReport) {
         self.insert_percentiles("latency", load.latency);
+        self.insert_percentiles("fresh_latency", load.fresh_latency);
+        self.insert("load_group_count", load.group_count as f64);
         self.insert_percentiles("release_latency", load.release_latency);
         self.insert("send_delay.p99_ms", load.send_delay.p99_ms);
         self.insert("signed_per_s", load.signed_per_s);
@@ -72,7 +77,7 @@ impl Figures {
             return;
         }
         let (mut during, mut between) = (Vec::new(), Vec::new());
-        for sample in singles {
+        for sample in singles.into_iter().filter(|sample| sample.is_ordinary()) {
             let is_concurrent = |release: &&&Sample| {
                 (release.offset..release.offset + release.elapsed).contains(&sample.offset)
             };
@@ -96,7 +101,7 @@ impl Figures {
     ) {
         let compute_latency = |is_included: &dyn Fn(&f64) -> bool| -> Percentiles {
             (load.samples.iter())
-                .filter(|sample| !sample.is_release && is_included(&sample.offset.as_secs_f64()))
+                .filter(|sample| sample.is_ordinary() && is_included(&sample.offset.as_secs_f64()))
                 .collect()
         };
         let windows = Vec::from_iter(faults.iter().filter_map(|fault| {
@@ -113,9 +118,21 @@ impl Figures {
             "latency_before_faults",
             compute_latency(&|offset_s| *offset_s < first_s),
         );
-        let control = compute_latency(&|offset_s| {
+        let is_control = |offset_s: &f64| {
             !(windows.iter()).any(|(_, affected_s, _)| affected_s.contains(offset_s))
-        });
+        };
+        let compute_fresh_latency = |is_included: &dyn Fn(&f64) -> bool| -> Percentiles {
+            (load.samples.iter())
+                .filter(|sample| {
+                    sample.is_fresh_single() && is_included(&sample.offset.as_secs_f64())
+                })
+                .collect()
+        };
+        let (control, fresh_control) = (
+            compute_latency(&is_control),
+            compute_fresh_latency(&is_control),
+        );
+        self.insert_percentiles("fresh_control", fresh_control);
         self.insert_percentiles("control", control);
         for (name, affected_s, settled_s) in &windows {
             let affected = compute_latency(&|offset_s| affected_s.contains(offset_s));
@@ -123,6 +140,11 @@ impl Figures {
             self.insert(
                 format!("{name}.added_wait_ms"),
                 affected.max_ms - control.p50_ms,
+            );
+            let fresh = compute_fresh_latency(&|offset_s| affected_s.contains(offset_s));
+            self.insert(
+                format!("{name}.fresh_added_wait_ms"),
+                fresh.max_ms - fresh_control.p50_ms,
             );
             self.insert(format!("{name}.settled_p99_ms"), settled.p99_ms);
             self.insert(format!("{name}.settled_p999_ms"), settled.p999_ms);
@@ -139,8 +161,13 @@ impl Figures {
     }
 
     /// `nodes` is by role. Only the nodes count toward `cpu_ms_per_signature`.
-    pub(super) fn add_usage(&mut self, nodes: &BTreeMap<String, Usage>, load_generator_cpu_s: f64) {
-        let ms_per_cpu_s = 1000.0 / self.get_value("signed_count");
+    pub(super) fn add_usage(
+        &mut self,
+        nodes: &BTreeMap<String, Usage>,
+        load_generator_cpu_s: f64,
+        signed_count: usize,
+    ) {
+        let ms_per_cpu_s = 1000.0 / signed_count as f64;
         let mut total = Usage::default();
         for (role, usage) in nodes {
             total.add_usage(usage);
@@ -159,6 +186,25 @@ impl Figures {
         self.insert(
             "load_generator.cpu_ms_per_signature",
             load_generator_cpu_s * ms_per_cpu_s,
+        );
+    }
+
+    /// Takes each gateway's metrics before and after the load. The counts of a gateway that restarted
+    /// or did not answer are partly or wholly missing.
+    pub(super) fn add_dispatches(&mut self, before: &[Option<String>], after: &[Option<String>]) {
+        let [count, repeated_count] = [DISPATCHES_METRIC, REDISPATCHES_METRIC].map(|name| {
+            let increases = before.iter().zip(after).filter_map(|(before, after)| {
+                let [before, after] =
+                    [before.as_ref()?, after.as_ref()?].map(|text| sum_metric(text, name));
+                Some(after.checked_sub(before).unwrap_or(after))
+            });
+            increases.sum::<u64>() as f64
+        });
+        self.insert("dispatch_count", count);
+        self.insert("repeated_dispatch_count", repeated_count);
+        self.insert(
+            "repeated_dispatches_per_request",
+            repeated_count / (count - repeated_count),
         );
     }
 

@@ -6,6 +6,7 @@ mod capacity;
 mod conduct;
 mod definition;
 mod figures;
+mod floor;
 mod peers;
 mod prefill;
 mod report;
@@ -34,6 +35,9 @@ pub const NAMED_SCENARIOS: &[(&str, &str)] = include_scenarios![
     "capacity",
     "single-group",
     "zone-loss-wave",
+    "region-wave",
+    "bulk",
+    "bulk-wave",
     "failover",
     "zone-failover",
     "slow-machine",
@@ -88,7 +92,7 @@ mod tests {
                 .unwrap();
             target_ids.extend(scenario.targets.into_iter().map(|target| target.id));
         }
-        for number in 1..=17 {
+        for number in 1..=21 {
             assert!(target_ids.contains(&format!("T{number}")), "T{number}");
         }
     }

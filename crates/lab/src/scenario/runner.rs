@@ -17,7 +17,7 @@ use tokio::{task::block_in_place, time::sleep};
 
 use super::{
     Figures, REPORT_VERSION, Report, Scenario, capacity::search_capacity, definition::Burst,
-    peers::insert_peer_figures, prefill::History,
+    floor::FloorModel, peers::insert_peer_figures, prefill::History,
 };
 use crate::{
     adversary::{BehaviorEntry, validate_behaviors},
@@ -30,6 +30,8 @@ use crate::{
     faults::{Fault, FaultRecord, inject_faults, validate_faults},
     harness::{Harness, StartOptions},
     load::{LoadOptions, LoadReport, LoadTarget, Outcome, Workload, run_load},
+    network::read_link_rules,
+    regions::{get_registry_region, move_leader},
     stats::{SHARE_VERIFICATIONS_METRIC, Scraper, sum_metric},
     usage::{Usage, read_machine_cpu_s},
 };
@@ -138,6 +140,7 @@ impl Plan {
             signer_program,
             behaviors: self.behaviors.clone(),
             round_trip_ms: self.scenario.round_trip_ms,
+            regions: self.scenario.regions.clone(),
             record: self.scenario.record,
             host: None,
             faults: self.faults.clone(),
@@ -158,6 +161,10 @@ impl Plan {
         ensure!(
             start_unix_ms.is_some() || (self.behaviors.is_empty() && self.faults.is_empty()),
             "the scenario has behaviors or faults, so it needs --attach-at with the time of `arm`"
+        );
+        ensure!(
+            self.scenario.regions.is_none() && self.scenario.backfill.is_none(),
+            "the scenario has regions or a backfill, which need a cluster that `run` starts itself"
         );
         self.finish_report(self.run_stages(None, start_unix_ms).await?)
     }
@@ -201,6 +208,15 @@ impl Run<'_> {
             release_size: 0,
             ..scenario.load.clone()
         };
+        if let Some(backfill) = &scenario.backfill {
+            let load = self.offer_load(&backfill.load, scenario.seed, None).await?;
+            eprintln!("backfill alone: {:.0}/s", load.signed_per_s);
+            self.record_violations(&load);
+            (self.figures).insert("backfill.alone_signed_per_s", load.signed_per_s);
+        }
+        if let Some((harness, regions)) = self.harness.zip(scenario.regions.as_ref()) {
+            move_leader(harness, regions.first_leader).await?;
+        }
         if scenario.warm_up_s > 0.0 {
             // As on one machine, the warm-up directly precedes the measured load.
             if let Some(start_unix_ms) = start_unix_ms.filter(|_| scenario.capacity.is_none()) {
@@ -263,6 +279,31 @@ impl Run<'_> {
             .await
     }
 
+    async fn offer_backfill(&self, zero_unix_ms: u64) -> Result<Option<LoadReport>> {
+        let scenario = &self.plan.scenario;
+        let Some(backfill) = &scenario.backfill else {
+            return Ok(None);
+        };
+        let workload = Workload {
+            duration_s: scenario.load.duration_s - backfill.at_s,
+            ..backfill.load.clone()
+        };
+        let start_unix_ms = zero_unix_ms + (backfill.at_s * 1000.0) as u64;
+        let load = self.offer_load(&workload, scenario.seed, Some(start_unix_ms));
+        load.await.map(Some)
+    }
+
+    async fn record_leader_region(&mut self, figure: &str) -> Result<()> {
+        if let Some(harness) = self
+            .harness
+            .filter(|_| self.plan.scenario.regions.is_some())
+        {
+            let region = get_registry_region(&harness.wait_for_leader().await?);
+            (self.figures).insert(figure, region.map_or(f64::NAN, |region| region as f64));
+        }
+        Ok(())
+    }
+
     fn record_violations(&mut self, load: &LoadReport) {
         for (outcome, count) in &load.outcome_counts {
             if Outcome::is_violation(*outcome) {
@@ -287,10 +328,13 @@ impl Run<'_> {
             "measuring {:.0}/s for {} s",
             workload.rate, workload.duration_s
         );
+        let scraper = Scraper::new()?;
+        let gateways = &cluster.nodes[..cluster.gateway_urls.len()];
+        let initial_metrics = scraper.scrape_nodes(gateways).await;
+        self.record_leader_region("leader_region.initial").await?;
         let zero_unix_ms = start_unix_ms.unwrap_or(get_unix_ms() + START_DELAY_MS);
         let end_unix_ms = zero_unix_ms + (workload.duration_s * 1000.0) as u64;
         write_time_zero(&cluster.directory, zero_unix_ms)?;
-        let scraper = Scraper::new()?;
         let inject = async {
             match self.harness {
                 Some(harness) => inject_faults(harness, faults, zero_unix_ms, end_unix_ms).await,
@@ -301,7 +345,7 @@ impl Run<'_> {
                 }))),
             }
         };
-        let ((load, figures), burst_loads, fault_records, verification_totals) = tokio::try_join!(
+        let ((load, backfill_load, figures), burst_loads, fault_records, verification_totals) = tokio::try_join!(
             self.offer_metered_load(workload, zero_unix_ms),
             try_join_all(
                 (scenario.bursts.iter()).map(|burst| self.offer_burst(burst, zero_unix_ms))
@@ -310,13 +354,32 @@ impl Run<'_> {
             self.sample_each_second(&scraper, zero_unix_ms, end_unix_ms),
         )?;
         self.record_violations(&load);
-        for burst_load in burst_loads.iter().flatten() {
-            self.record_violations(burst_load);
+        for other_load in burst_loads.iter().flatten().chain(&backfill_load) {
+            self.record_violations(other_load);
         }
         self.figures.0.extend(figures.0);
         self.figures
             .add_bursts(&load, &scenario.bursts, &burst_loads);
         self.figures.add_faults(&load, faults, &fault_records);
+        if let Some((backfill, backfill_load)) = scenario.backfill.as_ref().zip(backfill_load) {
+            (self.figures).add_backfill(&load, &backfill_load, backfill.at_s);
+        }
+        (self.figures).add_dispatches(&initial_metrics, &scraper.scrape_nodes(gateways).await);
+        self.record_leader_region("leader_region.final").await?;
+        let mut load_json = serde_json::to_value(&load)?;
+        if let Some(regions) = &scenario.regions {
+            let model = FloorModel {
+                cluster,
+                regions,
+                distant_round_trip_ms: scenario.round_trip_ms,
+                threshold: scenario.topology.threshold.into(),
+                link_rules: &read_link_rules(&cluster.directory)?,
+                fault_records: &fault_records,
+            };
+            let floors_ms = block_in_place(|| model.compute_floors_ms(&load));
+            load_json["floor_ms_by_second"] =
+                self.figures.add_floors(&load, &floors_ms, faults).into();
+        }
         self.figures.add_share_verifications(&verification_totals);
         self.figures.insert("round_trip_ms", scenario.round_trip_ms);
         self.figures.insert("duration_s", workload.duration_s);
@@ -371,7 +434,7 @@ impl Run<'_> {
             check: None,
             targets: Vec::new(),
             figures: self.figures,
-            load: serde_json::to_value(load)?,
+            load: load_json,
             faults: fault_records,
             exclusions,
             equivocations: client.list_equivocations().await?,
@@ -383,12 +446,12 @@ impl Run<'_> {
         })
     }
 
-    /// Runs the load, and measures CPU time until its last result.
+    /// Runs the load and any backfill, and measures CPU time until their last result.
     async fn offer_metered_load(
         &self,
         workload: &Workload,
         zero_unix_ms: u64,
-    ) -> Result<(LoadReport, Figures)> {
+    ) -> Result<(LoadReport, Option<LoadReport>, Figures)> {
         let read_own_cpu_s = || {
             Usage::read_process(std::process::id())
                 .unwrap_or_default()
@@ -397,9 +460,10 @@ impl Run<'_> {
         self.harness.inspect(|harness| harness.reset_usage());
         let (started_at, initial_own_s, initial_machine_s) =
             (Instant::now(), read_own_cpu_s(), read_machine_cpu_s()?);
-        let load = self
-            .offer_load(workload, self.plan.scenario.seed, Some(zero_unix_ms))
-            .await?;
+        let (load, backfill_load) = tokio::try_join!(
+            self.offer_load(workload, self.plan.scenario.seed, Some(zero_unix_ms)),
+            self.offer_backfill(zero_unix_ms),
+        )?;
         let mut figures = Figures::default();
         figures.add_load(&load);
         if let Some(harness) = self.harness {
@@ -410,14 +474,16 @@ impl Run<'_> {
             let usage = harness.measure_usage();
             let nodes_s: f64 = usage.values().map(Usage::get_cpu_s).sum();
             let elapsed_s = started_at.elapsed().as_secs_f64();
-            figures.add_usage(&usage, own_s);
+            let loads = backfill_load.iter().chain([&load]);
+            let signed_count = loads.map(|load| load.get_count(Outcome::Signed)).sum();
+            figures.add_usage(&usage, own_s, signed_count);
             figures.insert("node_cores", nodes_s / elapsed_s);
             figures.insert(
                 "other_cores",
                 ((machine_s - nodes_s - own_s) / elapsed_s).max(0.0),
             );
         }
-        Ok((load, figures))
+        Ok((load, backfill_load, figures))
     }
 
     /// Tracks peak memory. With `sample_metrics`, returns the cumulative share verifications.

@@ -220,6 +220,46 @@ async fn equivocation_flood_scenario_leaves_one_proof_and_no_case() {
 }
 
 #[tokio::test]
+async fn no_wait_in_the_regions_is_below_its_floor() {
+    let arguments = "region-wave --groups 2 --duration-s 3 --set behaviors=[] --set faults=[] \
+        --set regions.clients=[2] --set load.release_size=0 --set load.fresh_client_fraction=0.5";
+    let figures = run_small_scenario(arguments).await;
+    let get_figure = |name: &str| figures[name].as_f64().unwrap();
+    // The one gateway and the nearest coordinator are in region 0.
+    assert_eq!(get_figure("floor.p50_ms"), 140.0 + 80.0);
+    assert!(get_figure("above_floor.p50_ms") >= 0.0, "{figures}");
+    // A fresh client first connects.
+    assert!(get_figure("fresh_latency.p50_ms") >= 2.0 * 140.0 + 80.0);
+}
+
+#[tokio::test]
+async fn backfill_beside_the_wave_is_signed_and_counted() {
+    let arguments = "bulk-wave --groups 8 --duration-s 3 --set behaviors=[] --set faults=[] \
+        --set load.release_size=0 --set backfill.load.bulk_window=200 \
+        --set backfill.load.bulk_batch_size=100 --set backfill.load.bulk_max_group_size=30";
+    let figures = run_small_scenario(arguments).await;
+    assert_eq!(figures["backfill.group_count"], 8.0);
+    assert_eq!(figures["backfill.unsigned_count"], 0.0);
+    let get_figure = |name: &str| figures[name].as_f64().unwrap();
+    assert!(get_figure("dispatch_count") >= get_figure("signed_count") + 200.0);
+}
+
+#[tokio::test]
+async fn bulk_load_repeats_the_requests_that_get_429() {
+    let directory = TestDirectory::create();
+    let arguments = "run bulk --dir . --groups 1 --signers 15 --gateways 1 --duration-s 0.5 --json - \
+        --set warm_up_s=0 --set load.bulk_window=100 \
+        --set settings.gateway.http.admission.max_pending_requests_per_group=80";
+    let report = run_json_command(&directory.get_path(), arguments).await;
+    assert_eq!(
+        report["figures"]["signed_count"].as_f64(),
+        report["load"]["request_count"].as_f64()
+    );
+    let history = fs::read_to_string(directory.get_path().join("history.jsonl")).unwrap();
+    assert!(history.contains(r#""status":429"#));
+}
+
+#[tokio::test]
 async fn hub_forger_scenario_stores_nothing() {
     let arguments = "hub-forger --groups 100 --set topology.hub_groups=100 --duration-s 15";
     let figures = run_small_scenario(arguments).await;

@@ -223,6 +223,7 @@ impl NewNode {
             &cluster.cluster.directory,
             &self.node,
             &options,
+            None,
         );
         cluster.supervise(|supervisor| supervisor.add_node(self.node.clone(), command))
     }
