@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Run lab scenarios for several builds alternately, and print each figure with its verdict.
 
-Round 0 is the reference point. Each later round draws the rate, the Zipf exponent, the round trip
-and the release size. A run whose report is already in the output directory is only printed.
+Round 0 is the reference point. Each later round draws the rate, the Zipf exponent, the round trip,
+the release size and the regions. A run whose report is in the output directory is only printed.
 """
 
 import argparse
@@ -25,7 +25,10 @@ REFERENCE_ROUND_TRIP_MS = 80
 # In the order of their importance.
 DEFAULT_SCENARIOS = [
     "zone-loss-wave",
+    "region-wave",
     "wave",
+    "bulk-wave",
+    "bulk",
     "many-cheaters",
     "cheaters-in-failover",
     "failover",
@@ -44,7 +47,13 @@ DEFAULT_SCENARIOS = [
     "capacity",
     "single-group",
 ]
-CONTEXT_FIGURES = {"p50": "latency.p50_ms", "p99": "latency.p99_ms", "cores": "node_cores"}
+CONTEXT_FIGURES = {
+    "p50": "latency.p50_ms",
+    "p99": "latency.p99_ms",
+    "signed/s": "signed_per_s",
+    "repeated dispatches": "repeated_dispatches_per_request",
+    "cores": "node_cores",
+}
 VERDICTS = {True: "met", False: "MISSED", None: "not measured"}
 
 Table = dict[str, Any]
@@ -86,6 +95,12 @@ def draw_settings(scenario: Table, generator: random.Random) -> Table:
         settings["round_trip_ms"] = generator.randint(20, 200)
     if release_size := load.get("release_size"):
         settings["load.release_size"] = generator.randint(release_size // 5, release_size)
+    if "regions" in scenario:
+        settings["regions.round_trips_ms"] = generator.sample(
+            scenario["regions"]["round_trips_ms"], 3
+        )
+        settings["regions.clients"] = generator.choice([[0], [1], [2], [0, 1, 2]])
+        settings["regions.first_leader"] = generator.randrange(3)
     return settings
 
 
@@ -97,7 +112,7 @@ def adjust_limit(target: Table, round_trip_ms: float) -> Table:
     """
     limit = target.get("at_most")
     difference_ms = round_trip_ms - REFERENCE_ROUND_TRIP_MS
-    covers_failover = target["figure"].endswith("added_wait_ms") or (
+    covers_failover = (target["id"] != "T19" and target["figure"].endswith("added_wait_ms")) or (
         target["id"] == "T14" and target["figure"] == "latency.p999_ms"
     )
     if difference_ms > 0 and covers_failover:
