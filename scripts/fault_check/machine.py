@@ -11,7 +11,6 @@ import sys
 import tarfile
 import time
 import urllib.error
-import urllib.error
 import urllib.request
 from collections.abc import Callable
 from pathlib import Path
