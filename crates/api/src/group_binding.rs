@@ -63,19 +63,22 @@ pub(crate) fn create_unlisted_group_problem(id: &str) -> Problem {
     Problem::new(ErrorCode::ManifestMismatch, detail)
 }
 
+/// Returns the mask of the members that have not enrolled.
 pub(crate) fn check_group_ready(
     manifest: &Manifest,
     reader: &StoreReader,
     group: &Group,
-) -> Result<(), Problem> {
-    match summarize_names(&reader.list_unenrolled_members(manifest, group)?) {
-        None => Ok(()),
-        Some(names) => {
-            let detail = format!(
-                "group {} waits for the enrollment of {names}",
-                group.get_id()
-            );
-            Err(Problem::new(ErrorCode::GroupNotReady, detail))
-        }
-    }
+) -> Result<u64, Problem> {
+    let enrollment = reader.get_group_enrollment(manifest, group)?;
+    let count = match enrollment.missing_count {
+        0 => return Ok(enrollment.unenrolled_mask),
+        count if count == enrollment.unenrolled_mask.count_ones() as usize => String::new(),
+        count => format!("{count} of "),
+    };
+    let names = summarize_names(enrollment.iter_unenrolled_names(group)).unwrap_or_default();
+    let detail = format!(
+        "group {} waits for the enrollment of {count}{names}",
+        group.get_id()
+    );
+    Err(Problem::new(ErrorCode::GroupNotReady, detail))
 }

@@ -107,8 +107,10 @@ struct PendingFields {
 impl PendingFields {
     fn new(local_state: &LocalState, group: &Group) -> Self {
         let view = local_state.get_cluster_view();
+        let unenrolled_mask =
+            (local_state.reader).get_unenrolled_mask_if_ready(&local_state.get_manifest(), group);
         let (cause, detail) = match view
-            .get_availability(group, &local_state.reader)
+            .get_availability(group, &local_state.reader, unenrolled_mask)
             .find_obstacle()
         {
             Some(obstacle) => obstacle,

@@ -19,6 +19,7 @@ mod machine;
 mod member_mask;
 mod message;
 mod metrics;
+mod omissions;
 mod requests;
 mod retry_budget;
 mod round;

@@ -113,6 +113,7 @@ impl Announcements {
     }
 
     pub(crate) fn announce_to_coordinator(&self, context: &mut Context, key: PublicKey, term: u64) {
+        context.omissions.reset_coordinator(&key);
         let bans = self.bans.iter().map(|ban| GatewayToCoordinator::Banned {
             coordinator_key: ban.coordinator_key,
         });

@@ -13,7 +13,7 @@ use frostproof_protocol::{
 };
 use frostproof_store::{Command, Outcome, RequestResult, StoreReader};
 
-use crate::{Document, Metrics};
+use crate::{Document, Metrics, omissions::Omissions};
 
 /// Exceeds the longest supported round trip, 3 s.
 const PING_TIMEOUT: Duration = Duration::from_secs(4);
@@ -43,7 +43,7 @@ pub(crate) struct Context {
     /// A secret that is derived from the node key.
     pub(crate) nonce_seed: Hash,
     pub(crate) metrics: Metrics,
-    /// Only for what the store keeps in memory.
+    /// Only for what the store keeps in memory, or caches.
     pub(crate) reader: StoreReader,
     pub(crate) now: Now,
     pub(crate) outputs: VecDeque<Output>,
@@ -51,6 +51,7 @@ pub(crate) struct Context {
     pub(crate) connected_signers: BTreeSet<PublicKey>,
     /// For each connected signer that has sent nothing since the leader pinged it, the time of that ping.
     pub(crate) ping_times: HashMap<PublicKey, Duration>,
+    pub(crate) omissions: Omissions,
     pub(crate) excluded_masks: HashMap<Hash, u64>,
     /// Includes bans that are proven but not committed yet.
     pub(crate) banned_coordinators: HashSet<PublicKey>,

@@ -71,6 +71,7 @@ impl Gateway {
             connected_coordinators: BTreeSet::new(),
             connected_signers: BTreeSet::new(),
             ping_times: HashMap::new(),
+            omissions: Default::default(),
             excluded_masks: HashMap::new(),
             banned_coordinators: HashSet::new(),
         };

@@ -14,6 +14,7 @@ mod gateway;
 mod handover;
 mod hooks;
 mod metrics;
+mod omissions;
 mod reports;
 mod timekeeper;
 mod verification;

@@ -48,6 +48,11 @@ impl GroupDescriptor {
         self.get_fault_tolerance() + 1
     }
 
+    /// Returns max(t, 2f + 1). So many enrolled members can sign, and f + 1 of them are honest accusers.
+    pub fn get_required_enrollment_count(&self) -> usize {
+        usize::from(self.threshold).max(2 * self.get_fault_tolerance() + 1)
+    }
+
     /// Returns the mask of all members, in which bit i is member index i.
     pub fn get_member_mask(&self) -> u64 {
         !u64::MAX.unbounded_shl(self.members.len() as u32)

@@ -28,7 +28,7 @@ pub struct ClusterView {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, BorshSerialize, BorshDeserialize)]
 pub struct Outage {
     pub state: OutageKind,
-    /// What a declining member answers, or `retired`.
+    /// What a declining member answers, `retired` or `not_enrolled`.
     pub reason: Option<String>,
     /// Zero if it is not known.
     pub since_unix_ms: u64,
@@ -65,6 +65,7 @@ pub struct GroupAvailability<'a> {
     view: &'a ClusterView,
     group: &'a Group,
     excluded_mask: u64,
+    unenrolled_mask: u64,
 }
 
 impl ClusterView {
@@ -81,11 +82,13 @@ impl ClusterView {
         &'a self,
         group: &'a Group,
         reader: &StoreReader,
+        unenrolled_mask: u64,
     ) -> GroupAvailability<'a> {
         GroupAvailability {
             view: self,
             group,
             excluded_mask: reader.get_excluded_mask(&group.descriptor_hash),
+            unenrolled_mask,
         }
     }
 }
@@ -101,13 +104,16 @@ impl GroupAvailability<'_> {
     }
 
     fn get_outage_by_index(&self, index: usize) -> Option<&Outage> {
-        static RETIREMENT: LazyLock<Outage> = LazyLock::new(|| Outage {
-            state: OutageKind::Offline,
-            reason: Some("retired".to_owned()),
-            since_unix_ms: 0,
+        static OUTAGES: LazyLock<[Outage; 2]> = LazyLock::new(|| {
+            ["retired", "not_enrolled"].map(|reason| Outage {
+                state: OutageKind::Offline,
+                reason: Some(reason.to_owned()),
+                since_unix_ms: 0,
+            })
         });
-        if self.group.retired_member_mask >> index & 1 == 1 {
-            return Some(&RETIREMENT);
+        let masks = [self.group.retired_member_mask, self.unenrolled_mask];
+        if let Some(cause_index) = masks.iter().position(|mask| mask >> index & 1 == 1) {
+            return Some(&OUTAGES[cause_index]);
         }
         let member = &self.group.member_names[index];
         (self.view.offline_signers.get(member)).or_else(|| {

@@ -14,6 +14,7 @@ mod cluster_view;
 mod command;
 mod completeness;
 mod editions;
+mod enrollments;
 mod group_binding;
 mod keys;
 mod listing;
@@ -36,6 +37,7 @@ pub use cluster_view::{
 };
 pub use command::{COMMAND_VERSION, Command, Response};
 pub use editions::{EditionCommands, EditionHead, PublicationId, RecordChange, StoredEdition};
+pub use enrollments::GroupEnrollment;
 pub use group_binding::GroupBinding;
 pub use listing::{Page, RequestFilter, RequestState};
 pub use load_table::{LoadTable, PendingLoad, PriorityLoads};

@@ -96,6 +96,8 @@ impl<B: Backend> Store<B> {
             running_time,
             events: Vec::new(),
         };
+        let has_enrollment =
+            (commands.iter()).any(|command| matches!(command, Command::SaveEnrollment(_)));
         let responses = commands
             .into_iter()
             .map(|command| applier.apply(command))
@@ -131,6 +133,7 @@ impl<B: Backend> Store<B> {
 
         // After the commit: a request that has left the working set must be readable from the backend.
         let mut working_set = self.reader.lock();
+        working_set.enrollments.revision += u64::from(has_enrollment);
         working_set.totals = totals;
         working_set.running_time = running_time;
         working_set.command_version = command_version;

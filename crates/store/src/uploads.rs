@@ -4,7 +4,7 @@ use std::{collections::HashSet, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use frostproof_protocol::{Enrollment, Group, Hash, Manifest, Name, PublicKey, Signed};
+use frostproof_protocol::{Enrollment, PublicKey, Signed};
 
 use crate::{Response, StoreReader, apply::Applier, keys::Table};
 
@@ -69,51 +69,5 @@ impl StoreReader {
     ) -> io::Result<Option<Signed<Enrollment>>> {
         self.backend
             .read(&Table::Enrollment.build_key(operator_key))
-    }
-
-    /// Returns an enrollment, from `manifest` or an upload, in which the signer accepts the descriptor.
-    pub fn find_enrollment(
-        &self,
-        manifest: &Manifest,
-        operator_key: &PublicKey,
-        descriptor_hash: &Hash,
-    ) -> io::Result<Option<Signed<Enrollment>>> {
-        let is_accepting = |enrollment: &Signed<Enrollment>| {
-            enrollment.body.descriptor_hashes.contains(descriptor_hash)
-        };
-        match manifest
-            .get_signer(operator_key)
-            .and_then(|signer| signer.enrollment.as_ref())
-        {
-            Some(listed) if is_accepting(listed) => Ok(Some(listed.clone())),
-            _ => Ok(self
-                .get_uploaded_enrollment(operator_key)?
-                .filter(is_accepting)),
-        }
-    }
-
-    /// Returns the members that `group` waits for. Evidence against them could not be checked (P3).
-    pub fn list_unenrolled_members(
-        &self,
-        manifest: &Manifest,
-        group: &Group,
-    ) -> io::Result<Vec<Name>> {
-        let (descriptor_hash, serial) = (group.descriptor_hash, manifest.get_document().serial);
-        let mut names = Vec::new();
-        if self.lock().enrolled_serials.get(&descriptor_hash) == Some(&serial) {
-            return Ok(names);
-        }
-        for (member, name) in group.descriptor.members.iter().zip(&group.member_names) {
-            if self
-                .find_enrollment(manifest, &member.operator_key, &descriptor_hash)?
-                .is_none()
-            {
-                names.push(name.clone());
-            }
-        }
-        if names.is_empty() {
-            self.lock().enrolled_serials.insert(descriptor_hash, serial);
-        }
-        Ok(names)
     }
 }

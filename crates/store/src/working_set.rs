@@ -12,6 +12,7 @@ use crate::{
     LoadTable, Outcome, Request, RequestOrigin, RetentionPolicy, TokenRecord, Totals,
     activity::Activity,
     backend::{Backend, Order},
+    enrollments::EnrollmentCache,
     group_binding::load_group_bindings,
     keys::{Table, parse_sequence},
     records::StoredHeader,
@@ -73,8 +74,7 @@ pub(crate) struct WorkingSet {
     pub(crate) pending: HashMap<RequestId, PendingRequest>,
     pub(crate) pending_order: BTreeMap<u64, RequestId>,
     pub(crate) loads: LoadTable,
-    /// A cache: by descriptor hash, the serial of the last manifest with which all members had enrolled.
-    pub(crate) enrolled_serials: HashMap<Hash, u64>,
+    pub(crate) enrollments: EnrollmentCache,
     pub(crate) group_bindings: HashMap<Name, GroupBinding>,
     pub(crate) cases: BTreeMap<CaseKey, Arc<CaseRecord>>,
     pub(crate) case_answers: HashMap<CaseKey, Arc<CaseAnswers>>,

@@ -245,7 +245,11 @@ impl<Call> Acceptor<Call> {
 
     fn check_limits(&self, request: &ValidRequest) -> Result<(), Problem> {
         let group = request.group.get_id();
-        let availability = (self.cluster_view).get_availability(&request.group, &self.reader);
+        let availability = (self.cluster_view).get_availability(
+            &request.group,
+            &self.reader,
+            request.unenrolled_mask,
+        );
         let request = AdmissionRequest {
             priority: request.fields.priority,
             size_bytes: request.fields.statement.get_size_bytes(),

@@ -30,6 +30,7 @@ pub struct Submission {
 pub(super) struct ValidRequest {
     pub id: RequestId,
     pub group: Arc<Group>,
+    pub unenrolled_mask: u64,
     /// Of the manifest.
     pub group_count: usize,
     pub fields: NewRequest,
@@ -67,7 +68,7 @@ impl Submission {
         let id = derived_id.unwrap_or_else(|| RequestId(rng.random()));
         let request = group.and_then(|group| {
             check_group_settings(&group, &fields)?;
-            check_group_ready(manifest, reader, &group)?;
+            let unenrolled_mask = check_group_ready(manifest, reader, &group)?;
             authorizer
                 .check_authorization(&group, statement_hash, fields.authorization)
                 .map_err(|problem| {
@@ -82,6 +83,7 @@ impl Submission {
             Ok(ValidRequest {
                 id,
                 group,
+                unenrolled_mask,
                 group_count: manifest.get_groups().len(),
                 fields,
                 statement_hash,

@@ -51,9 +51,9 @@ struct MemberView {
     excluded: bool,
     /// `active`, `excluded`, `offline`, `declining` or `silent`.
     state: &'static str,
-    /// What a declining member answers, or `retired`.
+    /// What a declining member answers. For an offline one, `retired`, `not_enrolled` or null.
     reason: Option<String>,
-    /// When `state` began. Null for an active or retired member.
+    /// When `state` began. Null for an active, retired or unenrolled member.
     since_unix_ms: Option<u64>,
 }
 
@@ -70,10 +70,12 @@ impl GroupView {
             });
         }
         let view = state.get_cluster_view();
-        let availability = view.get_availability(group, reader);
+        let manifest = state.get_manifest();
+        let unenrolled_mask = reader.get_unenrolled_mask(&manifest, group).unwrap_or(0);
+        let availability = view.get_availability(group, reader, unenrolled_mask);
         let detail = match group.retired {
             true => Some(format!("group {} is retired", group.get_id())),
-            false => (check_group_ready(&state.get_manifest(), reader, group)
+            false => (check_group_ready(&manifest, reader, group)
                 .err()
                 .map(Problem::into_detail))
             .or_else(|| Some(availability.find_obstacle()?.1)),

@@ -151,7 +151,12 @@ pub(super) async fn get_status(
         manifest_serial: document.serial,
         group_count: groups.len(),
         unavailable_group_count: (groups.iter().filter(|group| !group.retired))
-            .filter(|group| view.get_availability(group, reader).count_spare_members() < 0)
+            .filter(|group| {
+                let unenrolled_mask = reader.get_unenrolled_mask_if_ready(&manifest, group);
+                view.get_availability(group, reader, unenrolled_mask)
+                    .count_spare_members()
+                    < 0
+            })
             .count(),
         signer_count,
         now_unix_ms,

@@ -312,34 +312,19 @@ fn edition_keeps_the_enrollment_of_an_absent_member_across_a_restore() {
     restore_backup_without_enrollments(&format!("publish 4; {STOP_GAMMA_SCRIPT}")).run(SIGN_SCRIPT);
 }
 
-/// Panics with `known issue` if `is-odd` waits for gamma after the other members have returned their enrollments.
-fn assert_group_is_ready_after_restore(script: &str) {
-    let mut shell = restore_backup_without_enrollments(script);
+/// A group of 2 of 3 needs every enrollment, and only gamma can return its own.
+#[test]
+fn restored_group_of_three_names_the_absent_member_that_it_waits_for() {
+    let mut shell = restore_backup_without_enrollments(STOP_GAMMA_SCRIPT);
     shell.run("FROSTPROOF_URL=${FROSTPROOF_URL%%,*}; until frostproof manifest status; do sleep 0.1; done");
     let [url, token] =
         ["URL", "TOKEN"].map(|name| shell.run(&format!("printf %s $FROSTPROOF_{name}")));
     let body = json!({"format": "dsse", "payload_type": "text/plain", "payload": ""});
     wait_until(|| {
         let (status, text) = call_gateway(&url, &token, "/v1/groups/is-odd/requests", Some(&body));
-        assert!(
-            !text.contains("waits for the enrollment of gamma\""),
-            "known issue: the restore lost an enrollment: {text}"
-        );
-        status < 300
+        assert!(status >= 500, "{text}");
+        text.contains("waits for the enrollment of gamma\"")
     });
-}
-
-#[test]
-#[should_panic(expected = "known issue: the restore lost an enrollment")]
-fn known_issue_restored_group_waits_for_an_absent_member() {
-    assert_group_is_ready_after_restore(STOP_GAMMA_SCRIPT);
-}
-
-#[test]
-#[should_panic(expected = "known issue: the restore lost an enrollment")]
-fn known_issue_restored_group_waits_for_a_member_that_enrolled_with_release_0_2() {
-    // That release did not write this file.
-    assert_group_is_ready_after_restore("rm gamma/node.enrollment.json");
 }
 
 #[test]

@@ -24,6 +24,7 @@ impl Coordinator {
                     self.gateways.send_handover(now, self.requests.list_ids());
                     self.transcripts.handle_new_leader();
                     self.open_cases.handle_new_leader(now);
+                    self.omissions.handle_new_leader();
                 }
             }
             _ if self.gateways.get_leader() != Some(key) => {}
@@ -79,6 +80,10 @@ impl Coordinator {
                     self.release_hold(package_hash);
                 }
             }
+            GatewayToCoordinator::OmitMembers {
+                descriptor_hash,
+                member_mask,
+            } => self.omissions.set_mask(descriptor_hash, member_mask),
             GatewayToCoordinator::QueryDecline { query, nonce } => {
                 self.relay_decline_query(query, nonce)
             }
@@ -86,6 +91,7 @@ impl Coordinator {
     }
 
     fn handle_dispatch(&mut self, now: Duration, dispatch: Dispatch) {
+        self.omissions.handle_dispatch(&dispatch.descriptor_hash);
         if self.requests.try_repeat(&dispatch) || self.gateways.resend_result(&dispatch) {
             return;
         }

@@ -24,6 +24,7 @@ use crate::{
     gateways::Gateways,
     groups::Groups,
     job::Outcome,
+    omissions::Omissions,
     requests::Requests,
     retry_budget::RetryBudget,
     signers::Signers,
@@ -57,6 +58,7 @@ pub struct Coordinator {
     transcripts: Transcripts,
     holds: Holds,
     open_cases: OpenCases,
+    omissions: Omissions,
 
     jobs: VecDeque<Job>,
     preparing_count: usize,
@@ -93,6 +95,7 @@ impl Coordinator {
             transcripts: Transcripts::default(),
             holds: Holds::default(),
             open_cases: OpenCases::default(),
+            omissions: Omissions::default(),
             jobs: VecDeque::new(),
             preparing_count: 0,
             outputs: VecDeque::new(),

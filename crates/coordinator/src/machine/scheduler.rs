@@ -345,6 +345,7 @@ impl Coordinator {
         let request_id = request.dispatch.request_id;
         omitted_mask |=
             (self.open_cases).compute_omitted_mask(now, request.group_index, request_id);
+        omitted_mask |= self.omissions.get_mask(&request.dispatch.descriptor_hash);
         omitted_mask |= (self.transcripts).compute_omitted_mask(&request.dispatch.descriptor_hash);
         if request.get_cost() > LARGE_PACKAGE_COST {
             // A second copy would only queue behind the first.
@@ -528,11 +529,13 @@ impl Coordinator {
         }
         let request = &self.requests[serial];
         let group = &self.groups[request.group_index];
+        let omitted_mask = self.omissions.get_mask(&request.dispatch.descriptor_hash);
         let [offline_mask, unusable_mask] = [false, true].map(|is_ready| {
             let members = group
                 .iter_members()
                 .filter(|(_, index)| self.signers[*index].get_ready_link().is_some() == is_ready);
-            build_mask(members.map(|(member, _)| member)) & !(group.excluded_mask | usable_mask)
+            build_mask(members.map(|(member, _)| member))
+                & !(group.excluded_mask | omitted_mask | usable_mask)
         });
         self.metrics.unable_requests.inc();
         self.gateways

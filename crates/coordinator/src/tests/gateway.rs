@@ -322,3 +322,28 @@ fn policy_declines_count_after_a_transfer_that_outlasts_its_round() {
     network.run_for(ms(31_000));
     assert!(has_reported_policy_declines(&network));
 }
+
+#[test]
+fn omitted_members_join_no_attempt_until_a_dispatch_of_a_leader_that_omits_none() {
+    let mut network = Network::new(create_single_set_config());
+    network.start();
+    network.broadcast_from_gateway(GatewayToCoordinator::OmitMembers {
+        descriptor_hash: network.get_group(0).descriptor_hash,
+        member_mask: 0b1111,
+    });
+    network.sign_request();
+    network.set_behavior(4..6, Behavior::WithholdShares);
+    network.submit_requests(0, 1);
+    network.run_for(ms(1000));
+    network.broadcast_from_gateway(GatewayToCoordinator::Leader { term: 100 });
+    network.run_for(ms(1000));
+    let attempts = network.list_attempts();
+    assert!(
+        attempts.iter().all(|(_, mask, _)| mask & 0b1111 == 0),
+        "{attempts:?}"
+    );
+    assert_eq!(network.signed_count, 1);
+
+    network.dispatch_request(0, 1);
+    network.wait_until_signed();
+}

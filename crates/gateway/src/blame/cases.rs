@@ -223,7 +223,9 @@ impl Blame {
         self.case_budget.add_tokens(context.now.monotonic, -1.0);
         if case.conviction.is_some() {
             self.send_case(context, key);
-        } else if let Some(group) = find_group(context, &key) {
+        } else if let Some(group) = find_group(context, &key)
+            && context.get_unenrolled_mask(&group) >> key.accused.member & 1 == 0
+        {
             let content = &case.record.case;
             let judgement = Judgement {
                 manifest: context.manifest.clone(),
@@ -275,7 +277,7 @@ impl Blame {
         case.answered_mask |= answers.answered_mask;
         for accusation in &answers.accusations {
             if !case.has_accusations(&group) && !case.accusations.contains(accusation) {
-                case.try_add_accusation(&group, *accusation, u64::MAX);
+                case.try_add_accusation(&group, *accusation, !context.get_unenrolled_mask(&group));
             }
         }
         self.advance_case(context, key);
@@ -370,7 +372,8 @@ impl Blame {
         case.answered_mask |= 1 << member;
         case.heard_mask |= 1 << member;
         if let Some(accusation) = accusation
-            && case.accuser_mask >> member & 1 == 0
+            // P3: no checker proves a bundle without the enrollments of its accusers.
+            && (case.accuser_mask | context.get_unenrolled_mask(&group)) >> member & 1 == 0
             && !case.has_accusations(&group)
             && !self.budgets.is_exhausted(context, &sender)
             && !case.try_add_accusation(&group, accusation, 1 << member)

@@ -28,7 +28,7 @@ pub(super) enum Source {
 
 pub(crate) struct JudgementVerdict {
     pub(super) judgement: Judgement,
-    /// Nothing was judged, for a cause that may pass: a missing enrollment or an unreadable store.
+    /// Nothing was judged, for a cause that may pass: an unreadable store.
     pub(super) is_deferred: bool,
     pub(super) is_header_valid: bool,
     /// One for each envelope up to the first that is not proven invalid. Going on would let one
@@ -79,14 +79,7 @@ impl Judgement {
     }
 
     fn check_admission(&self) -> io::Result<Admission> {
-        // P3: no checker proves a bundle without the enrollments of the accused and the accusers.
-        if !(self
-            .reader
-            .list_unenrolled_members(&self.manifest, &self.group)?)
-        .is_empty()
-        {
-            Ok(Admission::Deferred)
-        } else if matches!(self.source, Source::StoredCase(_))
+        if matches!(self.source, Source::StoredCase(_))
             || self.transcript.package.round_id.counter <= RoundId::MAX_COUNTER
                 && self.is_receivable()?
         {

@@ -169,7 +169,8 @@ impl Blame {
             return self.budgets.charge(context, check.sender);
         };
         if !verdict.has_enrollments {
-            // The group accepts no request meanwhile, and the signer repeats the bundle.
+            // The signer repeats the bundle.
+            context.omissions.add_unrecorded_exclusion(check.accused);
             return tracing::debug!(%group, %member, "a returned exclusion waits for enrollments");
         }
         tracing::warn!(%group, %member, "a signer returned an exclusion that the store lacks");

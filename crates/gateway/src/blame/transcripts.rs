@@ -80,6 +80,15 @@ impl Blame {
             return;
         }
         let mut keyed_envelopes = list_keyed_envelopes(&group, &transcript);
+        // P3: no checker proves a bundle without the enrollment of its accused. Such an envelope
+        // stays unacknowledged, so its coordinator omits that member and repeats the report.
+        let unenrolled_mask = context.get_unenrolled_mask(&group);
+        let unenrolled_count = keyed_envelopes
+            .extract_if(.., |key, _| unenrolled_mask >> key.accused.member & 1 == 1)
+            .count();
+        if unenrolled_count > 0 && keyed_envelopes.is_empty() {
+            return;
+        }
         let acknowledgement = PendingAcknowledgement {
             coordinator_key: sender,
             package_hash: transcript.header.body.package_hash,

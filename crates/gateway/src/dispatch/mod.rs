@@ -242,7 +242,7 @@ impl Dispatcher {
                 }
                 Selection::Coordinator(index) => {
                     let Request { header, statement } = &*pending.request;
-                    let dispatch = GatewayToCoordinator::Dispatch(Box::new(Dispatch {
+                    let dispatch = Box::new(Dispatch {
                         request_id: id,
                         descriptor_hash: entry.descriptor_hash,
                         statement: statement.clone(),
@@ -258,7 +258,7 @@ impl Dispatcher {
                         } else {
                             header.priority
                         },
-                    }));
+                    });
                     context.metrics.dispatches.inc();
                     (context.metrics.redispatches).inc_by(u64::from(pending.dispatch_count > 0));
                     // The requests of a batch are late together, so only its first rates the coordinator.
@@ -269,7 +269,7 @@ impl Dispatcher {
                             .get_or_insert(id);
                     }
                     self.start_trial(context, id, index, &dispatch);
-                    context.send_to_coordinator(self.coordinators[index].key, dispatch);
+                    context.send_dispatch(self.coordinators[index].key, dispatch);
                     self.queue.pop();
                     self.start_dispatch(context, id, index, true);
                     (batch_index, batch_size) = (Some(index), batch_size + 1);

@@ -169,8 +169,9 @@ impl Dispatcher {
             && (pending.find_dispatch(index))
                 .is_some_and(|record| record.get_state() == DispatchState::Active)
         {
-            let unusable_mask =
-                unavailable_mask | context.get_excluded_mask(&group.descriptor_hash);
+            let unusable_mask = unavailable_mask
+                | context.get_excluded_mask(&group.descriptor_hash)
+                | context.get_omitted_mask(group);
             let state = match unusable_mask.count_ones() as usize
                 > group.descriptor.get_fault_tolerance()
             {

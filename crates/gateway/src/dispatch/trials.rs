@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use frostproof_protocol::{RequestId, wire::GatewayToCoordinator};
+use frostproof_protocol::{
+    RequestId,
+    wire::{Dispatch, GatewayToCoordinator},
+};
 
 use super::{CoordinatorIndex, Dispatcher, GroupIndex, Timer};
 use crate::context::Context;
@@ -25,7 +28,7 @@ impl Dispatcher {
         context: &mut Context,
         request_id: RequestId,
         selected_index: CoordinatorIndex,
-        dispatch: &GatewayToCoordinator,
+        dispatch: &Dispatch,
     ) {
         let due = self.coordinators.iter_responsive().find(|(index, state)| {
             !state.is_preferred()
@@ -47,7 +50,7 @@ impl Dispatcher {
                 group_index: pending.group_index,
                 sent_at,
             });
-            context.send_to_coordinator(self.coordinators[index].key, dispatch.clone());
+            context.send_dispatch(self.coordinators[index].key, Box::new(dispatch.clone()));
         }
     }
 

@@ -44,8 +44,9 @@ impl StateCollector {
             .values()
             .filter(|group| !group.retired)
         {
+            let unenrolled_mask = self.reader.get_unenrolled_mask_if_ready(manifest, group);
             let spare_count = view
-                .get_availability(group, &self.reader)
+                .get_availability(group, &self.reader, unenrolled_mask)
                 .count_spare_members();
             let index = usize::try_from(spare_count + 1).unwrap_or(0);
             group_counts[index.min(SPARE_MEMBER_LABELS.len() - 1)] += 1;

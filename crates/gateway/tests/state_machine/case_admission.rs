@@ -1,13 +1,14 @@
 //! Which proven shares may open a case: the payload limit and the enrollments of the group.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
-use frostproof_evidence::fixture::FixtureRound;
+use frostproof_evidence::{fixture::FixtureRound, verify_exclusion};
 use frostproof_gateway::Output;
 use frostproof_protocol::{wire::*, *};
+use frostproof_store::{Command, Store};
 
 use crate::{
-    blame::{get_exclusion_count, send_accusations, submit_transcript},
+    blame::{OBJECTION_TIMEOUT_MS, get_exclusion_count, send_accusations, submit_transcript},
     harness::{Harness, NO_DEADLINE, get_node_key},
     large_cases::{REQUEST_LABEL, create_request_round},
 };
@@ -67,38 +68,136 @@ fn next_leader_decides_a_case_that_predates_a_lower_payload_limit() {
     assert_eq!(get_exclusion_count(&harness), 1);
 }
 
+/// Removes the members' enrollments from the manifest, and returns the commands that upload them.
+fn remove_enrollments(harness: &mut Harness, members: Range<usize>) -> Vec<Command> {
+    let names = harness.manifest.get_group("group-0").unwrap().member_names[members].to_vec();
+    let mut commands = Vec::new();
+    load_edition(harness, |document| {
+        for signer in (document.signers.iter_mut()).filter(|signer| names.contains(&signer.name)) {
+            commands.push(Command::SaveEnrollment(Box::new(
+                signer.enrollment.take().unwrap(),
+            )));
+        }
+    });
+    commands
+}
+
+fn upload_enrollments(harness: &mut Harness, commands: Vec<Command>) {
+    (commands.into_iter()).for_each(|command| harness.commit_command(command));
+    harness.process_outputs();
+}
+
+/// Returns the mask of each `OmitMembers` that precedes the dispatch of a new request.
+fn list_omitted_masks(harness: &mut Harness, label: &str) -> Vec<u64> {
+    harness.outputs.clear();
+    harness.submit_request("group-0", label, NO_DEADLINE);
+    assert!(harness.dispatches.pop_back().is_some());
+    let masks = harness.outputs.iter().filter_map(|output| match output {
+        Output::SendToCoordinator(_, GatewayToCoordinator::OmitMembers { member_mask, .. }) => {
+            Some(*member_mask)
+        }
+        _ => None,
+    });
+    masks.collect()
+}
+
+fn create_harness_with_one_coordinator() -> Harness {
+    let mut harness = Harness::new();
+    (harness.gateway).handle_disconnect(harness.get_now(), harness.coordinators[1]);
+    harness
+}
+
+#[test]
+fn transcript_waits_for_the_enrollment_of_its_accused() {
+    let mut harness = Harness::new();
+    let round = create_round(&harness, 1);
+    let proof = round.create_invalid_proof(0);
+    let uploads = remove_enrollments(&mut harness, 0..1);
+    for (uploads, expected_count) in [(Vec::new(), 0), (uploads, 1)] {
+        upload_enrollments(&mut harness, uploads);
+        submit_transcript(&mut harness, &round, &proof);
+        send_accusations(&mut harness, &round, &proof, 1..15);
+        assert_eq!(count_acknowledgements(&harness), expected_count);
+        assert_eq!(get_exclusion_count(&harness), expected_count);
+    }
+    assert_eq!(harness.metrics.rejected_submissions.get(), 0);
+}
+
+#[test]
+fn only_enrolled_members_are_accused_and_count_as_accusers() {
+    let mut harness = Harness::new();
+    let round = create_round(&harness, 1);
+    let [proof, unenrolled_proof] = [0, 1].map(|index| round.create_invalid_proof(index));
+    remove_enrollments(&mut harness, 1..5);
+    let transcript = Transcript {
+        header: round.header,
+        package: round.package.clone(),
+        envelopes: vec![unenrolled_proof.envelope, proof.envelope],
+    };
+    let message = CoordinatorToGateway::Transcript(Box::new(transcript));
+    harness.send_as_coordinator(harness.coordinators[0], message);
+    assert_eq!(harness.reader.get_open_case_count(), 1);
+    send_accusations(&mut harness, &round, &proof, 1..10);
+    harness.advance_clock(2 * OBJECTION_TIMEOUT_MS);
+    assert_eq!(get_exclusion_count(&harness), 0);
+    send_accusations(&mut harness, &round, &proof, 10..15);
+
+    let evidence_id = harness
+        .reader
+        .read_exclusions(|records| records[0].evidence_id);
+    let Some(Evidence::Exclusion(bundle)) = harness.reader.get_evidence(&evidence_id).unwrap()
+    else {
+        panic!("the exclusion has no bundle");
+    };
+    let exclusion = verify_exclusion(&harness.manifest, &bundle).unwrap();
+    assert_eq!(exclusion.get_accuser_indexes(), [5, 6, 7, 8, 9, 10]);
+    assert_eq!(harness.metrics.rejected_submissions.get(), 0);
+}
+
 /// Member 0 is the accused, and member 1 an accuser.
 #[test]
-fn transcript_and_returned_bundle_wait_for_the_enrollments_that_the_checker_needs() {
-    for (member, is_returned) in [(0, false), (1, false), (0, true), (1, true)] {
-        let mut harness = Harness::new();
+fn returned_bundle_waits_for_the_enrollments_that_the_checker_needs_and_its_accused_is_omitted() {
+    for member in [0, 1] {
+        let mut harness = create_harness_with_one_coordinator();
         let round = create_round(&harness, 1);
-        let proof = round.create_invalid_proof(0);
-        let name = &round.group.member_names[member];
-        let signer_index = harness
-            .manifest
-            .get_peer(&get_node_key(name))
-            .unwrap()
-            .index;
-        let enrollment = harness.manifest.get_document().signers[signer_index]
-            .enrollment
-            .clone();
-        for (enrollment, expected_count) in [(None, 0), (enrollment, 1)] {
-            load_edition(&mut harness, |document| {
-                document.signers[signer_index].enrollment = enrollment
-            });
-            if is_returned {
-                let bundle = Box::new(round.create_bundle(proof.clone()));
-                harness
-                    .send_as_signer(get_node_key("signer-2"), SignerToGateway::Exclusion(bundle));
-            } else {
-                submit_transcript(&mut harness, &round, &proof);
-                send_accusations(&mut harness, &round, &proof, 1..15);
-                assert_eq!(count_acknowledgements(&harness), expected_count);
-            }
-            assert_eq!(get_exclusion_count(&harness), expected_count);
-        }
+        let bundle = Box::new(round.create_bundle(round.create_invalid_proof(0)));
+        let message = SignerToGateway::Exclusion(bundle);
+        let uploads = remove_enrollments(&mut harness, member..member + 1);
+        harness.send_as_signer(get_node_key("signer-2"), message.clone());
+        assert_eq!(get_exclusion_count(&harness), 0);
+        assert_eq!(list_omitted_masks(&mut harness, "a"), [1 | 1 << member]);
+        upload_enrollments(&mut harness, uploads);
+        harness.send_as_signer(get_node_key("signer-2"), message);
+        assert_eq!(get_exclusion_count(&harness), 1);
         assert_eq!(harness.metrics.rejected_submissions.get(), 0);
+    }
+}
+
+#[test]
+fn coordinator_learns_of_the_unenrolled_members_once_for_each_link_and_change() {
+    let mut harness = create_harness_with_one_coordinator();
+    let uploads = remove_enrollments(&mut harness, 0..4);
+    assert_eq!(list_omitted_masks(&mut harness, "a"), [0b1111]);
+    assert_eq!(list_omitted_masks(&mut harness, "b"), [0; 0]);
+    (harness.gateway).handle_connect(harness.get_now(), harness.coordinators[0]);
+    assert_eq!(list_omitted_masks(&mut harness, "c"), [0b1111]);
+    upload_enrollments(&mut harness, uploads);
+    assert_eq!(list_omitted_masks(&mut harness, "d"), [0]);
+}
+
+#[test]
+fn group_is_ready_with_11_of_15_enrollments_from_command_version_4() {
+    for (command_version, expected_counts) in [(3, [5, 4, 3]), (4, [1, 0, 0])] {
+        let mut harness = Harness::with_store(Store::create_in_memory_at_version(command_version));
+        let mut uploads = remove_enrollments(&mut harness, 0..5);
+        for expected_count in expected_counts {
+            let group = harness.manifest.get_group("group-0").unwrap();
+            let enrollment = harness
+                .reader
+                .get_group_enrollment(&harness.manifest, group);
+            assert_eq!(enrollment.unwrap().missing_count, expected_count);
+            harness.commit_command(uploads.pop().unwrap());
+        }
     }
 }
 

@@ -34,6 +34,10 @@ impl WireMessage for CoordinatorToSigner {
 impl WireMessage for SignerToCoordinator {}
 
 impl WireMessage for GatewayToCoordinator {
+    fn requires_version_4(&self) -> bool {
+        matches!(self, Self::OmitMembers { .. })
+    }
+
     fn get_payload_owner(&self) -> Option<Hash> {
         match self {
             Self::Dispatch(dispatch) => Some(dispatch.descriptor_hash),

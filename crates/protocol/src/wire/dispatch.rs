@@ -63,6 +63,12 @@ pub enum GatewayToCoordinator {
         query: Box<DeclineQuery>,
         nonce: Hash,
     },
+    /// Replaces the members that no attempt of the group may select, because no checker could prove
+    /// their exclusion. A dispatch that none has preceded since `Leader` has no such members.
+    OmitMembers {
+        descriptor_hash: Hash,
+        member_mask: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -4,6 +4,7 @@ mod backups;
 mod console;
 mod dead_gateway;
 mod editions;
+mod enrollments;
 mod gateway_changes;
 mod lifecycle;
 mod lost_evidence;
