@@ -70,3 +70,6 @@ The effect on the signing latency of a release build is not measured.
 - An earlier token has no running time. Its full lifetime from the upgrade would let a slow clock revive a token that expired long ago, so it gets what it has left by that leader's clock.
 
 **What remains.** A token that an operator key signs has an absolute time and no record in the log, so each gateway judges it by its own clock.
+
+**Replaced tests.** The tests that moved wall clocks forward to cause a deletion now check the opposite, since no wall clock may cause one. The script for the original bug ends by setting all
+clocks 60 days ahead and expecting a deletion, so that half no longer applies. `retention_follows_the_replicated_period_and_keeps_refusals` has both of its verdicts: a jump deletes nothing, and a finish time in the future stalls nothing.

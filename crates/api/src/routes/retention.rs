@@ -54,6 +54,15 @@ impl Retention {
     }
 }
 
+/// During an upgrade, a leader of release 0.3.0 deletes by its own setting, whatever the policy says.
+fn read_policy(state: &LocalState) -> Result<Arc<RetentionPolicy>, Problem> {
+    if state.reader.get_command_version() < 4 {
+        let detail = "the retention period is available once all gateways are upgraded";
+        return Err(Problem::from_unavailable(detail));
+    }
+    Ok(state.reader.get_retention_policy())
+}
+
 /// Get the retention period
 #[utoipa::path(
     get, path = "/v1/retention", tag = "retention",
@@ -63,7 +72,7 @@ pub(super) async fn get_retention(
     State(state): State<Arc<LocalState>>,
     _: Admin,
 ) -> Result<Json<Retention>, Problem> {
-    let policy = state.reader.get_retention_policy();
+    let policy = read_policy(&state)?;
     Ok(Json(Retention::new(&policy, &state)))
 }
 
@@ -89,15 +98,7 @@ pub(super) async fn set_retention(
         .map(|seconds| NonZeroU64::new(seconds).expect("the minimum is 1"));
     for _ in 0..MAX_ATTEMPT_COUNT {
         state.barrier.synchronize(Instant::now()).await?;
-        if state.reader.get_command_version() < 4 {
-            return Err(Problem::from_unavailable(
-                "the retention period can be set once all gateways are upgraded",
-            ));
-        }
-        let policy = state
-            .reader
-            .get_retention_policy()
-            .with_admin_period(period);
+        let policy = read_policy(&state)?.with_admin_period(period);
         let command = Command::SetRetention(policy.clone());
         if proposer.propose_authorized(&caller.token, command).await? != Response::Conflict {
             let admin_token_id = &caller.token.id;

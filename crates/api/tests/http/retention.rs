@@ -51,9 +51,10 @@ async fn admin_sets_the_period_through_any_gateway() {
 }
 
 #[tokio::test]
-async fn period_cannot_be_set_during_an_upgrade() {
+async fn period_is_unavailable_during_an_upgrade() {
     let cluster = Cluster::with_command_version(3);
     let (_cluster, leader, _) = cluster.start_gateways(Default::default()).await;
+    (leader.client.get("/v1/retention").await).expect_problem(503, "unavailable");
     let reply = put_retention(&leader.client, json!({"period_seconds": 1})).await;
     assert!(
         reply

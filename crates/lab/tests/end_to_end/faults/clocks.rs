@@ -117,11 +117,13 @@ async fn retention_follows_the_replicated_period_and_keeps_refusals() -> Result<
     assert_eq!(period_seconds, 30 * DAY_S as u64);
     wait_for_running_time(&cluster, 2.0).await?;
     assert!(is_request_stored(client, &signed_id).await);
+    let postdated = create_request("group-0", "finished in the future");
+    let last_id = client.sign(&postdated, WAIT_TIMEOUT).await?.id;
 
     set_gateway_clocks(&cluster, -400 * DAY_S)?;
     assert!(client.set_retention(Some(1)).await?.set_by_admin);
-    let is_deleted = async || Ok((!is_request_stored(client, &signed_id).await).then_some(()));
-    wait_until("the signed request is deleted", is_deleted).await?;
+    let is_deleted = async || Ok((!is_request_stored(client, &last_id).await).then_some(()));
+    wait_until("the signed requests are deleted", is_deleted).await?;
     client.set_retention(None).await?;
     cluster.restart_nodes(&gateways).await?;
     assert_eq!(client.get_retention().await?.period_seconds, None);
