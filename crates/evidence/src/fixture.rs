@@ -164,8 +164,7 @@ impl Fixture {
                 SigningNonces::from_nonces(derive_nonce("hiding"), derive_nonce("binding"));
             (group.descriptor.members[member_index].identifier, nonces)
         };
-        let member_indexes = Vec::from_iter(member_indexes);
-        let participants = Vec::from_iter(member_indexes.iter().copied().map(create_participant));
+        let participants: Vec<_> = member_indexes.into_iter().map(create_participant).collect();
         let encode_point =
             |point: &NonceCommitment| Point(point.serialize().unwrap().try_into().unwrap());
         let coordinator_key = derive_node_key("coordinator-0");
@@ -187,10 +186,6 @@ impl Fixture {
                 .collect(),
             challenge: ScalarBytes([0; 32]),
         };
-        if counter >= RoundId::MIN_BOUND_COUNTER {
-            let member_mask = (member_indexes.iter()).fold(0, |mask, index| mask | 1 << index);
-            package.round_id = package.round_id.bind_members(&group, member_mask);
-        }
         let group_key = group.descriptor.group_key;
         let round = ReferenceRound::new(&group_key, &package).unwrap();
         package.challenge = round.get_challenge();

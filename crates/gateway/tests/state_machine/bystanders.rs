@@ -15,6 +15,7 @@ use crate::{
 };
 
 const BOUND_COUNTER: u64 = RoundId::MIN_BOUND_COUNTER;
+const FIRST_TEN_MASK: u64 = (1 << 10) - 1;
 
 fn get_member_key(harness: &Harness, index: usize) -> PublicKey {
     let group = harness.manifest.get_group("group-0").unwrap();
@@ -31,6 +32,23 @@ fn create_upgraded_harness() -> Harness {
     let mut harness = Harness::new();
     upgrade_signers(&mut harness);
     harness
+}
+
+/// Binds the id of `round` to a set of `group_id`. Its shares do not depend on the id.
+fn bind_round(harness: &Harness, round: &mut FixtureRound, group_id: &str, member_mask: u64) {
+    let group = harness.manifest.get_group(group_id).unwrap();
+    round.package.round_id = round.package.round_id.bind_members(group, member_mask);
+    let header = RoundHeader {
+        round_id: round.package.round_id,
+        package_hash: round.package.compute_hash(),
+    };
+    round.header = Signed::sign(header, &derive_node_key("coordinator-0"));
+}
+
+fn create_bound_round(harness: &Harness) -> FixtureRound {
+    let mut round = create_round(harness, b"m", BOUND_COUNTER);
+    bind_round(harness, &mut round, "group-0", FIRST_TEN_MASK);
+    round
 }
 
 /// The package's first member cheats, and the members from index 1 to `last_accuser` accuse it.
@@ -59,7 +77,7 @@ fn last_answer_of_a_selected_member_decides_a_bound_round_also_after_a_ban() {
         let mut harness = create_upgraded_harness();
         let key = get_member_key(&harness, 14);
         harness.gateway.handle_disconnect(harness.get_now(), key);
-        let round = create_round(&harness, b"m", BOUND_COUNTER);
+        let round = create_bound_round(&harness);
         let proof = open_case(&mut harness, &round, 8);
         for message in [b"m", b"n"].into_iter().filter(|_| is_banned) {
             let header = create_round(&harness, message, BOUND_COUNTER + 1).header;
@@ -82,16 +100,13 @@ fn unbound_round_waits_for_all_members() {
 
 #[test]
 fn package_that_differs_from_its_binding_waits_for_all_members() {
-    for (group_id, member_indexes) in [("group-0", 5..15), ("group-1", 0..10)] {
+    for (group_id, member_mask) in [
+        ("group-0", FIRST_TEN_MASK << 5),
+        ("group-1", FIRST_TEN_MASK),
+    ] {
         let mut harness = create_upgraded_harness();
-        let bound = (harness.fixture).create_round(group_id, member_indexes, b"m", BOUND_COUNTER);
         let mut round = create_round(&harness, b"m", BOUND_COUNTER);
-        round.package.round_id = bound.package.round_id;
-        let header = RoundHeader {
-            round_id: round.package.round_id,
-            package_hash: round.package.compute_hash(),
-        };
-        round.header = Signed::sign(header, &derive_node_key("coordinator-0"));
+        bind_round(&harness, &mut round, group_id, member_mask);
         open_case(&mut harness, &round, 13);
         assert_exclusion_at_timeout(&mut harness);
     }
@@ -102,7 +117,7 @@ fn member_that_returns_with_release_0_3_is_awaited() {
     let mut harness = create_upgraded_harness();
     let key = get_member_key(&harness, 14);
     harness.gateway.record_link_version(key, LinkVersion::V3);
-    let round = create_round(&harness, b"m", BOUND_COUNTER);
+    let round = create_bound_round(&harness);
     open_case(&mut harness, &round, 13);
     assert_exclusion_at_timeout(&mut harness);
 }
@@ -115,7 +130,7 @@ fn member_whose_link_ended_before_the_term_is_awaited() {
     let (key, now) = (get_member_key(&harness, 14), harness.get_now());
     harness.gateway.handle_disconnect(now, key);
     harness.start_term();
-    let round = create_round(&harness, b"m", BOUND_COUNTER);
+    let round = create_bound_round(&harness);
     open_case(&mut harness, &round, 13);
     assert_exclusion_at_timeout(&mut harness);
 }
@@ -141,7 +156,8 @@ fn round_id_that_fits_two_large_groups_waits_for_all_members() {
         })
         .expect("two groups have a common round id");
     let member_indexes = (0..64).filter(|index| member_mask >> index & 1 == 1);
-    let round = (harness.fixture).create_round("group-0", member_indexes, b"m", BOUND_COUNTER);
+    let mut round = (harness.fixture).create_round("group-0", member_indexes, b"m", BOUND_COUNTER);
+    bind_round(&harness, &mut round, "group-0", member_mask);
     open_case(&mut harness, &round, 62);
     assert_exclusion_at_timeout(&mut harness);
 }
