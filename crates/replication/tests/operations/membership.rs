@@ -146,7 +146,17 @@ async fn mistaken_addresses_stop_neither_running_nor_restarted_replicas() {
 }
 
 #[tokio::test]
-async fn follower_accepts_added_and_moved_replicas_on_a_signed_header() {
+async fn follower_accepts_added_replicas_on_a_signed_header() {
+    assert_partitioned_follower_votes(false).await;
+}
+
+#[tokio::test]
+async fn follower_dials_corrected_addresses_on_a_signed_header() {
+    assert_partitioned_follower_votes(true).await;
+}
+
+/// Replica 2 is cut off while the replicas 3 and 4 are added, and then needed for their majority.
+async fn assert_partitioned_follower_votes(has_mistaken_list: bool) {
     let mut deployment = Deployment::launch(6, &[0, 1, 2]).await;
     let machines = deployment.machines.clone();
     let partition = CancellationToken::new();
@@ -169,12 +179,14 @@ async fn follower_accepts_added_and_moved_replicas_on_a_signed_header() {
     deployment.cluster.assert_nothing_lost().await;
     partition.cancel();
 
-    // Replica 2 gets only a list with addresses at which nothing listens.
+    // Nothing listens at the addresses of the mistaken list.
     let indexes = [0, 1, 2, 3, 4];
     for index in [3, 4] {
         deployment.machines[index].address = machines[5].address.clone();
     }
-    deployment.publish_peers(&indexes, &[2]);
+    if has_mistaken_list {
+        deployment.publish_peers(&indexes, &[2]);
+    }
     deployment.machines = machines;
     let header = deployment.sign_header(&indexes, &[]);
     deployment.publish_peers(&indexes, &[0, 1, 3, 4]);
@@ -330,11 +342,15 @@ async fn voters_follow_the_committed_list_and_not_a_later_configuration() {
     let mut deployment = Deployment::launch(3, &[0, 1, 2]).await;
     deployment.cluster.crash_all().await;
     deployment.serial += 5;
-    for index in [0, 1] {
-        deployment.start_with_next_list(index, &[0, 1]).await;
+    for index in 0..3 {
+        deployment.start_with_next_list(index, &[0, 1, 2]).await;
     }
     deployment.serial -= 5;
     deployment.start_voters(&[0, 1, 2]).await;
+    // No replica has a committed list to compare this one with.
+    let preparation =
+        (deployment.cluster.get_replica(0)).prepare_members(100, deployment.list_peers(&[0, 1, 2]));
+    assert!(preparation.await.is_err());
     // A leader that had acted on its configuration would ignore this lower serial.
     deployment.publish_peers(&[1, 2], &[0, 1, 2]);
     deployment.start_voters(&[1, 2]).await;
