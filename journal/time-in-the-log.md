@@ -60,7 +60,7 @@ Release 0.3.0 deleted 1,000 requests a second. Thinned marks expire 1% of the pe
 | 128 | 44,600, 48,900 and 51,800 | 2.2 to 2.8 ms | 7 to 8 ms |
 
 My first guess was 5 µs a request, and a step of 256 every 4 ms. At the measured 18 µs that would saturate the apply thread. The leader now proposes 128 every 3 ms, which is 42,000 a second, with at most 12 steps in flight.
-The effect on the signing latency of a release build is not measured.
+Three gateways of that build, sharing the four cores, deleted 377,000 signed requests at 33,700 a second, in one run. The effect on the signing latency is not measured.
 
 ## The upgrade
 
