@@ -34,7 +34,7 @@ use self::{
 };
 pub use self::{
     look_up::LookUp,
-    proposal::{AuthorizedProposal, PAUSE_FACTOR, Proposal, WINDOW_BYTES, WindowPermit},
+    proposal::{AuthorizedProposal, Proposal, WindowPermit},
     submission::{Authorizer, Submission},
 };
 pub use crate::limits::CallSize;

@@ -2,20 +2,15 @@
 
 use std::{sync::Arc, time::Duration};
 
-use frostproof_flow::{FairQueue, SizeClass, compute_cost};
+use frostproof_flow::{FairQueue, PAUSE_FACTOR, SizeClass, WINDOW_BYTES, compute_cost};
 use frostproof_protocol::{Group, Hash, Name, Priority};
 use frostproof_store::{Command, Request, RequestHeader, RequestOrigin, StoreReader};
 
 use super::{Authorizer, submission::ValidRequest};
 use crate::limits::{CallSize, SMALL_BODY_BYTES};
 
-/// What one queue may have in the log ahead of a new request: 8 ms of a gigabit link.
-pub const WINDOW_BYTES: usize = 1 << 20;
 /// About what a command holds beside its statement.
 const HEADER_BYTES: usize = 512;
-/// Every other commit waits while a large payload is in the log. So if there are others, the next
-/// one follows after this many times the duration of its commit.
-pub const PAUSE_FACTOR: u32 = 3;
 
 /// Each has its own queue and window, so that no request waits for a much larger one to make room.
 #[derive(Clone, Copy, PartialEq, Eq)]

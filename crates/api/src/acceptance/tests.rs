@@ -1,9 +1,10 @@
 use frostproof_evidence::fixture::{Fixture, derive_node_key};
+use frostproof_flow::WINDOW_BYTES;
 use frostproof_protocol::{Format, Manifest, Priority, RequesterEntry, Statement, get_public_key};
 use frostproof_replication::AppliedPosition;
 use frostproof_store::{Command, MemoryBackend, Store};
 
-use super::{proposal::WINDOW_BYTES, *};
+use super::*;
 use crate::{NewRequest, create_admin_token_command, problem::ErrorCode};
 
 const COMMIT_DURATION: Duration = Duration::from_millis(20);

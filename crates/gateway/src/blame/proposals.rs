@@ -4,8 +4,9 @@
 
 use std::{collections::HashMap, time::Duration};
 
-use frostproof_api::acceptance::{PAUSE_FACTOR, WINDOW_BYTES};
-use frostproof_flow::{Cost, FairQueue, SizeClass, Timers, compute_cost};
+use frostproof_flow::{
+    Cost, FairQueue, PAUSE_FACTOR, SizeClass, Timers, WINDOW_BYTES, compute_cost,
+};
 use frostproof_protocol::Hash;
 use frostproof_store::{CaseKey, Command};
 
