@@ -55,7 +55,9 @@ impl Proposer {
         let has_token = |token_hash| self.state.reader.get_token(token_hash).is_some();
         match command {
             Command::AddToken(record) => Ok(has_token(&record.token_hash)),
-            Command::RevokeToken { token_hash } => Ok(!has_token(token_hash)),
+            Command::RevokeToken { token_hash } | Command::ArchiveToken { token_hash, .. } => {
+                Ok(!has_token(token_hash))
+            }
             Command::SetRetention(policy) => {
                 Ok(*self.state.reader.get_retention_policy() == *policy)
             }

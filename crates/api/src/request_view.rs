@@ -72,26 +72,30 @@ struct StatementFields {
 
 impl From<&Statement> for StatementFields {
     fn from(statement: &Statement) -> Self {
-        let (namespace, digest) = match statement {
-            Statement::Sshsig {
-                namespace,
-                hash_algorithm,
-                digest,
-            } => (
-                Some(namespace.clone()),
-                Some(((*hash_algorithm).into(), digest)),
-            ),
-            Statement::Minisign(MinisignStatement::File { digest }) => {
-                (None, Some((HashAlgorithm::BLAKE2B, digest)))
-            }
-            _ => (None, None),
-        };
+        let (hash_algorithm, digest_hex) = get_file_digest(statement).unzip();
         Self {
-            namespace,
-            hash_algorithm: digest.map(|(algorithm, _)| algorithm.name),
-            digest_hex: digest.map(|(_, digest)| hex::encode(digest)),
+            namespace: match statement {
+                Statement::Sshsig { namespace, .. } => Some(namespace.clone()),
+                _ => None,
+            },
+            hash_algorithm,
+            digest_hex,
         }
     }
+}
+
+/// Returns the algorithm's name and the digest in hex, if `statement` has one in place of a payload.
+pub(crate) fn get_file_digest(statement: &Statement) -> Option<(&'static str, String)> {
+    let (algorithm, digest) = match statement {
+        Statement::Sshsig {
+            hash_algorithm,
+            digest,
+            ..
+        } => ((*hash_algorithm).into(), digest),
+        Statement::Minisign(MinisignStatement::File { digest }) => (HashAlgorithm::BLAKE2B, digest),
+        _ => return None,
+    };
+    Some((algorithm.name, hex::encode(digest)))
 }
 
 /// Present if `state` is `pending`.

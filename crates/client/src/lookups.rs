@@ -102,6 +102,17 @@ impl Client {
             .require_id(id)
     }
 
+    /// Returns the request's statement and the name of its token, or `None` from a gateway of release 0.3.0.
+    pub async fn get_submission(&self, id: &RequestId) -> Result<Option<serde_json::Value>, Error> {
+        match self
+            .fetch(&["requests", &id.to_string(), "submission"])
+            .await
+        {
+            Err(Error::Rejected(problem)) if problem.code == "path_not_found" => Ok(None),
+            result => result?.parse_body().map(Some),
+        }
+    }
+
     /// As [`Client::get_request`], but returns `None` if no request has `id`.
     pub async fn find_request(
         &self,
@@ -173,6 +184,10 @@ impl Client {
 
     pub async fn list_tokens(&self) -> Result<Vec<TokenInfo>, Error> {
         self.fetch_all_pages("tokens").await
+    }
+
+    pub async fn list_revoked_tokens(&self) -> Result<Vec<TokenInfo>, Error> {
+        self.fetch_all_pages("revoked-tokens").await
     }
 
     /// A retry after a lost response can leave a second token of the same name, whose secret

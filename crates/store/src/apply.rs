@@ -10,7 +10,7 @@ use itertools::Itertools;
 use crate::{
     BanRecord, CaseAnswers, CaseKey, CaseRecord, Command, ExclusionRecord, GroupBinding, MemberKey,
     Outcome, Request, RequestHeader, RequestOrigin, RequestResult, Response, StoreEvent,
-    StoreReader, TokenRecord, Totals,
+    StoreReader, Totals,
     checkpoint::check_command_version,
     keys::{Key, Table, append_sequence},
     records::StoredHeader,
@@ -80,6 +80,10 @@ impl Applier<'_> {
                 unix_ms,
             } => self.ban_coordinator(coordinator, proof, unix_ms)?,
             Command::AddToken(record) => self.add_token(record)?,
+            Command::ArchiveToken {
+                token_hash,
+                unix_ms,
+            } => self.archive_token(token_hash, unix_ms)?,
             Command::RevokeToken { token_hash } => self.revoke_token(token_hash)?,
             Command::Prune {
                 finished_before_unix_ms,
@@ -431,38 +435,6 @@ impl Applier<'_> {
             .put(Table::Evidence.build_key(&evidence_id), evidence);
         self.totals.evidence_count += 1;
         (self.totals.evidence_count, evidence_id)
-    }
-
-    fn add_token(&mut self, record: TokenRecord) -> io::Result<bool> {
-        let key = Table::Token.build_key(&record.token_hash);
-        if self.transaction.contains(&key)? {
-            return Ok(false);
-        }
-        self.transaction.put(key, &Some(&record));
-        self.events.push(StoreEvent::TokenAdded(Arc::new(record)));
-        Ok(true)
-    }
-
-    /// Returns false for an unknown or revoked token.
-    pub(crate) fn has_token(&self, token_hash: &Hash) -> io::Result<bool> {
-        let key = Table::Token.build_key(token_hash);
-        // The working set holds the state before this batch.
-        if !self.transaction.is_changed(&key) {
-            return Ok(self.reader.get_token(token_hash).is_some());
-        }
-        let record = self.transaction.read::<Option<TokenRecord>>(&key)?;
-        Ok(record.flatten().is_some())
-    }
-
-    fn revoke_token(&mut self, token_hash: Hash) -> io::Result<bool> {
-        let key = Table::Token.build_key(&token_hash);
-        if !self.has_token(&token_hash)? {
-            return Ok(false);
-        }
-        // The entry stays, so that a late duplicate of `AddToken` cannot restore the token.
-        self.transaction.put(key, &None::<TokenRecord>);
-        self.events.push(StoreEvent::TokenRevoked(token_hash));
-        Ok(true)
     }
 }
 

@@ -143,6 +143,11 @@ pub enum Command {
         digest: Hash,
         command: Box<Command>,
     },
+    /// Replaces `RevokeToken`, and keeps the record, so that the token's requests can be attributed.
+    ArchiveToken {
+        token_hash: Hash,
+        unix_ms: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

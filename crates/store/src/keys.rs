@@ -86,6 +86,8 @@ pub(crate) enum Table {
     EditionValue = 34,
     /// `PublicationId` and `RecordKey` to `StagedChange`, until the next commit of an edition.
     StagedChange = 35,
+    /// Hash of a token id to `RevokedToken`.
+    RevokedToken = 36,
     /// One value: the terms of the log, which replication encodes. Needs command version 4.
     History = 40,
 }

@@ -10,8 +10,8 @@ use tokio::sync::watch;
 
 use crate::{
     BanRecord, CaseAnswers, CaseKey, CaseRecord, ExclusionRecord, GroupBinding, Outcome,
-    PendingLoad, PriorityLoads, RequestStatus, Subscription, TokenRecord, Totals, backend::Backend,
-    keys::Table, records::StoredHeader, retention::Tombstone, working_set::WorkingSet,
+    PendingLoad, PriorityLoads, RequestStatus, Subscription, Totals, backend::Backend, keys::Table,
+    records::StoredHeader, retention::Tombstone, working_set::WorkingSet,
 };
 
 /// Methods that return `io::Result` may read the disk; the others use memory only.
@@ -169,18 +169,6 @@ impl StoreReader {
 
     pub fn get_evidence(&self, evidence_id: &Hash) -> io::Result<Option<Evidence>> {
         self.backend.read(&Table::Evidence.build_key(evidence_id))
-    }
-
-    /// Returns `None` for an unknown or revoked token.
-    pub fn get_token(&self, token_hash: &Hash) -> Option<Arc<TokenRecord>> {
-        self.lock().tokens.get(token_hash).cloned()
-    }
-
-    /// Returns the tokens that are not revoked, oldest first.
-    pub fn list_tokens(&self) -> Vec<Arc<TokenRecord>> {
-        let mut tokens: Vec<_> = self.lock().tokens.values().cloned().collect();
-        tokens.sort_by_key(|token| token.get_sort_key());
-        tokens
     }
 
     /// Starts the event stream of the gateway leader, and ends any earlier one.

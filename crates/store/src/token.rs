@@ -21,6 +21,12 @@ pub struct TokenRecord {
     pub limits: TokenLimits,
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RevokedToken {
+    pub revoked_at_unix_ms: u64,
+    pub record: TokenRecord,
+}
+
 /// The default is encoded as no bytes, as in command version 1, and any other value needs version 2.
 /// So a [`TokenRecord`] must come last in a command or a stored value.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -9,6 +9,7 @@ mod parts;
 mod requests;
 mod retention;
 mod status;
+mod submission;
 mod submit;
 mod tokens;
 mod uploads;
@@ -41,6 +42,7 @@ pub(crate) fn build_router(parts: Arc<Parts>, context: &ApiContext) -> Router {
         .routes(routes!(requests::get_request))
         .routes(routes!(requests::cancel_request))
         .routes(routes!(requests::list_attempts))
+        .routes(routes!(submission::get_submission))
         .routes(routes!(requests::list_requests))
         .routes(routes!(groups::list_groups))
         .routes(routes!(groups::get_group))
@@ -51,6 +53,7 @@ pub(crate) fn build_router(parts: Arc<Parts>, context: &ApiContext) -> Router {
         .routes(routes!(evidence::get_evidence_manifest))
         .routes(routes!(tokens::create_token, tokens::list_tokens))
         .routes(routes!(tokens::revoke_token))
+        .routes(routes!(tokens::list_revoked_tokens))
         .routes(routes!(retention::get_retention, retention::set_retention))
         .routes(routes!(manifest::publish_manifest))
         .routes(routes!(manifest::get_manifest_status))

@@ -35,7 +35,7 @@ fn create_not_found(id: &str) -> Problem {
     )
 }
 
-async fn load_request(
+pub(super) async fn load_request(
     state: &LocalState,
     caller: &Caller,
     id: &str,
@@ -165,7 +165,7 @@ pub(super) async fn cancel_request(
 pub(super) struct Attempts {
     /// Null unless the request is signed.
     coordinator: Option<String>,
-    /// At most 16.
+    /// The first 16 rounds. They include the probe rounds, which test slow members and which `attempt_count` omits.
     items: Vec<Attempt>,
 }
 
@@ -266,7 +266,6 @@ pub(super) async fn list_requests(
     Query(query): Query<ListQuery>,
 ) -> Result<Response, Problem> {
     let page_size = validate_page_size(query.limit)?;
-    state.barrier.synchronize(caller.received_at).await?;
     let group = match &query.group {
         Some(id) => Some(caller.get_accessible_group(&state, id).await?),
         None => None,

@@ -7,7 +7,7 @@ use axum::{
     body::Body,
     extract::State,
     http::{StatusCode, header},
-    response::IntoResponse,
+    response::{IntoResponse, Response},
 };
 use frostproof_node::get_unix_ms;
 use frostproof_store::{Command, TokenLimits, TokenRecord, TokenScope};
@@ -20,6 +20,7 @@ use crate::{
     authentication::{Admin, Caller, create_token_record, generate_token},
     body::{BodyReader, parse_body},
     extract::{PageQuery, Path, Query},
+    jobs::Jobs,
     local_state::LocalState,
     problem::{ErrorCode, Problem},
     proposer::Proposer,
@@ -60,6 +61,10 @@ pub(super) struct TokenView {
     read_only: bool,
     created_at_unix_ms: u64,
     expires_at_unix_ms: Option<u64>,
+    /// Present if the token is revoked.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    revoked_at_unix_ms: Option<u64>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -85,6 +90,7 @@ impl From<&TokenRecord> for TokenView {
             read_only: record.limits.is_read_only,
             created_at_unix_ms: record.created_at_unix_ms,
             expires_at_unix_ms: record.limits.expires_at_unix_ms,
+            revoked_at_unix_ms: None,
         }
     }
 }
@@ -177,6 +183,31 @@ pub(super) async fn list_tokens(
     .map(Json)
 }
 
+/// List revoked tokens, oldest first
+#[utoipa::path(
+    get, path = "/v1/revoked-tokens", tag = "tokens", params(PageQuery),
+    responses((status = 200, description = "Tokens that were revoked after all gateways were upgraded from 0.3.0", body = Page<TokenView>), (status = 403)),
+)]
+pub(super) async fn list_revoked_tokens(
+    State(state): State<Arc<LocalState>>,
+    State(jobs): State<Arc<Jobs>>,
+    Admin(caller): Admin,
+    Query(query): Query<PageQuery>,
+) -> Result<Response, Problem> {
+    jobs.build_list_response(caller.token.token_hash, move || {
+        let tokens = state.reader.list_revoked_tokens()?.into_iter();
+        let entries = tokens.map(|token| (token.record.get_sort_key(), token));
+        Page::from_entries(entries, query.parse_cursor()?, query.limit, |token| {
+            Some(TokenView {
+                revoked_at_unix_ms: Some(token.revoked_at_unix_ms),
+                ..TokenView::from(&token.record)
+            })
+        })
+        .map(Json)
+    })
+    .await
+}
+
 /// Revoke a token
 ///
 /// When it returns, every gateway rejects new calls with the token.
@@ -194,32 +225,27 @@ pub(super) async fn revoke_token(
         let detail = "an admin token cannot revoke itself; issue another admin token and revoke this one with it";
         return Err(Problem::new(ErrorCode::Forbidden, detail));
     }
-    let Some(record) = state
-        .reader
-        .list_tokens()
-        .into_iter()
-        .find(|record| record.id == id)
-    else {
+    let Some(record) = state.reader.find_token(&id) else {
         return Err(Problem::new(
             ErrorCode::TokenNotFound,
             format!("no token has the id {id:?}, or it is revoked"),
         ));
     };
-    let may_have_leases = state.reader.get_command_version() < 4;
-    proposer
-        .propose_authorized(
-            &caller.token,
-            Command::RevokeToken {
-                token_hash: record.token_hash,
-            },
-        )
-        .await?;
+    let (token_hash, is_upgrading) = (record.token_hash, state.reader.get_command_version() < 4);
+    let command = match is_upgrading {
+        true => Command::RevokeToken { token_hash },
+        false => Command::ArchiveToken {
+            token_hash,
+            unix_ms: frostproof_node::get_unix_ms(),
+        },
+    };
+    proposer.propose_authorized(&caller.token, command).await?;
     tracing::info!(
         token_id = id,
         admin_token_id = caller.token.id,
         "revoked a token"
     );
-    if may_have_leases {
+    if is_upgrading {
         sleep(LEGACY_LEASE_DURATION).await;
     }
     Ok(StatusCode::NO_CONTENT)

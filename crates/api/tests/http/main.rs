@@ -13,4 +13,5 @@ mod revocation;
 mod server;
 mod slow_clients;
 mod status;
+mod submission;
 mod tokens;

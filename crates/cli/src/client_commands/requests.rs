@@ -9,7 +9,7 @@ use super::{connection::Connection, output::*};
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Show this request
+    /// Show this request, what it signed and the name of its token
     #[arg(conflicts_with_all = ["group", "release", "state", "token_id", "limit"])]
     id: Option<RequestId>,
     /// Only requests of this group
@@ -37,7 +37,14 @@ impl Arguments {
     pub async fn run(self) -> Result<()> {
         let client = self.connection.create_client()?;
         if let Some(id) = &self.id {
-            let request = client.get_request(id).await?;
+            let mut request = json!(client.get_request(id).await?);
+            request["submission"] = json!(client.get_submission(id).await?);
+            if !self.output.json
+                && let Some(Value::Object(statement)) = request.pointer_mut("/submission/statement")
+            {
+                // Its size and digest are shown.
+                statement.remove("payload");
+            }
             return self
                 .output
                 .print_result(&request, || format_fields(&request));

@@ -30,6 +30,9 @@ pub enum Command {
     },
     /// List the tokens that are not revoked
     List {
+        /// List the revoked tokens instead
+        #[arg(long)]
+        revoked: bool,
         #[command(flatten)]
         output: OutputOptions,
         #[command(flatten)]
@@ -88,12 +91,24 @@ impl Command {
                 output.print_result(&issued, || format!("{}\n", issued.token))?;
                 check_complete_output().context("the token is lost: revoke it, and issue another")
             }
-            Self::List { output, connection } => {
-                let tokens = connection.create_client()?.list_tokens().await?;
+            Self::List {
+                revoked,
+                output,
+                connection,
+            } => {
+                let client = connection.create_client()?;
+                let (tokens, end_heading, end_field) = match revoked {
+                    true => (
+                        client.list_revoked_tokens().await?,
+                        "REVOKED",
+                        "revoked_at_unix_ms",
+                    ),
+                    false => (client.list_tokens().await?, "EXPIRES", "expires_at_unix_ms"),
+                };
                 output.print_result(&json!({"items": tokens}), || {
                     format_table(
-                        ["ID", "NAME", "ISSUED", "EXPIRES", "ACCESS", "SCOPE"],
-                        tokens.iter().map(format_row),
+                        ["ID", "NAME", "ISSUED", end_heading, "ACCESS", "SCOPE"],
+                        tokens.iter().map(|token| format_row(token, end_field)),
                     )
                 })
             }
@@ -106,14 +121,14 @@ impl Command {
     }
 }
 
-fn format_row(token: &TokenInfo) -> [String; 6] {
+fn format_row(token: &TokenInfo, end_field: &str) -> [String; 6] {
     let format_field = |name| format_time(token.other_fields.get(name).and_then(Value::as_u64));
     let is_read_only = token.other_fields.get("read_only") == Some(&Value::Bool(true));
     [
         token.id.clone(),
         token.name.clone(),
         format_field("created_at_unix_ms"),
-        format_field("expires_at_unix_ms"),
+        format_field(end_field),
         if is_read_only {
             "read-only"
         } else {

@@ -28,6 +28,15 @@ fn signature_of_a_digest_verifies_for_the_file_and_the_request_shows_it() {
             request["digest_hex"],
             json!((format == "sshsig").then_some(digest))
         );
+        let text = harness.run_command(&format!("requests {id}"), 0).stdout;
+        let submission = &request["submission"];
+        assert_eq!(submission["statement"]["format"], format);
+        assert_eq!(
+            submission["statement"]["payload"].is_string(),
+            format == "dsse"
+        );
+        assert_contains(&text, submission["digest_hex"].as_str().unwrap());
+        assert!(!text.contains("statement.payload "), "{text}");
     }
     for (arguments, expected) in [
         ("sha256:00 a".to_owned(), "64 hex digits"),

@@ -86,6 +86,14 @@ fn token_works_in_its_groups_until_it_is_revoked() {
 
     harness.token = second_admin_token;
     harness.run_command(&format!("tokens revoke {token_id}"), 0);
+    assert!(
+        !harness
+            .run_command("tokens list", 0)
+            .stdout
+            .contains(token_id)
+    );
+    let revoked = harness.run_command("tokens list --revoked", 0).stdout;
+    assert_contains(&revoked, &format!("{token_id}  pipeline"));
     harness.token = token.to_owned();
     assert_contains(&harness.run_command("groups", 1).stderr, "HTTP 401");
     harness.run_command("public-key --group group-0", 0);

@@ -1,0 +1,91 @@
+//! What a request asked the group to sign, and which token asked. This has a call of its own, so
+//! that submissions and polls neither hash payloads nor look up tokens.
+
+use std::sync::Arc;
+
+use axum::{Json, extract::State, response::Response};
+use frostproof_protocol::{Hash, OpenpgpStatement, Statement};
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use super::requests::load_request;
+use crate::{
+    authentication::Caller, extract::Path, jobs::Jobs, local_state::LocalState, problem::Problem,
+    request_view::get_file_digest,
+};
+
+#[derive(Default, Serialize, ToSchema)]
+#[schema(as = Submission)]
+struct SubmissionView {
+    /// Null if release 0.1.0 accepted the request.
+    token_id: Option<String>,
+    /// Null also if the token was revoked before all gateways were upgraded from 0.3.0.
+    token_name: Option<String>,
+    token_revoked_at_unix_ms: Option<u64>,
+    /// `sha256` if the statement has a payload, and otherwise that of its digest.
+    hash_algorithm: Option<&'static str>,
+    /// Of the payload or the file. Null for an OpenPGP certification and a minisign comment.
+    digest_hex: Option<String>,
+    payload_bytes: Option<usize>,
+    /// `format` and its fields, as they were submitted. Null once retention has deleted them.
+    #[schema(value_type = Option<Object>)]
+    statement: Option<Statement>,
+}
+
+impl SubmissionView {
+    fn from_statement(statement: Statement) -> Self {
+        let payload = match &statement {
+            Statement::Dsse { payload, .. } | Statement::Raw { payload } => Some(payload),
+            Statement::Openpgp(
+                OpenpgpStatement::Detached(document) | OpenpgpStatement::Cleartext(document),
+            ) => Some(&document.payload),
+            Statement::Openpgp(OpenpgpStatement::Certification { .. })
+            | Statement::Sshsig { .. }
+            | Statement::Minisign(_) => None,
+        };
+        let (hash_algorithm, digest_hex) = match payload {
+            Some(payload) => Some(("sha256", Hash::digest(payload).to_string())),
+            None => get_file_digest(&statement),
+        }
+        .unzip();
+        Self {
+            hash_algorithm,
+            digest_hex,
+            payload_bytes: payload.map(|payload| payload.len()),
+            statement: Some(statement),
+            ..Self::default()
+        }
+    }
+}
+
+/// Get a request's statement and the name of its token
+#[utoipa::path(
+    get, path = "/v1/requests/{id}/submission", tag = "requests", params(("id" = String, Path)),
+    responses((status = 200, description = "What was submitted", body = SubmissionView), (status = 404)),
+)]
+pub(super) async fn get_submission(
+    State(state): State<Arc<LocalState>>,
+    State(jobs): State<Arc<Jobs>>,
+    caller: Caller,
+    Path(id): Path<String>,
+) -> Result<Response, Problem> {
+    let stored = load_request(&state, &caller, &id).await?;
+    jobs.build_large_response(caller.token.token_hash, move || {
+        let statement = state.reader.get_statement(stored.sequence)?;
+        let mut view = statement
+            .map(SubmissionView::from_statement)
+            .unwrap_or_default();
+        view.token_id = stored.origin.map(|origin| origin.token_id);
+        if let Some(token_id) = &view.token_id {
+            // In this order, so that a concurrent revocation hides no name.
+            if let Some(token) = state.reader.find_token(token_id) {
+                view.token_name = Some(token.name.clone());
+            } else if let Some(token) = state.reader.find_revoked_token(token_id)? {
+                view.token_name = Some(token.record.name);
+                view.token_revoked_at_unix_ms = Some(token.revoked_at_unix_ms);
+            }
+        }
+        Ok(Json(view))
+    })
+    .await
+}
